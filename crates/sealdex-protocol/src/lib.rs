@@ -1,0 +1,1 @@
+//! The Sealdex protocol crate.
