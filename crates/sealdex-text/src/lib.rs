@@ -1,1 +1,15 @@
-//! The Sealdex text crate.
+//! Turns text, files and typed queries into keywords.
+//!
+//! ```
+//! use sealdex_text::{extract_words, normalize_keyword};
+//!
+//! assert_eq!(normalize_keyword(" Force Majeure "), "force majeure");
+//! assert_eq!(extract_words("“Non-compete.”"), ["non-compete", "non", "compete"]);
+//! ```
+
+mod normalize;
+pub mod query;
+mod tokenizer;
+
+pub use normalize::normalize_keyword;
+pub use tokenizer::{MAX_WORD_BYTES, TOKENIZER_VERSION, extract_words};
