@@ -1,1 +1,3 @@
-//! The Sealdex bench crate.
+//! Seeded workloads and an answer-checking load generator for Sealdex.
+
+pub mod workload;

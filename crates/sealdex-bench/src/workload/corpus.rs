@@ -1,0 +1,185 @@
+//! The generated corpus. Any document is a pure function of the seed and its number.
+
+use std::sync::LazyLock;
+
+use rand_distr::Distribution;
+use rand_distr::weighted::WeightedAliasIndex;
+
+use super::{Keyword, WorkloadRng, create_rng};
+
+/// One client, one year and 58 distinct terms.
+pub const KEYWORDS_PER_DOCUMENT: usize = 60;
+
+const ID_PREFIX: &str = "case-";
+const ID_LENGTH: usize = 20;
+
+static CLIENT_RANKS: LazyLock<WeightedAliasIndex<f64>> =
+    LazyLock::new(|| create_zipf_distribution(Keyword::CLIENT_COUNT, 2.0));
+static TERM_RANKS: LazyLock<WeightedAliasIndex<f64>> =
+    LazyLock::new(|| create_zipf_distribution(Keyword::TERM_COUNT, 10.5));
+
+/// A corpus of case files with Zipf-distributed clients and terms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Corpus {
+    /// Selects the keywords of every document.
+    pub seed: u64,
+    /// Documents `0..document_count` are imported; updates add higher numbers.
+    pub document_count: u32,
+}
+
+/// One version of a generated document.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Document {
+    /// Index in import order.
+    pub number: u32,
+    /// The client, the year, then the terms. All are distinct.
+    pub keywords: [Keyword; KEYWORDS_PER_DOCUMENT],
+}
+
+/// A 20-byte document ID: `case-` and the zero-padded document number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DocumentId([u8; ID_LENGTH]);
+
+impl Corpus {
+    /// Describes a corpus. Nothing is generated until it is requested.
+    pub fn new(seed: u64, document_count: u32) -> Self {
+        Self { seed, document_count }
+    }
+
+    /// Generates the first version of document `number`.
+    pub fn generate_document(&self, number: u32) -> Document {
+        self.generate_version(number, 0)
+    }
+
+    /// Generates a version of document `number`. Versions share the client and the year.
+    pub fn generate_version(&self, number: u32, version: u8) -> Document {
+        let mut keywords = [self.get_client(number); KEYWORDS_PER_DOCUMENT];
+        keywords[1] = self.get_year(number);
+        let mut rng = self.create_document_rng(number, 1 + u64::from(version));
+        let term_ranks = &*TERM_RANKS;
+        let mut sample_term = || Keyword::from_term(term_ranks.sample(&mut rng) as u32);
+        // Sampling before removing duplicates lets the alias table's cache misses overlap.
+        keywords[2..].fill_with(&mut sample_term);
+        for index in 3..KEYWORDS_PER_DOCUMENT {
+            while contains_keyword(&keywords[2..index], keywords[index]) {
+                keywords[index] = sample_term();
+            }
+        }
+        Document { number, keywords }
+    }
+
+    /// Returns the client of document `number` without generating its terms.
+    pub fn get_client(&self, number: u32) -> Keyword {
+        Keyword::from_client(CLIENT_RANKS.sample(&mut self.create_document_rng(number, 0)) as u32)
+    }
+
+    /// Returns the year of document `number`. Documents added after the import have the last year.
+    pub fn get_year(&self, number: u32) -> Keyword {
+        let year_count = u64::from(Keyword::YEAR_COUNT);
+        let index = u64::from(number) * year_count / u64::from(self.document_count.max(1));
+        Keyword::from_year(index.min(year_count - 1) as u32)
+    }
+
+    fn create_document_rng(&self, number: u32, stream: u64) -> WorkloadRng {
+        create_rng(self.seed, (stream + 1) << 48 | u64::from(number))
+    }
+}
+
+impl Document {
+    /// The document's ID.
+    pub fn id(&self) -> DocumentId {
+        DocumentId::new(self.number)
+    }
+
+    /// Whether the document has every keyword of `query`.
+    pub fn matches_query(&self, query: &[Keyword]) -> bool {
+        query.iter().all(|&keyword| contains_keyword(&self.keywords, keyword))
+    }
+}
+
+impl DocumentId {
+    /// The ID of document `number`.
+    pub fn new(mut number: u32) -> Self {
+        let mut bytes = [0; ID_LENGTH];
+        let (prefix, digits) = bytes.split_at_mut(ID_PREFIX.len());
+        prefix.copy_from_slice(ID_PREFIX.as_bytes());
+        for digit in digits.iter_mut().rev() {
+            *digit = b'0' + (number % 10) as u8;
+            number /= 10;
+        }
+        Self(bytes)
+    }
+
+    /// Returns the document number in `id`, or `None` if no generated document has that ID.
+    pub fn parse_number(id: &[u8]) -> Option<u32> {
+        let digits = id.strip_prefix(ID_PREFIX.as_bytes())?;
+        if id.len() != ID_LENGTH || !digits.iter().all(u8::is_ascii_digit) {
+            return None;
+        }
+        digits.iter().fold(0, |number, digit| number * 10 + u64::from(digit - b'0')).try_into().ok()
+    }
+
+    /// The ID as bytes.
+    pub fn as_bytes(&self) -> &[u8; ID_LENGTH] {
+        &self.0
+    }
+
+    /// The ID as text.
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("document IDs are ASCII")
+    }
+}
+
+/// Has no early exit, so that the compiler vectorizes it.
+fn contains_keyword(keywords: &[Keyword], keyword: Keyword) -> bool {
+    keywords.iter().fold(false, |found, &other| found | (other == keyword))
+}
+
+fn create_zipf_distribution(rank_count: u32, offset: f64) -> WeightedAliasIndex<f64> {
+    let weights = (0..rank_count).map(|rank| 1.0 / (f64::from(rank) + offset));
+    WeightedAliasIndex::new(weights.collect()).expect("weights are positive and finite")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn documents_depend_only_on_seed_number_and_version() {
+        let corpus = Corpus::new(1, 1000);
+        assert_eq!(corpus.generate_document(5), corpus.generate_document(5));
+        assert_ne!(corpus.generate_document(5), Corpus::new(2, 1000).generate_document(5));
+        assert_ne!(corpus.generate_document(5), corpus.generate_version(5, 1));
+    }
+
+    #[test]
+    fn keywords_are_distinct_and_the_commonest_is_in_41_percent_of_documents() {
+        let corpus = Corpus::new(1, 20_000);
+        let mut match_count = 0;
+        for number in 0..corpus.document_count {
+            let document = corpus.generate_document(number);
+            assert_eq!(HashSet::from(document.keywords).len(), KEYWORDS_PER_DOCUMENT);
+            match_count += u32::from(document.matches_query(&[Keyword::from_term(0)]));
+        }
+        assert!((8000..8400).contains(&match_count), "match_count = {match_count}");
+    }
+
+    #[test]
+    fn years_follow_import_order() {
+        let corpus = Corpus::new(1, 1000);
+        let years = [0, 39, 40, 999, 5000].map(|number| corpus.get_year(number).as_str());
+        assert_eq!(years, ["year:2001", "year:2001", "year:2002", "year:2025", "year:2025"]);
+    }
+
+    #[test]
+    fn only_generated_ids_parse() {
+        for number in [0, 123, u32::MAX] {
+            assert_eq!(DocumentId::parse_number(DocumentId::new(number).as_bytes()), Some(number));
+        }
+        for id in ["case-123", "case-99999999999999x", "case-999999999999999", ""] {
+            assert_eq!(DocumentId::parse_number(id.as_bytes()), None);
+        }
+    }
+}
