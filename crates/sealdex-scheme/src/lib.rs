@@ -1,1 +1,5 @@
-//! The Sealdex scheme crate.
+//! The cryptography of Sealdex: key derivation, encryption, segment building and search tokens.
+//! This crate does no I/O.
+
+pub mod envelope;
+pub mod keys;

@@ -1,0 +1,178 @@
+//! The commands of the replicated log.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Envelope, ObjectLayout, Run, SegmentLayout};
+use crate::ids::RequestId;
+use crate::message::Role;
+pub use crate::state::members::MembershipCommand;
+pub use crate::state::repair::RepairCommand;
+use crate::{ObjectId, RunId, SegmentId, SessionId};
+
+/// A command with what the servers need to apply it at most once.
+///
+/// Servers remember `(request_id, fingerprint, index)` of the last
+/// [`DEDUPLICATION_WINDOW`](crate::limits::DEDUPLICATION_WINDOW) accepted commands. A remembered
+/// `request_id` returns its first index, or [`Rejection::RequestIdReused`] if `fingerprint`
+/// differs. Otherwise a `first_index` older than the window gives [`Rejection::Expired`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The same in every retry.
+    pub request_id: RequestId,
+    /// A keyed hash of the operations if the user chose `request_id`.
+    pub fingerprint: u64,
+    /// An index that the state had reached before the first attempt.
+    pub first_index: u64,
+    /// What to apply.
+    pub command: Arc<Command>,
+}
+
+impl Proposal {
+    /// Wraps `command` with a random request ID.
+    pub fn new(command: Command, first_index: u64) -> Self {
+        let (request_id, fingerprint) = (RequestId::generate(), rand::random());
+        Self { request_id, fingerprint, first_index, command: Arc::new(command) }
+    }
+}
+
+/// One atomic change to the [`ClusterState`](crate::state::ClusterState).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Appends a batch of puts and deletes to the tail.
+    Update(Update),
+    /// Commits a seal, a merge or an import.
+    Publish(Publication),
+    /// Replaces the lost segment `previous` with one that was rebuilt from the run's records.
+    ReplaceSegment { session: SessionId, previous: SegmentId, segment: SegmentLayout },
+    /// Opens a session, whose ID is this command's index.
+    OpenSession(Task),
+    /// Restarts the session's timeout.
+    RenewSession(SessionId),
+    /// Ends a session. Its uncommitted uploads become garbage.
+    CloseSession(SessionId),
+    /// Writes a setting if its version is `expected_version`, which is 0 for an absent setting.
+    PutSetting { name: String, expected_version: u64, value: Envelope },
+    /// Changes the servers.
+    Membership(MembershipCommand),
+    /// Records that files were copied, re-encoded or lost.
+    Repair(RepairCommand),
+}
+
+impl Command {
+    /// Whether a peer with `role` may propose this command.
+    pub fn is_allowed_for(&self, role: Role) -> bool {
+        let is_gateway = role == Role::Gateway;
+        match self {
+            Self::Update(_)
+            | Self::Publish(_)
+            | Self::ReplaceSegment { .. }
+            | Self::PutSetting { .. } => is_gateway,
+            Self::OpenSession(task) => is_gateway != (*task == Task::Repair),
+            Self::RenewSession(_) | Self::CloseSession(_) => true,
+            Self::Membership(command) => is_gateway == command.is_operator_request(),
+            Self::Repair(_) => !is_gateway,
+        }
+    }
+}
+
+/// What a session is for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Task {
+    /// Seals the updates that precede the session. Excludes other seals.
+    Seal,
+    /// Merges these runs. Excludes other tasks on them.
+    Merge(Vec<RunId>),
+    /// Rebuilds this run's segment. Excludes other tasks on the run.
+    Rebuild(RunId),
+    /// Imports documents.
+    Import,
+    /// Uploads objects for updates.
+    Upload,
+    /// Keeps these objects until the session ends.
+    Read(Vec<ObjectId>),
+    /// Keeps every object that exists when the session opens, or is added while it is open.
+    Scan,
+    /// Copies or re-encodes files on a server.
+    Repair,
+}
+
+impl Task {
+    /// Returns the runs on which this task excludes others.
+    pub fn get_claimed_runs(&self) -> &[RunId] {
+        match self {
+            Self::Merge(runs) => runs,
+            Self::Rebuild(run) => std::slice::from_ref(run),
+            _ => &[],
+        }
+    }
+}
+
+/// An object that a command adds to the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upload {
+    /// The session under which the fragments were stored. It must still be open.
+    pub session: SessionId,
+    /// Several commands may add the same object.
+    pub object: ObjectId,
+    /// Must be durable for the membership at the time of the command.
+    pub layout: Arc<ObjectLayout>,
+}
+
+/// An encrypted batch of puts and deletes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Update {
+    /// The records, or their location in objects.
+    pub records: Envelope,
+    /// The padded size of the records, which counts toward the tail's limit.
+    pub record_bytes: u64,
+    /// The objects that `records` references.
+    pub uploads: Vec<Upload>,
+    /// The index at which the writer checked access rules. The update is rejected if a seal began
+    /// or an import committed since then, so every intervening write is sealed together with it.
+    pub read_index: Option<u64>,
+}
+
+/// A compare-and-swap of the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Publication {
+    /// Uploaded the segments. Its task determines what the publication replaces: a seal removes
+    /// updates from the tail, and a merge removes its runs. The publication closes it.
+    pub session: SessionId,
+    /// One more than the catalog version against which `deletions` was computed.
+    pub version: u64,
+    /// The runs to add.
+    pub runs: Vec<Arc<Run>>,
+    /// The ordinals that become deleted.
+    pub deletions: Envelope,
+    /// Whether `deletions` also contains all earlier deltas.
+    pub is_checkpoint: bool,
+    /// The new objects that `runs` and `deletions` reference.
+    pub uploads: Vec<Upload>,
+}
+
+/// Why a command changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("the tail is full until the next seal")]
+    TailFull,
+    #[error("too many sessions are open")]
+    TooManySessions,
+    #[error("session {} is closed", .0.0)]
+    SessionClosed(SessionId),
+    #[error("another session has claimed the task")]
+    TaskClaimed,
+    #[error("the state changed since the command was prepared")]
+    Conflict,
+    #[error("object {0} is not in the catalog")]
+    ObjectMissing(ObjectId),
+    #[error("object {0} is not durable for the current servers")]
+    NotDurable(ObjectId),
+    #[error("the first attempt is older than the deduplication window")]
+    Expired,
+    #[error("the request ID was used for different operations")]
+    RequestIdReused,
+    #[error("{0}")]
+    Invalid(String),
+}

@@ -1,0 +1,35 @@
+//! Limits on input and on replicated state.
+
+/// Bytes in a document ID.
+pub const MAX_ID_BYTES: usize = 1024;
+/// Bytes in a keyword.
+pub const MAX_KEYWORD_BYTES: usize = 256;
+/// Distinct keywords in a document, the words of its content included.
+pub const MAX_DOCUMENT_KEYWORDS: usize = 1_000_000;
+/// Bytes of content in a document.
+pub const MAX_CONTENT_BYTES: u64 = 1 << 30;
+/// Bytes in the name or the media type of a file.
+pub const MAX_FILE_NAME_BYTES: usize = 4096;
+/// Keywords in a search, alternatives and excluded keywords included.
+pub const MAX_SEARCH_KEYWORDS: usize = 64;
+/// Operations in a batch.
+pub const MAX_BATCH_OPERATIONS: usize = 10_000;
+/// Bytes of IDs and keywords in a batch.
+pub const MAX_BATCH_RECORD_BYTES: usize = 128 << 20;
+
+/// Bytes in a stored object.
+pub const MAX_OBJECT_BYTES: usize = 33 << 20;
+/// Bytes in a frame between two processes.
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
+/// Bytes of records in the tail, above which updates are refused until a seal.
+pub const MAX_TAIL_BYTES: u64 = 96 << 20;
+/// Sessions that are open at once.
+pub const MAX_SESSIONS: usize = 4096;
+/// Number of commands for which a request ID is remembered.
+pub const DEDUPLICATION_WINDOW: u64 = 1 << 18;
+/// Copies of a segment.
+pub const SEGMENT_REPLICAS: usize = 3;
+/// The leader closes a session that was not renewed for this long.
+pub const SESSION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+/// How often the owner of a session renews it.
+pub const SESSION_RENEWAL_INTERVAL: std::time::Duration = std::time::Duration::from_secs(2);

@@ -1,0 +1,159 @@
+//! Requests to a server and their responses.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::command::{Command, Proposal, Rejection};
+use crate::state::ClusterState;
+use crate::storage::message::{StorageRequest, StorageResponse};
+use crate::{SegmentId, ServerAddress, ServerId};
+
+/// The identity in a peer's certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// A holder of the master key.
+    Gateway,
+    /// The server with this number.
+    Server(u16),
+}
+
+/// A request to a server. It has no `Debug`, so that tokens cannot be logged.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Request {
+    /// Evaluates tokens against segments. Without segments it only asks for the [`Witness`].
+    Evaluate(Vec<SegmentRequest>),
+    /// Asks the leader for the commands after `after_index`, or for the whole state if `None`.
+    /// A server answers once it has applied an entry of its own term as leader. It does not
+    /// confirm that it still leads: the caller does that with witnesses.
+    Sync { after_index: Option<u64> },
+    /// Asks the leader to commit and apply a command.
+    Propose(Proposal),
+    /// Asks for the server's counters.
+    GetStatus,
+    /// Waits until the server has applied `index`, then makes it delete its garbage files, and the
+    /// log entries and snapshots that precede its current state.
+    Purge { index: u64 },
+    /// Stores or reads fragments and segments.
+    Storage(StorageRequest),
+    /// A message between the log modules of two servers.
+    Consensus(Bytes),
+}
+
+impl Request {
+    /// Whether a peer with `role` may send this request.
+    pub fn is_allowed_for(&self, role: Role) -> bool {
+        match self {
+            Self::Evaluate(_) | Self::Sync { .. } | Self::Purge { .. } => role == Role::Gateway,
+            Self::Propose(proposal) => proposal.command.is_allowed_for(role),
+            Self::GetStatus | Self::Storage(_) => true,
+            Self::Consensus(_) => role != Role::Gateway,
+        }
+    }
+}
+
+/// The concatenated requests of several searches or lookups for one segment.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SegmentRequest {
+    /// The segment to evaluate them against.
+    pub segment: SegmentId,
+    /// In the request format of `sealdex-index`.
+    pub body: Bytes,
+}
+
+/// The successful response to a [`Request`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    /// Has one reply for each [`SegmentRequest`], in order.
+    Evaluated { witness: Option<Witness>, replies: Vec<Result<Bytes, ServerError>> },
+    /// Answers [`Request::Sync`].
+    Synced(SyncReply),
+    /// The command was applied at `index`, and every later `Sync` of this leader includes it.
+    Committed { index: u64 },
+    /// Answers [`Request::GetStatus`].
+    Status(ServerStatus),
+    /// Answers [`Request::Purge`].
+    Purged,
+    /// Answers [`Request::Storage`].
+    Storage(StorageResponse),
+    /// Answers [`Request::Consensus`].
+    Consensus(Bytes),
+}
+
+/// A statement that `server` had voted in no term after `term` when it received the request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub server: ServerId,
+    pub term: u64,
+}
+
+/// The applied state of a server that considers itself the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SyncReply {
+    /// The server, and the term in which it leads.
+    pub leader: Witness,
+    /// The voters of the latest configuration in its log: two sets during a change. If a majority
+    /// of each set witnesses no later term, `index` includes every acknowledged command.
+    pub voter_sets: Arc<Vec<Vec<ServerId>>>,
+    /// [`ClusterState::index`].
+    pub index: u64,
+    /// [`ClusterState::digest`].
+    pub digest: u64,
+    /// What brings the caller to `index`.
+    pub changes: Changes,
+}
+
+/// The difference between two states.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Changes {
+    /// The accepted commands after `after_index`. Empty if the caller is not behind.
+    Commands(Vec<Arc<Command>>),
+    /// The whole state, when those commands are no longer kept.
+    State(Box<ClusterState>),
+}
+
+/// A server's counters.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// `None` while the server verifies its disk or rejoins.
+    pub server: Option<ServerId>,
+    /// [`ClusterState::index`].
+    pub applied_index: u64,
+    /// Bytes in the server's files.
+    pub disk_bytes: u64,
+    /// User and system time of the process.
+    pub cpu_seconds: f64,
+    /// Bytes of segment replies since the process started.
+    pub search_reply_bytes: u64,
+}
+
+/// Why a server did not complete a request.
+///
+/// After [`Request::Propose`], only `OutcomeUnknown` and `Internal` mean that the command may
+/// still apply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ServerError {
+    #[error("the server is not the leader")]
+    NotLeader { leader: Option<ServerAddress> },
+    #[error("the command was rejected: {0}")]
+    Rejected(#[from] Rejection),
+    #[error("the leader changed before the command was committed")]
+    OutcomeUnknown,
+    #[error("the server is overloaded")]
+    Overloaded,
+    #[error("the server is not ready: {0}")]
+    NotReady(String),
+    #[error("the server's disk is full")]
+    DiskFull,
+    #[error("the file is not on this server")]
+    NotFound,
+    #[error("the file is corrupt: {0}")]
+    Corrupt(String),
+    #[error("the peer's certificate does not allow this request")]
+    Forbidden,
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+    #[error("internal error: {0}")]
+    Internal(String),
+}

@@ -1,0 +1,124 @@
+//! The deterministic state machine that servers and gateways both run.
+//!
+//! Each command is checked completely before it changes anything.
+
+pub(crate) mod members;
+mod objects;
+mod publication;
+pub(crate) mod repair;
+mod sessions;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+pub use objects::ObjectTable;
+use serde::{Deserialize, Serialize};
+pub use sessions::Session;
+
+use crate::catalog::{Catalog, Envelope, FileId};
+use crate::command::{Command, Rejection, Update};
+use crate::limits::MAX_TAIL_BYTES;
+use crate::membership::Membership;
+use crate::{SessionId, codec};
+
+/// The result of all accepted commands.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClusterState {
+    /// The number of accepted commands.
+    pub index: u64,
+    /// A hash chain over the accepted commands, which detects diverged histories.
+    pub digest: u64,
+    /// The servers.
+    pub membership: Arc<Membership>,
+    /// The runs.
+    pub catalog: Arc<Catalog>,
+    /// The updates that are not yet in a run, oldest first.
+    pub tail: VecDeque<Arc<TailEntry>>,
+    /// The sum of `record_bytes` over `tail`.
+    pub tail_bytes: u64,
+    /// Every referenced object.
+    pub objects: ObjectTable,
+    /// The open sessions.
+    pub sessions: BTreeMap<SessionId, Session>,
+    /// Encrypted values that gateways share.
+    pub settings: BTreeMap<String, StoredSetting>,
+    /// The index at which the last seal began or the last import committed.
+    min_read_index: u64,
+}
+
+/// An update in the tail.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TailEntry {
+    /// The index of its command.
+    pub index: u64,
+    /// See [`Update::records`].
+    pub records: Envelope,
+    /// See [`Update::record_bytes`].
+    pub record_bytes: u64,
+}
+
+/// An encrypted setting.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredSetting {
+    /// The number of writes so far.
+    pub version: u64,
+    /// The ciphertext.
+    pub value: Envelope,
+}
+
+impl ClusterState {
+    /// Applies `command` at `self.index + 1` and returns the files that left the catalog.
+    /// A rejected command changes nothing and takes no index.
+    pub fn apply(&mut self, command: &Command) -> Result<Vec<FileId>, Rejection> {
+        let index = self.index + 1;
+        let mut removed = Vec::new();
+        match command {
+            Command::Update(update) => self.append_update(index, update)?,
+            Command::Publish(publication) => self.publish(index, publication, &mut removed)?,
+            Command::ReplaceSegment { session, previous, segment } => {
+                self.check_session(*session)?;
+                *self.get_segment_mut(*previous)? = segment.clone();
+                removed.push(FileId::Segment(*previous));
+            }
+            Command::OpenSession(task) => self.open_session(index, task)?,
+            Command::RenewSession(session) => _ = self.check_session(*session)?,
+            Command::CloseSession(session) => self.close_session(*session, &mut removed)?,
+            Command::PutSetting { name, expected_version, value } => {
+                let version = self.settings.get(name).map_or(0, |setting| setting.version);
+                if version != *expected_version {
+                    return Err(Rejection::Conflict);
+                }
+                let setting = StoredSetting { version: version + 1, value: value.clone() };
+                self.settings.insert(name.clone(), setting);
+            }
+            Command::Membership(command) => self.change_membership(command)?,
+            Command::Repair(command) => self.record_repair(command, &mut removed)?,
+        }
+        let mut link = self.digest.to_le_bytes().to_vec();
+        codec::encode_into(command, &mut link);
+        let hash = blake3::hash(&link);
+        self.digest = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
+        self.index = index;
+        Ok(removed)
+    }
+
+    /// Returns the tail entries whose index is greater than `index`.
+    pub fn get_tail_after(&self, index: u64) -> impl Iterator<Item = &Arc<TailEntry>> {
+        self.tail.range(self.tail.partition_point(|entry| entry.index <= index)..)
+    }
+
+    fn append_update(&mut self, index: u64, update: &Update) -> Result<(), Rejection> {
+        if self.tail_bytes >= MAX_TAIL_BYTES {
+            return Err(Rejection::TailFull);
+        }
+        if update.read_index.is_some_and(|read_index| read_index < self.min_read_index) {
+            return Err(Rejection::Conflict);
+        }
+        self.commit_objects(&update.uploads, &[&update.records])?;
+        let Update { records, record_bytes, .. } = update;
+        self.tail_bytes += record_bytes;
+        let entry = TailEntry { index, records: records.clone(), record_bytes: *record_bytes };
+        self.tail.push_back(Arc::new(entry));
+        Ok(())
+    }
+}

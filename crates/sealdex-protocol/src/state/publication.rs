@@ -1,0 +1,61 @@
+//! Commits seals, merges and imports to the catalog.
+
+use std::sync::Arc;
+
+use super::ClusterState;
+use crate::SegmentId;
+use crate::catalog::{FileId, SegmentLayout};
+use crate::command::{Publication, Rejection, Task};
+
+impl ClusterState {
+    pub(super) fn publish(
+        &mut self,
+        index: u64,
+        publication: &Publication,
+        removed: &mut Vec<FileId>,
+    ) -> Result<(), Rejection> {
+        let task = self.check_session(publication.session)?.task.clone();
+        if publication.version != self.catalog.version + 1 {
+            return Err(Rejection::Conflict);
+        }
+        let descriptors = publication.runs.iter().map(|run| &run.descriptor);
+        let envelopes: Vec<_> = descriptors.chain([&publication.deletions]).collect();
+        self.commit_objects(&publication.uploads, &envelopes)?;
+
+        let catalog = Arc::make_mut(&mut self.catalog);
+        catalog.version = publication.version;
+        for run in catalog.runs.extract_if(.., |run| task.get_claimed_runs().contains(&run.id)) {
+            self.objects.release_references(&run.descriptor.objects, removed);
+            removed.push(FileId::Segment(run.segment.id));
+        }
+        catalog.runs.extend(publication.runs.iter().cloned());
+        if publication.is_checkpoint {
+            for delta in catalog.deletions.drain(..) {
+                self.objects.release_references(&delta.objects, removed);
+            }
+        }
+        catalog.deletions.push(publication.deletions.clone());
+        match task {
+            Task::Seal => {
+                catalog.sealed_index = publication.session.0;
+                let count = self.tail.partition_point(|entry| entry.index <= catalog.sealed_index);
+                for entry in self.tail.drain(..count) {
+                    self.tail_bytes -= entry.record_bytes;
+                    self.objects.release_references(&entry.records.objects, removed);
+                }
+            }
+            Task::Import => self.min_read_index = index,
+            _ => {}
+        }
+        self.close_session(publication.session, removed)
+    }
+
+    pub(super) fn get_segment_mut(
+        &mut self,
+        segment: SegmentId,
+    ) -> Result<&mut SegmentLayout, Rejection> {
+        let index = self.catalog.runs.iter().position(|run| run.segment.id == segment);
+        let index = index.ok_or(Rejection::Conflict)?;
+        Ok(&mut Arc::make_mut(&mut Arc::make_mut(&mut self.catalog).runs[index]).segment)
+    }
+}

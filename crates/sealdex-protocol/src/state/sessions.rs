@@ -1,0 +1,87 @@
+//! Sessions, which own uploads, claim tasks and pin objects.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::ClusterState;
+use crate::catalog::FileId;
+use crate::command::{Rejection, Task};
+use crate::limits::MAX_SESSIONS;
+use crate::{ObjectId, RunId, SessionId};
+
+/// An open session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Session {
+    /// What the session is for.
+    pub task: Task,
+    /// The objects that stay in the catalog at least until the session closes.
+    pub pinned_objects: BTreeSet<ObjectId>,
+}
+
+impl ClusterState {
+    /// Whether `session` has ended.
+    ///
+    /// This is the rule of garbage collection: a server may delete a file only if, in one state,
+    /// every session under which it stored the file is closed and the catalog does not list the
+    /// server as a holder of that file and generation. No later command can reference such a file.
+    pub fn is_session_closed(&self, session: SessionId) -> bool {
+        session.0 <= self.index && !self.sessions.contains_key(&session)
+    }
+
+    /// Whether a session merges or rebuilds `run`.
+    pub fn is_run_claimed(&self, run: RunId) -> bool {
+        self.sessions.values().any(|session| session.task.get_claimed_runs().contains(&run))
+    }
+
+    /// Whether a session with `task` is open.
+    pub fn has_task(&self, task: &Task) -> bool {
+        self.sessions.values().any(|session| session.task == *task)
+    }
+
+    pub(super) fn check_session(&self, session: SessionId) -> Result<&Session, Rejection> {
+        self.sessions.get(&session).ok_or(Rejection::SessionClosed(session))
+    }
+
+    pub(super) fn open_session(&mut self, index: u64, task: &Task) -> Result<(), Rejection> {
+        // Maintenance is exempt from the limit, so that overload cannot block recovery.
+        let is_for_user = matches!(task, Task::Import | Task::Upload | Task::Read(_) | Task::Scan);
+        if is_for_user && self.sessions.len() >= MAX_SESSIONS {
+            return Err(Rejection::TooManySessions);
+        }
+        for &run in task.get_claimed_runs() {
+            if !self.catalog.runs.iter().any(|listed| listed.id == run) {
+                return Err(Rejection::Conflict);
+            }
+            if self.is_run_claimed(run) {
+                return Err(Rejection::TaskClaimed);
+            }
+        }
+        let mut pinned_objects = BTreeSet::new();
+        match task {
+            Task::Seal if self.has_task(task) => return Err(Rejection::TaskClaimed),
+            Task::Seal => self.min_read_index = index,
+            Task::Scan => pinned_objects.extend(self.objects.iter_range(..).map(|(id, _)| id)),
+            Task::Read(objects) => {
+                for &object in objects {
+                    self.objects.get_layout(object).ok_or(Rejection::ObjectMissing(object))?;
+                    pinned_objects.insert(object);
+                }
+            }
+            _ => {}
+        }
+        pinned_objects.iter().for_each(|&object| self.objects.add_reference(object));
+        self.sessions.insert(SessionId(index), Session { task: task.clone(), pinned_objects });
+        Ok(())
+    }
+
+    pub(super) fn close_session(
+        &mut self,
+        id: SessionId,
+        removed: &mut Vec<FileId>,
+    ) -> Result<(), Rejection> {
+        let session = self.sessions.remove(&id).ok_or(Rejection::SessionClosed(id))?;
+        self.objects.release_references(&session.pinned_objects, removed);
+        Ok(())
+    }
+}

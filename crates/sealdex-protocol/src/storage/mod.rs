@@ -1,0 +1,3 @@
+//! Stores and reads objects and segments on the servers.
+
+pub mod message;

@@ -1,0 +1,139 @@
+//! All key derivation.
+
+use std::fmt;
+
+use zeroize::{Zeroize, ZeroizeOnDrop};
+
+/// Version of the derivation below. It is an input of every derived key.
+const KEY_VERSION: u32 = 1;
+
+/// The secret from which every other key derives. Servers never receive it.
+#[derive(Clone, Debug)]
+pub struct MasterKey(SecretKey);
+
+impl MasterKey {
+    /// Generates a key with the system's random number generator.
+    pub fn generate() -> Self {
+        Self::from_bytes(generate_random_bytes())
+    }
+
+    /// Wraps stored key material.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(SecretKey(bytes))
+    }
+
+    /// Exposes the key material, for storage in a key file.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        self.0.as_bytes()
+    }
+}
+
+/// A 256-bit key that is wiped on drop and redacted in `Debug`.
+#[derive(Clone, Zeroize, ZeroizeOnDrop)]
+pub struct SecretKey([u8; 32]);
+
+impl SecretKey {
+    /// Exposes the key material.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+
+    fn hash_to_128_bits(&self, input: &[u8]) -> [u8; 16] {
+        *blake3::keyed_hash(&self.0, input).as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SecretKey(redacted)")
+    }
+}
+
+/// The one use of a derived key. The discriminants are part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Purpose {
+    /// Hashes document IDs, which selects shards and orders pages.
+    DocumentHash = 1,
+    /// Hashes keywords to fixed-size digests.
+    KeywordDigest = 2,
+    /// Turns an idempotency key into a request ID.
+    RequestId = 3,
+    /// Fingerprints the operations that were sent with an idempotency key.
+    RequestFingerprint = 4,
+    /// Encrypts updates in the log.
+    Update = 5,
+    /// Encrypts objects.
+    Object = 6,
+    /// Encrypts run descriptors.
+    RunDescriptor = 7,
+    /// Encrypts deletion deltas.
+    Deletions = 8,
+    /// Encrypts cluster settings.
+    Setting = 9,
+    /// Encrypts paging cursors.
+    Cursor = 10,
+    /// Encrypts backups.
+    Backup = 11,
+}
+
+/// The keyed hash of a document ID. Only the trusted side sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct DocumentHash(pub u128);
+
+/// The keyed hash of a normalized keyword. Only the trusted side sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KeywordDigest(pub [u8; 16]);
+
+/// The keys of one cluster.
+#[derive(Clone, Debug)]
+pub struct Keys {
+    master_key: MasterKey,
+    cluster_id: [u8; 16],
+    document_key: SecretKey,
+    keyword_key: SecretKey,
+}
+
+impl Keys {
+    /// Binds `master_key` to the cluster `cluster_id`.
+    pub fn new(master_key: &MasterKey, cluster_id: [u8; 16]) -> Self {
+        Self {
+            master_key: master_key.clone(),
+            cluster_id,
+            document_key: derive_key(master_key, &cluster_id, Purpose::DocumentHash, &[]),
+            keyword_key: derive_key(master_key, &cluster_id, Purpose::KeywordDigest, &[]),
+        }
+    }
+
+    /// Derives the key for `purpose` within `scope`: a segment ID, an object ID or a salt.
+    pub fn derive_key(&self, purpose: Purpose, scope: &[u8]) -> SecretKey {
+        derive_key(&self.master_key, &self.cluster_id, purpose, scope)
+    }
+
+    /// Hashes a document ID.
+    pub fn hash_document_id(&self, id: &[u8]) -> DocumentHash {
+        DocumentHash(u128::from_be_bytes(self.document_key.hash_to_128_bits(id)))
+    }
+
+    /// Hashes a normalized keyword.
+    pub fn digest_keyword(&self, keyword: &[u8]) -> KeywordDigest {
+        KeywordDigest(self.keyword_key.hash_to_128_bits(keyword))
+    }
+}
+
+/// Returns bytes from the system's random number generator.
+pub fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    aws_lc_rs::rand::fill(&mut bytes).expect("the system's random number generator failed");
+    bytes
+}
+
+fn derive_key(master: &MasterKey, cluster_id: &[u8], purpose: Purpose, scope: &[u8]) -> SecretKey {
+    let mut hasher = blake3::Hasher::new_keyed(master.as_bytes());
+    for field in [cluster_id, &KEY_VERSION.to_le_bytes(), scope, &[purpose as u8]] {
+        hasher.update(&(field.len() as u64).to_le_bytes()).update(field);
+    }
+    let key = SecretKey(hasher.finalize().into());
+    hasher.zeroize();
+    key
+}
