@@ -1,1 +1,18 @@
-//! The Sealdex index crate.
+//! Encrypted index segments as a server sees them.
+//!
+//! [`Segment`] answers requests as a pure function of an immutable file and holds no secret key.
+//! [`mod@format`] defines the file and message encodings, which the key-holding builder and reader
+//! in `sealdex-scheme` share. `docs/scheme.md` describes both.
+
+#[cfg(target_endian = "big")]
+compile_error!("the segment format treats an AES block as a little-endian u128");
+
+pub mod format;
+
+mod error;
+mod probe;
+mod scan;
+mod segment;
+
+pub use error::IndexError;
+pub use segment::Segment;

@@ -1,0 +1,75 @@
+//! Bit-packed integers, least significant bit first.
+
+/// The widest integer that [`read_bits`] and [`BitWriter`] accept.
+pub const MAX_WIDTH: u32 = 56;
+
+/// Returns the number of bits needed to store every value up to `maximum`.
+#[inline]
+pub const fn count_bits(maximum: u32) -> u32 {
+    u32::BITS - maximum.leading_zeros()
+}
+
+/// Returns the number of bytes that `count` integers of `width` bits occupy.
+#[inline]
+pub const fn get_packed_length(count: usize, width: u32) -> usize {
+    (count * width as usize).div_ceil(8)
+}
+
+/// Returns the lowest `width` bits of `value`.
+#[inline]
+pub const fn truncate_bits(value: u64, width: u32) -> u64 {
+    value & ((1 << width) - 1)
+}
+
+/// Reads `width` bits at `bit_offset`. Bits past the end of `bytes` are zero.
+#[inline]
+pub fn read_bits(bytes: &[u8], bit_offset: usize, width: u32) -> u64 {
+    truncate_bits(read_word(bytes, bit_offset / 8) >> (bit_offset % 8), width)
+}
+
+/// Reads 8 bytes at `offset`. Bytes past the end of `bytes` are zero.
+#[inline]
+pub fn read_word(bytes: &[u8], offset: usize) -> u64 {
+    let rest = bytes.get(offset..).unwrap_or_default();
+    match rest.first_chunk() {
+        Some(word) => u64::from_le_bytes(*word),
+        None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    }
+}
+
+/// Appends bit-packed integers to a buffer. Dropping it writes the last, zero-padded bytes.
+pub struct BitWriter<'a> {
+    output: &'a mut Vec<u8>,
+    pending: u64,
+    pending_bits: u32,
+}
+
+impl<'a> BitWriter<'a> {
+    /// Starts at the end of `output`.
+    #[inline]
+    pub fn new(output: &'a mut Vec<u8>) -> Self {
+        Self { output, pending: 0, pending_bits: 0 }
+    }
+
+    /// Appends the lowest `width` bits of `value`.
+    #[inline]
+    pub fn write_bits(&mut self, value: u64, width: u32) {
+        let value = truncate_bits(value, width);
+        self.pending |= value << self.pending_bits;
+        self.pending_bits += width;
+        if self.pending_bits >= 64 {
+            self.output.extend_from_slice(&self.pending.to_le_bytes());
+            self.pending_bits -= 64;
+            self.pending = value >> (width - self.pending_bits);
+        }
+    }
+}
+
+impl Drop for BitWriter<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        let length = self.output.len() + self.pending_bits.div_ceil(8) as usize;
+        self.output.extend_from_slice(&self.pending.to_le_bytes());
+        self.output.truncate(length);
+    }
+}

@@ -1,0 +1,87 @@
+//! AES-128 on batches of blocks: a keyed PRF for clients, and a fixed-key hash for both sides.
+
+use aes::cipher::consts::U16;
+use aes::cipher::{
+    Array, BlockCipherEncBackend, BlockCipherEncClosure, BlockCipherEncrypt, BlockSizeUser, KeyInit,
+};
+use aes::{Aes128Enc, Block};
+
+/// The number of blocks that the widest AES backend encrypts at once.
+pub const BATCH_BLOCKS: usize = 64;
+
+/// AES-128 with an expanded key, which is wiped on drop.
+pub struct BlockCipher(Aes128Enc);
+
+impl BlockCipher {
+    /// Expands `key`.
+    pub fn new(key: &[u8; 16]) -> Self {
+        Self(Aes128Enc::new(key.into()))
+    }
+
+    /// Encrypts each block in place.
+    pub fn encrypt_blocks(&self, blocks: &mut [u128]) {
+        let blocks = Block::cast_slice_from_core_mut(bytemuck::cast_slice_mut(blocks));
+        self.0.encrypt_with_backend(InlinedBatch(blocks));
+    }
+
+    /// Encrypts one block.
+    #[inline]
+    pub fn encrypt_block(&self, mut block: u128) -> u128 {
+        self.encrypt_blocks(std::slice::from_mut(&mut block));
+        block
+    }
+}
+
+/// The library's `encrypt_blocks` loop, forced inline so that it is compiled with the backend's
+/// CPU features. Otherwise each block of a short batch costs a call (`journal/search-kernels.md`).
+struct InlinedBatch<'a>(&'a mut [Block]);
+
+impl BlockSizeUser for InlinedBatch<'_> {
+    type BlockSize = U16;
+}
+
+impl BlockCipherEncClosure for InlinedBatch<'_> {
+    #[inline(always)]
+    fn call<B: BlockCipherEncBackend<BlockSize = U16>>(self, backend: &B) {
+        let (batches, remainder) = Array::slice_as_chunks_mut(self.0);
+        for batch in batches {
+            backend.encrypt_par_blocks(batch.into());
+        }
+        for block in remainder {
+            backend.encrypt_block(block.into());
+        }
+    }
+}
+
+/// The hash `H(x) = AES(x) ^ x` under a public key, the segment ID.
+///
+/// It lets a server expand a secret token into masks without a key schedule for each token.
+pub struct PublicHash(BlockCipher);
+
+impl PublicHash {
+    /// Creates the hash of the segment `segment_id`.
+    pub fn new(segment_id: &[u8; 16]) -> Self {
+        Self(BlockCipher::new(segment_id))
+    }
+
+    /// Sets `outputs[index]` to the hash of `get_input(index)`.
+    #[inline]
+    pub fn hash_blocks(&self, outputs: &mut [u128], get_input: impl Fn(usize) -> u128) {
+        outputs.iter_mut().enumerate().for_each(|(index, output)| *output = get_input(index));
+        self.0.encrypt_blocks(outputs);
+        outputs.iter_mut().enumerate().for_each(|(index, output)| *output ^= get_input(index));
+    }
+
+    /// Returns the hash of `input`.
+    #[inline]
+    pub fn hash_block(&self, input: u128) -> u128 {
+        self.0.encrypt_block(input) ^ input
+    }
+}
+
+/// XORs the start of `keystream` into `bytes`.
+#[inline]
+pub fn xor_keystream(bytes: &mut [u8], keystream: &[u128]) {
+    let keystream: &[u8] = bytemuck::cast_slice(keystream);
+    bytes.iter_mut().zip(keystream).for_each(|(byte, mask)| *byte ^= mask);
+}

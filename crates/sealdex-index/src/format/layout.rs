@@ -1,0 +1,137 @@
+//! The header of a segment file, and the offsets of its regions.
+
+use std::ops::Range;
+
+use super::bits::count_bits;
+use super::blocks::get_file_length;
+use super::list::DICTIONARY_CELL_BYTES;
+use super::table::HashTable;
+use super::wire::{take_array, take_u32};
+use crate::IndexError;
+
+/// The version of the file format, and of the requests and replies for such a file.
+pub const FORMAT_VERSION: u32 = 1;
+/// The stored size of a cross-tag. The index of its bucket adds up to 23 bits.
+pub const CROSS_TAG_BYTES: usize = 12;
+
+const MAGIC: [u8; 8] = *b"SDXSEGMT";
+pub(crate) const HEADER_BYTES: usize = 56;
+
+/// Everything that a segment stores in the clear.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Header {
+    /// The random ID from which the segment's keys derive.
+    pub segment_id: [u8; 16],
+    /// The padded document count.
+    pub slot_count: u32,
+    /// The padded number of keyword-document pairs.
+    pub pair_count: u32,
+    /// The size of the heap, which holds the posting lists and the pair lists.
+    pub heap_bytes: u32,
+    /// The size of an encrypted document ID.
+    pub id_cell_bytes: u32,
+    /// The number of cells in the lookup table.
+    pub lookup_cell_count: u32,
+    /// The size of a cell in the lookup table.
+    pub lookup_cell_bytes: u32,
+    /// The size of the encrypted summary.
+    pub summary_bytes: u32,
+}
+
+impl Header {
+    /// Returns the first bytes of the payload.
+    pub fn encode(&self) -> Vec<u8> {
+        let sizes = [
+            self.slot_count,
+            self.pair_count,
+            self.heap_bytes,
+            self.id_cell_bytes,
+            self.lookup_cell_count,
+            self.lookup_cell_bytes,
+            self.summary_bytes,
+        ]
+        .map(u32::to_le_bytes);
+        [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &self.segment_id, sizes.as_flattened()].concat()
+    }
+
+    pub(crate) fn decode(mut bytes: &[u8]) -> Result<Self, IndexError> {
+        let input = &mut bytes;
+        if take_array(input)? != MAGIC {
+            return Err(IndexError::Corrupt("the magic number is wrong"));
+        }
+        let version = take_u32(input)?;
+        if version != FORMAT_VERSION {
+            return Err(IndexError::UnsupportedVersion(version));
+        }
+        Ok(Self {
+            segment_id: take_array(input)?,
+            slot_count: take_u32(input)?,
+            pair_count: take_u32(input)?,
+            heap_bytes: take_u32(input)?,
+            id_cell_bytes: take_u32(input)?,
+            lookup_cell_count: take_u32(input)?,
+            lookup_cell_bytes: take_u32(input)?,
+            summary_bytes: take_u32(input)?,
+        })
+    }
+}
+
+/// An array of opaque cells that clients read by index.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CellArray {
+    /// The payload range of the array.
+    pub range: Range<usize>,
+    /// The number of cells.
+    pub cell_count: u32,
+    /// The size of a cell.
+    pub cell_bytes: usize,
+}
+
+/// The payload ranges of a segment's regions, in file order.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Layout {
+    /// The encrypted summary.
+    pub summary: Range<usize>,
+    /// Maps a list's label to its masked offset in the heap.
+    pub dictionary: HashTable,
+    /// Posting lists, pair lists and filler.
+    pub heap: Range<usize>,
+    /// The set of cross-tags.
+    pub cross_tags: HashTable,
+    /// Encrypted document IDs, by slot.
+    pub ids: CellArray,
+    /// The encrypted map from a document's hash to its ordinal and record location.
+    pub lookups: CellArray,
+    /// The width in bits of a posting and of a slot.
+    pub slot_bits: u32,
+}
+
+impl Layout {
+    /// Computes the layout that `header` describes.
+    pub fn new(header: &Header) -> Self {
+        let create_array = |start: usize, cell_count: u32, cell_bytes: u32| {
+            let cell_bytes = cell_bytes as usize;
+            let end = start.saturating_add(cell_count as usize * cell_bytes);
+            CellArray { range: start..end, cell_count, cell_bytes }
+        };
+        let summary = HEADER_BYTES..HEADER_BYTES + header.summary_bytes as usize;
+        let dictionary = HashTable::new(summary.end, header.pair_count, DICTIONARY_CELL_BYTES);
+        let heap = dictionary.cells.end..dictionary.cells.end + header.heap_bytes as usize;
+        let cross_tags = HashTable::new(heap.end, header.pair_count, CROSS_TAG_BYTES);
+        let ids = create_array(cross_tags.cells.end, header.slot_count, header.id_cell_bytes);
+        let lookups =
+            create_array(ids.range.end, header.lookup_cell_count, header.lookup_cell_bytes);
+        let slot_bits = count_bits(header.slot_count);
+        Self { summary, dictionary, heap, cross_tags, ids, lookups, slot_bits }
+    }
+
+    /// Returns the size of the payload.
+    pub fn get_payload_length(&self) -> usize {
+        self.lookups.range.end
+    }
+
+    /// Returns the size of the file, checksums included.
+    pub fn get_file_length(&self) -> usize {
+        get_file_length(self.get_payload_length())
+    }
+}

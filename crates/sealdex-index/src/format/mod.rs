@@ -1,0 +1,10 @@
+//! The encodings of a segment file and of its requests and replies.
+
+pub mod bits;
+pub mod blocks;
+pub mod cipher;
+pub mod layout;
+pub mod list;
+pub mod positions;
+pub mod table;
+pub mod wire;

@@ -1,0 +1,108 @@
+//! The primitives of requests and replies. `docs/scheme.md` gives the grammar.
+//!
+//! Each request starts with an [`opcode`]. Requests and replies are self-delimiting, so any number
+//! of them can be concatenated. Their version is that of the segment that they address.
+
+/// The first byte of a request.
+pub mod opcode {
+    /// Returns the encrypted summary.
+    pub const SUMMARY: u8 = 1;
+    /// Filters a posting list through pair lists.
+    pub const SCAN: u8 = 2;
+    /// Tests cross-tags, and returns the encrypted IDs of the candidates that have them all.
+    pub const PROBE: u8 = 3;
+    /// Returns cells of the ID table.
+    pub const READ_IDS: u8 = 4;
+    /// Returns cells of the lookup table.
+    pub const READ_LOOKUPS: u8 = 5;
+}
+
+/// The role of a pair token in a scan.
+pub mod role {
+    /// Starts a clause that a position must satisfy.
+    pub const REQUIRED: u8 = 0;
+    /// Adds an alternative to the preceding clause.
+    pub const ALTERNATIVE: u8 = 1;
+    /// Starts a clause that a position must not satisfy.
+    pub const EXCLUDED: u8 = 2;
+}
+
+/// The bits of the flag byte of a probe.
+pub mod probe_flag {
+    /// Each candidate ends with a masked slot.
+    pub const HAS_SLOTS: u8 = 1;
+    /// An 8-byte nonce follows the counts. Without it the nonce is 0.
+    pub const HAS_NONCE: u8 = 2;
+}
+
+/// The most clauses in one scan: its reply reports the applied clauses in a `u32` mask.
+pub const MAX_SCAN_CLAUSES: usize = 32;
+
+/// Returns how many bits of each cross-tag's cell a probe of `term_count` terms sends.
+///
+/// With a single term every false hit costs a reply entry. With many terms, ambiguous prefixes
+/// multiply the combinations that the server must try. Both call for a longer prefix.
+#[inline]
+pub fn count_prefix_bits(term_count: usize) -> u32 {
+    match term_count {
+        1 => 11,
+        2..=4 => 8,
+        _ => 16,
+    }
+}
+
+/// Splits the hash of a candidate's cross-tags into the confirmation and the mask of its slot.
+#[inline]
+pub fn split_probe_hash(hash: u128) -> (u64, u64) {
+    (hash as u64, (hash >> 64) as u64)
+}
+
+/// A request or reply that violates the grammar. The payload names the violation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct MalformedMessage(pub &'static str);
+
+const TRUNCATED: MalformedMessage = MalformedMessage("the message is truncated");
+
+/// Removes and returns the first `length` bytes of `input`.
+#[inline]
+pub fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], MalformedMessage> {
+    input.split_off(..length).ok_or(TRUNCATED)
+}
+
+/// Removes and returns the first `N` bytes of `input`.
+#[inline]
+pub fn take_array<const N: usize>(input: &mut &[u8]) -> Result<[u8; N], MalformedMessage> {
+    let (array, rest) = input.split_first_chunk().ok_or(TRUNCATED)?;
+    *input = rest;
+    Ok(*array)
+}
+
+pub(crate) fn take_u32(input: &mut &[u8]) -> Result<u32, MalformedMessage> {
+    take_array(input).map(u32::from_le_bytes)
+}
+
+/// Removes and returns the LEB128 integer at the start of `input`.
+#[inline]
+pub fn take_varint(input: &mut &[u8]) -> Result<u32, MalformedMessage> {
+    const OVERFLOW: MalformedMessage = MalformedMessage("a varint exceeds 32 bits");
+    let mut value = 0;
+    for shift in [0, 7, 14, 21, 28] {
+        let [byte] = take_array(input)?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return u32::try_from(value).map_err(|_| OVERFLOW);
+        }
+    }
+    Err(OVERFLOW)
+}
+
+/// Appends `value` as a LEB128 integer.
+#[inline]
+pub fn write_varint(mut value: u32, output: &mut Vec<u8>) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}

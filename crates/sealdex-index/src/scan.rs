@@ -1,0 +1,214 @@
+//! Round 1 on the server: filters the s-term's posting list through the pair lists that exist.
+
+use std::ops::Range;
+
+use crate::IndexError;
+use crate::format::bits::{BitWriter, get_packed_length, read_bits};
+use crate::format::list::{
+    MAX_HEADER_BYTES, decode_dictionary_cell, decode_header, get_header_length, mask_positions,
+};
+use crate::format::positions::PositionCodec;
+use crate::format::table::get_bucket;
+use crate::format::wire::{
+    MAX_SCAN_CLAUSES, MalformedMessage, role, take_array, take_varint, write_varint,
+};
+use crate::segment::SegmentView;
+
+const INVALID_PAIR_LIST: IndexError =
+    IndexError::MalformedRequest(MalformedMessage("a pair token belongs to another posting list"));
+/// The number of postings that are prefetched ahead of the one being copied.
+const PREFETCH_DISTANCE: usize = 16;
+
+/// A list in the heap.
+#[derive(Clone, Copy)]
+struct List {
+    entry_count: u32,
+    /// The payload offset of the first byte after the header.
+    offset: usize,
+}
+
+/// A token, and the progress of its dictionary lookup.
+struct Term {
+    token: u128,
+    role: u8,
+    bucket: Range<usize>,
+    list: Option<List>,
+}
+
+/// Evaluates scan requests. The fields are buffers that are reused between requests.
+#[derive(Default)]
+pub(crate) struct ScanEvaluator {
+    /// The s-term, then the x-terms.
+    terms: Vec<Term>,
+    /// The label and the header mask of each term.
+    masks: Vec<[u128; 2]>,
+    /// The term index and the payload offset of each dictionary cell with a matching fingerprint.
+    headers: Vec<(usize, usize)>,
+    survivors: Vec<u64>,
+    clause: Vec<u64>,
+    pair_list: Vec<u8>,
+    keystream: Vec<u128>,
+    positions: Vec<u32>,
+}
+
+impl ScanEvaluator {
+    pub fn evaluate(
+        &mut self,
+        view: &mut SegmentView,
+        request: &mut &[u8],
+        reply: &mut Vec<u8>,
+    ) -> Result<(), IndexError> {
+        self.parse_terms(request)?;
+        self.find_lists(view)?;
+        let Some(postings) = self.terms[0].list else {
+            write_varint(0, reply);
+            return Ok(());
+        };
+        let applied_clauses = self.apply_clauses(view, postings.entry_count)?;
+        write_varint(postings.entry_count, reply);
+        write_varint(applied_clauses, reply);
+        if applied_clauses != 0 {
+            return self.write_survivors(view, postings, reply);
+        }
+        let length = get_packed_length(postings.entry_count as usize, view.layout.slot_bits);
+        reply.extend_from_slice(view.file.read_bytes(postings.offset, length)?);
+        Ok(())
+    }
+
+    fn parse_terms(&mut self, request: &mut &[u8]) -> Result<(), MalformedMessage> {
+        let create_term = |role, token| Term {
+            token: u128::from_le_bytes(token),
+            role,
+            bucket: 0..0,
+            list: None,
+        };
+        self.terms.clear();
+        self.terms.push(create_term(role::REQUIRED, take_array(request)?));
+        let mut clause_count = 0;
+        for _ in 0..take_varint(request)? {
+            let [role, token @ ..] = take_array::<17>(request)?;
+            match role {
+                role::REQUIRED | role::EXCLUDED if clause_count < MAX_SCAN_CLAUSES => {
+                    clause_count += 1;
+                }
+                role::ALTERNATIVE if clause_count > 0 => {}
+                _ => return Err(MalformedMessage("a scan has an invalid role or over 32 clauses")),
+            }
+            self.terms.push(create_term(role, token));
+        }
+        Ok(())
+    }
+
+    /// Looks up all tokens in lockstep, so that their cache misses overlap.
+    fn find_lists(&mut self, view: &mut SegmentView) -> Result<(), IndexError> {
+        let Self { terms, masks, headers, .. } = self;
+        let (file, dictionary) = (&mut view.file, &view.layout.dictionary);
+        masks.resize(terms.len(), [0; 2]);
+        view.hash.hash_blocks(masks.as_flattened_mut(), |index| {
+            terms[index / 2].token ^ (index % 2) as u128
+        });
+        for &[label, _] in masks.iter() {
+            dictionary.prefetch_directory(file, get_bucket(label, dictionary.bucket_bits));
+        }
+        for (term, &[label, _]) in terms.iter_mut().zip(masks.iter()) {
+            term.bucket =
+                dictionary.locate_bucket(file, get_bucket(label, dictionary.bucket_bits))?;
+        }
+        headers.clear();
+        for (index, (term, &[label, _])) in terms.iter().zip(masks.iter()).enumerate() {
+            let cells = file.read_bytes(term.bucket.start, term.bucket.len())?.as_chunks().0;
+            let offsets = cells.iter().filter_map(|cell| decode_dictionary_cell(label, cell));
+            headers.extend(offsets.map(|offset| (index, view.layout.heap.start + offset)));
+        }
+        for &(_, offset) in headers.iter() {
+            file.prefetch_bytes(offset, 128);
+        }
+        for &(index, offset) in headers.iter() {
+            let [_, header_mask] = masks[index];
+            let header = file.read_bytes(offset, MAX_HEADER_BYTES)?;
+            if let Some(entry_count) = decode_header(header, header_mask) {
+                let offset = offset + get_header_length(entry_count);
+                terms[index].list = Some(List { entry_count, offset });
+            }
+        }
+        Ok(())
+    }
+
+    /// Computes `survivors` from the clauses whose pair lists all exist, and returns their mask.
+    fn apply_clauses(
+        &mut self,
+        view: &mut SegmentView,
+        list_length: u32,
+    ) -> Result<u32, IndexError> {
+        let Self { terms, survivors, clause, pair_list, keystream, .. } = self;
+        let mut applied_clauses = 0;
+        let clauses = terms[1..].chunk_by(|_, next| next.role == role::ALTERNATIVE);
+        for (clause_index, alternatives) in clauses.enumerate() {
+            if alternatives.iter().any(|term| term.list.is_none()) {
+                continue;
+            }
+            if applied_clauses == 0 {
+                survivors.clear();
+                survivors.resize(list_length as usize / 64, u64::MAX);
+                survivors.push((1 << (list_length % 64)) - 1);
+            }
+            applied_clauses |= 1 << clause_index;
+            clause.clear();
+            clause.resize(survivors.len(), 0);
+            for term in alternatives {
+                let Some(list) = term.list else { continue };
+                let codec =
+                    PositionCodec::new(list.entry_count, list_length).ok_or(INVALID_PAIR_LIST)?;
+                view.file
+                    .read_bytes(list.offset, codec.get_encoded_length())?
+                    .clone_into(pair_list);
+                mask_positions(view.hash, term.token, pair_list, keystream);
+                // Padding keeps the decoder on its whole-word path.
+                pair_list.extend_from_slice(&[0; 8]);
+                if !codec.add_to_bitmap(pair_list, clause) {
+                    return Err(INVALID_PAIR_LIST);
+                }
+            }
+            let inversion = if alternatives[0].role == role::EXCLUDED { u64::MAX } else { 0 };
+            survivors.iter_mut().zip(&*clause).for_each(|(word, mask)| *word &= mask ^ inversion);
+        }
+        Ok(applied_clauses)
+    }
+
+    /// Appends the number of survivors, their positions and their encrypted postings.
+    fn write_survivors(
+        &mut self,
+        view: &mut SegmentView,
+        postings: List,
+        reply: &mut Vec<u8>,
+    ) -> Result<(), IndexError> {
+        let positions = &mut self.positions;
+        positions.clear();
+        for (index, mut word) in self.survivors.iter().copied().enumerate() {
+            while word != 0 {
+                positions.push(64 * index as u32 + word.trailing_zeros());
+                word &= word - 1;
+            }
+        }
+        write_varint(positions.len() as u32, reply);
+        PositionCodec::new(positions.len() as u32, postings.entry_count)
+            .ok_or(INVALID_PAIR_LIST)?
+            .encode_positions(positions, reply);
+
+        let width = view.layout.slot_bits;
+        let get_bit_offset = |position: u32| position as usize * width as usize;
+        let get_offset = |position: u32| postings.offset + get_bit_offset(position) / 8;
+        for &position in positions.iter().take(PREFETCH_DISTANCE) {
+            view.file.prefetch_bytes(get_offset(position), 8);
+        }
+        let mut writer = BitWriter::new(reply);
+        for (index, &position) in positions.iter().enumerate() {
+            if let Some(&later) = positions.get(index + PREFETCH_DISTANCE) {
+                view.file.prefetch_bytes(get_offset(later), 8);
+            }
+            let bytes = view.file.read_bytes(get_offset(position), 8)?;
+            writer.write_bits(read_bits(bytes, get_bit_offset(position) % 8, width), width);
+        }
+        Ok(())
+    }
+}
