@@ -7,9 +7,15 @@
 //! assert_eq!(extract_words("“Non-compete.”"), ["non-compete", "non", "compete"]);
 //! ```
 
+#[cfg(feature = "extract")]
+mod extract;
 mod normalize;
 pub mod query;
 mod tokenizer;
 
+#[cfg(feature = "extract")]
+pub use extract::{
+    ExtractOptions, Extraction, WORKER_SUBCOMMAND, extract_file, run_extraction_worker,
+};
 pub use normalize::normalize_keyword;
 pub use tokenizer::{MAX_WORD_BYTES, TOKENIZER_VERSION, extract_words};

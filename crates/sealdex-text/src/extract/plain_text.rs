@@ -1,0 +1,65 @@
+//! Decodes plain text in constant memory.
+
+use std::borrow::Cow;
+use std::io::{self, BufRead, BufReader, Read};
+
+use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
+use encoding_rs::{UTF_16BE, UTF_16LE};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+
+use super::{ExtractError, TextSink};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+const DETECTION_BYTES: usize = 16 << 10;
+
+pub(super) fn extract_text(input: impl Read, sink: &mut dyn TextSink) -> Result<(), ExtractError> {
+    let mut reader = transcode_utf16(input)?;
+    let mut chunk = Vec::new();
+    while reader.by_ref().take(CHUNK_BYTES).read_to_end(&mut chunk)? as u64 == CHUNK_BYTES {
+        // The last word may continue in the next chunk, so it stays in the buffer.
+        let end = (chunk.iter().rposition(u8::is_ascii_whitespace))
+            .or_else(|| chunk.iter().rposition(u8::is_ascii_punctuation))
+            .map_or(chunk.len(), |index| index + 1);
+        sink.add_text(&decode_chunk(&chunk[..end]))?;
+        chunk.drain(..end);
+    }
+    sink.add_text(&decode_chunk(&chunk))
+}
+
+/// Decodes a file that is already in memory.
+pub(super) fn decode_file(bytes: &[u8]) -> io::Result<String> {
+    let mut transcoded = Vec::new();
+    transcode_utf16(bytes)?.read_to_end(&mut transcoded)?;
+    Ok(decode_chunk(&transcoded).into_owned())
+}
+
+/// Converts UTF-16 to UTF-8 and drops a byte order mark. Other bytes pass unchanged.
+fn transcode_utf16(input: impl Read) -> io::Result<impl Read> {
+    let mut input = BufReader::new(input);
+    let unmarked_encoding = match input.fill_buf()? {
+        [1..=255, 0, 1..=255, 0, ..] => Some(UTF_16LE),
+        [0, 1..=255, 0, 1..=255, ..] => Some(UTF_16BE),
+        _ => None,
+    };
+    let mut builder = DecodeReaderBytesBuilder::new();
+    Ok(builder.encoding(unmarked_encoding).utf8_passthru(true).strip_bom(true).build(input))
+}
+
+/// Decodes lines as UTF-8 where they are valid, and otherwise in the detected legacy encoding.
+fn decode_chunk(bytes: &[u8]) -> Cow<'_, str> {
+    if let Ok(text) = str::from_utf8(bytes) {
+        return Cow::Borrowed(text);
+    }
+    let lines = bytes.split_inclusive(|&byte| byte == b'\n');
+    let legacy_lines = lines.clone().filter(|line| str::from_utf8(line).is_err());
+    let sample: Vec<u8> = legacy_lines.flatten().take(DETECTION_BYTES).copied().collect();
+    let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
+    detector.feed(&sample, false);
+    // A Western domain resolves ties in favor of Windows-1252: see journal/file-extraction.md.
+    let encoding = detector.guess(Some(b"fr"), Utf8Detection::Deny);
+    let decode_line = |line| match str::from_utf8(line) {
+        Ok(text) => Cow::Borrowed(text),
+        Err(_) => encoding.decode_without_bom_handling(line).0,
+    };
+    Cow::Owned(lines.map(decode_line).collect())
+}
