@@ -1,0 +1,12 @@
+//! Fault injection and history checking for Sealdex clusters of real processes.
+//!
+//! A [`workload`] sends requests to gateways and records a [`history`], which the [`checker`] tests
+//! against the product's promises. See `docs/testing.md`.
+
+pub mod checker;
+pub mod gateway_client;
+pub mod history;
+pub mod model;
+pub mod report;
+pub mod retry;
+pub mod workload;

@@ -1,0 +1,67 @@
+//! The command line of the fault harness. It exits with status 1 if a promise was broken.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::{Args, Parser};
+use sealdex_faults::gateway_client::GatewayClient;
+use sealdex_faults::history::{read_history, write_history};
+use sealdex_faults::report::Report;
+use sealdex_faults::workload::{Workload, WorkloadOptions};
+
+/// Checks that a Sealdex cluster keeps its promises while it is failing
+#[derive(Parser)]
+enum Command {
+    /// Run clients and the checker against running gateways; inject no faults
+    Clients(ClientsArguments),
+    /// Check a saved history
+    Check { history_file: PathBuf },
+}
+
+#[derive(Args)]
+struct ClientsArguments {
+    /// Gateway URLs, comma-separated
+    #[arg(long = "url", env = "SEALDEX_URL", value_delimiter = ',', required = true)]
+    urls: Vec<String>,
+    /// An API key with admin scope
+    #[arg(long, env = "SEALDEX_API_KEY", hide_env_values = true)]
+    api_key: String,
+    /// PEM certificate of the authority that signed the gateways' HTTPS certificates
+    #[arg(long, env = "SEALDEX_CA_FILE")]
+    ca_file: Option<PathBuf>,
+    /// Seconds of load. Afterwards every gateway must serve, and every document is read back
+    #[arg(long = "duration", default_value_t = 60)]
+    duration_seconds: u64,
+    /// Where to save the history
+    #[arg(long)]
+    history_file: Option<PathBuf>,
+    #[command(flatten)]
+    workload: WorkloadOptions,
+}
+
+async fn run_clients(arguments: ClientsArguments) -> Result<Report> {
+    let gateways = arguments
+        .urls
+        .iter()
+        .map(|url| GatewayClient::new(url, &arguments.api_key, arguments.ca_file.as_deref()));
+    let workload = Workload::start(gateways.collect::<Result<_>>()?, &arguments.workload).await?;
+    eprintln!("documents imported; clients run for {} s", arguments.duration_seconds);
+    tokio::time::sleep(Duration::from_secs(arguments.duration_seconds)).await;
+    let (history, liveness) = workload.finish().await;
+    if let Some(path) = &arguments.history_file {
+        write_history(path, &history)?;
+    }
+    Ok(Report::new(&history, liveness))
+}
+
+#[tokio::main]
+async fn main() -> Result<ExitCode> {
+    let report = match Command::parse() {
+        Command::Clients(arguments) => run_clients(arguments).await?,
+        Command::Check { history_file } => Report::new(&read_history(&history_file)?, Ok(())),
+    };
+    println!("{report}");
+    Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

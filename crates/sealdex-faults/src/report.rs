@@ -1,0 +1,104 @@
+//! The verdict and statistics of one run.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::checker::{Violation, ViolationKind, check_history};
+use crate::history::{Operation, Outcome, RequestKind};
+
+const PRINTED_VIOLATION_COUNT: usize = 10;
+const PRINTED_ERROR_COUNT: usize = 12;
+
+/// The result of checking one history.
+#[derive(Debug, Default)]
+pub struct Report {
+    /// Every broken promise. Empty if the run passed.
+    pub violations: Vec<Violation>,
+    /// The number of injected faults, by name.
+    pub fault_counts: BTreeMap<String, usize>,
+    /// Each fault that this machine cannot inject, with the reason.
+    pub skipped_faults: Vec<String>,
+    /// Successful, refused and unknown requests of each kind.
+    request_counts: BTreeMap<RequestKind, [usize; 3]>,
+    /// Error messages without their digits, so that similar ones are counted together.
+    error_counts: BTreeMap<String, usize>,
+}
+
+impl Report {
+    /// Checks `history`. An error in `liveness` is one more violation.
+    pub fn new(history: &[Operation], liveness: anyhow::Result<()>) -> Self {
+        let mut report = Self { violations: check_history(history), ..Self::default() };
+        report.add_violations(
+            ViolationKind::Liveness,
+            liveness.err().map(|error| format!("{error:#}")),
+        );
+        for operation in
+            history.iter().filter(|operation| operation.kind != RequestKind::PageSequence)
+        {
+            report.request_counts.entry(operation.kind).or_default()[operation.outcome as usize] +=
+                1;
+            if let Some(error) = &operation.error {
+                let pattern = error
+                    .split_inclusive(|character: char| !character.is_alphanumeric())
+                    .enumerate();
+                let pattern =
+                    pattern.filter(|(index, word)| *index == 0 || !word.contains(char::is_numeric));
+                *report.error_counts.entry(pattern.map(|(_, word)| word).collect()).or_default() +=
+                    1;
+            }
+        }
+        report
+    }
+
+    /// Adds a violation of `kind` for each of `descriptions`.
+    pub fn add_violations(
+        &mut self,
+        kind: ViolationKind,
+        descriptions: impl IntoIterator<Item = String>,
+    ) {
+        self.violations
+            .extend(descriptions.into_iter().map(|description| Violation { kind, description }));
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "{:<12}{:>10}{:>10}{:>10}",
+            "request", "succeeded", "refused", "unknown"
+        )?;
+        for (kind, [succeeded, refused, unknown]) in &self.request_counts {
+            writeln!(
+                formatter,
+                "{:<12}{succeeded:>10}{refused:>10}{unknown:>10}",
+                format!("{kind:?}")
+            )?;
+        }
+        let mut errors =
+            Vec::from_iter(self.error_counts.iter().map(|(message, count)| (count, message)));
+        errors.sort();
+        for (count, message) in errors.iter().rev().take(PRINTED_ERROR_COUNT) {
+            writeln!(formatter, "error, {count} times: {message}")?;
+        }
+        for (name, count) in &self.fault_counts {
+            writeln!(formatter, "fault {name}: {count}")?;
+        }
+        for reason in &self.skipped_faults {
+            writeln!(formatter, "SKIPPED {reason}")?;
+        }
+        for violation in self.violations.iter().rev().take(PRINTED_VIOLATION_COUNT) {
+            writeln!(formatter, "VIOLATION {violation}")?;
+        }
+        write!(
+            formatter,
+            "{} successful operations checked, {} faults injected, {} violations",
+            self.request_counts
+                .values()
+                .map(|counts| counts[Outcome::Succeeded as usize])
+                .sum::<usize>(),
+            self.fault_counts.values().sum::<usize>(),
+            self.violations.len(),
+        )
+    }
+}

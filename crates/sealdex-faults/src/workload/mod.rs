@@ -1,0 +1,230 @@
+//! Concurrent clients that send seeded requests to several gateways and record the history.
+
+mod reads;
+mod updates;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::MissedTickBehavior;
+use tokio_util::sync::CancellationToken;
+
+use crate::gateway_client::{GatewayClient, RequestError};
+use crate::history::{Operation, Outcome, RequestKind};
+use crate::model::{Filter, GROUP_SIZE, Namespace};
+use crate::retry::retry_until_success;
+
+/// Updates of one group that are in flight or of unknown outcome. The checker tries their orders.
+const MAX_UNRESOLVED_UPDATES: usize = 4;
+/// Keeps a client of a dead gateway from filling the history with errors.
+const ERROR_BACKOFF: Duration = Duration::from_millis(100);
+
+/// The size and pace of a workload.
+#[derive(Clone, Debug, clap::Args)]
+pub struct WorkloadOptions {
+    /// Seed of every random choice
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Concurrent clients, spread over the gateways
+    #[arg(long = "clients", default_value_t = 24)]
+    pub client_count: usize,
+    /// Groups of 32 documents
+    #[arg(long = "groups", default_value_t = 256)]
+    pub group_count: usize,
+    /// Upper bound on operations per second, of all clients together
+    #[arg(long = "rate", default_value_t = 1000)]
+    pub max_rate: u32,
+}
+
+/// What all clients share.
+struct Context {
+    options: WorkloadOptions,
+    namespace: Namespace,
+    gateways: Vec<GatewayClient>,
+    update_permits: Vec<Semaphore>,
+    next_sequence: AtomicU32,
+    start_time: Instant,
+    history: Mutex<Vec<Operation>>,
+}
+
+impl Context {
+    fn begin_operation(&self, kind: RequestKind, gateway: usize) -> Operation {
+        let (start_micros, outcome) =
+            (self.start_time.elapsed().as_micros() as u64, Outcome::Succeeded);
+        Operation {
+            kind,
+            gateway,
+            start_micros,
+            end_micros: 0,
+            outcome,
+            error: None,
+            defect: None,
+            accesses: vec![],
+        }
+    }
+
+    /// Adds `operation` to the history with the outcome of `result`, and returns `result`.
+    fn record_operation<T>(
+        &self,
+        mut operation: Operation,
+        result: Result<T, RequestError>,
+    ) -> Result<T, RequestError> {
+        operation.end_micros = self.start_time.elapsed().as_micros() as u64;
+        if let Err(error) = &result {
+            operation.outcome = error.outcome;
+            operation.error = Some(error.message.clone());
+            if matches!(error.status, Some(400..=407 | 409..=428)) {
+                operation.defect = Some("a valid request was rejected as invalid".into());
+            }
+        }
+        self.history.lock().push(operation);
+        result
+    }
+
+    /// Favours low indexes: those groups see races, and the others age into merged segments.
+    fn choose_group(&self, generator: &mut SmallRng) -> usize {
+        (generator.random::<f64>().powi(3) * self.options.group_count as f64) as usize
+    }
+
+    /// Each client has one gateway, so that a stalled gateway does not take the load off the others.
+    async fn run_client(&self, gateway: usize, mut generator: SmallRng, stop: CancellationToken) {
+        let period = Duration::from_secs(self.options.client_count as u64) / self.options.max_rate;
+        let mut ticker = tokio::time::interval(period);
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut replay_candidate = None;
+        while stop.run_until_cancelled(ticker.tick()).await.is_some() {
+            let result = match generator.random_range(0..10_000) {
+                0 => self.compact_index(gateway).await,
+                1..8 => self.import_random_documents(gateway, &mut generator).await,
+                8..3500 => {
+                    self.send_random_update(gateway, &mut generator, &mut replay_candidate).await
+                }
+                _ => self.send_random_read(gateway, &mut generator).await,
+            };
+            if result.is_err() {
+                tokio::time::sleep(ERROR_BACKOFF).await;
+            }
+        }
+    }
+
+    async fn read_group(&self, group: usize) -> Result<()> {
+        let gateway = group % self.gateways.len();
+        self.search_documents(gateway, Some(group), Filter::default()).await?;
+        for document in 0..GROUP_SIZE {
+            self.get_document(RequestKind::Get, gateway, group, document).await?;
+            self.get_document(RequestKind::GetContent, gateway, group, document).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Running clients and their history.
+pub struct Workload {
+    context: Arc<Context>,
+    clients: JoinSet<()>,
+    stop: CancellationToken,
+}
+
+impl Workload {
+    /// Imports every document under a fresh namespace, then starts the clients.
+    pub async fn start(gateways: Vec<GatewayClient>, options: &WorkloadOptions) -> Result<Self> {
+        ensure!(
+            ![gateways.len(), options.client_count, options.group_count, options.max_rate as usize]
+                .contains(&0),
+            "gateways, clients, groups and rate must each be at least 1"
+        );
+        let context = Arc::new(Context {
+            options: options.clone(),
+            namespace: Namespace::new(rand::random::<u32>().into()),
+            gateways,
+            update_permits: (0..options.group_count)
+                .map(|_| Semaphore::new(MAX_UNRESOLVED_UPDATES))
+                .collect(),
+            next_sequence: AtomicU32::new(1),
+            start_time: Instant::now(),
+            history: Mutex::default(),
+        });
+        context.import_all_documents().await?;
+
+        let mut generator = SmallRng::seed_from_u64(options.seed);
+        let (mut clients, stop) = (JoinSet::new(), CancellationToken::new());
+        for index in 0..options.client_count {
+            let (context, generator, stop) =
+                (context.clone(), SmallRng::from_rng(&mut generator), stop.clone());
+            clients.spawn(async move {
+                context.run_client(index % context.gateways.len(), generator, stop).await
+            });
+        }
+        Ok(Self { context, clients, stop })
+    }
+
+    /// Returns time zero of the history.
+    pub fn get_start_time(&self) -> Instant {
+        self.context.start_time
+    }
+
+    /// Waits until `count` updates and `count` searches that start from now have succeeded on every gateway.
+    pub async fn wait_for_progress(&self, count: usize) -> Result<()> {
+        let first_index = self.context.history.lock().len();
+        let start_micros = self.context.start_time.elapsed().as_micros() as u64;
+        retry_until_success("updates and searches on every gateway", || async {
+            let history = self.context.history.lock();
+            for gateway in 0..self.context.gateways.len() {
+                for kind in [RequestKind::Put, RequestKind::Search] {
+                    let mut attempts = history[first_index..].iter().filter(|operation| {
+                        operation.gateway == gateway
+                            && operation.kind == kind
+                            && operation.start_micros > start_micros
+                    });
+                    let succeeded = attempts
+                        .clone()
+                        .filter(|operation| operation.outcome == Outcome::Succeeded)
+                        .count();
+                    let error = attempts.next_back().and_then(|operation| operation.error.as_ref());
+                    ensure!(
+                        succeeded >= count,
+                        "{succeeded} of {count} {kind:?} on gateway {gateway}; last error {error:?}"
+                    );
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Stops the clients and reads everything back. Returns the history, and an error if the cluster is not live.
+    pub async fn finish(mut self) -> (Vec<Operation>, Result<()>) {
+        let mut liveness = self.wait_for_progress(1).await;
+        self.stop.cancel();
+        std::mem::take(&mut self.clients).join_all().await;
+        if liveness.is_ok() {
+            liveness = self.read_all_documents().await;
+        }
+        (std::mem::take(&mut self.context.history.lock()), liveness)
+    }
+
+    /// Records a search of everything on each gateway, and a get of every document and content.
+    pub async fn read_all_documents(&self) -> Result<()> {
+        let context = &self.context;
+        for gateway in 0..context.gateways.len() {
+            let search =
+                || async { Ok(context.search_documents(gateway, None, Filter::default()).await?) };
+            retry_until_success("a search of all documents", search).await?;
+        }
+        stream::iter(0..context.options.group_count)
+            .map(|group| {
+                retry_until_success("a read of every document", move || context.read_group(group))
+            })
+            .buffer_unordered(context.options.client_count)
+            .try_collect()
+            .await
+    }
+}
