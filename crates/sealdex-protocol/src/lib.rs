@@ -10,5 +10,7 @@ pub mod membership;
 pub mod message;
 pub mod state;
 pub mod storage;
+pub mod tls;
+pub mod transport;
 
 pub use ids::{ClusterId, ObjectId, RunId, SegmentId, ServerAddress, ServerId, SessionId, Shard};

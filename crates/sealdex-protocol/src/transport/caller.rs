@@ -54,7 +54,8 @@ impl Caller {
     ) -> io::Result<(Self, CallerTask)> {
         let addresses: Vec<_> = tokio::net::lookup_host(&server.address).await?.collect();
         let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&*addresses)).await??;
-        let handshake = connector.connect(get_server_name(server.number), configure_socket(socket)?);
+        let handshake =
+            connector.connect(get_server_name(server.number), configure_socket(socket)?);
         let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         stream.write_u8(lane as u8).await?;
         let (sender, queue) = mpsc::unbounded_channel();

@@ -69,7 +69,8 @@ impl Connections {
     ) -> Result<Response, CallError> {
         let mut is_queued = false;
         let exchange = async {
-            let result_receiver = self.get_caller(server, lane).await?.send_request(request).await?;
+            let result_receiver =
+                self.get_caller(server, lane).await?.send_request(request).await?;
             is_queued = true;
             let result = result_receiver.await;
             result.map_err(|_| CallError::Disconnected("the connection closed".into()))?

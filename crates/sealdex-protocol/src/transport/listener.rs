@@ -89,7 +89,10 @@ impl TaskGroup {
     }
 }
 
-async fn accept_peer(socket: TcpStream, acceptor: TlsAcceptor) -> io::Result<(Channel, Role, Lane)> {
+async fn accept_peer(
+    socket: TcpStream,
+    acceptor: TlsAcceptor,
+) -> io::Result<(Channel, Role, Lane)> {
     let mut stream = acceptor.accept(configure_socket(socket)?).await?;
     let certificates = stream.get_ref().1.peer_certificates();
     let role = certificates.and_then(|chain| parse_role(chain.first()?));
