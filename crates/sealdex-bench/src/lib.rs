@@ -1,3 +1,35 @@
 //! Seeded workloads and an answer-checking load generator for Sealdex.
+//!
+//! [`run_bench`] implements `sealdex bench`. `docs/benchmarking.md` describes the method.
 
+mod arguments;
+mod check;
+mod error;
+mod http;
+mod load;
+mod report;
+mod requests;
+mod run;
+mod state;
+mod status;
 pub mod workload;
+
+pub use arguments::BenchArguments;
+use arguments::BenchCommand;
+pub use error::{BenchError, RequestError};
+pub use http::GatewaySettings;
+
+/// Runs one `sealdex bench` subcommand. `resolve_settings` is called only if it needs a gateway.
+///
+/// A wrong answer from the cluster is [`BenchError::WrongAnswers`].
+pub async fn run_bench<E: From<BenchError>>(
+    arguments: BenchArguments,
+    resolve_settings: impl FnOnce() -> Result<GatewaySettings, E>,
+) -> Result<(), E> {
+    let result = match arguments.command {
+        BenchCommand::Load(load) => load::load_corpus(&load, &resolve_settings()?).await,
+        BenchCommand::Run(run) => run::run_workload(*run, &resolve_settings()?).await,
+        BenchCommand::Merge(merge) => report::merge_report_files(&merge),
+    };
+    Ok(result?)
+}

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use rand_distr::Distribution;
 use rand_distr::weighted::WeightedAliasIndex;
+use serde::{Deserialize, Serialize};
 
 use super::{Keyword, WorkloadRng, create_rng};
 
@@ -19,7 +20,7 @@ static TERM_RANKS: LazyLock<WeightedAliasIndex<f64>> =
     LazyLock::new(|| create_zipf_distribution(Keyword::TERM_COUNT, 10.5));
 
 /// A corpus of case files with Zipf-distributed clients and terms.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Corpus {
     /// Selects the keywords of every document.
     pub seed: u64,

@@ -47,6 +47,11 @@ impl Keyword {
     }
 }
 
+/// Returns the text of each of `keywords`.
+pub fn get_keyword_names(keywords: &[Keyword]) -> Vec<&'static str> {
+    keywords.iter().map(|keyword| keyword.as_str()).collect()
+}
+
 impl fmt::Debug for Keyword {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(self.as_str())

@@ -15,12 +15,16 @@
 mod corpus;
 mod keyword;
 mod query;
+mod real;
+mod update;
 
 pub use corpus::{Corpus, Document, DocumentId, KEYWORDS_PER_DOCUMENT};
-pub use keyword::Keyword;
+pub use keyword::{Keyword, get_keyword_names};
 pub use query::{COMMON_LIMIT, Query, generate_common_query, generate_query_for_document};
 use rand::{RngCore, SeedableRng};
 use rand_xoshiro::{SplitMix64, Xoshiro256PlusPlus};
+pub use real::{RealCorpus, RealDocument};
+pub use update::Update;
 
 /// A generator whose output is the same on every platform.
 pub type WorkloadRng = Xoshiro256PlusPlus;

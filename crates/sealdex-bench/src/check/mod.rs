@@ -1,0 +1,225 @@
+//! Checks recorded answers against a plaintext model of the generated corpus.
+//!
+//! An update acknowledged before a search started must be visible to it, one sent after the search
+//! ended must not be, and any other may be either.
+
+mod evaluate;
+mod history;
+#[cfg(test)]
+mod tests;
+
+use std::fmt::Debug;
+use std::time::Instant;
+
+use evaluate::{Matches, ModelQuery, compute_digest, evaluate_queries};
+use history::History;
+pub(crate) use history::{UpdateLog, UpdateWindow};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::workload::{Corpus, Keyword, Query};
+
+/// The document number recorded for an ID that is not in the corpus.
+pub(crate) const UNKNOWN_DOCUMENT: u32 = u32::MAX;
+
+const EXAMPLE_LIMIT: usize = 10;
+
+/// A search reply, with IDs translated to document numbers.
+#[derive(Clone, Debug)]
+pub(crate) struct Answer {
+    pub count: u64,
+    pub numbers: Box<[u32]>,
+}
+
+/// A successful search of the generated corpus.
+#[derive(Clone, Debug)]
+pub(crate) struct RecordedSearch {
+    pub query: Query,
+    pub limit: Option<usize>,
+    pub start: Instant,
+    pub end: Instant,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CheckSummary {
+    pub checked_answers: u64,
+    pub wrong_answers: u64,
+    /// Descriptions of some wrong answers.
+    pub examples: Vec<String>,
+}
+
+/// How an answer differs from the model.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Violation {
+    #[error("{actual} IDs were returned, but count and limit require {expected}")]
+    IdCount { actual: usize, expected: u64 },
+    #[error("document {0} was returned twice")]
+    Duplicate(u32),
+    #[error("an ID outside the corpus was returned")]
+    UnknownId,
+    #[error("document {0} was returned, but no visible version of it matches")]
+    Extra(u32),
+    #[error("updated document {0} is missing")]
+    MissingUpdated(u32),
+    #[error("a matching document that this run did not update is missing")]
+    MissingStable,
+    #[error("count is {actual}, expected {minimum} to {maximum}")]
+    Count { actual: u64, minimum: u64, maximum: u64 },
+}
+
+impl CheckSummary {
+    pub fn record_result(&mut self, query: &impl Debug, result: Result<(), Violation>) {
+        self.checked_answers += 1;
+        if let Err(violation) = result {
+            self.wrong_answers += 1;
+            if self.examples.len() < EXAMPLE_LIMIT {
+                self.examples.push(format!("{query:?}: {violation}"));
+            }
+        }
+    }
+
+    pub fn merge_from(&mut self, other: Self) {
+        self.checked_answers += other.checked_answers;
+        self.wrong_answers += other.wrong_answers;
+        self.examples.extend(other.examples);
+        self.examples.truncate(EXAMPLE_LIMIT);
+    }
+}
+
+/// Checks every one of `searches`, on all cores. Each document is regenerated at most twice.
+pub(crate) fn check_searches(
+    corpus: Corpus,
+    log: &UpdateLog,
+    mut searches: Vec<RecordedSearch>,
+) -> CheckSummary {
+    let history = History::new(corpus, log);
+    let all_numbers = 0..history.get_number_limit();
+    let mut numbers_by_client: Vec<_> = all_numbers
+        .clone()
+        .into_par_iter()
+        .map(|number| (corpus.get_client(number), number))
+        .collect();
+    numbers_by_client.par_sort_unstable();
+    // Years ascend with numbers, so the documents of one client and year are adjacent.
+    let list_candidates = |scope: (Keyword, Keyword)| {
+        let get_key = |&(client, number): &(Keyword, u32)| (client, corpus.get_year(number));
+        let start = numbers_by_client.partition_point(|entry| get_key(entry) < scope);
+        let end = numbers_by_client.partition_point(|entry| get_key(entry) <= scope);
+        numbers_by_client[start..end].iter().map(|&(_, number)| number).collect()
+    };
+
+    searches.par_iter_mut().for_each(|search| search.answer.numbers.sort_unstable());
+    searches.par_sort_unstable_by(|left, right| {
+        (get_scope(left), &left.query).cmp(&(get_scope(right), &right.query))
+    });
+    let summary = Mutex::new(CheckSummary::default());
+    searches.par_chunk_by(|left, right| get_scope(left) == get_scope(right)).for_each(|group| {
+        let candidates: Vec<u32> =
+            get_scope(&group[0]).map_or_else(|| all_numbers.clone().collect(), list_candidates);
+        check_group(&history, &candidates, group, &summary);
+    });
+    summary.into_inner()
+}
+
+/// Checks an answer without `limit` against the ascending `expected` numbers of a static corpus.
+pub(crate) fn check_static_answer(mut answer: Answer, expected: &[u32]) -> Result<(), Violation> {
+    answer.numbers.sort_unstable();
+    check_id_list(&answer, None)?;
+    if *answer.numbers == *expected {
+        return Ok(());
+    }
+    let extra = answer.numbers.iter().find(|number| expected.binary_search(number).is_err());
+    Err(extra.map_or(Violation::MissingStable, |&number| Violation::Extra(number)))
+}
+
+/// The client and year that confine a `firm` search, or `None` if any document may match.
+fn get_scope(search: &RecordedSearch) -> Option<(Keyword, Keyword)> {
+    (search.query[0] >= Keyword::from_client(0)).then(|| (search.query[0], search.query[1]))
+}
+
+/// Checks `searches`, which are sorted by query and match no document outside `candidates`.
+fn check_group(
+    history: &History,
+    candidates: &[u32],
+    searches: &[RecordedSearch],
+    summary: &Mutex<CheckSummary>,
+) {
+    let searches_by_query: Vec<_> =
+        searches.chunk_by(|left, right| left.query == right.query).collect();
+    let queries = searches_by_query.iter().map(|searches| ModelQuery {
+        keywords: &searches[0].query,
+        digest_limit: searches
+            .iter()
+            .map(|search| search.answer.numbers.len() as u64)
+            .fold(0, u64::max),
+    });
+    let results = evaluate_queries(history, candidates, &queries.collect::<Vec<_>>());
+    searches_by_query.par_iter().zip(&results).for_each(|(searches, matches)| {
+        searches.par_iter().for_each(|search| {
+            let result = check_search(history, search, matches);
+            summary.lock().record_result(&search.query, result);
+        });
+    });
+}
+
+fn check_search(
+    history: &History,
+    search: &RecordedSearch,
+    matches: &Matches,
+) -> Result<(), Violation> {
+    check_id_list(&search.answer, search.limit)?;
+    let Answer { count, ref numbers } = search.answer;
+    let has_every_id = numbers.len() as u64 == count;
+    let (mut minimum, mut maximum) = (matches.stable_count, matches.stable_count);
+    let mut returned_updated = Vec::new();
+    for versions in matches.updated.chunk_by(|left, right| left.0 == right.0) {
+        let number = versions[0].0;
+        let list_states = || history.list_visible_states(number, search.start, search.end);
+        let is_match =
+            |state: Option<u8>| state.is_some_and(|version| versions.contains(&(number, version)));
+        let (is_required, is_allowed) = (list_states().all(is_match), list_states().any(is_match));
+        minimum += u64::from(is_required);
+        maximum += u64::from(is_allowed);
+        if is_allowed && numbers.binary_search(&number).is_ok() {
+            returned_updated.push(number);
+        } else if is_required && has_every_id {
+            return Err(Violation::MissingUpdated(number));
+        }
+    }
+    let expected_digest =
+        matches.stable_digest.wrapping_add(compute_digest(returned_updated.into_iter()));
+    let has_expected_ids =
+        has_every_id && compute_digest(numbers.iter().copied()) == expected_digest;
+    if !has_expected_ids && let Some(number) = find_extra_document(history, search) {
+        return Err(Violation::Extra(number));
+    }
+    if !(minimum..=maximum).contains(&count) {
+        return Err(Violation::Count { actual: count, minimum, maximum });
+    }
+    if has_every_id && !has_expected_ids { Err(Violation::MissingStable) } else { Ok(()) }
+}
+
+/// The checks that need no model. The numbers of `answer` must be sorted.
+fn check_id_list(answer: &Answer, limit: Option<usize>) -> Result<(), Violation> {
+    let expected = limit.map_or(answer.count, |limit| answer.count.min(limit as u64));
+    if answer.numbers.len() as u64 != expected {
+        return Err(Violation::IdCount { actual: answer.numbers.len(), expected });
+    }
+    if answer.numbers.last() == Some(&UNKNOWN_DOCUMENT) {
+        return Err(Violation::UnknownId);
+    }
+    let duplicate = answer.numbers.windows(2).find(|pair| pair[0] == pair[1]);
+    duplicate.map_or(Ok(()), |pair| Err(Violation::Duplicate(pair[0])))
+}
+
+/// Regenerates each returned document, to find one without a visible matching version.
+fn find_extra_document(history: &History, search: &RecordedSearch) -> Option<u32> {
+    search.answer.numbers.iter().copied().find(|&number| {
+        let mut versions = history.list_visible_states(number, search.start, search.end).flatten();
+        !versions.any(|version| {
+            history.corpus.generate_version(number, version).matches_query(&search.query)
+        })
+    })
+}

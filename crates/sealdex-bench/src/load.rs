@@ -1,0 +1,221 @@
+//! `sealdex bench load`: generates the corpus and streams it to `POST /v1/import`.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::Method;
+use hyper::body::Frame;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::arguments::{LoadArguments, Partition};
+use crate::http::{Gateway, GatewayPool, Reply, Request};
+use crate::report::{print_usage, write_json_file};
+use crate::state::ModelState;
+use crate::status::{ClusterUsage, StatusSample};
+use crate::workload::Corpus;
+use crate::{BenchError, GatewaySettings, RequestError};
+
+const DOCUMENTS_PER_FRAME: u32 = 1024;
+/// Frames that one stream generates in parallel, ahead of the socket.
+const BUFFERED_FRAME_COUNT: usize = 4;
+const ATTEMPT_LIMIT: usize = 5;
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+const MERGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Serialize)]
+struct LoadReport {
+    corpus: Corpus,
+    imported_documents: usize,
+    import_seconds: f64,
+    merge_wait_seconds: f64,
+    usage: ClusterUsage,
+}
+
+/// Streams generated documents to gateways.
+#[derive(Clone)]
+pub(crate) struct Importer {
+    corpus: Corpus,
+    /// Precedes every ID and keyword. A non-empty prefix keeps the documents out of the model.
+    prefix: &'static str,
+    sent_count: Arc<AtomicU64>,
+}
+
+pub(crate) async fn load_corpus(
+    arguments: &LoadArguments,
+    settings: &GatewaySettings,
+) -> Result<(), BenchError> {
+    let pool = GatewayPool::new(settings, arguments.streams_per_gateway.get() as usize)?;
+    let corpus = Corpus::new(arguments.seed, arguments.documents);
+    let state = ModelState::new(corpus);
+    let existing_state = ModelState::fetch_from_cluster(&pool).await?;
+    if let Some(existing) = existing_state.filter(|&existing| existing != state) {
+        return Err(BenchError::UnexpectedState(format!(
+            "the cluster holds another or an updated corpus ({existing:?}); use an empty cluster"
+        )));
+    }
+    let numbers = get_partition_range(corpus.document_count, arguments.partition);
+    let initial_sample = StatusSample::fetch_from_gateways(&pool).await?;
+    let start = Instant::now();
+    Importer::new(corpus, "").import_in_parallel(&pool, numbers.clone(), arguments).await?;
+    let import_seconds = start.elapsed().as_secs_f64();
+    pool.send_control_request(&state.build_put()).await?;
+    if arguments.wait_for_merges {
+        wait_for_merges(&pool).await?;
+    }
+    let report = LoadReport {
+        corpus,
+        imported_documents: numbers.len(),
+        import_seconds,
+        merge_wait_seconds: start.elapsed().as_secs_f64() - import_seconds,
+        usage: StatusSample::fetch_from_gateways(&pool).await?.compute_usage_since(&initial_sample),
+    };
+    report.print_summary();
+    arguments.report.as_ref().map_or(Ok(()), |path| write_json_file(path, &report))
+}
+
+impl Importer {
+    pub fn new(corpus: Corpus, prefix: &'static str) -> Self {
+        Self { corpus, prefix, sent_count: Arc::default() }
+    }
+
+    /// Imports documents `numbers` in one request.
+    pub async fn import_range(
+        &self,
+        gateway: &Gateway,
+        numbers: Range<u32>,
+    ) -> Result<Reply, RequestError> {
+        let importer = self.clone();
+        let frames = stream::iter(split_range(numbers, DOCUMENTS_PER_FRAME))
+            .map(move |numbers| {
+                let importer = importer.clone();
+                spawn_blocking(move || importer.encode_documents(numbers))
+            })
+            .buffered(BUFFERED_FRAME_COUNT)
+            .map(|lines| Ok(Frame::data(lines.expect("document generation does not panic"))));
+        let mut request = Request::new(Method::POST, "/v1/import", "");
+        request.content_type = "application/x-ndjson";
+        gateway.send_streamed(&request, StreamBody::new(frames).boxed_unsync()).await
+    }
+
+    async fn import_in_parallel(
+        &self,
+        pool: &GatewayPool,
+        numbers: Range<u32>,
+        arguments: &LoadArguments,
+    ) -> Result<(), RequestError> {
+        let progress = print_progress(self.sent_count.clone(), numbers.len());
+        let _progress_task = AbortOnDropHandle::new(tokio::spawn(progress));
+        let stream_count = pool.gateways.len() * arguments.streams_per_gateway.get() as usize;
+        let equal_share = numbers.len().div_ceil(stream_count).max(1) as u32;
+        let request_limit = arguments.documents_per_request.map_or(u32::MAX, u32::from);
+        let pending_ranges = &Mutex::new(split_range(numbers, equal_share.min(request_limit)));
+        let take_range = || pending_ranges.lock().next();
+        let streams = (0..stream_count).map(|stream_index| async move {
+            while let Some(numbers) = take_range() {
+                self.import_with_retries(pool, stream_index, numbers).await?;
+            }
+            Ok(())
+        });
+        try_join_all(streams).await.map(drop)
+    }
+
+    async fn import_with_retries(
+        &self,
+        pool: &GatewayPool,
+        stream_index: usize,
+        numbers: Range<u32>,
+    ) -> Result<Reply, RequestError> {
+        let mut failure_count = 0;
+        loop {
+            let gateway = &pool.gateways[(stream_index + failure_count) % pool.gateways.len()];
+            match self.import_range(gateway, numbers.clone()).await {
+                Err(error) if error.is_transient() && failure_count + 1 < ATTEMPT_LIMIT => {
+                    eprintln!("retrying the import of documents {numbers:?}: {error}");
+                    failure_count += 1;
+                    sleep(RETRY_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Encodes JSON lines directly: generated IDs and keywords need no escaping.
+    fn encode_documents(&self, numbers: Range<u32>) -> Bytes {
+        self.sent_count.fetch_add(numbers.len() as u64, Ordering::Relaxed);
+        let mut lines = String::new();
+        for document in numbers.map(|number| self.corpus.generate_document(number)) {
+            lines.extend([r#"{"id":""#, self.prefix, document.id().as_str(), r#"","keywords":["#]);
+            for keyword in document.keywords.map(|keyword| keyword.as_str()) {
+                lines.extend(["\"", self.prefix, keyword, "\","]);
+            }
+            lines.pop();
+            lines.push_str("]}\n");
+        }
+        lines.into()
+    }
+}
+
+impl LoadReport {
+    fn print_summary(&self) {
+        let (usage, document_count) = (&self.usage, self.imported_documents as f64);
+        println!(
+            "load: {document_count} documents in {:.1} s ({:.0}/s), then {:.1} s of merges; \
+             {:.0} documents per gateway CPU-second",
+            self.import_seconds,
+            document_count / self.import_seconds,
+            self.merge_wait_seconds,
+            document_count / usage.sum_gateway_cpu_seconds(),
+        );
+        print_usage(usage, self.import_seconds + self.merge_wait_seconds);
+        println!(
+            "  bytes a pair: {:.1} in one copy of the index, {:.1} on all disks",
+            usage.size.index_bytes as f64 / usage.size.pair_count as f64,
+            usage.disk_bytes as f64 / usage.size.pair_count as f64,
+        );
+    }
+}
+
+async fn print_progress(sent_count: Arc<AtomicU64>, total_count: usize) {
+    loop {
+        sleep(PROGRESS_INTERVAL).await;
+        eprintln!("sent {} of {total_count} documents", sent_count.load(Ordering::Relaxed));
+    }
+}
+
+async fn wait_for_merges(pool: &GatewayPool) -> Result<(), RequestError> {
+    let mut last_message = Instant::now();
+    loop {
+        let sample = StatusSample::fetch_from_gateways(pool).await?;
+        let size = sample.get_size();
+        if size.pending_merges == 0 {
+            return Ok(());
+        }
+        if last_message.elapsed() >= PROGRESS_INTERVAL {
+            eprintln!("{} merges pending, {} segments", size.pending_merges, size.segment_count);
+            last_message = Instant::now();
+        }
+        sleep(MERGE_POLL_INTERVAL).await;
+    }
+}
+
+fn get_partition_range(document_count: u32, partition: Partition) -> Range<u32> {
+    let get_boundary =
+        |index| (u64::from(document_count) * u64::from(index) / u64::from(partition.count)) as u32;
+    get_boundary(partition.index)..get_boundary(partition.index + 1)
+}
+
+fn split_range(numbers: Range<u32>, length: u32) -> impl Iterator<Item = Range<u32>> {
+    let end = numbers.end;
+    numbers.step_by(length as usize).map(move |start| start..start.saturating_add(length).min(end))
+}

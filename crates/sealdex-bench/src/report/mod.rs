@@ -1,0 +1,188 @@
+//! The report of `sealdex bench run`, and the merge of the reports of several partitions.
+
+mod file;
+mod latency;
+mod summary;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) use file::{read_json_file, write_json_file};
+pub(crate) use latency::Latencies;
+use serde::{Deserialize, Serialize};
+pub(crate) use summary::print_usage;
+
+use crate::BenchError;
+use crate::arguments::{Background, MergeArguments, Mix};
+use crate::check::CheckSummary;
+use crate::status::ClusterUsage;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RunReport {
+    pub settings: RunSettings,
+    /// The indexes of the partitions that this report covers.
+    pub partitions: BTreeSet<u32>,
+    pub steps: Vec<StepReport>,
+    pub check: CheckSummary,
+}
+
+/// The parameters that all partitions of a run share.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RunSettings {
+    pub mix: Mix,
+    pub seed: u64,
+    pub update_rate: u32,
+    pub content_bytes: usize,
+    pub background: Vec<Background>,
+    pub check_fraction: f64,
+    pub partition_count: u32,
+}
+
+/// How searches are issued in one step.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Load {
+    /// Open loop: searches a second over all partitions.
+    Rate(f64),
+    /// Closed loop: concurrent searches in each partition.
+    Concurrency(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum RequestKind {
+    /// Every search of the mix. Each is also recorded under its own kind.
+    Search,
+    Firm,
+    Common,
+    Real,
+    Commonest,
+    Update,
+    Compact,
+    Import,
+}
+
+pub(crate) type LatenciesByKind = BTreeMap<RequestKind, Latencies>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StepReport {
+    pub load: Load,
+    /// From the end of the warm-up until the last search completed.
+    pub seconds: f64,
+    pub searches_per_second: f64,
+    /// `None` unless the report covers every partition and the CPU time of every process.
+    pub searches_per_cpu_second: Option<f64>,
+    pub measurements: Measurements,
+    /// `None` if `GET /v1/status` failed.
+    pub usage: Option<ClusterUsage>,
+}
+
+/// What the load generator observed in one step.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Measurements {
+    pub latencies: LatenciesByKind,
+    /// By the Unix second of the scheduled start.
+    pub timeline: BTreeMap<u64, LatenciesByKind>,
+    /// How late the load generator started searches. Their latencies include this.
+    pub start_delays: Latencies,
+    /// IDs returned by the searches of the mix.
+    pub returned_ids: u64,
+    /// By error category.
+    pub errors: BTreeMap<String, ErrorGroup>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ErrorGroup {
+    pub count: u64,
+    pub example: String,
+}
+
+/// `sealdex bench merge`.
+pub(crate) fn merge_report_files(arguments: &MergeArguments) -> Result<(), BenchError> {
+    let mut merged: RunReport = read_json_file(&arguments.inputs[0])?;
+    for path in &arguments.inputs[1..] {
+        merged.merge_from(read_json_file(path)?).map_err(BenchError::for_file(path))?;
+    }
+    merged.publish_results(arguments.report.as_deref())
+}
+
+impl RunReport {
+    /// Prints the summary and writes the report to `path`. Fails if an answer was wrong.
+    pub fn publish_results(&self, path: Option<&std::path::Path>) -> Result<(), BenchError> {
+        summary::print_summary(self);
+        if let Some(path) = path {
+            write_json_file(path, self)?;
+        }
+        match self.check {
+            CheckSummary { checked_answers: 0, .. } => Err(BenchError::NoAnswers),
+            CheckSummary { wrong_answers: 0, .. } => Ok(()),
+            CheckSummary { wrong_answers, .. } => Err(BenchError::WrongAnswers(wrong_answers)),
+        }
+    }
+
+    fn merge_from(&mut self, other: Self) -> Result<(), &'static str> {
+        let list_loads =
+            |report: &Self| report.steps.iter().map(|step| step.load).collect::<Vec<_>>();
+        if self.settings != other.settings || list_loads(self) != list_loads(&other) {
+            return Err("the settings or steps differ from those of the first report");
+        }
+        if !self.partitions.is_disjoint(&other.partitions) {
+            return Err("an earlier report covers the same partition");
+        }
+        self.partitions.extend(other.partitions);
+        self.check.merge_from(other.check);
+        for (step, other_step) in self.steps.iter_mut().zip(other.steps) {
+            step.merge_from(other_step);
+            step.update_rates(self.partitions.len() == self.settings.partition_count as usize);
+        }
+        Ok(())
+    }
+}
+
+impl StepReport {
+    pub fn count_searches(&self) -> u64 {
+        self.measurements.latencies.get(&RequestKind::Search).map_or(0, Latencies::count_successes)
+    }
+
+    /// Recomputes `searches_per_second` and `searches_per_cpu_second`.
+    pub fn update_rates(&mut self, has_every_partition: bool) {
+        let search_count = self.count_searches() as f64;
+        let cpu_seconds = self.usage.as_ref().and_then(ClusterUsage::sum_cpu_seconds);
+        self.searches_per_second = search_count / self.seconds;
+        self.searches_per_cpu_second =
+            cpu_seconds.filter(|_| has_every_partition).map(|seconds| search_count / seconds);
+    }
+
+    fn merge_from(&mut self, other: Self) {
+        self.seconds = self.seconds.max(other.seconds);
+        self.measurements.merge_from(other.measurements);
+        // Partitions observe the same servers, but possibly different gateways.
+        self.usage = self.usage.take().zip(other.usage).map(|(mut usage, other_usage)| {
+            usage.gateway_cpu_seconds.extend(other_usage.gateway_cpu_seconds);
+            usage
+        });
+    }
+}
+
+impl Measurements {
+    pub fn add_errors(&mut self, category: String, count: u64, example: String) {
+        self.errors.entry(category).or_insert(ErrorGroup { count: 0, example }).count += count;
+    }
+
+    fn merge_from(&mut self, other: Self) {
+        merge_latencies(&mut self.latencies, other.latencies);
+        for (second, latencies) in other.timeline {
+            merge_latencies(self.timeline.entry(second).or_default(), latencies);
+        }
+        self.start_delays.merge_from(&other.start_delays);
+        self.returned_ids += other.returned_ids;
+        for (category, group) in other.errors {
+            self.add_errors(category, group.count, group.example);
+        }
+    }
+}
+
+fn merge_latencies(target: &mut LatenciesByKind, source: LatenciesByKind) {
+    for (kind, latencies) in source {
+        target.entry(kind).or_default().merge_from(&latencies);
+    }
+}

@@ -1,0 +1,80 @@
+//! The text summary of a run.
+
+use std::fmt::Debug;
+
+use super::{Load, RunReport, RunSettings, StepReport};
+use crate::status::ClusterUsage;
+
+pub(super) fn print_summary(report: &RunReport) {
+    let RunReport { settings, partitions, steps, check } = report;
+    if partitions.len() < settings.partition_count as usize {
+        println!("partitions {partitions:?} of {}", settings.partition_count);
+    }
+    for step in steps {
+        print_step(settings, step);
+    }
+    for example in &check.examples {
+        println!("WRONG ANSWER {example}");
+    }
+    println!(
+        "check: {} answers ({}% of them), {} wrong",
+        check.checked_answers,
+        (settings.check_fraction * 100.0) as f32,
+        check.wrong_answers
+    );
+}
+
+/// Prints the CPU use over `seconds` and the size of the cluster.
+pub(crate) fn print_usage(usage: &ClusterUsage, seconds: f64) {
+    println!(
+        "  cores: {:.2} in {} gateways (largest {} MiB), {:.2} in {} servers; {} segments, {} pending merges",
+        usage.sum_gateway_cpu_seconds() / seconds,
+        usage.gateway_cpu_seconds.len(),
+        usage.largest_gateway_memory_bytes >> 20,
+        usage.sum_server_cpu_seconds() / seconds,
+        usage.servers.len(),
+        usage.size.segment_count,
+        usage.size.pending_merges,
+    );
+}
+
+fn print_step(settings: &RunSettings, step: &StepReport) {
+    let measurements = &step.measurements;
+    let load = match step.load {
+        Load::Rate(rate) => format!("{rate}/s"),
+        Load::Concurrency(concurrency) => format!("concurrency {concurrency}"),
+    };
+    let efficiency = step.searches_per_cpu_second.map(|rate| format!(", {rate:.0} per CPU-second"));
+    println!(
+        "{} at {load}: {:.1} searches/s{}, {:.0} IDs each, start delay p99 {:.2} ms",
+        format_name(settings.mix),
+        step.searches_per_second,
+        efficiency.unwrap_or_default(),
+        measurements.returned_ids as f64 / step.count_searches().max(1) as f64,
+        measurements.start_delays.compute_percentiles()[1],
+    );
+    for (kind, latencies) in &measurements.latencies {
+        let [p50, p99, p999, max] = latencies.compute_percentiles();
+        println!(
+            "  {:<9} p50 {p50:.2}  p99 {p99:.2}  p99.9 {p999:.2}  max {max:.2} ms; {} ok, {} errors",
+            format_name(kind),
+            latencies.count_successes(),
+            latencies.error_count,
+        );
+    }
+    for (category, group) in &measurements.errors {
+        println!("  {} {category} errors, such as: {}", group.count, group.example);
+    }
+    if let Some(usage) = &step.usage {
+        print_usage(usage, step.seconds);
+        println!(
+            "  busiest server: {:.2}x the mean CPU time, {:.2}x the mean reply bytes",
+            usage.compute_imbalance(|server| server.cpu_seconds),
+            usage.compute_imbalance(|server| server.search_reply_bytes as f64),
+        );
+    }
+}
+
+fn format_name(variant: impl Debug) -> String {
+    format!("{variant:?}").to_lowercase()
+}

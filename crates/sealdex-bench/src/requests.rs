@@ -1,0 +1,83 @@
+//! The requests and replies of the gateway's HTTP API that the benchmark uses.
+
+use std::borrow::Cow;
+
+use hyper::Method;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::RequestError;
+use crate::check::{Answer, UNKNOWN_DOCUMENT};
+use crate::http::{Reply, Request};
+
+const MULTIPART_DELIMITER: &str = "--sealdex-bench-6f1c0a9d42e7";
+const MULTIPART_TYPE: &str = "multipart/form-data; boundary=sealdex-bench-6f1c0a9d42e7";
+
+#[derive(Serialize)]
+struct SearchBody<'a> {
+    keywords: &'a [&'a str],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    limit: Option<usize>,
+}
+
+#[derive(Deserialize)]
+struct SearchReply<'a> {
+    count: u64,
+    #[serde(borrow)]
+    ids: Vec<BorrowedId<'a>>,
+}
+
+#[derive(Deserialize)]
+struct BorrowedId<'a>(#[serde(borrow)] Cow<'a, str>);
+
+pub(crate) fn build_search(keywords: &[&str], limit: Option<usize>) -> Request {
+    let body = serde_json::to_vec(&SearchBody { keywords, limit }).expect("strings serialize");
+    Request::new(Method::POST, "/v1/search", body)
+}
+
+pub(crate) fn build_get(id: &str) -> Request {
+    Request::new(Method::GET, get_document_path(id), "")
+}
+
+pub(crate) fn build_put(id: &str, keywords: &[impl Serialize]) -> Request {
+    Request::new(Method::PUT, get_document_path(id), json!({ "keywords": keywords }).to_string())
+}
+
+pub(crate) fn build_file_put(id: &str, keywords: &[&str], content: &[u8]) -> Request {
+    let part_header = format!("{MULTIPART_DELIMITER}\r\nContent-Disposition: form-data; name=");
+    let mut body = Vec::new();
+    for keyword in keywords {
+        body.extend(format!("{part_header}\"keyword\"\r\n\r\n{keyword}\r\n").bytes());
+    }
+    body.extend(format!("{part_header}\"file\"; filename=\"content.bin\"\r\n\r\n").bytes());
+    body.extend_from_slice(content);
+    body.extend(format!("\r\n{MULTIPART_DELIMITER}--\r\n").bytes());
+    Request {
+        content_type: MULTIPART_TYPE,
+        ..Request::new(Method::PUT, get_document_path(id), body)
+    }
+}
+
+pub(crate) fn build_delete(id: &str) -> Request {
+    Request::new(Method::DELETE, get_document_path(id), "")
+}
+
+pub(crate) fn build_batch(operations: Vec<Value>) -> Request {
+    Request::new(Method::POST, "/v1/batch", json!({ "operations": operations }).to_string())
+}
+
+/// Parses a search reply, translating each ID to a document number with `find_number`.
+pub(crate) fn parse_answer(
+    reply: Reply,
+    find_number: impl Fn(&str) -> Option<u32>,
+) -> Result<Answer, RequestError> {
+    let body = reply.to_bytes();
+    let SearchReply { count, ids } = serde_json::from_slice(&body)?;
+    let numbers = ids.iter().map(|id| find_number(&id.0).unwrap_or(UNKNOWN_DOCUMENT)).collect();
+    Ok(Answer { count, numbers })
+}
+
+/// The benchmark's IDs hold only characters that need no percent-encoding.
+pub(crate) fn get_document_path(id: &str) -> String {
+    format!("/v1/documents/{id}")
+}

@@ -1,0 +1,160 @@
+//! `sealdex bench run`: sends a request mix at each level of load, then checks the answers.
+
+mod recorder;
+mod schedule;
+mod search;
+mod step;
+mod update;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use search::{GeneratedModel, RealModel, SearchModel};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+use update::{UpdateTracker, UpdateWriter, complete_reserved_updates};
+
+use crate::arguments::{Mix, RunArguments};
+use crate::http::GatewayPool;
+use crate::report::{Load, RunReport, RunSettings, StepReport};
+use crate::state::ModelState;
+use crate::workload::{RealCorpus, create_rng};
+use crate::{BenchError, GatewaySettings};
+
+const CONTROL_CONNECTION_LIMIT: usize = 64;
+
+/// What all steps of a run share.
+struct RunContext {
+    arguments: RunArguments,
+    search_pool: GatewayPool,
+    /// Separate connections, so that status and state requests never queue behind searches.
+    control_pool: GatewayPool,
+    model: Arc<dyn SearchModel>,
+    /// `None` if this process sends no updates.
+    writer: Option<Arc<UpdateWriter>>,
+}
+
+pub(crate) async fn run_workload(
+    arguments: RunArguments,
+    settings: &GatewaySettings,
+) -> Result<(), BenchError> {
+    match &arguments.file {
+        None => run_on_generated_corpus(arguments, settings).await,
+        Some(path) if arguments.mix == Mix::Real => {
+            let model = RealModel::new(RealCorpus::read_file(path)?, arguments.check_fraction);
+            let context = RunContext::new(arguments, settings, Arc::new(model), None)?;
+            context.check_and_report(context.run_steps().await).await
+        }
+        Some(_) => Err(BenchError::InvalidArguments("--file requires --mix real".to_owned())),
+    }
+}
+
+async fn run_on_generated_corpus(
+    arguments: RunArguments,
+    settings: &GatewaySettings,
+) -> Result<(), BenchError> {
+    let update_pool = GatewayPool::new(settings, arguments.connections.get())?;
+    let mut state_read_start = Instant::now();
+    let mut state = ModelState::fetch_required(&update_pool).await?;
+    let state_file = arguments.state_file.clone();
+    let save_state =
+        |state: ModelState| state_file.as_ref().map_or(Ok(()), |path| state.advance_file(path));
+    save_state(state)?;
+    let is_first_partition = arguments.partition.index == 0;
+    if is_first_partition {
+        complete_reserved_updates(&update_pool, &mut state).await?;
+    }
+    let tracker = Arc::new(UpdateTracker::new(&state));
+    let writer = (is_first_partition && arguments.get_update_rate() > 0)
+        .then(|| Arc::new(UpdateWriter::new(update_pool, tracker.clone(), &arguments)));
+    let model = Arc::new(GeneratedModel::new(tracker.clone(), arguments.check_fraction));
+    let context = RunContext::new(arguments, settings, model, writer.clone())?;
+
+    let steps = if let Some(writer) = writer {
+        context.run_steps_as_writer(writer).await?
+    } else if is_first_partition {
+        context.run_steps().await
+    } else {
+        let steps = tokio::select! {
+            steps = context.run_steps() => steps,
+            never = tracker.follow_writer(&context.control_pool, &mut state_read_start) => never,
+        };
+        tracker.observe_writer(&context.control_pool, &mut state_read_start).await?;
+        steps
+    };
+    let save_result = save_state(tracker.get_state());
+    context.check_and_report(steps).await.and(save_result)
+}
+
+impl RunContext {
+    fn new(
+        arguments: RunArguments,
+        settings: &GatewaySettings,
+        model: Arc<dyn SearchModel>,
+        writer: Option<Arc<UpdateWriter>>,
+    ) -> Result<Arc<Self>, BenchError> {
+        let search_pool = GatewayPool::new(settings, arguments.connections.get())?;
+        let control_pool = GatewayPool::new(settings, CONTROL_CONNECTION_LIMIT)?;
+        // The first query builds the generators' tables, which must not delay scheduled searches.
+        model.clone().prepare_search(arguments.mix, &mut create_rng(0, 0));
+        Ok(Arc::new(Self { arguments, search_pool, control_pool, model, writer }))
+    }
+
+    async fn run_steps(self: &Arc<Self>) -> Vec<StepReport> {
+        let arguments = &self.arguments;
+        let loads: Vec<_> = if arguments.concurrency.is_empty() {
+            arguments.rate.iter().map(|&rate| Load::Rate(rate)).collect()
+        } else {
+            arguments.concurrency.iter().map(|count| Load::Concurrency(count.get())).collect()
+        };
+        if let Some(start_time) = arguments.start_at {
+            sleep(start_time.saturating_sub(recorder::get_unix_time())).await;
+        }
+        let mut rng = create_rng(arguments.seed, arguments.partition.index.into());
+        let mut steps = Vec::new();
+        for load in loads {
+            steps.push(step::run_step(self, load, &mut rng).await);
+        }
+        steps
+    }
+
+    async fn run_steps_as_writer(
+        self: &Arc<Self>,
+        writer: Arc<UpdateWriter>,
+    ) -> Result<Vec<StepReport>, BenchError> {
+        writer.extend_reservation(&self.control_pool).await?;
+        let stop = CancellationToken::new();
+        let (context, stopped) = (self.clone(), stop.clone().cancelled_owned());
+        let reservation = AbortOnDropHandle::new(tokio::spawn(async move {
+            writer.maintain_reservation(&context.control_pool, stopped).await
+        }));
+        let steps = self.run_steps().await;
+        stop.cancel();
+        if !matches!(timeout(self.arguments.timeout, reservation).await, Ok(Ok(Ok(())))) {
+            eprintln!(
+                "the model's state was not stored; the next run completes the reserved updates"
+            );
+        }
+        Ok(steps)
+    }
+
+    async fn check_and_report(&self, steps: Vec<StepReport>) -> Result<(), BenchError> {
+        let (arguments, model) = (&self.arguments, self.model.clone());
+        let check =
+            spawn_blocking(move || model.finish_check()).await.expect("the check does not panic");
+        let settings = RunSettings {
+            mix: arguments.mix,
+            seed: arguments.seed,
+            update_rate: arguments.get_update_rate(),
+            content_bytes: arguments.content_bytes,
+            background: arguments.background.clone(),
+            check_fraction: arguments.check_fraction,
+            partition_count: arguments.partition.count,
+        };
+        let report =
+            RunReport { settings, partitions: [arguments.partition.index].into(), steps, check };
+        report.publish_results(arguments.report.as_deref())
+    }
+}

@@ -1,0 +1,132 @@
+//! Generates the searches of a mix and collects their answers for checking.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use smallvec::smallvec;
+
+use super::update::UpdateTracker;
+use crate::RequestError;
+use crate::arguments::Mix;
+use crate::check::{CheckSummary, RecordedSearch, check_searches, check_static_answer};
+use crate::http::{Reply, Request};
+use crate::report::RequestKind;
+use crate::requests::{build_search, parse_answer};
+use crate::workload::{
+    COMMON_LIMIT, DocumentId, Keyword, Query, RealCorpus, WorkloadRng, generate_common_query,
+    generate_query_for_document, get_keyword_names,
+};
+
+const PEAK_COMMON_FRACTION: f64 = 0.01;
+/// The fraction of `firm` searches that target the most recently acknowledged update.
+const RECENT_UPDATE_FRACTION: f64 = 0.05;
+
+/// Parses the reply of a search that ran during a period, and returns its number of IDs.
+type ReplyHandler = Box<dyn FnOnce(Reply, Range<Instant>) -> Result<usize, RequestError> + Send>;
+
+pub(super) struct PreparedSearch {
+    pub kind: RequestKind,
+    pub request: Request,
+    pub handle_reply: ReplyHandler,
+}
+
+/// A corpus with its plaintext model.
+pub(super) trait SearchModel: Send + Sync {
+    fn prepare_search(self: Arc<Self>, mix: Mix, rng: &mut WorkloadRng) -> PreparedSearch;
+
+    /// Completes the check of all answers. This may occupy every core for a minute.
+    fn finish_check(&self) -> CheckSummary;
+}
+
+/// The generated corpus. Answers are recorded, and checked after the run.
+pub(super) struct GeneratedModel {
+    tracker: Arc<UpdateTracker>,
+    check_fraction: f64,
+    searches: Mutex<Vec<RecordedSearch>>,
+}
+
+/// A corpus from a file. It is never updated, so answers are checked on arrival.
+pub(super) struct RealModel {
+    corpus: RealCorpus,
+    check_fraction: f64,
+    summary: Mutex<CheckSummary>,
+}
+
+impl GeneratedModel {
+    pub fn new(tracker: Arc<UpdateTracker>, check_fraction: f64) -> Self {
+        Self { tracker, check_fraction, searches: Mutex::default() }
+    }
+
+    fn generate_recent_update_query(&self, rng: &mut WorkloadRng) -> Option<Query> {
+        if !rng.random_bool(RECENT_UPDATE_FRACTION) {
+            return None;
+        }
+        let sequence = self.tracker.get_last_acknowledged()?;
+        let document = self.tracker.corpus.generate_updated_versions(sequence).choose(rng)?;
+        Some(generate_query_for_document(&document, rng))
+    }
+}
+
+impl SearchModel for GeneratedModel {
+    fn prepare_search(self: Arc<Self>, mix: Mix, rng: &mut WorkloadRng) -> PreparedSearch {
+        let mut is_checked = rng.random_bool(self.check_fraction);
+        let (kind, query, limit) = if mix == Mix::Commonest {
+            (RequestKind::Commonest, smallvec![Keyword::from_term(0)], None)
+        } else if mix == Mix::Common || mix == Mix::Peak && rng.random_bool(PEAK_COMMON_FRACTION) {
+            (RequestKind::Common, generate_common_query(rng), Some(COMMON_LIMIT))
+        } else if let Some(query) = self.generate_recent_update_query(rng) {
+            is_checked = true;
+            (RequestKind::Firm, query, None)
+        } else {
+            (RequestKind::Firm, self.tracker.corpus.generate_firm_query(rng), None)
+        };
+        let request = build_search(&get_keyword_names(&query), limit);
+        let handle_reply = Box::new(move |reply, Range { start, end }| {
+            let answer = parse_answer(reply, |id| DocumentId::parse_number(id.as_bytes()))?;
+            let id_count = answer.numbers.len();
+            if is_checked {
+                self.searches.lock().push(RecordedSearch { query, limit, start, end, answer });
+            }
+            Ok(id_count)
+        });
+        PreparedSearch { kind, request, handle_reply }
+    }
+
+    fn finish_check(&self) -> CheckSummary {
+        let searches = std::mem::take(&mut *self.searches.lock());
+        check_searches(self.tracker.corpus, &self.tracker.copy_log(), searches)
+    }
+}
+
+impl RealModel {
+    pub fn new(corpus: RealCorpus, check_fraction: f64) -> Self {
+        Self { corpus, check_fraction, summary: Mutex::default() }
+    }
+}
+
+impl SearchModel for RealModel {
+    fn prepare_search(self: Arc<Self>, _mix: Mix, rng: &mut WorkloadRng) -> PreparedSearch {
+        let query = self.corpus.generate_query(rng);
+        let request = build_search(&query, None);
+        let is_checked = rng.random_bool(self.check_fraction);
+        let query: Vec<String> = query.into_iter().map(str::to_owned).collect();
+        let handle_reply = Box::new(move |reply, _period| {
+            let answer = parse_answer(reply, |id| self.corpus.find_number(id))?;
+            let id_count = answer.numbers.len();
+            if is_checked {
+                let result = check_static_answer(answer, &self.corpus.find_matches(&query));
+                self.summary.lock().record_result(&query, result);
+            }
+            Ok(id_count)
+        });
+        PreparedSearch { kind: RequestKind::Real, request, handle_reply }
+    }
+
+    fn finish_check(&self) -> CheckSummary {
+        self.summary.lock().clone()
+    }
+}

@@ -1,0 +1,220 @@
+//! One step of a run: a warm-up and a measured period at one level of load.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hyper::Method;
+use rand::SeedableRng;
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, sleep_until, timeout_at};
+use tokio_util::task::TaskTracker;
+
+use super::RunContext;
+use super::recorder::Recorder;
+use super::schedule::spawn_arrivals;
+use super::search::PreparedSearch;
+use super::update::UpdateWriter;
+use crate::RequestError;
+use crate::arguments::{Background, Mix};
+use crate::http::Request;
+use crate::load::Importer;
+use crate::report::{Load, RequestKind, StepReport};
+use crate::status::StatusSample;
+use crate::workload::{Corpus, WorkloadRng};
+
+const COMPACT_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The pause of a closed loop after a failed request.
+const ERROR_DELAY: Duration = Duration::from_millis(10);
+const BACKGROUND_CORPUS: Corpus = Corpus { seed: 0, document_count: 100_000 };
+
+struct Step {
+    context: Arc<RunContext>,
+    /// The time in which requests are scheduled, the warm-up included.
+    period: Range<Instant>,
+    recorder: Recorder,
+}
+
+pub(super) async fn run_step(
+    context: &Arc<RunContext>,
+    load: Load,
+    rng: &mut WorkloadRng,
+) -> StepReport {
+    let arguments = &context.arguments;
+    let warmup_start = Instant::now();
+    let start = warmup_start + arguments.warmup;
+    let step = Arc::new(Step {
+        context: context.clone(),
+        period: warmup_start..start + arguments.duration,
+        recorder: Recorder::new(start, arguments.timeout),
+    });
+    let search_tasks = step.spawn_searches(load, rng);
+    let other_tasks = step.spawn_updates_and_background(rng);
+
+    sleep_until(start.into()).await;
+    let fetch_sample = || StatusSample::fetch_from_gateways(&context.control_pool);
+    let (initial_sample, seconds) = tokio::join!(fetch_sample(), async {
+        search_tasks.wait().await;
+        start.elapsed().as_secs_f64()
+    });
+    let usage =
+        fetch_sample().await.and_then(|sample| Ok(sample.compute_usage_since(&initial_sample?)));
+    other_tasks.wait().await;
+
+    let mut report = StepReport {
+        load,
+        seconds,
+        searches_per_second: 0.0,
+        searches_per_cpu_second: None,
+        measurements: step.recorder.take_measurements(),
+        usage: usage.inspect_err(|error| eprintln!("GET /v1/status failed: {error}")).ok(),
+    };
+    report.update_rates(arguments.partition.count == 1);
+    report
+}
+
+impl Step {
+    fn spawn_searches(self: &Arc<Self>, load: Load, rng: &mut WorkloadRng) -> TaskTracker {
+        let tasks = TaskTracker::new();
+        let mix = self.context.arguments.mix;
+        match load {
+            Load::Rate(total_rate) => {
+                let rate = total_rate / f64::from(self.context.arguments.partition.count);
+                let step = self.clone();
+                spawn_arrivals(
+                    &tasks,
+                    self.period.clone(),
+                    rate,
+                    split_rng(rng),
+                    move |scheduled, rng| {
+                        let (step, search) = (step.clone(), step.prepare_search(mix, rng));
+                        async move {
+                            step.send_search(search, scheduled, true).await;
+                        }
+                    },
+                );
+            }
+            Load::Concurrency(concurrency) => {
+                for _ in 0..concurrency {
+                    tasks.spawn(self.clone().repeat_searches(mix, true, split_rng(rng)));
+                }
+            }
+        }
+        tasks.close();
+        tasks
+    }
+
+    fn spawn_updates_and_background(self: &Arc<Self>, rng: &mut WorkloadRng) -> TaskTracker {
+        let tasks = TaskTracker::new();
+        let arguments = &self.context.arguments;
+        if let Some(writer) = self.context.writer.clone() {
+            let (step, rate) = (self.clone(), f64::from(arguments.get_update_rate()));
+            spawn_arrivals(
+                &tasks,
+                self.period.clone(),
+                rate,
+                split_rng(rng),
+                move |scheduled, _| step.clone().send_update(writer.clone(), scheduled),
+            );
+        }
+        for background in arguments.background.iter().filter(|_| arguments.partition.index == 0) {
+            let step = self.clone();
+            match background {
+                Background::Commonest => {
+                    tasks.spawn(step.repeat_searches(Mix::Commonest, false, split_rng(rng)))
+                }
+                Background::Compact => tasks.spawn(step.repeat_maintenance(RequestKind::Compact)),
+                Background::Import => tasks.spawn(step.repeat_maintenance(RequestKind::Import)),
+            };
+        }
+        tasks.close();
+        tasks
+    }
+
+    fn prepare_search(&self, mix: Mix, rng: &mut WorkloadRng) -> PreparedSearch {
+        self.context.model.clone().prepare_search(mix, rng)
+    }
+
+    async fn repeat_searches(self: Arc<Self>, mix: Mix, is_foreground: bool, mut rng: WorkloadRng) {
+        while Instant::now() < self.period.end {
+            let search = self.prepare_search(mix, &mut rng);
+            if !self.send_search(search, Instant::now(), is_foreground).await {
+                sleep(ERROR_DELAY).await;
+            }
+        }
+    }
+
+    /// Returns whether the search succeeded. Its latency ends with the last byte of the reply.
+    async fn send_search(
+        &self,
+        search: PreparedSearch,
+        scheduled: Instant,
+        is_foreground: bool,
+    ) -> bool {
+        let PreparedSearch { kind, request, handle_reply } = search;
+        let gateway = self.context.search_pool.select_gateway();
+        let start = Instant::now();
+        let reply =
+            gateway.send_request(&request, scheduled + self.context.arguments.timeout).await;
+        let end = Instant::now();
+        let count_ids = move || handle_reply(reply?, start..end);
+        let id_count = match kind {
+            // Parsing millions of IDs must not delay the other searches of this worker thread.
+            RequestKind::Commonest => {
+                spawn_blocking(count_ids).await.expect("parsing does not panic")
+            }
+            _ => count_ids(),
+        };
+        let error = id_count.as_ref().err();
+        if is_foreground {
+            self.recorder.record_request(&[RequestKind::Search, kind], scheduled..end, error);
+            self.recorder.record_search_details(scheduled, start, *id_count.as_ref().unwrap_or(&0));
+        } else {
+            self.recorder.record_request(&[kind], scheduled..end, error);
+        }
+        error.is_none()
+    }
+
+    async fn send_update(self: Arc<Self>, writer: Arc<UpdateWriter>, scheduled: Instant) {
+        let deadline = scheduled + self.context.arguments.timeout;
+        let (sender, receiver) = oneshot::channel();
+        // A detached task, because retries may outlast the step.
+        tokio::spawn(async move {
+            writer.send_next_update(deadline, |error| drop(sender.send(error))).await
+        });
+        let error = match timeout_at(deadline.into(), receiver).await {
+            Ok(Ok(error)) => error,
+            _ => Some(RequestError::Timeout),
+        };
+        self.recorder.record_request(
+            &[RequestKind::Update],
+            scheduled..Instant::now(),
+            error.as_ref(),
+        );
+    }
+
+    /// Repeats imports or compactions over the measured period.
+    async fn repeat_maintenance(self: Arc<Self>, kind: RequestKind) {
+        sleep(self.context.arguments.warmup).await;
+        let importer = Importer::new(BACKGROUND_CORPUS, "background-");
+        let compact_request = Request::new(Method::POST, "/v1/compact", "");
+        while Instant::now() < self.period.end {
+            let (gateway, start) = (self.context.control_pool.select_gateway(), Instant::now());
+            let result = match kind {
+                RequestKind::Import => {
+                    importer.import_range(gateway, 0..BACKGROUND_CORPUS.document_count).await
+                }
+                _ => gateway.send_request(&compact_request, start + COMPACT_TIMEOUT).await,
+            };
+            self.recorder.record_request(&[kind], start..Instant::now(), result.as_ref().err());
+            if result.is_err() {
+                sleep(ERROR_DELAY).await;
+            }
+        }
+    }
+}
+
+fn split_rng(rng: &mut WorkloadRng) -> WorkloadRng {
+    WorkloadRng::from_rng(rng)
+}
