@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use super::ViolationKind::*;
 use super::*;
 use crate::history::Outcome::{Refused, Succeeded, Unknown};
-use crate::history::{RequestKind, Update};
+use crate::history::{Outcome, RequestKind, Update};
 use crate::model::{Filter, GROUP_SIZE};
 
 const ALL: Filter = Filter { required: 0, any_of: 0, excluded: 0, version: None };
