@@ -8,6 +8,7 @@ pub mod ids;
 pub mod limits;
 pub mod membership;
 pub mod message;
+pub mod placement;
 pub mod state;
 pub mod storage;
 pub mod tls;

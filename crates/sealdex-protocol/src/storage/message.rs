@@ -1,12 +1,33 @@
 //! Storage requests and their responses.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::catalog::FileId;
+use crate::{ObjectId, SegmentId, ServerId, SessionId};
+
+/// Bytes in each chunk of a segment transfer, except the last.
+pub const CHUNK_BYTES: u64 = 4 << 20;
+/// Chunks that one segment transfer has in flight.
+pub const CHUNKS_IN_FLIGHT: usize = 4;
 
 /// A request to a server's file store.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum StorageRequest {
     /// Checks every file that the catalog assigns to the server, and starts repair of the damaged.
     Verify,
+    /// Succeeds if the server has space for new files.
+    CheckSpace,
+    /// Reads a range of a fragment, of a segment, or of the received chunks of a segment.
+    Read { key: FileKey, range: Range<u64> },
+    /// Writes and fsyncs a fragment.
+    WriteFragment { file: NewFile, data: Bytes },
+    /// Writes one chunk of a segment. Chunks may arrive in any order, and more than once.
+    WriteChunk { file: NewFile, chunk_index: u64, source: ChunkSource },
+    /// Verifies and fsyncs a segment whose chunks have all been written.
+    FinishSegment(NewFile),
 }
 
 /// The successful response to a [`StorageRequest`].
@@ -14,4 +35,75 @@ pub enum StorageRequest {
 pub enum StorageResponse {
     /// Has one problem for each missing or corrupt file.
     Verified { file_count: u64, byte_count: u64, problems: Vec<String> },
+    /// Answers [`StorageRequest::Read`].
+    Data(Bytes),
+    /// Answers the other requests.
+    Done,
+}
+
+/// Identifies a file on one server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileKey {
+    /// The object or the segment.
+    pub id: FileId,
+    /// The generation of the object's layout. 0 for a segment.
+    pub generation: u64,
+}
+
+impl FileKey {
+    /// Returns the key of a server's fragment of `object`.
+    pub fn for_fragment(object: ObjectId, generation: u64) -> Self {
+        Self { id: FileId::Object(object), generation }
+    }
+
+    /// Returns the key of a server's replica of `segment`.
+    pub fn for_segment(segment: SegmentId) -> Self {
+        Self { id: FileId::Segment(segment), generation: 0 }
+    }
+}
+
+impl std::fmt::Display for FileKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.id {
+            FileId::Object(object) => write!(formatter, "fragment of object {object}"),
+            FileId::Segment(segment) => write!(formatter, "segment {segment}"),
+        }
+    }
+}
+
+/// A file that a server is asked to store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewFile {
+    /// A server never overwrites the file with this key.
+    pub key: FileKey,
+    /// The size of the fragment or segment in bytes.
+    pub length: u64,
+    /// The server keeps the file at least until this session closes.
+    pub session: SessionId,
+    /// The incarnation that the writer will record as the holder. Any other refuses the file.
+    pub server: ServerId,
+    /// Repair must leave more free space than other writes.
+    pub is_repair: bool,
+}
+
+impl NewFile {
+    /// Returns the number of chunks in the file.
+    pub fn count_chunks(&self) -> u64 {
+        self.length.div_ceil(CHUNK_BYTES)
+    }
+
+    /// Returns the byte range of a chunk. `chunk_index` must be less than the chunk count.
+    pub fn get_chunk_range(&self, chunk_index: u64) -> Range<u64> {
+        let start = chunk_index * CHUNK_BYTES;
+        start..start + CHUNK_BYTES.min(self.length - start)
+    }
+}
+
+/// Where a server gets a chunk.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum ChunkSource {
+    /// From the request.
+    Inline(Bytes),
+    /// From the member with this server number.
+    Peer(u16),
 }

@@ -1,0 +1,74 @@
+//! Which servers should hold the segments of a shard.
+//!
+//! Placement is a pure function of the membership and the shard, so gateways that upload and
+//! servers that repair agree without coordination. The catalog records where replicas really are.
+
+use std::cmp::Reverse;
+
+use crate::limits::SEGMENT_REPLICAS;
+use crate::membership::{Member, MemberState, Membership};
+pub use crate::storage::repair_plan::count_pending_repairs;
+use crate::{ServerId, Shard, codec};
+
+/// Returns the servers that should hold the segments of `shard`: at most [`SEGMENT_REPLICAS`]
+/// members of the target set that are up.
+pub fn get_preferred_replicas(membership: &Membership, shard: Shard) -> Vec<ServerId> {
+    let ranking = rank_servers(membership, shard).into_iter();
+    let eligible = ranking.filter(|member| member.state.is_target() && !member.is_down);
+    eligible.take(SEGMENT_REPLICAS).map(|member| member.id).collect()
+}
+
+/// Orders all members except learners by their suitability for `shard`: its replica group, then
+/// substitutes in an order that differs between shards, then leaving members, then down members.
+pub fn rank_servers(membership: &Membership, shard: Shard) -> Vec<&Member> {
+    let targets = membership.members.iter().filter(|member| member.state.is_target());
+    let numbers: Vec<u16> = targets.map(|member| member.id.number).collect();
+    let group = get_replica_group(&numbers, shard);
+    let mut ranking: Vec<&Member> =
+        membership.members.iter().filter(|member| member.state != MemberState::Learner).collect();
+    ranking.sort_by_cached_key(|member| {
+        let number = member.id.number;
+        let weight = *blake3::hash(&codec::encode(&(shard, number))).as_bytes();
+        (member.is_down, !member.state.is_target(), Reverse(group.contains(&number)), weight)
+    });
+    ranking
+}
+
+/// Returns those of the ascending server `numbers` that hold `shard` while all are up.
+fn get_replica_group(numbers: &[u16], shard: Shard) -> Vec<u16> {
+    let group_count = numbers.len() / SEGMENT_REPLICAS;
+    if group_count < 2 {
+        let start = shard.prefix as usize * SEGMENT_REPLICAS % numbers.len().max(1);
+        return numbers.iter().copied().cycle().skip(start).take(SEGMENT_REPLICAS).collect();
+    }
+    // Servers 1 to 3 are the first group, and so on. A number that is not in use is filled by a
+    // server outside the groups, so that a removal does not shift the later groups.
+    let grouped = 1..=(group_count * SEGMENT_REPLICAS) as u16;
+    let mut ungrouped = numbers.iter().copied().rev().filter(|number| !grouped.contains(number));
+    let members = grouped.clone().filter_map(|number| match numbers.binary_search(&number) {
+        Ok(_) => Some(number),
+        Err(_) => ungrouped.next(),
+    });
+    let group_index = get_group_index(shard, group_count as u64) as usize;
+    members.skip(group_index * SEGMENT_REPLICAS).take(SEGMENT_REPLICAS).collect()
+}
+
+/// Assigns the shards of one depth to groups, whose shard counts then differ by at most 1.
+///
+/// It replays the growth from 1 group to `group_count`. In each step every group gives its shards
+/// above the new quota to the new group, so no shard moves between two existing groups.
+fn get_group_index(shard: Shard, group_count: u64) -> u64 {
+    let shard_count = 1u64 << shard.depth;
+    let count_shards_before = |group: u64, group_count: u64| {
+        group * (shard_count / group_count) + group.min(shard_count % group_count)
+    };
+    let (mut group, mut rank) = (0, u64::from(shard.prefix));
+    for count in 2..=group_count {
+        let quota = count_shards_before(group + 1, count) - count_shards_before(group, count);
+        if rank >= quota {
+            let moved = count_shards_before(group, count - 1) - count_shards_before(group, count);
+            (group, rank) = (count - 1, moved + rank - quota);
+        }
+    }
+    group
+}
