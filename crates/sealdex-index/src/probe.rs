@@ -11,8 +11,8 @@ use crate::IndexError;
 use crate::format::bits::{read_bits, truncate_bits};
 use crate::format::layout::{CROSS_TAG_BYTES, Layout};
 use crate::format::wire::{
-    MalformedMessage, count_prefix_bits, probe_flag, split_probe_hash, take_array, take_bytes,
-    take_varint, write_varint,
+    MalformedMessage, count_prefix_bits, join_cross_tag, probe_flag, split_probe_hash, take_array,
+    take_bytes, take_varint, write_varint,
 };
 use crate::segment::{SegmentView, check_reply_length};
 
@@ -136,7 +136,8 @@ impl ProbeEvaluator {
                 if truncate_bits(prefix ^ address, prefix_bits) == 0 {
                     let mut tag = [0; 16];
                     tag[..CROSS_TAG_BYTES].copy_from_slice(cell);
-                    let tag = u128::from_le_bytes(tag) | u128::from(address >> prefix_bits) << 96;
+                    let tag =
+                        join_cross_tag((address >> prefix_bits) as usize, u128::from_le_bytes(tag));
                     next_hits.push(Hit { tag_sum: hit.tag_sum.wrapping_add(tag), ..*hit });
                 }
             }

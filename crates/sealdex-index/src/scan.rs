@@ -5,7 +5,8 @@ use std::ops::Range;
 use crate::IndexError;
 use crate::format::bits::{BitWriter, get_packed_length, read_bits};
 use crate::format::list::{
-    MAX_HEADER_BYTES, decode_dictionary_cell, decode_header, get_header_length, mask_positions,
+    MAX_HEADER_BYTES, decode_dictionary_cell, decode_header, expand_tokens, get_header_length,
+    mask_positions,
 };
 use crate::format::positions::PositionCodec;
 use crate::format::table::get_bucket;
@@ -103,10 +104,7 @@ impl ScanEvaluator {
     fn find_lists(&mut self, view: &mut SegmentView) -> Result<(), IndexError> {
         let Self { terms, masks, headers, .. } = self;
         let (file, dictionary) = (&mut view.file, &view.layout.dictionary);
-        masks.resize(terms.len(), [0; 2]);
-        view.hash.hash_blocks(masks.as_flattened_mut(), |index| {
-            terms[index / 2].token ^ (index % 2) as u128
-        });
+        expand_tokens(view.hash, terms.len(), |index| terms[index].token, masks);
         for &[label, _] in masks.iter() {
             dictionary.prefetch_directory(file, get_bucket(label, dictionary.bucket_bits));
         }

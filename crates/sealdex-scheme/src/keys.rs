@@ -75,6 +75,22 @@ pub enum Purpose {
     Cursor = 10,
     /// Encrypts backups.
     Backup = 11,
+    /// Derives the tokens of a segment's posting lists and pair lists.
+    ListToken = 32,
+    /// Encrypts a segment's postings.
+    Posting = 33,
+    /// Derives a segment's cross-tags.
+    CrossTag = 34,
+    /// Encrypts the cells of a segment's ID table and lookup table.
+    CellEncryption = 35,
+    /// Authenticates the cells of a segment's ID table and lookup table.
+    CellAuthentication = 36,
+    /// Maps document hashes to cells of a segment's lookup table.
+    LookupAddress = 37,
+    /// Generates a segment's permutations and filler.
+    SegmentRandomness = 38,
+    /// Encrypts a segment's summary.
+    Summary = 39,
 }
 
 /// The keyed hash of a document ID. Only the trusted side sees it.

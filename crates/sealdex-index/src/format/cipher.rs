@@ -71,12 +71,6 @@ impl PublicHash {
         self.0.encrypt_blocks(outputs);
         outputs.iter_mut().enumerate().for_each(|(index, output)| *output ^= get_input(index));
     }
-
-    /// Returns the hash of `input`.
-    #[inline]
-    pub fn hash_block(&self, input: u128) -> u128 {
-        self.0.encrypt_block(input) ^ input
-    }
 }
 
 /// XORs the start of `keystream` into `bytes`.

@@ -18,6 +18,18 @@ pub const DICTIONARY_CELL_BYTES: usize = 6;
 const CHECK_BYTES: usize = 7;
 pub(crate) const MAX_HEADER_BYTES: usize = CHECK_BYTES + 5;
 
+/// Sets `masks` to the label and the header mask of each of `token_count` tokens.
+#[inline]
+pub fn expand_tokens(
+    hash: &PublicHash,
+    token_count: usize,
+    get_token: impl Fn(usize) -> u128,
+    masks: &mut Vec<[u128; 2]>,
+) {
+    masks.resize(token_count, [0; 2]);
+    hash.hash_blocks(masks.as_flattened_mut(), |index| get_token(index / 2) ^ (index % 2) as u128);
+}
+
 /// Returns the dictionary entry of the list with `label` at `heap_offset`.
 #[inline]
 pub fn encode_dictionary_entry(label: u128, heap_offset: u32) -> u128 {
@@ -43,11 +55,11 @@ pub fn get_header_length(entry_count: u32) -> usize {
 
 /// Appends the masked header of a list of `entry_count` entries.
 #[inline]
-pub fn write_header(hash: &PublicHash, token: u128, entry_count: u32, output: &mut Vec<u8>) {
+pub fn write_header(mask: u128, entry_count: u32, output: &mut Vec<u8>) {
     let start = output.len();
     output.extend_from_slice(&[0; CHECK_BYTES]);
     write_varint(entry_count, output);
-    xor_keystream(&mut output[start..], &[hash.hash_block(token ^ 1)]);
+    xor_keystream(&mut output[start..], &[mask]);
 }
 
 /// Returns the entry count, if the `MAX_HEADER_BYTES` of `bytes` start with a header under `mask`.

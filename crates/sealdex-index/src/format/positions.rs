@@ -2,6 +2,9 @@
 
 use super::bits::{BitWriter, MAX_WIDTH, read_bits, read_word};
 
+/// The length from which a posting list's pair lists favor decoding speed over size.
+pub const LONG_LIST_LENGTH: u32 = 8192;
+
 /// The dimensions of a set of positions, which determine its encoding and its size.
 #[derive(Debug, Clone, Copy)]
 pub struct PositionCodec {
@@ -129,7 +132,7 @@ impl PositionCodec {
 /// dominates a search, it is used down to 1/16, at up to 2.7 times the size.
 #[inline]
 pub fn is_bitmap_preferred(low_bits: u32, list_length: u32) -> bool {
-    low_bits < if list_length >= 8192 { 4 } else { 2 }
+    low_bits < if list_length >= LONG_LIST_LENGTH { 4 } else { 2 }
 }
 
 /// Calls `visit(index, bit - start)` for each set bit in `start..end`, and returns their number.

@@ -3,6 +3,9 @@
 //! Each request starts with an [`opcode`]. Requests and replies are self-delimiting, so any number
 //! of them can be concatenated. Their version is that of the segment that they address.
 
+use super::bits::{BitWriter, count_bits};
+use super::layout::CROSS_TAG_BYTES;
+
 /// The first byte of a request.
 pub mod opcode {
     /// Returns the encrypted summary.
@@ -49,6 +52,28 @@ pub fn count_prefix_bits(term_count: usize) -> u32 {
         2..=4 => 8,
         _ => 16,
     }
+}
+
+/// Returns the part of a cross-tag that its table holds: the bucket above the cell. The cell is the
+/// lowest bytes of `cell`.
+#[inline]
+pub fn join_cross_tag(bucket: usize, cell: u128) -> u128 {
+    const CELL_BITS: usize = 8 * CROSS_TAG_BYTES;
+    (bucket as u128) << CELL_BITS | cell & ((1 << CELL_BITS) - 1)
+}
+
+/// Appends a request for the cells at `indexes` of a table of `cell_count` cells.
+#[inline]
+pub fn write_cell_request(
+    opcode: u8,
+    cell_count: u32,
+    indexes: impl ExactSizeIterator<Item = u32>,
+    request: &mut Vec<u8>,
+) {
+    request.push(opcode);
+    write_varint(indexes.len() as u32, request);
+    let mut writer = BitWriter::new(request);
+    indexes.for_each(|index| writer.write_bits(index.into(), count_bits(cell_count)));
 }
 
 /// Splits the hash of a candidate's cross-tags into the confirmation and the mask of its slot.

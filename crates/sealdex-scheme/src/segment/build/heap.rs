@@ -1,0 +1,85 @@
+//! Places the lists in the heap, and writes the dictionary that locates them.
+
+use std::cmp::Reverse;
+
+use rayon::prelude::*;
+use sealdex_index::format::layout::Layout;
+use sealdex_index::format::list::{DICTIONARY_CELL_BYTES, encode_dictionary_entry};
+
+use super::hash_table::{TableEntries, write_hash_table};
+use super::lists::{EncodedList, EncodedLists};
+use crate::segment::ciphers::SegmentCiphers;
+use crate::segment::random::{Domain, RandomStream, fill_bytes};
+
+const TASK_LISTS: usize = 8192;
+
+/// Writes the heap and the dictionary, with as many lists as fit `budget_bytes`.
+pub(super) fn write_lists(
+    ciphers: &SegmentCiphers,
+    EncodedLists { buffers, mut lists }: EncodedLists,
+    budget_bytes: usize,
+    layout: &Layout,
+    payload: &mut [u8],
+) {
+    let max_lists = layout.dictionary.cells.len() / DICTIONARY_CELL_BYTES;
+    let used_bytes = enforce_budget(&mut lists, budget_bytes, max_lists);
+    let heap = &mut payload[layout.heap.clone()];
+    assign_offsets(ciphers, &mut lists, heap.len() - used_bytes);
+    fill_bytes(&ciphers.randomness, Domain::HeapFiller, heap);
+    copy_lists(&buffers, &lists, heap);
+    drop(buffers);
+
+    let generate = |start: usize, entries: &mut [u128]| {
+        for (entry, list) in entries.iter_mut().zip(&lists[start..]) {
+            *entry = encode_dictionary_entry(list.get_label(), list.sort_key);
+        }
+    };
+    let count = lists.len();
+    let entries = TableEntries { ciphers, count, generate, filler: Domain::DictionaryFiller };
+    write_hash_table::<DICTIONARY_CELL_BYTES>(&entries, &layout.dictionary, payload);
+}
+
+/// Drops the pair lists of lowest priority where the sampled size estimate was too low, or where
+/// the dictionary is full. Returns the size of the remaining lists.
+fn enforce_budget(lists: &mut Vec<EncodedList>, budget_bytes: usize, max_lists: usize) -> usize {
+    let mut used_bytes: usize = lists.iter().map(|list| list.length as usize).sum();
+    while used_bytes > budget_bytes || lists.len() > max_lists {
+        let kept_count = lists.len() - lists.len().div_ceil(32);
+        lists.select_nth_unstable_by_key(kept_count, |list| Reverse(list.sort_key));
+        lists[kept_count..].sort_unstable_by_key(|list| Reverse(list.sort_key));
+        // Posting lists sort first and fit by themselves, so none is ever dropped.
+        while lists.len() > kept_count && (used_bytes > budget_bytes || lists.len() > max_lists) {
+            used_bytes -= lists.pop().map_or(0, |list| list.length as usize);
+        }
+    }
+    used_bytes
+}
+
+/// Shuffles the lists and spreads `free_bytes` between them at random, so that the offsets that
+/// searches reveal say nothing about a keyword's rank or about the used size of the heap.
+fn assign_offsets(ciphers: &SegmentCiphers, lists: &mut [EncodedList], free_bytes: usize) {
+    lists.par_chunks_mut(TASK_LISTS).enumerate().for_each(|(task, lists)| {
+        let mut random = RandomStream::new(&ciphers.randomness, Domain::HeapOrder, task);
+        lists.iter_mut().for_each(|list| list.sort_key = random.generate_below(1 << 32) as u32);
+    });
+    lists.par_sort_unstable_by_key(|list| list.sort_key);
+    let mut preceding_bytes = 0;
+    for list in lists {
+        let preceding_free_bytes = (u64::from(list.sort_key) * free_bytes as u64) >> 32;
+        list.sort_key = preceding_bytes + preceding_free_bytes as u32;
+        preceding_bytes += list.length;
+    }
+}
+
+fn copy_lists(buffers: &[Vec<u8>], lists: &[EncodedList], mut heap: &mut [u8]) {
+    let tasks = lists.chunks(TASK_LISTS).rev().map(|lists| {
+        (lists, heap.split_off_mut(lists[0].sort_key as usize..).expect("offsets ascend"))
+    });
+    tasks.collect::<Vec<_>>().into_par_iter().for_each(|(lists, part)| {
+        for list in lists {
+            let length = list.length as usize;
+            let bytes = &buffers[usize::from(list.buffer_index)][list.start as usize..][..length];
+            part[(list.sort_key - lists[0].sort_key) as usize..][..length].copy_from_slice(bytes);
+        }
+    });
+}

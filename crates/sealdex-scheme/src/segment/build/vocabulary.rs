@@ -1,0 +1,112 @@
+//! Replaces keywords by their ranks: 0 is the keyword in the most documents.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use foldhash::HashMap;
+use rayon::prelude::*;
+
+use super::partition::{Rows, divide_range, split_slice};
+use super::{MAX_PAIR_COUNT, SegmentSource};
+use crate::keys::Keys;
+use crate::segment::ciphers::Keyword;
+
+/// Each task hashes its own distinct keywords, so more tasks cost more CPU time in total.
+const MAX_TASKS: usize = 8;
+const MIN_TASK_DOCUMENTS: usize = 256;
+
+/// The keywords of a range of documents, numbered in order of first appearance.
+#[derive(Default)]
+struct LocalVocabulary {
+    keywords: Vec<Keyword>,
+    counts: Vec<u32>,
+    /// The keyword numbers of all documents.
+    numbers: Vec<u32>,
+    document_lengths: Vec<u32>,
+}
+
+struct InternedKeyword {
+    number: u32,
+    count: u32,
+    last_ordinal: u32,
+}
+
+impl LocalVocabulary {
+    fn new(keys: &Keys, source: &impl SegmentSource, ordinals: Range<usize>) -> Self {
+        let mut local = Self::default();
+        let mut interned = HashMap::<&[u8], InternedKeyword>::default();
+        for ordinal in ordinals.start as u32..ordinals.end as u32 {
+            let start = local.numbers.len();
+            for keyword in source.get_keywords(ordinal) {
+                let entry = interned.entry(keyword).or_insert_with(|| {
+                    let number = local.keywords.len() as u32;
+                    local.keywords.push(keys.digest_keyword(keyword).into());
+                    InternedKeyword { number, count: 0, last_ordinal: u32::MAX }
+                });
+                if std::mem::replace(&mut entry.last_ordinal, ordinal) != ordinal {
+                    entry.count += 1;
+                    local.numbers.push(entry.number);
+                }
+            }
+            local.document_lengths.push((local.numbers.len() - start) as u32);
+        }
+        local.counts.resize(interned.len(), 0);
+        interned.values().for_each(|entry| local.counts[entry.number as usize] = entry.count);
+        local
+    }
+}
+
+/// Returns each keyword's count and digest in descending order, which defines the ranks, and the
+/// ascending ranks of each document's keywords.
+pub(super) fn rank_keywords(
+    keys: &Keys,
+    source: &impl SegmentSource,
+) -> (Vec<(u32, Keyword)>, Rows) {
+    let document_count = source.document_count() as usize;
+    let max_tasks = rayon::current_num_threads().min(MAX_TASKS);
+    let task_count = (document_count / MIN_TASK_DOCUMENTS).clamp(1, max_tasks);
+    let locals: Vec<_> = divide_range(document_count, task_count)
+        .into_par_iter()
+        .map(|ordinals| LocalVocabulary::new(keys, source, ordinals))
+        .collect();
+    let pair_count: usize = locals.iter().map(|local| local.numbers.len()).sum();
+    assert!(pair_count <= MAX_PAIR_COUNT, "{pair_count} pairs exceed a segment");
+
+    let (ranked, ranks_by_task) = merge_vocabularies(&locals);
+    let mut documents = Rows::new(locals.iter().flat_map(|local| &local.document_lengths).copied());
+    let parts = split_slice(&mut documents.values, locals.iter().map(|local| local.numbers.len()));
+    (locals, ranks_by_task, parts).into_par_iter().for_each(|(local, ranks, part)| {
+        for (rank, &number) in part.iter_mut().zip(&local.numbers) {
+            *rank = ranks[number as usize];
+        }
+        let lengths = local.document_lengths.iter().map(|&length| length as usize);
+        let rows = split_slice(part, lengths).into_par_iter().with_min_len(MIN_TASK_DOCUMENTS);
+        rows.for_each(|row| row.sort_unstable());
+    });
+    (ranked, documents)
+}
+
+/// Returns the ranked keywords, and the rank of each keyword number of each of `locals`.
+fn merge_vocabularies(locals: &[LocalVocabulary]) -> (Vec<(u32, Keyword)>, Vec<Vec<u32>>) {
+    let mut occurrences = Vec::with_capacity(locals.iter().map(|local| local.counts.len()).sum());
+    for (task, local) in (0_u32..).zip(locals) {
+        let entries = (0_u32..).zip(&local.keywords).zip(&local.counts);
+        occurrences
+            .extend(entries.map(|((number, &keyword), &count)| (keyword, count, task, number)));
+    }
+    occurrences.par_sort_unstable_by_key(|&(keyword, ..)| Reverse(keyword));
+    let mut groups: Vec<_> = occurrences
+        .chunk_by(|left, right| left.0 == right.0)
+        .map(|group| (group.iter().map(|&(_, count, ..)| count).sum::<u32>(), group))
+        .collect();
+    groups.sort_by_key(|&(count, _)| Reverse(count));
+
+    let mut ranks_by_task: Vec<_> =
+        locals.iter().map(|local| vec![0; local.counts.len()]).collect();
+    for (rank, (_, group)) in (0..).zip(&groups) {
+        for &(_, _, task, number) in *group {
+            ranks_by_task[task as usize][number as usize] = rank;
+        }
+    }
+    (groups.iter().map(|&(count, group)| (count, group[0].0)).collect(), ranks_by_task)
+}

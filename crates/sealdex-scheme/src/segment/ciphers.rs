@@ -1,0 +1,82 @@
+//! The keys of one segment, and every PRF that the builder and the reader must agree on.
+//!
+//! A keyword enters a PRF as its digest, which is secret and uniformly random. So XORing a small
+//! counter or a shifted second digest into it gives distinct inputs, except with negligible
+//! probability, and every PRF costs one AES block.
+
+use sealdex_index::format::cipher::{BlockCipher, PublicHash};
+
+use super::cells::CellCipher;
+use crate::keys::{Keys, KeywordDigest, Purpose};
+
+/// One AES block holds the 32-bit pads of this many consecutive postings.
+pub(super) const PADS_PER_BLOCK: u32 = 4;
+
+pub(super) struct SegmentCiphers {
+    pub token: BlockCipher,
+    pub posting: BlockCipher,
+    pub cross_tag: BlockCipher,
+    pub public_hash: PublicHash,
+    pub cell: CellCipher,
+    pub lookup_address: BlockCipher,
+    pub randomness: BlockCipher,
+}
+
+impl SegmentCiphers {
+    pub fn new(keys: &Keys, segment_id: &[u8; 16]) -> Self {
+        let derive_cipher = |purpose| {
+            let key = keys.derive_key(purpose, segment_id);
+            BlockCipher::new(key.as_bytes().first_chunk().expect("a key has 32 bytes"))
+        };
+        Self {
+            token: derive_cipher(Purpose::ListToken),
+            posting: derive_cipher(Purpose::Posting),
+            cross_tag: derive_cipher(Purpose::CrossTag),
+            public_hash: PublicHash::new(segment_id),
+            cell: CellCipher {
+                encryption: derive_cipher(Purpose::CellEncryption),
+                authentication: derive_cipher(Purpose::CellAuthentication),
+            },
+            lookup_address: derive_cipher(Purpose::LookupAddress),
+            randomness: derive_cipher(Purpose::SegmentRandomness),
+        }
+    }
+}
+
+/// A keyword digest as an AES block.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Keyword(pub u128);
+
+impl From<KeywordDigest> for Keyword {
+    fn from(digest: KeywordDigest) -> Self {
+        Self(u128::from_le_bytes(digest.0))
+    }
+}
+
+impl Keyword {
+    /// The input of `token` for this keyword's posting list.
+    pub fn get_list_input(self) -> u128 {
+        self.0
+    }
+
+    /// The input of `token` for the pair list of this s-term and `x_term`.
+    pub fn get_pair_input(self, x_term: Self) -> u128 {
+        self.0 ^ x_term.0 << 1
+    }
+
+    /// The input of `posting` for the block that holds the pad of `position`.
+    pub fn get_pad_input(self, position: u32) -> u128 {
+        self.0 ^ u128::from(position / PADS_PER_BLOCK)
+    }
+
+    /// The input of `cross_tag` for this keyword in the document `ordinal`.
+    pub fn get_cross_tag_input(self, ordinal: u32) -> u128 {
+        self.0 ^ u128::from(ordinal)
+    }
+}
+
+/// Extracts the pad of `position` from the encryption of [`Keyword::get_pad_input`].
+#[inline]
+pub(super) fn select_pad(block: &u128, position: u32) -> u32 {
+    bytemuck::cast_ref::<u128, [u32; 4]>(block)[(position % PADS_PER_BLOCK) as usize]
+}

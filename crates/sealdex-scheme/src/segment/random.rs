@@ -1,0 +1,81 @@
+//! Secret pseudorandom streams of a segment: AES in counter mode.
+
+use rayon::prelude::*;
+use sealdex_index::format::cipher::{BATCH_BLOCKS, BlockCipher};
+
+/// The use of a stream. The discriminant of `Slots` is part of the stored format.
+#[derive(Clone, Copy)]
+pub(super) enum Domain {
+    Slots = 1,
+    PostingOrder,
+    HeapOrder,
+    HeapFiller,
+    DictionaryFiller,
+    CrossTagFiller,
+    LookupEviction,
+    ProbeNonce,
+}
+
+/// Returns the AES input of block `counter` of the stream (`domain`, `stream_index`).
+pub(super) fn get_stream_input(domain: Domain, stream_index: usize, counter: u64) -> u128 {
+    (domain as u128) << 120 | (stream_index as u128) << 64 | u128::from(counter)
+}
+
+pub(super) struct RandomStream<'a> {
+    cipher: &'a BlockCipher,
+    next_input: u128,
+    buffer: [u128; BATCH_BLOCKS],
+    remaining_words: usize,
+}
+
+impl<'a> RandomStream<'a> {
+    pub fn new(cipher: &'a BlockCipher, domain: Domain, stream_index: usize) -> Self {
+        let next_input = get_stream_input(domain, stream_index, 0);
+        Self { cipher, next_input, buffer: [0; BATCH_BLOCKS], remaining_words: 0 }
+    }
+
+    /// Returns a value below `bound`, with a bias of at most `bound / 2^64`.
+    #[inline]
+    pub fn generate_below(&mut self, bound: usize) -> usize {
+        if self.remaining_words == 0 {
+            self.refill_buffer();
+            self.remaining_words = 2 * BATCH_BLOCKS;
+        }
+        self.remaining_words -= 1;
+        let word = bytemuck::cast_slice::<u128, u64>(&self.buffer)[self.remaining_words];
+        ((u128::from(word) * bound as u128) >> 64) as usize
+    }
+
+    /// The Fisher-Yates shuffle. It is written here because its output is part of the format.
+    pub fn shuffle_values(&mut self, values: &mut [u32]) {
+        for index in 1..values.len() {
+            values.swap(index, self.generate_below(index + 1));
+        }
+    }
+
+    fn refill_buffer(&mut self) {
+        for block in &mut self.buffer {
+            *block = self.next_input;
+            self.next_input += 1;
+        }
+        self.cipher.encrypt_blocks(&mut self.buffer);
+    }
+}
+
+/// Fills `bytes` with pseudorandom data, in parallel.
+pub(super) fn fill_bytes(cipher: &BlockCipher, domain: Domain, bytes: &mut [u8]) {
+    bytes.par_chunks_mut(1 << 18).enumerate().for_each(|(index, chunk)| {
+        let mut stream = RandomStream::new(cipher, domain, index);
+        for part in chunk.chunks_mut(16 * BATCH_BLOCKS) {
+            stream.refill_buffer();
+            part.copy_from_slice(&bytemuck::cast_slice(&stream.buffer)[..part.len()]);
+        }
+    });
+}
+
+/// Returns the slot of each ordinal, padding ordinals included.
+pub(super) fn generate_slots(cipher: &BlockCipher, slot_count: u32) -> Vec<u32> {
+    let mut slots: Vec<u32> = (0..slot_count).collect();
+    RandomStream::new(cipher, Domain::Slots, 0).shuffle_values(&mut slots);
+    slots
+}
