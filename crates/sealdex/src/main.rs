@@ -1,5 +1,6 @@
 //! The `sealdex` command: servers, gateways, local clusters and the HTTP client.
 
+pub mod client;
 mod process;
 
 use std::process::ExitCode;
@@ -14,6 +15,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "sealdex", version)]
 enum Command {
+    #[command(flatten)]
+    Client(client::ClientCommand),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -31,6 +34,7 @@ fn main() -> ExitCode {
 
 async fn run_command(command: Command) -> Result<()> {
     match command {
+        Command::Client(command) => client::run_client_command(command).await,
         Command::Completions { shell } => print_completions(shell),
     }
 }

@@ -1,0 +1,190 @@
+//! HTTP requests with retries, idempotency keys and failover between gateways.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::{Certificate, Client, Method, RequestBuilder, Response};
+use serde_json::Value;
+
+use super::ConnectionSettings;
+use super::error::RequestError;
+
+pub(super) const DEFAULT_RETRY_SECONDS: u64 = 20;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A client of one or more gateways of a cluster.
+pub struct GatewayClient {
+    http: Client,
+    urls: Vec<String>,
+    /// For each partition of the work, the index of the URL that currently serves it.
+    routes: Vec<AtomicUsize>,
+    has_connected: AtomicBool,
+    retry_timeout: Duration,
+}
+
+impl GatewayClient {
+    pub fn new(settings: &ConnectionSettings) -> Result<Self> {
+        ensure!(!settings.urls.is_empty(), "no gateway URL\nhint: set SEALDEX_URL");
+        let mut authorization = HeaderValue::from_str(&format!("Bearer {}", settings.api_key))
+            .context("the API key has a control character")?;
+        authorization.set_sensitive(true);
+        let mut builder = Client::builder()
+            .default_headers(HeaderMap::from_iter([(AUTHORIZATION, authorization)]))
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT);
+        let is_plain_http = |url: &String| url.starts_with("http:");
+        if settings.urls.iter().any(is_plain_http) {
+            builder = builder.no_proxy();
+        }
+        if let Some(path) = &settings.ca_file {
+            let context = || format!("cannot read PEM certificates from {}", path.display());
+            let pem = std::fs::read(path).with_context(context)?;
+            let certificates = Certificate::from_pem_bundle(&pem).with_context(context)?;
+            ensure!(!certificates.is_empty(), context());
+            builder = builder.tls_certs_only(certificates);
+        } else if settings.urls.iter().all(is_plain_http) {
+            // Skips loading the system's certificates, which takes longer than a search.
+            builder = builder.tls_certs_only([]);
+        }
+        Ok(Self {
+            http: builder.build()?,
+            urls: settings.urls.clone(),
+            routes: (0..settings.urls.len()).map(AtomicUsize::new).collect(),
+            has_connected: AtomicBool::new(false),
+            retry_timeout: Duration::from_secs(DEFAULT_RETRY_SECONDS),
+        })
+    }
+
+    pub(super) fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
+        Self { retry_timeout, ..self }
+    }
+
+    pub(super) fn gateway_count(&self) -> usize {
+        self.urls.len()
+    }
+
+    /// Sends an optional JSON `body` and returns the JSON reply.
+    pub async fn request_json(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<&Value>,
+    ) -> Result<Value> {
+        let attach_body = |request: RequestBuilder| match body {
+            Some(body) => request.json(body),
+            None => request,
+        };
+        Ok(self.send_request(0, method, path, attach_body, Response::json).await?)
+    }
+
+    /// Sends a request until it succeeds, is rejected for good, or the retry timeout passes.
+    ///
+    /// `partition` spreads work over the gateways. Each attempt calls `attach_body`, and
+    /// `read_reply` if the status is a success. All attempts share one idempotency key.
+    pub(super) async fn send_request<T, F: Future<Output = reqwest::Result<T>>>(
+        &self,
+        partition: usize,
+        method: Method,
+        path: &str,
+        attach_body: impl Fn(RequestBuilder) -> RequestBuilder,
+        read_reply: impl Fn(Response) -> F,
+    ) -> Result<T, RequestError> {
+        let idempotency_key = format!("{:032x}", rand::random::<u128>());
+        let route = &self.routes[partition % self.urls.len()];
+        let mut retries = RetryState::default();
+        loop {
+            let index = route.load(Relaxed);
+            let url = &self.urls[index];
+            let request = self.http.request(method.clone(), format!("{url}{path}"));
+            let request = attach_body(request.header("Idempotency-Key", &idempotency_key));
+            let result = match self.wait_for_reply(url, request.send()).await {
+                Ok(response) if response.status().is_success() => {
+                    self.wait_for_reply(url, read_reply(response)).await
+                }
+                Ok(response) => Err(RequestError::from_response(response).await),
+                Err(error) => Err(error),
+            };
+            if !matches!(result, Err(RequestError::Unreachable { .. })) {
+                self.has_connected.store(true, Relaxed);
+            }
+            match result {
+                Err(error) if error.is_retryable() => {
+                    // Concurrent requests that fail together advance the route only once.
+                    let next_index = (index + 1) % self.urls.len();
+                    let _ = route.compare_exchange(index, next_index, Relaxed, Relaxed);
+                    self.wait_before_retry(&mut retries, error).await?;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Tries every gateway once without delay, and then backs off exponentially.
+    async fn wait_before_retry(
+        &self,
+        retries: &mut RetryState,
+        error: RequestError,
+    ) -> Result<(), RequestError> {
+        // After an attempt with an unknown outcome, "nothing was applied" would be false.
+        let error = retries.error.take().filter(RequestError::is_outcome_unknown).unwrap_or(error);
+        let elapsed = retries.first_failure.get_or_insert_with(Instant::now).elapsed();
+        retries.failure_count += 1;
+        if retries.failure_count >= self.urls.len() {
+            if elapsed >= self.retry_timeout || !self.has_connected.load(Relaxed) {
+                return Err(error);
+            }
+            retries.backoff = (retries.backoff * 2).clamp(INITIAL_BACKOFF, MAX_BACKOFF);
+            tokio::time::sleep(retries.backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+        }
+        retries.error = Some(error);
+        Ok(())
+    }
+
+    /// Awaits `reply` for as long as the gateway at `url` answers probes.
+    ///
+    /// No fixed timeout suits both a search and a compaction that takes hours.
+    pub(super) async fn wait_for_reply<T>(
+        &self,
+        url: &str,
+        reply: impl Future<Output = reqwest::Result<T>>,
+    ) -> Result<T, RequestError> {
+        let wait_until_unresponsive = async {
+            loop {
+                tokio::time::sleep(PROBE_INTERVAL).await;
+                let probe = self.http.get(format!("{url}/health")).timeout(PROBE_TIMEOUT);
+                if probe.send().await.is_err_and(|error| error.is_timeout()) {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = reply => result.map_err(|error| RequestError::from_transport(url, error)),
+            () = wait_until_unresponsive => Err(RequestError::Interrupted {
+                url: url.to_owned(),
+                cause: "the gateway stopped responding".to_owned(),
+            }),
+        }
+    }
+}
+
+#[derive(Default)]
+struct RetryState {
+    failure_count: usize,
+    first_failure: Option<Instant>,
+    backoff: Duration,
+    error: Option<RequestError>,
+}
+
+/// Returns the path of the item `name` in `collection`, such as `documents`.
+pub(super) fn build_item_path(collection: &str, name: &str) -> Result<String> {
+    ensure!(!matches!(name, "" | "." | ".."), "{name:?} cannot be part of a URL");
+    Ok(format!("/v1/{collection}/{}", utf8_percent_encode(name, NON_ALPHANUMERIC)))
+}

@@ -1,0 +1,74 @@
+//! The commands that call a gateway over HTTP.
+
+mod add;
+mod api_key;
+mod documents;
+mod error;
+mod gateway;
+mod import;
+mod import_batch;
+mod output;
+mod search;
+mod settings;
+mod status;
+mod transfer;
+
+use anyhow::Result;
+
+pub use gateway::GatewayClient;
+pub use settings::{ConnectionArguments, ConnectionSettings, get_default_local_directory};
+
+#[derive(clap::Subcommand)]
+pub enum ClientCommand {
+    /// Store files and directories, and index their words
+    Add(add::AddArguments),
+    /// Bulk load documents from JSON Lines
+    Import(import::ImportArguments),
+    /// Print the IDs of the documents that match all terms
+    Search(search::SearchArguments),
+    /// Write a document's stored bytes to standard output
+    Get(documents::GetArguments),
+    /// Delete documents
+    Delete(documents::DeleteArguments),
+    /// Show the health of the cluster
+    Status(status::ReportArguments),
+    /// Check every object and segment
+    Verify(status::ReportArguments),
+    /// Merge segments and remove deleted documents from the servers' files
+    Compact(ConnectionArguments),
+    /// Write an encrypted backup of one snapshot
+    Backup(transfer::BackupArguments),
+    /// Load a backup into a cluster that has the same master key
+    Restore(transfer::RestoreArguments),
+    /// Write every document, decrypted, in the import format
+    Export(transfer::ExportArguments),
+    /// Create, list and revoke API keys
+    ApiKey(api_key::ApiKeyArguments),
+    /// Parse one file for a gateway
+    #[command(name = sealdex_text::WORKER_SUBCOMMAND, hide = true)]
+    ExtractText { request: String },
+}
+
+pub async fn run_client_command(command: ClientCommand) -> Result<()> {
+    let result = match command {
+        ClientCommand::Add(arguments) => add::add_files(arguments).await,
+        ClientCommand::Import(arguments) => import::import_documents(arguments).await,
+        ClientCommand::Search(_) => search::search_documents(search::parse_arguments()).await,
+        ClientCommand::Get(arguments) => documents::get_document(arguments).await,
+        ClientCommand::Delete(arguments) => documents::delete_documents(arguments).await,
+        ClientCommand::Status(arguments) => status::print_status(arguments).await,
+        ClientCommand::Verify(arguments) => status::verify_cluster(arguments).await,
+        ClientCommand::Compact(connection) => status::compact_cluster(connection).await,
+        ClientCommand::Backup(arguments) => transfer::create_backup(arguments).await,
+        ClientCommand::Restore(arguments) => transfer::restore_backup(arguments).await,
+        ClientCommand::Export(arguments) => transfer::export_documents(arguments).await,
+        ClientCommand::ApiKey(arguments) => api_key::run_api_key_command(arguments).await,
+        ClientCommand::ExtractText { request } => {
+            Ok(sealdex_text::run_extraction_worker(&request)?)
+        }
+    };
+    match result {
+        Err(error) if error.is::<output::OutputClosed>() => Ok(()),
+        result => result.map_err(error::append_hint),
+    }
+}
