@@ -121,7 +121,8 @@ impl fmt::Debug for TlsIdentity {
 }
 
 impl TlsIdentity {
-    pub(crate) fn build_client_config(&self) -> Result<Arc<ClientConfig>, TlsError> {
+    /// Builds the configuration of connections that this process opens.
+    pub fn build_client_config(&self) -> Result<Arc<ClientConfig>, TlsError> {
         let mut config = ClientConfig::builder_with_provider(build_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(self.parse_roots()?)
@@ -131,7 +132,8 @@ impl TlsIdentity {
         Ok(Arc::new(config))
     }
 
-    pub(crate) fn build_server_config(&self) -> Result<Arc<ServerConfig>, TlsError> {
+    /// Builds the configuration of connections that this process accepts.
+    pub fn build_server_config(&self) -> Result<Arc<ServerConfig>, TlsError> {
         let verifier =
             WebPkiClientVerifier::builder_with_provider(self.parse_roots()?, build_provider());
         let mut config = ServerConfig::builder_with_provider(build_provider())
@@ -159,7 +161,7 @@ impl TlsIdentity {
 }
 
 /// Returns the name that the certificate of server `number` must have.
-pub(crate) fn get_server_name(number: u16) -> ServerName<'static> {
+pub fn get_server_name(number: u16) -> ServerName<'static> {
     ServerName::try_from(format_server_name(number)).expect("the name is a valid DNS name")
 }
 
@@ -199,4 +201,43 @@ fn build_parameters(common_name: &str, names: Vec<String>) -> Result<Certificate
     parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
     parameters.not_after = rcgen::date_time_ymd(9999, 12, 31);
     Ok(parameters)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::pki_types::UnixTime;
+    use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+    use super::*;
+
+    #[test]
+    fn certificates_are_valid_at_any_clock_value() -> Result<(), TlsError> {
+        let identity = CertificateAuthority::generate()?.issue_server(7)?;
+        let roots = identity.parse_roots()?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, build_provider()).build()?;
+        for seconds in [0, 1 << 31, 1 << 37] {
+            let time = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
+            verifier.verify_client_cert(&identity.parse_chain()?[0], &[], time)?;
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn the_handshake_needs_equal_protocol_versions() -> Result<(), TlsError> {
+        let identity = CertificateAuthority::generate()?.issue_server(7)?;
+        for version in [PROTOCOL_VERSION, b"sealdex/0"] {
+            let mut config = identity.build_client_config()?;
+            Arc::make_mut(&mut config).alpn_protocols = vec![version.to_vec()];
+            let (caller, callee) = tokio::io::duplex(1 << 16);
+            let (connected, _) = tokio::join!(
+                TlsConnector::from(config).connect(get_server_name(7), caller),
+                TlsAcceptor::from(identity.build_server_config()?).accept(callee),
+            );
+            assert_eq!(connected.is_ok(), version == PROTOCOL_VERSION);
+        }
+        Ok(())
+    }
 }

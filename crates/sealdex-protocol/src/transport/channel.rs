@@ -263,3 +263,38 @@ impl Channel {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn encode_header(length: usize, call_id: u64) -> Vec<u8> {
+        [&(length as u32).to_le_bytes()[..], &call_id.to_le_bytes()].concat()
+    }
+
+    #[test]
+    fn frames_are_reassembled_from_chunks_of_every_size() {
+        let expected = [(7, vec![1; 30]), (HEARTBEAT_CALL_ID, Vec::new()), (u64::MAX, vec![2])];
+        let encode_frame =
+            |(call_id, payload): (u64, Vec<u8>)| [encode_header(payload.len(), call_id), payload];
+        let stream = expected.clone().map(encode_frame).concat().concat();
+        for chunk_size in 1..=stream.len() {
+            let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
+            for mut chunk in stream.chunks(chunk_size) {
+                while let Some(Event::Frame { call_id, payload }) =
+                    decoder.decode(&mut chunk).unwrap()
+                {
+                    frames.push((call_id, payload));
+                }
+            }
+            assert_eq!(frames, expected, "chunk_size = {chunk_size}");
+        }
+    }
+
+    #[test]
+    fn an_oversize_length_is_rejected_before_allocation() {
+        let mut decoder = FrameDecoder::default();
+        assert!(decoder.decode(&mut encode_header(MAX_FRAME_BYTES + 1, 1).as_slice()).is_err());
+        assert_eq!(decoder.payload.capacity(), 0);
+    }
+}

@@ -7,11 +7,13 @@ mod caller;
 mod channel;
 mod connections;
 mod listener;
+mod ports;
 
 use std::time::Duration;
 
 pub use connections::Connections;
 pub use listener::{Handler, serve};
+pub use ports::bind_free_loopback_port;
 
 use crate::message::ServerError;
 
