@@ -1,0 +1,84 @@
+"""HTTP requests with retries, idempotency keys and failover between gateways."""
+
+import random
+import ssl
+import time
+import uuid
+from typing import Any
+
+import httpx
+
+from sealdex._types import SealdexError
+
+RETRYABLE_STATUSES = {None, 408, 429, 502, 503, 504}
+CONNECT_TIMEOUT_SECONDS = 5.0
+INITIAL_BACKOFF_SECONDS = 0.05
+MAX_BACKOFF_SECONDS = 2.0
+
+
+class Transport:
+    def __init__(
+        self,
+        urls: list[str],
+        api_key: str,
+        ca_file: str | None,
+        timeout: float,
+        retry_timeout: float,
+    ) -> None:
+        self._urls = urls
+        self._preferred_index = 0
+        self._retry_timeout = retry_timeout
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {api_key}"},
+            verify=ssl.create_default_context(cafile=ca_file),
+            timeout=httpx.Timeout(timeout, connect=CONNECT_TIMEOUT_SECONDS),
+            # A proxy from the environment would see plain HTTP requests.
+            trust_env=all(url.startswith("https:") for url in urls),
+        )
+
+    def close(self) -> None:
+        self._http.close()
+
+    def send_request(self, method: str, path: str, **body: Any) -> httpx.Response:
+        """Return a successful response, or raise SealdexError. `body` is passed to httpx."""
+        headers = {"Idempotency-Key": uuid.uuid4().hex}
+        index = self._preferred_index
+        errors: list[SealdexError] = []
+        deadline = None
+        backoff = INITIAL_BACKOFF_SECONDS
+        while True:
+            url = self._urls[index]
+            try:
+                response = self._http.request(method, url + path, headers=headers, **body)
+            except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as cause:
+                error = SealdexError("unavailable", f"cannot connect to {url}: {cause}")
+            except httpx.TransportError as cause:
+                error = SealdexError("outcome_unknown", f"no complete reply from {url}: {cause}")
+            else:
+                if response.is_success:
+                    self._preferred_index = index
+                    return response
+                error = parse_error(response)
+            if error.status not in RETRYABLE_STATUSES:
+                raise error
+            errors.append(error)
+            deadline = deadline or time.monotonic() + self._retry_timeout
+            index = (index + 1) % len(self._urls)
+            if len(errors) < len(self._urls):
+                continue
+            if time.monotonic() >= deadline:
+                # After an attempt with an unknown outcome, "unavailable" would be false.
+                raise next((item for item in errors if item.code == "outcome_unknown"), error)
+            time.sleep(backoff * random.uniform(0.5, 1.0))
+            backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
+
+
+def parse_error(response: httpx.Response) -> SealdexError:
+    status = response.status_code
+    try:
+        error = response.json()["error"]
+        return SealdexError(error["code"], error["message"], status)
+    except (ValueError, KeyError, TypeError):
+        # The reply comes from a proxy, not from a gateway.
+        code = "outcome_unknown" if status in (502, 504) else "invalid_reply"
+        return SealdexError(code, f"HTTP status {status}", status)

@@ -1,0 +1,69 @@
+"""Operations, replies and errors."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+
+class SealdexError(Exception):
+    """A failed request.
+
+    `code` is the API's error code. After "unavailable" nothing was applied; after
+    "outcome_unknown" an update may still apply. `status` is None if no reply arrived.
+    """
+
+    def __init__(self, code: str, message: str, status: int | None = None) -> None:
+        super().__init__(code, message, status)
+        self.code = code
+        self.message = message
+        self.status = status
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+@dataclass(frozen=True)
+class Put:
+    """A batch operation that adds a document, or replaces its whole earlier version."""
+
+    id: str
+    keywords: Sequence[str] = ()
+    text: str | None = None
+
+
+@dataclass(frozen=True)
+class Delete:
+    """A batch operation that deletes a document."""
+
+    id: str
+
+
+@dataclass(frozen=True)
+class Document:
+    """A stored document without its content."""
+
+    id: str
+    keywords: list[str]
+    kind: Literal["empty", "text", "file"]
+    content_length: int
+    word_count: int
+    file_name: str | None = None
+    media_type: str | None = None
+
+
+@dataclass(frozen=True)
+class SearchResult:
+    """One page of IDs. `count` is the exact total, and `cursor` is None on the last page."""
+
+    count: int
+    ids: list[str]
+    cursor: str | None
+
+
+@dataclass(frozen=True)
+class Upload:
+    """A stored file. `warning` says why its text is missing or incomplete in the index."""
+
+    id: str
+    word_count: int
+    warning: str | None = None

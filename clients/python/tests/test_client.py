@@ -1,0 +1,70 @@
+"""The client against a real cluster."""
+
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from sealdex import Client, Delete, Put, SealdexError
+
+
+@pytest.mark.parametrize("document_id", ["memo", "a/b c?d#e%2F+é", "..", "x/content"])
+def test_document_round_trip(client: Client, document_id: str) -> None:
+    client.put_document(document_id, ["client:acme"], "Café lease")
+    document = client.get_document(document_id)
+    assert document is not None
+    assert (document.id, document.keywords, document.kind) == (document_id, ["client:acme"], "text")
+    assert client.get_content(document_id) == "Café lease".encode()
+    assert client.search_documents(["CLIENT:ACME", "cafe\u0301"]).ids == [document_id]
+
+    client.delete_document(document_id)
+    assert client.get_document(document_id) is None
+    with pytest.raises(SealdexError, match="not_found"):
+        client.get_content(document_id)
+
+
+def test_alternatives_exclusions_and_paging(client: Client) -> None:
+    client.apply_batch(Put(str(year), ["paged", f"year:{year}"]) for year in range(2000, 2007))
+    result = client.search_documents(any_of=[["year:2001", "year:2002"]], exclude=["year:2002"])
+    assert result.ids == ["2001"]
+    assert sorted(client.search_documents(query="year:2005..2010").ids) == ["2005", "2006"]
+
+    first = client.search_documents(["paged"], limit=4)
+    second = client.search_documents(["paged"], limit=4, cursor=first.cursor)
+    assert (first.count, len(first.ids), second.cursor) == (7, 4, None)
+    assert sorted(first.ids + second.ids) == [str(year) for year in range(2000, 2007)]
+
+
+def test_invalid_batch_changes_nothing(client: Client) -> None:
+    client.put_document("retained", ["atomic"])
+    with pytest.raises(SealdexError, match="256"):
+        client.apply_batch([Delete("retained"), Put("oversized", ["k" * 257])])
+    assert client.search_documents(["atomic"]).ids == ["retained"]
+
+
+def test_upload_reports_words_and_warnings(client: Client, tmp_path: Path) -> None:
+    path = tmp_path / "page.html"
+    path.write_text("<p>Arbitration <b>clause</b></p>")
+    upload = client.upload_file("page", path, ["type:html", "uploaded"])
+    assert (upload.word_count, upload.warning) == (2, None)
+    assert client.search_documents(["arbitration", "type:html", "uploaded"]).ids == ["page"]
+
+    path.write_bytes(bytes(range(256)))
+    assert "no text" in str(client.upload_file("page", path).warning)
+    assert client.get_content("page") == bytes(range(256))
+
+
+def test_settings_come_from_the_environment(
+    cluster: dict[str, Any], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("SEALDEX_URL", cluster["url"] + "/")
+    monkeypatch.setenv("SEALDEX_API_KEY", cluster["api_key"] + "\n")
+    with Client() as client:
+        assert len(client.get_status()["servers"]) == 3
+    with Client(api_key="wrong") as client, pytest.raises(SealdexError, match="unauthorized"):
+        client.get_status()
+
+
+def test_string_is_not_a_keyword_list(client: Client) -> None:
+    with pytest.raises(TypeError, match="list of keywords"):
+        client.search_documents("lease")
