@@ -1,9 +1,13 @@
 //! Fault injection and history checking for Sealdex clusters of real processes.
 //!
 //! A [`workload`] sends requests to gateways and records a [`history`], which the [`checker`] tests
-//! against the product's promises. See `docs/testing.md`.
+//! against the product's promises. A [`campaign`] does so while it injects [`faults`] into a
+//! [`cluster`]. See `docs/testing.md`.
 
+pub mod campaign;
 pub mod checker;
+pub mod cluster;
+pub mod faults;
 pub mod gateway_client;
 pub mod history;
 pub mod model;

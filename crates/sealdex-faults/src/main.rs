@@ -4,20 +4,40 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::{Args, Parser};
+use sealdex_faults::campaign::{CampaignOptions, run_campaign};
+use sealdex_faults::cluster::ClusterOptions;
 use sealdex_faults::gateway_client::GatewayClient;
 use sealdex_faults::history::{read_history, write_history};
 use sealdex_faults::report::Report;
 use sealdex_faults::workload::{Workload, WorkloadOptions};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Checks that a Sealdex cluster keeps its promises while it is failing
 #[derive(Parser)]
 enum Command {
+    /// Start a cluster on loopback, inject faults under load, and check the history
+    Run(RunArguments),
     /// Run clients and the checker against running gateways; inject no faults
     Clients(ClientsArguments),
     /// Check a saved history
     Check { history_file: PathBuf },
+}
+
+#[derive(Args)]
+struct RunArguments {
+    /// The sealdex executable [default: the one beside this program]
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    /// Founding servers
+    #[arg(long = "servers", default_value_t = 5)]
+    server_count: u16,
+    /// Gateways
+    #[arg(long = "gateways", default_value_t = 3)]
+    gateway_count: u16,
+    #[command(flatten)]
+    campaign: CampaignOptions,
 }
 
 #[derive(Args)]
@@ -41,6 +61,19 @@ struct ClientsArguments {
     workload: WorkloadOptions,
 }
 
+async fn run_local_campaign(arguments: RunArguments) -> Result<Report> {
+    let RunArguments { binary, server_count, gateway_count, campaign } = arguments;
+    let binary = binary.unwrap_or(std::env::current_exe()?.with_file_name("sealdex"));
+    let options = ClusterOptions { gateway_count, ..ClusterOptions::new(binary, server_count) };
+    let mut terminations = signal(SignalKind::terminate())?;
+    // Dropping the campaign kills its processes and unmounts their disks.
+    tokio::select! {
+        report = run_campaign(options, &campaign) => report,
+        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+        _ = terminations.recv() => bail!("terminated"),
+    }
+}
+
 async fn run_clients(arguments: ClientsArguments) -> Result<Report> {
     let gateways = arguments
         .urls
@@ -59,6 +92,7 @@ async fn run_clients(arguments: ClientsArguments) -> Result<Report> {
 #[tokio::main]
 async fn main() -> Result<ExitCode> {
     let report = match Command::parse() {
+        Command::Run(arguments) => run_local_campaign(arguments).await?,
         Command::Clients(arguments) => run_clients(arguments).await?,
         Command::Check { history_file } => Report::new(&read_history(&history_file)?, Ok(())),
     };

@@ -3,8 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use anyhow::Result;
+
 use crate::checker::{Violation, ViolationKind, check_history};
-use crate::history::{Operation, Outcome, RequestKind};
+use crate::cluster::Cluster;
+use crate::history::{Operation, Outcome, RequestKind, write_history};
+use crate::workload::Workload;
 
 const PRINTED_VIOLATION_COUNT: usize = 10;
 const PRINTED_ERROR_COUNT: usize = 12;
@@ -26,7 +30,7 @@ pub struct Report {
 
 impl Report {
     /// Checks `history`. An error in `liveness` is one more violation.
-    pub fn new(history: &[Operation], liveness: anyhow::Result<()>) -> Self {
+    pub fn new(history: &[Operation], liveness: Result<()>) -> Self {
         let mut report = Self { violations: check_history(history), ..Self::default() };
         report.add_violations(
             ViolationKind::Liveness,
@@ -59,6 +63,27 @@ impl Report {
         self.violations
             .extend(descriptions.into_iter().map(|description| Violation { kind, description }));
     }
+}
+
+/// Stops `workload`, and checks its history and `cluster`. An error in `schedule_result` is a
+/// liveness violation. After any violation, the cluster's files are kept with `history.json`.
+pub async fn check_cluster(
+    cluster: &mut Cluster,
+    workload: Workload,
+    schedule_result: Result<()>,
+) -> Result<Report> {
+    let (history, liveness) = match schedule_result {
+        Ok(()) => workload.finish().await,
+        Err(error) => (workload.into_history().await, Err(error)),
+    };
+    let mut report = Report::new(&history, liveness);
+    report.add_violations(ViolationKind::Plaintext, cluster.find_leaks());
+    report.add_violations(ViolationKind::Crash, cluster.find_crashes());
+    if !report.violations.is_empty() {
+        cluster.keep_files();
+        write_history(&cluster.get_deployment_directory().join("history.json"), &history)?;
+    }
+    Ok(report)
 }
 
 impl fmt::Display for Report {

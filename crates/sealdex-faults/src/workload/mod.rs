@@ -129,7 +129,7 @@ impl Context {
 /// Running clients and their history.
 pub struct Workload {
     context: Arc<Context>,
-    clients: JoinSet<()>,
+    clients: Mutex<JoinSet<()>>,
     stop: CancellationToken,
 }
 
@@ -163,7 +163,7 @@ impl Workload {
                 context.run_client(index % context.gateways.len(), generator, stop).await
             });
         }
-        Ok(Self { context, clients, stop })
+        Ok(Self { context, clients: clients.into(), stop })
     }
 
     /// Returns time zero of the history.
@@ -203,12 +203,33 @@ impl Workload {
     /// Stops the clients and reads everything back. Returns the history, and an error if the cluster is not live.
     pub async fn finish(mut self) -> (Vec<Operation>, Result<()>) {
         let mut liveness = self.wait_for_progress(1).await;
-        self.stop.cancel();
-        std::mem::take(&mut self.clients).join_all().await;
+        self.stop_clients().await;
         if liveness.is_ok() {
             liveness = self.read_all_documents().await;
         }
-        (std::mem::take(&mut self.context.history.lock()), liveness)
+        (self.into_history().await, liveness)
+    }
+
+    /// Stops the clients and returns the history.
+    pub async fn into_history(mut self) -> Vec<Operation> {
+        self.stop_clients().await;
+        std::mem::take(&mut self.context.history.lock())
+    }
+
+    /// Starts a recorded import or compaction on `gateway`, so that a fault can interrupt it.
+    pub fn start_import_or_compaction(&self, gateway: usize, mut generator: SmallRng) {
+        let context = self.context.clone();
+        self.clients.lock().spawn(async move {
+            let _recorded = match generator.random() {
+                true => context.import_random_documents(gateway, &mut generator).await,
+                false => context.compact_index(gateway).await,
+            };
+        });
+    }
+
+    async fn stop_clients(&mut self) {
+        self.stop.cancel();
+        std::mem::take(self.clients.get_mut()).join_all().await;
     }
 
     /// Records a search of everything on each gateway, and a get of every document and content.

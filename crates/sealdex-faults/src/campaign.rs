@@ -1,0 +1,233 @@
+//! A seeded schedule of faults under load.
+//!
+//! Each round injects overlapping faults into a minority of the servers and into any gateways,
+//! heals them, and waits for progress. The minority changes only once the cluster is repaired.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use crate::cluster::{Cluster, ClusterOptions, NodeId};
+use crate::faults::{Fault, FaultKind};
+use crate::report::{Report, check_cluster};
+use crate::workload::{Workload, WorkloadOptions};
+
+/// Longer than the timeouts after which sessions expire and a server's files are re-replicated.
+const LONG_FAULT_MILLIS: u64 = 25_000;
+
+/// Which faults to inject, and how many.
+#[derive(Clone, Debug, clap::Args)]
+pub struct CampaignOptions {
+    /// Stop after the round that reaches this many faults
+    #[arg(long = "faults", default_value_t = 500)]
+    pub fault_count: usize,
+    /// Inject only these faults, comma-separated, and none that affect the whole cluster
+    #[arg(long = "only", value_delimiter = ',')]
+    pub selected_kinds: Vec<FaultKind>,
+    /// The clients.
+    #[command(flatten)]
+    pub workload: WorkloadOptions,
+}
+
+/// Starts a cluster, injects faults under load, and checks the result. Prints each fault to standard error.
+pub async fn run_campaign(
+    cluster_options: ClusterOptions,
+    options: &CampaignOptions,
+) -> Result<Report> {
+    let founder_count = cluster_options.server_count.into();
+    let mut cluster =
+        Cluster::start(ClusterOptions { has_host_faults: true, ..cluster_options }).await?;
+    let workload = Workload::start(cluster.gateways.clone(), &options.workload).await?;
+    let mut campaign = Campaign {
+        cluster: &mut cluster,
+        workload: &workload,
+        options,
+        founder_count,
+        generator: SmallRng::seed_from_u64(!options.workload.seed),
+        fault_counts: BTreeMap::new(),
+    };
+    let schedule_result = campaign.run_rounds().await;
+    let fault_counts = campaign.fault_counts;
+    let mut report = check_cluster(&mut cluster, workload, schedule_result).await?;
+    report.fault_counts = fault_counts;
+    for (kind, error) in [
+        (FaultKind::FullDisk, &cluster.tmpfs_error),
+        (FaultKind::ClockJump, &cluster.faketime_error),
+    ] {
+        report.skipped_faults.extend(error.as_ref().map(|error| format!("{kind:?}: {error:#}")));
+    }
+    Ok(report)
+}
+
+struct Campaign<'a> {
+    cluster: &'a mut Cluster,
+    workload: &'a Workload,
+    options: &'a CampaignOptions,
+    founder_count: usize,
+    generator: SmallRng,
+    fault_counts: BTreeMap<String, usize>,
+}
+
+impl Campaign<'_> {
+    async fn run_rounds(&mut self) -> Result<()> {
+        while self.fault_counts.values().sum::<usize>() < self.options.fault_count {
+            let mut servers =
+                Vec::from_iter(self.cluster.members.iter().map(|member| member.number));
+            servers.shuffle(&mut self.generator);
+            if self.generator.random() {
+                let leader = self.cluster.find_leader().await?;
+                servers.sort_by_key(|number| *number != leader);
+            }
+            if self.draw_cluster_fault(0.15) {
+                let removal_candidate =
+                    *servers.choose(&mut self.generator).expect("a cluster has a server");
+                self.change_membership(removal_candidate).await?;
+            }
+            servers.truncate((servers.len().min(self.cluster.members.len()) - 1) / 2);
+            self.run_round(&servers).await?;
+            // These faults arrive while the previous ones are being repaired.
+            while self.generator.random_bool(0.3) {
+                self.run_round(&servers).await?;
+            }
+            self.workload.wait_for_progress(1).await?;
+            self.cluster.wait_until_healthy().await?;
+            self.print_event("healthy");
+            if self.draw_cluster_fault(0.2) {
+                self.disrupt_all_nodes().await?;
+                self.cluster.wait_until_healthy().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_round(&mut self, minority: &[u16]) -> Result<()> {
+        let mut targets = self.cluster.list_nodes();
+        targets.retain(|node| !node.is_server() && self.generator.random_bool(0.25));
+        let are_gateways_intact = targets.is_empty();
+        targets.extend(minority.iter().map(|number| NodeId::Server(*number)));
+        targets.shuffle(&mut self.generator);
+
+        let mut faults = Vec::new();
+        for target in targets {
+            self.sleep_up_to(400).await;
+            if self.generator.random_bool(0.3) {
+                let gateway = if let NodeId::Gateway(number) = target { number - 1 } else { 0 };
+                self.workload.start_import_or_compaction(gateway.into(), self.fork_generator());
+                self.sleep_up_to(100).await;
+            }
+            faults.extend(self.inject_fault(target)?);
+        }
+        let max_millis = if self.generator.random_bool(0.1) { LONG_FAULT_MILLIS } else { 3000 };
+        self.sleep_up_to(max_millis).await;
+        if are_gateways_intact && self.generator.random() {
+            self.workload
+                .wait_for_progress(1)
+                .await
+                .context("a minority of the servers is faulty")?;
+            self.print_event("serving");
+        }
+        if self.draw_cluster_fault(0.1) {
+            self.count_fault("ResetConnections", "");
+            self.cluster.network.reset_connections();
+        }
+        faults.shuffle(&mut self.generator);
+        for fault in faults {
+            self.check_no_exit(fault.target)?;
+            self.print_event(&format!("heal {:?} {}", fault.kind, fault.target));
+            fault.heal(self.cluster)?;
+            self.sleep_up_to(400).await;
+        }
+        Ok(())
+    }
+
+    fn inject_fault(&mut self, target: NodeId) -> Result<Option<Fault>> {
+        self.check_no_exit(target)?;
+        let selected = &self.options.selected_kinds;
+        let mut kinds =
+            if selected.is_empty() { FaultKind::value_variants() } else { selected }.to_vec();
+        kinds.retain(|kind| kind.is_possible(self.cluster, target));
+        let role = if target.is_server() { "server" } else { "gateway" };
+        let format_name = |kind: &FaultKind| format!("{kind:?} of a {role}");
+        let mut generator = self.fork_generator();
+        kinds.shuffle(&mut generator);
+        // Unused kinds come first, so that a short campaign covers them all.
+        let Some(kind) =
+            kinds.into_iter().min_by_key(|kind| self.fault_counts.contains_key(&format_name(kind)))
+        else {
+            return Ok(None);
+        };
+        self.count_fault(&format_name(&kind), &target.to_string());
+        Fault::inject(self.cluster, kind, target, &mut generator).map(Some)
+    }
+
+    /// Keeps the cluster between its first size and two more servers.
+    async fn change_membership(&mut self, removal_candidate: u16) -> Result<()> {
+        if self.cluster.members.len() <= self.founder_count + self.generator.random_range(0..2) {
+            let number = self.cluster.add_server().await?;
+            self.count_fault("AddServer", &NodeId::Server(number).to_string());
+        } else {
+            self.count_fault("RemoveServer", &NodeId::Server(removal_candidate).to_string());
+            self.cluster.remove_server(removal_candidate).await?;
+        }
+        Ok(())
+    }
+
+    /// Kills every process, or splits them all into two sides. Neither damages a disk.
+    async fn disrupt_all_nodes(&mut self) -> Result<()> {
+        let (nodes, mut generator) = (self.cluster.list_nodes(), self.fork_generator());
+        nodes.iter().try_for_each(|node| self.check_no_exit(*node))?;
+        if generator.random() {
+            self.count_fault("KillAll", "");
+            nodes.iter().try_for_each(|node| self.cluster.get_node(*node).kill_process())?;
+            for node in nodes {
+                self.cluster.get_node(node).start_process()?;
+                self.sleep_up_to(300).await;
+            }
+        } else {
+            let (left, right): (Vec<_>, Vec<_>) =
+                nodes.into_iter().partition(|_| generator.random());
+            self.count_fault("SplitNetwork", &format!("{left:?} from {right:?}"));
+            let links = left.iter().flat_map(|&first| {
+                right.iter().flat_map(move |&second| [(first, second), (second, first)])
+            });
+            let links = Vec::from_iter(links);
+            self.cluster.network.block_links(&links);
+            self.sleep_up_to(6000).await;
+            self.cluster.network.unblock_links(&links);
+        }
+        Ok(())
+    }
+
+    /// A restart must not hide a crash.
+    fn check_no_exit(&mut self, node: NodeId) -> Result<()> {
+        ensure!(self.cluster.get_node(node).get_exit_status().is_none(), "{node} exited by itself");
+        Ok(())
+    }
+
+    fn draw_cluster_fault(&mut self, probability: f64) -> bool {
+        self.generator.random_bool(probability) && self.options.selected_kinds.is_empty()
+    }
+
+    /// Draws that depend on the cluster's state use their own generator, so that they do not shift the schedule.
+    fn fork_generator(&mut self) -> SmallRng {
+        SmallRng::from_rng(&mut self.generator)
+    }
+
+    async fn sleep_up_to(&mut self, max_millis: u64) {
+        tokio::time::sleep(Duration::from_millis(self.generator.random_range(0..max_millis))).await;
+    }
+
+    fn count_fault(&mut self, name: &str, detail: &str) {
+        *self.fault_counts.entry(name.into()).or_default() += 1;
+        self.print_event(&format!("{name} {detail}"));
+    }
+
+    fn print_event(&self, event: &str) {
+        eprintln!("{:9.3} s  {event}", self.workload.get_start_time().elapsed().as_secs_f64());
+    }
+}

@@ -1,0 +1,167 @@
+//! Loopback relays in front of the servers. A relay holds the test cluster's certificates, so it
+//! knows which process is calling, can block that link, and sees exactly what the server receives.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use sealdex_protocol::tls::{TlsIdentity, get_server_name};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::NodeId;
+use super::secrets::SecretScanner;
+
+const BUFFER_BYTES: usize = 32 << 10;
+
+/// A direction of traffic: the sender, then the receiver.
+pub type Link = (NodeId, NodeId);
+
+/// The links between the processes of one cluster.
+pub struct Network {
+    callers: Mutex<Vec<(CertificateDer<'static>, NodeId, TlsConnector)>>,
+    /// A link occurs once for each fault that blocks it.
+    blocked_links: watch::Sender<Vec<Link>>,
+    reset: Notify,
+    pub(super) scanner: SecretScanner,
+    pub(super) leaks: Mutex<BTreeSet<String>>,
+    /// What each connection has carried to its server, by the caller's and the server's address.
+    recordings: Option<Mutex<BTreeMap<[SocketAddr; 2], Vec<u8>>>>,
+}
+
+impl Network {
+    pub(super) fn new(scanner: SecretScanner, is_recording: bool) -> Arc<Self> {
+        let (callers, blocked_links, reset, leaks) = Default::default();
+        Arc::new(Self {
+            callers,
+            blocked_links,
+            reset,
+            scanner,
+            leaks,
+            recordings: is_recording.then(Mutex::default),
+        })
+    }
+
+    /// Holds back the bytes on `links`. As with TCP, they arrive late unless the connection ends.
+    pub fn block_links(&self, links: &[Link]) {
+        self.blocked_links.send_modify(|blocked| blocked.extend(links));
+    }
+
+    /// Reverts one call of [`Self::block_links`].
+    pub fn unblock_links(&self, links: &[Link]) {
+        self.blocked_links.send_modify(|blocked| {
+            for link in links {
+                blocked.swap_remove(
+                    blocked.iter().position(|other| other == link).expect("the link is blocked"),
+                );
+            }
+        });
+    }
+
+    /// Ends every connection, and drops the bytes that are held back.
+    pub fn reset_connections(&self) {
+        self.reset.notify_waiters();
+    }
+
+    /// Returns the decrypted bytes that each connection has carried to a server.
+    pub fn get_recordings(&self) -> Vec<Vec<u8>> {
+        self.recordings.as_ref().expect("`is_recording` is set").lock().values().cloned().collect()
+    }
+
+    pub(super) fn register_caller(&self, node: NodeId, identity: &TlsIdentity) -> Result<()> {
+        let certificate = CertificateDer::from_pem_slice(identity.certificate_pem.as_bytes())?;
+        self.callers.lock().push((certificate, node, identity.build_client_config()?.into()));
+        Ok(())
+    }
+
+    /// Relays the connections of `listener` to server `number`, which listens on `upstream`.
+    pub(super) async fn run_relay(
+        self: Arc<Self>,
+        listener: TcpListener,
+        acceptor: TlsAcceptor,
+        number: u16,
+        upstream: SocketAddr,
+    ) {
+        let mut connections = JoinSet::new();
+        loop {
+            let Ok((socket, _)) = listener.accept().await else {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                continue;
+            };
+            while connections.try_join_next().is_some() {}
+            let (network, acceptor) = (self.clone(), acceptor.clone());
+            connections.spawn(async move {
+                network.relay_connection(socket, acceptor, number, upstream).await
+            });
+        }
+    }
+
+    async fn relay_connection(
+        &self,
+        caller_socket: TcpStream,
+        acceptor: TlsAcceptor,
+        number: u16,
+        upstream: SocketAddr,
+    ) -> Result<()> {
+        // Connecting first makes a call to a dead server fail before its request is sent.
+        let server_socket = TcpStream::connect(upstream).await?;
+        server_socket.set_nodelay(true)?;
+        caller_socket.set_nodelay(true)?;
+        let addresses = [caller_socket.peer_addr()?, upstream];
+        let caller_stream = acceptor.accept(caller_socket).await?;
+        let certificate =
+            &caller_stream.get_ref().1.peer_certificates().context("no certificate")?[0];
+        let known_caller =
+            self.callers.lock().iter().find(|(known, ..)| known == certificate).cloned();
+        let (_, caller, connector) = known_caller.context("unknown certificate")?;
+        let server_stream = connector.connect(get_server_name(number), server_socket).await?;
+
+        let server = NodeId::Server(number);
+        let mut window = Vec::new();
+        let inspect_request = |bytes: &[u8]| {
+            if let Some(secret) = self.scanner.scan_chunk(&mut window, bytes) {
+                self.leaks.lock().insert(format!("{caller} sent {secret} to {server}"));
+            }
+            if let Some(recordings) = &self.recordings {
+                recordings.lock().entry(addresses).or_default().extend(bytes);
+            }
+        };
+        let (caller_reader, caller_writer) = tokio::io::split(caller_stream);
+        let (server_reader, server_writer) = tokio::io::split(server_stream);
+        tokio::select! {
+            result = self.forward_bytes((caller, server), caller_reader, server_writer, inspect_request) => result,
+            result = self.forward_bytes((server, caller), server_reader, caller_writer, |_| ()) => result,
+            () = self.reset.notified() => Ok(()),
+        }
+    }
+
+    async fn forward_bytes(
+        &self,
+        link: Link,
+        mut reader: impl AsyncRead + Unpin,
+        mut writer: impl AsyncWrite + Unpin,
+        mut inspect: impl FnMut(&[u8]),
+    ) -> Result<()> {
+        let mut blocked_links = self.blocked_links.subscribe();
+        let mut buffer = vec![0; BUFFER_BYTES];
+        loop {
+            let result = reader.read(&mut buffer).await;
+            blocked_links.wait_for(|blocked| !blocked.contains(&link)).await?;
+            let bytes = &buffer[..result?];
+            if bytes.is_empty() {
+                return Ok(writer.shutdown().await?);
+            }
+            inspect(bytes);
+            writer.write_all(bytes).await?;
+            writer.flush().await?;
+        }
+    }
+}
