@@ -1,0 +1,233 @@
+//! The directory of stored files, and its in-memory index.
+//!
+//! A file's name is `<ID>-<generation>-<session>.<kind>`. It holds all that garbage collection
+//! needs, so there is no metadata to fsync or to read at startup.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::ops::Bound;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use sealdex_protocol::SessionId;
+use sealdex_protocol::catalog::FileId;
+use sealdex_protocol::message::ServerError;
+use sealdex_protocol::storage::message::{FileKey, NewFile};
+
+use super::convert_io_error;
+use super::segment_file::SegmentState;
+
+/// Writes leave this much of the disk to the log, or a twentieth of a smaller disk.
+const RESERVE_BYTES: u64 = 1 << 30;
+/// Repair leaves this many times the reserve, so that it cannot make other writes fail.
+const REPAIR_RESERVE_FACTOR: u64 = 4;
+const PARTIAL_EXTENSION: &str = "partial";
+
+/// What is known about a stored file.
+#[derive(Clone)]
+pub struct FileEntry {
+    /// The session that protects the file until the catalog lists it.
+    pub session: SessionId,
+    /// The file's size.
+    pub disk_bytes: u64,
+    /// Whether it is a segment that is still being received.
+    pub is_partial: bool,
+    /// Present for segments.
+    pub segment: Option<Arc<SegmentState>>,
+}
+
+/// The stored files. Methods that return a `Result` block on I/O, and the others never do.
+pub struct Directory {
+    path: PathBuf,
+    handle: File,
+    entries: RwLock<BTreeMap<FileKey, FileEntry>>,
+    total_bytes: AtomicU64,
+    /// Held while a name and its entry change together.
+    naming_lock: Mutex<()>,
+    /// The keys created or renamed since [`Self::take_new_keys`].
+    new_keys: Mutex<Vec<FileKey>>,
+    /// The number of creations and renames so far, and the number that have been fsynced.
+    change_count: AtomicU64,
+    synced_change_count: Mutex<u64>,
+}
+
+impl Directory {
+    /// Opens or creates the directory, and deletes partial segments.
+    pub fn open(path: PathBuf) -> io::Result<Self> {
+        fs::create_dir_all(&path)?;
+        File::open(path.join(".."))?.sync_all()?;
+        let mut entries = BTreeMap::new();
+        for item in fs::read_dir(&path)? {
+            let item = item?;
+            if item.path().extension().is_some_and(|extension| extension == PARTIAL_EXTENSION) {
+                fs::remove_file(item.path())?;
+            } else if let Some((key, session)) = item.file_name().to_str().and_then(parse_name) {
+                entries.insert(key, create_entry(key, session, item.metadata()?.len(), false));
+            }
+        }
+        Ok(Self {
+            handle: File::open(&path)?,
+            path,
+            total_bytes: AtomicU64::new(entries.values().map(|entry| entry.disk_bytes).sum()),
+            entries: RwLock::new(entries),
+            naming_lock: Mutex::default(),
+            new_keys: Mutex::default(),
+            change_count: AtomicU64::default(),
+            synced_change_count: Mutex::default(),
+        })
+    }
+
+    /// Returns the entry of `key`.
+    pub fn get_entry(&self, key: FileKey) -> Option<FileEntry> {
+        self.entries.read().get(&key).cloned()
+    }
+
+    /// Returns the total size of the files.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.total_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the first `count` keys, or the first `count` that follow `previous`.
+    pub fn list_keys(&self, previous: Option<FileKey>, count: usize) -> Vec<FileKey> {
+        let range = (previous.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        self.entries.read().range(range).take(count).map(|(&key, _)| key).collect()
+    }
+
+    /// Returns the keys of every stored generation of `id`.
+    pub fn list_generations(&self, id: FileId) -> Vec<FileKey> {
+        let range = FileKey { id, generation: 0 }..=FileKey { id, generation: u64::MAX };
+        self.entries.read().range(range).map(|(&key, _)| key).collect()
+    }
+
+    /// Returns the keys that were created or renamed since the previous call.
+    pub fn take_new_keys(&self) -> Vec<FileKey> {
+        std::mem::take(&mut self.new_keys.lock())
+    }
+
+    /// Fails with `DiskFull` unless `byte_count` more bytes leave the reserve free.
+    pub fn check_space(&self, byte_count: u64, is_repair: bool) -> Result<(), ServerError> {
+        let disk = fs4::statvfs(&self.path).map_err(convert_io_error)?;
+        let factor = if is_repair { REPAIR_RESERVE_FACTOR } else { 1 };
+        let reserve = RESERVE_BYTES.min(disk.total_space() / 20) * factor;
+        if disk.available_space() < byte_count.saturating_add(reserve) {
+            return Err(ServerError::DiskFull);
+        }
+        Ok(())
+    }
+
+    /// Opens the file of `key`.
+    pub fn open_file(&self, key: FileKey, is_writable: bool) -> Result<File, ServerError> {
+        let entry = self.get_entry(key).ok_or(ServerError::NotFound)?;
+        let path = self.get_path(key, &entry);
+        File::options().read(true).write(is_writable).open(path).map_err(convert_io_error)
+    }
+
+    /// Creates an empty file that will grow to `disk_bytes`. Returns `None` if the key exists.
+    pub fn create_file(
+        &self,
+        file: &NewFile,
+        disk_bytes: u64,
+        is_partial: bool,
+    ) -> Result<Option<File>, ServerError> {
+        let _guard = self.naming_lock.lock();
+        if self.get_entry(file.key).is_some() {
+            return Ok(None);
+        }
+        self.check_space(disk_bytes, file.is_repair)?;
+        let entry = create_entry(file.key, file.session, disk_bytes, is_partial);
+        let handle = File::create_new(self.get_path(file.key, &entry)).map_err(convert_io_error)?;
+        self.total_bytes.fetch_add(disk_bytes, Ordering::Relaxed);
+        self.record_entry(file.key, entry);
+        Ok(Some(handle))
+    }
+
+    /// Makes the file of `key`, which `previous` must protect, a complete file under `session`.
+    pub fn rename_file(
+        &self,
+        key: FileKey,
+        previous: SessionId,
+        session: SessionId,
+    ) -> Result<(), ServerError> {
+        let _guard = self.naming_lock.lock();
+        let entry = self.get_entry(key).filter(|entry| entry.session == previous);
+        let entry = entry.ok_or(ServerError::NotFound)?;
+        let previous_path = self.get_path(key, &entry);
+        let entry = FileEntry { session, is_partial: false, ..entry };
+        fs::rename(previous_path, self.get_path(key, &entry)).map_err(convert_io_error)?;
+        self.record_entry(key, entry);
+        Ok(())
+    }
+
+    /// Deletes the file of `key`, unless a session other than `session` now protects it.
+    pub fn delete_file(&self, key: FileKey, session: SessionId) -> Result<(), ServerError> {
+        let guard = self.naming_lock.lock();
+        let Some(entry) = self.get_entry(key).filter(|entry| entry.session == session) else {
+            return Ok(());
+        };
+        let path = self.get_path(key, &entry);
+        // Freeing the blocks of a large file is slow. An open handle defers it past the lock.
+        let _handle = File::open(&path);
+        match fs::remove_file(path).map_err(convert_io_error) {
+            Ok(()) | Err(ServerError::NotFound) => {}
+            Err(error) => return Err(error),
+        }
+        self.entries.write().remove(&key);
+        self.total_bytes.fetch_sub(entry.disk_bytes, Ordering::Relaxed);
+        drop(guard);
+        Ok(())
+    }
+
+    /// Makes the content of `file`, and its name, durable. Concurrent calls share one fsync of the
+    /// directory.
+    pub fn sync_file(&self, file: &File) -> Result<(), ServerError> {
+        let required_count = self.change_count.load(Ordering::SeqCst);
+        file.sync_data().map_err(convert_io_error)?;
+        let mut synced_count = self.synced_change_count.lock();
+        if *synced_count < required_count {
+            let change_count = self.change_count.load(Ordering::SeqCst);
+            self.sync_names()?;
+            *synced_count = change_count;
+        }
+        Ok(())
+    }
+
+    /// Makes all creations, renames and deletions durable.
+    pub fn sync_names(&self) -> Result<(), ServerError> {
+        self.handle.sync_all().map_err(convert_io_error)
+    }
+
+    fn record_entry(&self, key: FileKey, entry: FileEntry) {
+        self.change_count.fetch_add(1, Ordering::SeqCst);
+        self.entries.write().insert(key, entry);
+        self.new_keys.lock().push(key);
+    }
+
+    fn get_path(&self, key: FileKey, entry: &FileEntry) -> PathBuf {
+        let (id, kind) = match key.id {
+            FileId::Object(object) => (object.to_string(), "fragment"),
+            FileId::Segment(segment) => (segment.to_string(), "segment"),
+        };
+        let extension = if entry.is_partial { PARTIAL_EXTENSION } else { kind };
+        self.path.join(format!("{id}-{}-{}.{extension}", key.generation, entry.session.0))
+    }
+}
+
+fn create_entry(key: FileKey, session: SessionId, disk_bytes: u64, is_partial: bool) -> FileEntry {
+    let segment = matches!(key.id, FileId::Segment(_)).then(Arc::default);
+    FileEntry { session, disk_bytes, is_partial, segment }
+}
+
+fn parse_name(name: &str) -> Option<(FileKey, SessionId)> {
+    let [id, generation, session, kind] = name.split(['-', '.']).collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    let id = match kind {
+        "fragment" => FileId::Object(id.parse().ok()?),
+        "segment" => FileId::Segment(id.parse().ok()?),
+        _ => return None,
+    };
+    Some((FileKey { id, generation: generation.parse().ok()? }, SessionId(session.parse().ok()?)))
+}

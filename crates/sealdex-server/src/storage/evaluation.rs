@@ -1,0 +1,104 @@
+//! Evaluates search requests against segments, on the thread that suits their cost.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use memmap2::Mmap;
+use nix::sys::resource::{UsageWho, getrusage};
+use sealdex_index::Segment;
+use sealdex_protocol::message::{SegmentRequest, ServerError};
+use sealdex_protocol::storage::message::FileKey;
+use sealdex_protocol::transport::Lane;
+
+use super::segment_file::convert_index_error;
+use super::{BlockingPool, Storage};
+
+/// Evaluations that wait for the disk at once, which is the queue depth of their reads.
+const PAGING_THREADS: usize = 128;
+const FAULT_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// More major page faults than this in one sample mean that segments are not in memory.
+const MAX_FAULTS_PER_SAMPLE: i64 = 16;
+/// How long evaluation stays off the runtime's threads after such a sample.
+const PAGING_PERIOD: Duration = Duration::from_secs(5);
+
+/// The threads for evaluations that must not run on the runtime's own.
+pub struct EvaluationPools {
+    /// For expensive requests while segments are in memory.
+    compute_pool: BlockingPool,
+    /// For all requests while they are not.
+    paging_pool: BlockingPool,
+    is_paging: AtomicBool,
+}
+
+impl EvaluationPools {
+    pub fn new() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            compute_pool: BlockingPool::new(core_count.div_ceil(2)),
+            paging_pool: BlockingPool::new(PAGING_THREADS),
+            is_paging: AtomicBool::new(false),
+        }
+    }
+}
+
+impl Storage {
+    /// Returns the reply to each of `requests`, in order.
+    pub async fn evaluate(
+        self: &Arc<Self>,
+        lane: Lane,
+        requests: Vec<SegmentRequest>,
+    ) -> Vec<Result<Bytes, ServerError>> {
+        let evaluations = requests.into_iter().map(|SegmentRequest { segment, body }| async move {
+            let key = FileKey::for_segment(segment);
+            let result = self.evaluate_segment(lane, key, body).await;
+            result.inspect_err(|error| self.report_file_error(key, error))
+        });
+        futures::future::join_all(evaluations).await
+    }
+
+    async fn evaluate_segment(
+        self: &Arc<Self>,
+        lane: Lane,
+        key: FileKey,
+        body: Bytes,
+    ) -> Result<Bytes, ServerError> {
+        let entry = self.directory.get_entry(key).filter(|entry| !entry.is_partial);
+        let state = entry.and_then(|entry| entry.segment).ok_or(ServerError::NotFound)?;
+        let pools = &self.evaluation;
+        let is_paging = pools.is_paging.load(Ordering::Relaxed);
+        let pool = match state.mapping.get().filter(|_| !is_paging) {
+            // This takes less time than waking another thread.
+            Some(segment) if lane == Lane::Interactive => return compute_reply(segment, &body),
+            Some(_) => &pools.compute_pool,
+            None => &pools.paging_pool,
+        };
+        self.run_blocking(pool, move |storage| {
+            compute_reply(state.load_mapping(&storage.directory, key)?, &body)
+        })
+        .await
+    }
+
+    /// Detects from the process's major page faults whether segments are being read from disk.
+    /// Unlike a comparison of sizes, this accounts for memory limits and for other processes.
+    pub(super) async fn monitor_page_faults(&self) {
+        let count_faults =
+            || getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.major_page_faults());
+        let (mut fault_count, mut paging_end) = (count_faults(), Instant::now());
+        loop {
+            tokio::time::sleep(FAULT_SAMPLE_INTERVAL).await;
+            let previous_count = std::mem::replace(&mut fault_count, count_faults());
+            if fault_count - previous_count > MAX_FAULTS_PER_SAMPLE {
+                paging_end = Instant::now() + PAGING_PERIOD;
+            }
+            self.evaluation.is_paging.store(Instant::now() < paging_end, Ordering::Relaxed);
+        }
+    }
+}
+
+fn compute_reply(segment: &Segment<Mmap>, requests: &[u8]) -> Result<Bytes, ServerError> {
+    let mut reply = Vec::with_capacity(256);
+    segment.evaluate(requests, &mut reply).map_err(convert_index_error)?;
+    Ok(reply.into())
+}

@@ -1,0 +1,193 @@
+//! The file format of a fragment.
+//!
+//! A file is a header followed by the fragment in blocks of [`BLOCK_BYTES`], of which the last may
+//! be shorter. The header is [`MAGIC`], a `u16` version and the `u64` length of the fragment. The
+//! header and each block end with a CRC-32C that also covers the file's key and their offset, so a
+//! range read checks only what it reads, and detects misplaced data. Integers are little-endian.
+
+use std::fs::File;
+use std::io::Write;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use bytes::{Buf, Bytes};
+use sealdex_protocol::catalog::FileId;
+use sealdex_protocol::message::ServerError;
+use sealdex_protocol::storage::message::{CHUNK_BYTES, FileKey, NewFile};
+use sealdex_protocol::{ObjectId, SegmentId};
+
+use super::convert_io_error;
+use super::directory::Directory;
+
+const MAGIC: &[u8; 6] = b"SDXFRG";
+const VERSION: u16 = 1;
+const CHECKSUM_BYTES: usize = 4;
+const HEADER_BYTES: usize = MAGIC.len() + size_of::<u16>() + size_of::<u64>() + CHECKSUM_BYTES;
+const BLOCK_BYTES: usize = 4096;
+
+/// Creates and fsyncs the file of `fragment`. A crash can leave it incomplete, but then it was not
+/// acknowledged, so the catalog never lists it.
+pub fn write(directory: &Directory, file: &NewFile, fragment: &[u8]) -> Result<(), ServerError> {
+    let content = encode_file(file.key, fragment, VERSION);
+    let handle = directory.create_file(file, content.len() as u64, false)?;
+    let mut handle =
+        handle.ok_or_else(|| ServerError::InvalidRequest(format!("the {} exists", file.key)))?;
+    for (index, chunk) in content.chunks(CHUNK_BYTES as usize).enumerate() {
+        // Few dirty pages at a time keep the log's fsync on the same disk fast.
+        if index > 0 {
+            handle.sync_data().map_err(convert_io_error)?;
+        }
+        handle.write_all(chunk).map_err(convert_io_error)?;
+    }
+    directory.sync_file(&handle)
+}
+
+/// Reads and checks `range` of the fragment.
+pub fn read(directory: &Directory, key: FileKey, range: Range<u64>) -> Result<Bytes, ServerError> {
+    let file = directory.open_file(key, false)?;
+    let length = read_header(&file, key)?;
+    if range.end > length as u64 {
+        let reason = format!("range {range:?} is outside the fragment of {length} bytes");
+        return Err(ServerError::InvalidRequest(reason));
+    }
+    let (start, end) = (range.start as usize, range.end as usize);
+    let blocks = start - start % BLOCK_BYTES..end.next_multiple_of(BLOCK_BYTES).min(length);
+    Ok(read_blocks(&file, key, &blocks)?.slice(start - blocks.start..end - blocks.start))
+}
+
+/// Checks the whole file.
+pub fn verify(directory: &Directory, key: FileKey) -> Result<(), ServerError> {
+    let file = directory.open_file(key, false)?;
+    read_blocks(&file, key, &(0..read_header(&file, key)?)).map(drop)
+}
+
+fn encode_file(key: FileKey, fragment: &[u8], version: u16) -> Vec<u8> {
+    let length = (fragment.len() as u64).to_le_bytes();
+    let header = [&MAGIC[..], &version.to_le_bytes(), &length].concat();
+    let mut content = Vec::with_capacity(get_file_offset(fragment.len()));
+    for block in [&header[..]].into_iter().chain(fragment.chunks(BLOCK_BYTES)) {
+        let checksum = compute_checksum(key, content.len(), block);
+        content.extend_from_slice(block);
+        content.extend_from_slice(&checksum);
+    }
+    content
+}
+
+/// Returns the length of the fragment.
+fn read_header(file: &File, key: FileKey) -> Result<usize, ServerError> {
+    let mut header = [0; HEADER_BYTES];
+    file.read_exact_at(&mut header, 0).map_err(convert_io_error)?;
+    let mut fields = &check_block(key, 0, &header)?[MAGIC.len()..];
+    match fields.get_u16_le() {
+        VERSION => Ok(fields.get_u64_le() as usize),
+        // Not `Corrupt`, which would make an older build delete the files of a newer one.
+        version => Err(ServerError::Internal(format!("fragment version {version} is unsupported"))),
+    }
+}
+
+/// Reads `range` of the fragment, which must start and end at block boundaries.
+fn read_blocks(file: &File, key: FileKey, range: &Range<usize>) -> Result<Bytes, ServerError> {
+    let mut offset = get_file_offset(range.start);
+    let mut content = vec![0; get_file_offset(range.end) - offset];
+    file.read_exact_at(&mut content, offset as u64).map_err(convert_io_error)?;
+    let mut data = Vec::with_capacity(range.len());
+    for block in content.chunks(BLOCK_BYTES + CHECKSUM_BYTES) {
+        data.extend_from_slice(check_block(key, offset, block)?);
+        offset += block.len();
+    }
+    Ok(data.into())
+}
+
+/// Maps a block boundary in the fragment to its offset in the file.
+fn get_file_offset(boundary: usize) -> usize {
+    HEADER_BYTES + boundary + boundary.div_ceil(BLOCK_BYTES) * CHECKSUM_BYTES
+}
+
+/// Returns `block`, which was read at `offset`, without its checksum.
+fn check_block(key: FileKey, offset: usize, block: &[u8]) -> Result<&[u8], ServerError> {
+    match block.split_last_chunk() {
+        Some((data, checksum)) if *checksum == compute_checksum(key, offset, data) => Ok(data),
+        _ => Err(ServerError::Corrupt(format!("checksum mismatch at offset {offset}"))),
+    }
+}
+
+fn compute_checksum(key: FileKey, offset: usize, data: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let (FileId::Object(ObjectId(id)) | FileId::Segment(SegmentId(id))) = key.id;
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    for part in [&id[..], &key.generation.to_le_bytes(), &(offset as u64).to_le_bytes(), data] {
+        digest.update(part);
+    }
+    (digest.finalize() as u32).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+    use sealdex_protocol::{ServerId, SessionId};
+
+    use super::*;
+
+    const LENGTH: u64 = 2 * BLOCK_BYTES as u64 + 100;
+
+    fn store_fragment() -> (tempfile::TempDir, Directory, NewFile, Vec<u8>) {
+        let root = tempfile::tempdir().unwrap();
+        let directory = Directory::open(root.path().into()).unwrap();
+        let file = NewFile {
+            key: FileKey::for_fragment(ObjectId([7; 16]), u64::MAX),
+            length: LENGTH,
+            session: SessionId(3),
+            server: ServerId::default(),
+            is_repair: false,
+        };
+        let mut fragment = vec![0; LENGTH as usize];
+        StdRng::seed_from_u64(1).fill_bytes(&mut fragment);
+        write(&directory, &file, &fragment).unwrap();
+        (root, directory, file, fragment)
+    }
+
+    #[test]
+    fn ranges_are_readable_after_reopening() {
+        let (root, _, file, fragment) = store_fragment();
+        let directory = Directory::open(root.path().into()).unwrap();
+        assert_eq!(directory.get_entry(file.key).unwrap().session, file.session);
+        for range in [0..0, 0..1, 4095..4097, 4096..8192, 8200..LENGTH, 0..LENGTH] {
+            let expected = &fragment[range.start as usize..range.end as usize];
+            assert_eq!(read(&directory, file.key, range).unwrap(), expected);
+        }
+        let result = read(&directory, file.key, 0..LENGTH + 1);
+        assert!(matches!(result, Err(ServerError::InvalidRequest(_))));
+    }
+
+    #[test]
+    fn a_fragment_is_never_overwritten() {
+        let (_root, directory, file, fragment) = store_fragment();
+        write(&directory, &NewFile { session: SessionId(4), ..file }, b"other").unwrap_err();
+        assert_eq!(read(&directory, file.key, 0..LENGTH).unwrap(), fragment);
+    }
+
+    #[test]
+    fn every_flipped_byte_and_truncation_is_corrupt() {
+        let (_root, directory, file, fragment) = store_fragment();
+        let handle = directory.open_file(file.key, true).unwrap();
+        let is_corrupt = || matches!(verify(&directory, file.key), Err(ServerError::Corrupt(_)));
+        let content = encode_file(file.key, &fragment, VERSION);
+        for (offset, &byte) in (0..).zip(&content) {
+            handle.write_all_at(&[byte ^ 1], offset).unwrap();
+            assert!(is_corrupt(), "offset {offset}");
+            handle.write_all_at(&[byte], offset).unwrap();
+        }
+        verify(&directory, file.key).unwrap();
+        for length in [content.len() - 1, get_file_offset(BLOCK_BYTES), 0] {
+            handle.set_len(length as u64).unwrap();
+            assert!(is_corrupt(), "length {length}");
+        }
+    }
+
+    #[test]
+    fn a_newer_version_is_not_corrupt() {
+        let (_root, directory, file, fragment) = store_fragment();
+        let content = encode_file(file.key, &fragment, VERSION + 1);
+        directory.open_file(file.key, true).unwrap().write_all(&content).unwrap();
+        assert!(matches!(verify(&directory, file.key), Err(ServerError::Internal(_))));
+    }
+}

@@ -1,0 +1,223 @@
+//! A server's fragments and segments: storing, evaluating, repairing and deleting them.
+//!
+//! `docs/storage.md` describes the formats and the policies.
+
+mod directory;
+mod evaluation;
+mod fragment_file;
+mod garbage;
+mod object_repair;
+mod repair_session;
+mod scrub;
+mod segment_file;
+mod segment_repair;
+
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use directory::Directory;
+use sealdex_protocol::catalog::FileId;
+use sealdex_protocol::limits::MAX_OBJECT_BYTES;
+use sealdex_protocol::message::ServerError;
+use sealdex_protocol::storage::message::{
+    ChunkSource, FileKey, NewFile, StorageRequest, StorageResponse,
+};
+use sealdex_protocol::transport::Connections;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::log::LogHandle;
+
+/// File operations that run at once. Concurrent fsyncs share a commit of the file system's journal.
+const FILE_THREADS: usize = 64;
+/// Operations that may wait for the threads of a [`BlockingPool`].
+const MAX_QUEUED_OPERATIONS: usize = 4096;
+
+/// The file store of one server.
+pub struct Storage {
+    directory: Directory,
+    log: LogHandle,
+    connections: Connections,
+    file_pool: BlockingPool,
+    evaluation: evaluation::EvaluationPools,
+    suspect_files: scrub::SuspectFiles,
+    tasks: TaskTracker,
+}
+
+/// A bounded share of the runtime's blocking threads.
+struct BlockingPool {
+    threads: Arc<Semaphore>,
+    queue: Semaphore,
+}
+
+impl BlockingPool {
+    fn new(thread_count: usize) -> Self {
+        let threads = Arc::new(Semaphore::new(thread_count));
+        Self { threads, queue: Semaphore::new(MAX_QUEUED_OPERATIONS) }
+    }
+}
+
+impl Storage {
+    /// Opens or creates the store in `directory`, and maintains it until `shutdown` is cancelled.
+    pub fn start(
+        directory: impl Into<PathBuf>,
+        log: LogHandle,
+        connections: Connections,
+        shutdown: CancellationToken,
+    ) -> io::Result<Arc<Self>> {
+        let storage = Arc::new(Self {
+            directory: Directory::open(directory.into())?,
+            log,
+            connections,
+            file_pool: BlockingPool::new(FILE_THREADS),
+            evaluation: evaluation::EvaluationPools::new(),
+            suspect_files: scrub::SuspectFiles::default(),
+            tasks: TaskTracker::new(),
+        });
+        let maintained = storage.clone();
+        storage.tasks.spawn(shutdown.run_until_cancelled_owned(async move {
+            tokio::join!(
+                maintained.monitor_page_faults(),
+                maintained.run_garbage_collector(),
+                maintained.run_scrubber(),
+                maintained.run_segment_repair(),
+                maintained.run_object_repair(),
+            )
+        }));
+        storage.tasks.close();
+        Ok(storage)
+    }
+
+    /// After cancellation, waits until no task or thread uses the directory.
+    pub async fn wait_for_shutdown(&self) {
+        self.tasks.wait().await;
+    }
+
+    /// Returns the total size of the stored files.
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.directory.get_total_bytes()
+    }
+
+    /// Executes a request from a gateway or another server.
+    pub async fn handle(
+        self: &Arc<Self>,
+        request: StorageRequest,
+    ) -> Result<StorageResponse, ServerError> {
+        match request {
+            StorageRequest::Verify => return self.verify_assigned_files().await,
+            StorageRequest::Read { key, range } => {
+                return self.read_range(key, range).await.map(StorageResponse::Data);
+            }
+            StorageRequest::CheckSpace => {
+                self.access_files(|directory| directory.check_space(0, false)).await?;
+            }
+            StorageRequest::WriteFragment { file, data } => {
+                self.check_recipient(&file)?;
+                self.access_files(move |directory| fragment_file::write(directory, &file, &data))
+                    .await?;
+            }
+            StorageRequest::WriteChunk { file, chunk_index, source } => {
+                self.write_chunk(file, chunk_index, source).await?;
+            }
+            StorageRequest::FinishSegment(file) => {
+                self.access_files(move |directory| segment_file::finish(directory, &file)).await?;
+            }
+        }
+        Ok(StorageResponse::Done)
+    }
+
+    async fn read_range(
+        self: &Arc<Self>,
+        key: FileKey,
+        range: Range<u64>,
+    ) -> Result<Bytes, ServerError> {
+        if range.start > range.end || range.end - range.start > MAX_OBJECT_BYTES as u64 {
+            let reason = format!("range {range:?} is reversed or exceeds {MAX_OBJECT_BYTES} bytes");
+            return Err(ServerError::InvalidRequest(reason));
+        }
+        let read = move |directory: &Directory| match key.id {
+            FileId::Object(_) => fragment_file::read(directory, key, range),
+            FileId::Segment(_) => segment_file::read(directory, key, range),
+        };
+        self.access_files(read).await.inspect_err(|error| self.report_file_error(key, error))
+    }
+
+    async fn write_chunk(
+        self: &Arc<Self>,
+        file: NewFile,
+        chunk_index: u64,
+        source: ChunkSource,
+    ) -> Result<(), ServerError> {
+        self.check_recipient(&file)?;
+        if chunk_index >= file.count_chunks() {
+            let reason = format!("a file of {} bytes has no chunk {chunk_index}", file.length);
+            return Err(ServerError::InvalidRequest(reason));
+        }
+        let data = match source {
+            ChunkSource::Inline(data) => data,
+            ChunkSource::Peer(number) => {
+                let membership = self.log.read_state(|state| state.membership.clone());
+                let peer = membership.get_member_by_number(number).ok_or_else(|| {
+                    ServerError::NotReady(format!("server {number} is not a known member"))
+                })?;
+                let (connections, range) = (&self.connections, file.get_chunk_range(chunk_index));
+                sealdex_protocol::storage::read_file(connections, &peer.address, file.key, range)
+                    .await
+                    .map_err(|error| ServerError::NotReady(format!("server {number}: {error}")))?
+            }
+        };
+        self.access_files(move |directory| {
+            segment_file::write_chunk(directory, &file, chunk_index, &data)
+        })
+        .await
+    }
+
+    fn check_recipient(&self, file: &NewFile) -> Result<(), ServerError> {
+        let server = self.log.server_id();
+        if file.server != server {
+            return Err(ServerError::NotReady(format!("it is {server}, not {}", file.server)));
+        }
+        Ok(())
+    }
+
+    /// Runs a file operation on a blocking thread.
+    async fn access_files<T: Send + 'static>(
+        self: &Arc<Self>,
+        operation: impl FnOnce(&Directory) -> Result<T, ServerError> + Send + 'static,
+    ) -> Result<T, ServerError> {
+        self.run_blocking(&self.file_pool, |storage| operation(&storage.directory)).await
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        pool: &BlockingPool,
+        operation: impl FnOnce(&Self) -> Result<T, ServerError> + Send + 'static,
+    ) -> Result<T, ServerError> {
+        let thread_permit = {
+            let _queue_permit = pool.queue.try_acquire().map_err(|_| ServerError::Overloaded)?;
+            pool.threads.clone().acquire_owned().await
+        };
+        let storage = self.clone();
+        let task = self.tasks.spawn_blocking(move || {
+            let _thread_permit = thread_permit;
+            operation(&storage)
+        });
+        task.await.map_err(|error| ServerError::Internal(error.to_string()))?
+    }
+}
+
+/// Classifies an I/O error. Only `NotFound` and `Corrupt` make a server give up a file.
+fn convert_io_error(error: io::Error) -> ServerError {
+    use io::ErrorKind::{FileTooLarge, NotFound, QuotaExceeded, StorageFull, UnexpectedEof};
+    let is_media_error = error.raw_os_error() == Some(nix::errno::Errno::EIO as i32);
+    match error.kind() {
+        NotFound => ServerError::NotFound,
+        StorageFull | QuotaExceeded | FileTooLarge => ServerError::DiskFull,
+        kind if kind == UnexpectedEof || is_media_error => ServerError::Corrupt(error.to_string()),
+        _ => ServerError::Internal(error.to_string()),
+    }
+}

@@ -1,0 +1,148 @@
+//! Encodes again those objects of this server's ID range that are not durable or waste space.
+
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sealdex_protocol::catalog::ObjectLayout;
+use sealdex_protocol::command::{Command, RepairCommand};
+use sealdex_protocol::membership::Membership;
+use sealdex_protocol::message::ServerError;
+use sealdex_protocol::storage::repair_plan::{ObjectDefect, ObjectPlanner};
+use sealdex_protocol::storage::{StorageError, read_object, rewrite_object};
+use sealdex_protocol::{ObjectId, SessionId};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Storage;
+use super::repair_session::run_in_session;
+
+/// The time between two passes, to which each visited page adds [`PAGE_INTERVAL`].
+const PASS_INTERVAL: Duration = Duration::from_millis(500);
+const PAGE_INTERVAL: Duration = Duration::from_millis(50);
+/// Objects visited under one acquisition of the state lock.
+const PAGE_OBJECT_COUNT: usize = 256;
+/// A batch of concurrent repairs ends at this many objects or bytes.
+const BATCH_OBJECT_COUNT: usize = 16;
+const BATCH_BYTES: u64 = 8 << 20;
+/// The rate at which one server repairs objects. It writes about three times as much.
+const REPAIR_BYTES_PER_SECOND: f64 = 24e6;
+/// Degraded objects are encoded again when the membership has not changed for this long.
+const STABLE_PERIOD: Duration = Duration::from_secs(30);
+
+#[derive(Debug, thiserror::Error)]
+enum RepairError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Log(#[from] ServerError),
+}
+
+/// An object with a defect.
+struct Repair {
+    object: ObjectId,
+    layout: Arc<ObjectLayout>,
+    defect: ObjectDefect,
+}
+
+impl Storage {
+    pub(super) async fn run_object_repair(&self) {
+        let (mut epoch, mut stable_since) = (0, Instant::now());
+        loop {
+            sleep(PASS_INTERVAL).await;
+            let membership = self.log.read_state(|state| state.membership.clone());
+            let has_changed = std::mem::replace(&mut epoch, membership.epoch) != membership.epoch;
+            let is_stable = !has_changed && stable_since.elapsed() >= STABLE_PERIOD;
+            self.repair_objects(&membership, is_stable).await;
+            if has_changed || is_stable {
+                stable_since = Instant::now();
+            }
+        }
+    }
+
+    /// Makes one pass over this server's range, which ends early if `membership` changes.
+    async fn repair_objects(&self, membership: &Membership, mut includes_degraded: bool) {
+        let planner = ObjectPlanner::new(membership);
+        let Some(mut range) = planner.get_object_range(self.log.server_id()) else { return };
+        loop {
+            let page: Vec<_> = self.log.read_state(|state| {
+                let objects = state.objects.iter_range(range).take(PAGE_OBJECT_COUNT);
+                objects.map(|(object, layout)| (object, layout.clone())).collect()
+            });
+            let Some(&(last_object, _)) = page.last() else { return };
+            range.0 = Bound::Excluded(last_object);
+            let mut repairs = Vec::new();
+            for (object, layout) in page {
+                let defect = planner.find_defect(&layout);
+                repairs.extend(defect.map(|defect| Repair { object, layout, defect }));
+            }
+            loop {
+                repairs
+                    .retain(|repair| includes_degraded || repair.defect != ObjectDefect::Degraded);
+                if self.log.read_state(|state| state.membership.epoch) != membership.epoch {
+                    return;
+                }
+                if repairs.is_empty() {
+                    break;
+                }
+                // While a server refuses fragments, saving space would fail for every object.
+                includes_degraded &= self.repair_batch(membership, &take_batch(&mut repairs)).await;
+            }
+            sleep(PAGE_INTERVAL).await;
+        }
+    }
+
+    /// Repairs `batch` within the rate limit. Returns whether the servers stored every object.
+    async fn repair_batch(&self, membership: &Membership, batch: &[Repair]) -> bool {
+        let byte_count: u64 = batch.iter().map(|repair| repair.layout.length).sum();
+        let end =
+            Instant::now() + Duration::from_secs_f64(byte_count as f64 / REPAIR_BYTES_PER_SECOND);
+        let results = run_in_session(&self.log, |session| async move {
+            let repairs =
+                batch.iter().map(|repair| self.repair_object(membership, session, repair));
+            Ok(futures::future::join_all(repairs).await)
+        });
+        let results = results.await.unwrap_or_else(|error| vec![Err(error.into())]);
+        sleep_until(end).await;
+        let mut is_stored = true;
+        for error in results.into_iter().filter_map(Result::err) {
+            tracing::debug!(%error, "cannot repair an object");
+            is_stored &=
+                !matches!(error, RepairError::Storage(StorageError::ObjectNotStored { .. }));
+        }
+        is_stored
+    }
+
+    async fn repair_object(
+        &self,
+        membership: &Membership,
+        session: SessionId,
+        repair: &Repair,
+    ) -> Result<(), RepairError> {
+        let (object, expected, connections) =
+            (repair.object, repair.layout.clone(), &self.connections);
+        let min_data_count = match repair.defect {
+            ObjectDefect::NotDurable => 1,
+            ObjectDefect::Degraded => usize::from(expected.data_fragments) + 1,
+        };
+        let data =
+            read_object(connections, membership, object, &expected, 0..expected.length).await?;
+        let layout = rewrite_object(connections, membership, session, object, data, min_data_count);
+        let layout = Arc::new(layout.await?);
+        let command = RepairCommand::SetObjectLayout { session, object, expected, layout };
+        self.log.propose(Command::Repair(command)).await?;
+        Ok(())
+    }
+}
+
+/// Removes and returns the next batch of `repairs`.
+fn take_batch(repairs: &mut Vec<Repair>) -> Vec<Repair> {
+    let (mut batch, mut byte_count) = (Vec::new(), 0);
+    while batch.len() < BATCH_OBJECT_COUNT
+        && byte_count < BATCH_BYTES
+        && let Some(repair) = repairs.pop()
+    {
+        byte_count += repair.layout.length;
+        batch.push(repair);
+    }
+    batch
+}

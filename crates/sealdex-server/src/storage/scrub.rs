@@ -1,0 +1,205 @@
+//! Finds the missing and corrupt files of this server and removes them from the catalog, which
+//! starts their repair.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sealdex_protocol::ObjectId;
+use sealdex_protocol::catalog::FileId;
+use sealdex_protocol::command::{Command, RepairCommand};
+use sealdex_protocol::message::ServerError;
+use sealdex_protocol::storage::message::{FileKey, StorageResponse};
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::{Storage, fragment_file, segment_file};
+
+/// The average rate of the background scrub.
+const SCRUB_BYTES_PER_SECOND: f64 = 4e6;
+/// The least time that the background scrub spends on a file.
+const SCRUB_FILE_INTERVAL: Duration = Duration::from_millis(10);
+/// The time between two passes of the background scrub.
+const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(30);
+/// The time between two comparisons of a part of the catalog with the directory.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+/// Objects visited under one acquisition of the state lock.
+const PAGE_OBJECT_COUNT: usize = 1024;
+/// Further reports are ignored. A damaged file is reported again by its next use or scrub.
+const MAX_SUSPECT_FILES: usize = 4096;
+
+/// The files that must be verified soon.
+#[derive(Default)]
+pub struct SuspectFiles {
+    keys: Mutex<BTreeSet<FileKey>>,
+    added: Notify,
+}
+
+impl SuspectFiles {
+    pub fn add_key(&self, key: FileKey) {
+        let mut keys = self.keys.lock();
+        if keys.len() < MAX_SUSPECT_FILES && keys.insert(key) {
+            self.added.notify_one();
+        }
+    }
+
+    async fn take_key(&self) -> FileKey {
+        loop {
+            if let Some(key) = self.keys.lock().pop_last() {
+                return key;
+            }
+            self.added.notified().await;
+        }
+    }
+}
+
+impl Storage {
+    /// Schedules the verification of `key` if `error` suggests that the file is damaged.
+    pub(super) fn report_file_error(&self, key: FileKey, error: &ServerError) {
+        if is_damage(error) {
+            self.suspect_files.add_key(key);
+        }
+    }
+
+    /// Verifies every file that the catalog assigns to this server, at full speed.
+    pub(super) async fn verify_assigned_files(
+        self: &Arc<Self>,
+    ) -> Result<StorageResponse, ServerError> {
+        let (mut file_count, mut byte_count, mut problems) = (0, 0, Vec::new());
+        let mut cursor = Some(Bound::Unbounded);
+        while let Some(keys) = self.list_assigned_files(&mut cursor) {
+            for key in keys {
+                file_count += 1;
+                match self.scrub_file(key).await {
+                    Ok(disk_bytes) => byte_count += disk_bytes,
+                    Err(error) => problems.push(format!("{key}: {error}")),
+                }
+            }
+        }
+        Ok(StorageResponse::Verified { file_count, byte_count, problems })
+    }
+
+    pub(super) async fn run_scrubber(self: &Arc<Self>) {
+        let scrub_suspects = async {
+            loop {
+                _ = self.scrub_file(self.suspect_files.take_key().await).await;
+            }
+        };
+        tokio::join!(scrub_suspects, self.find_missing_files(), self.scrub_continuously());
+    }
+
+    async fn find_missing_files(&self) {
+        loop {
+            let mut cursor = Some(Bound::Unbounded);
+            while let Some(mut keys) = self.list_assigned_files(&mut cursor) {
+                keys.retain(|&key| self.directory.get_entry(key).is_none());
+                keys.into_iter().for_each(|key| self.suspect_files.add_key(key));
+                sleep(COMPARISON_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn scrub_continuously(self: &Arc<Self>) {
+        // Reading the segments sequentially fills the page cache much faster than searches do.
+        for key in self.directory.list_keys(None, usize::MAX) {
+            if matches!(key.id, FileId::Segment(_))
+                && let Err(error) = self.verify_file(key).await
+            {
+                self.report_file_error(key, &error);
+            }
+        }
+        loop {
+            sleep(SCRUB_PASS_INTERVAL).await;
+            let mut cursor = Some(Bound::Unbounded);
+            while let Some(keys) = self.list_assigned_files(&mut cursor) {
+                for key in keys {
+                    let byte_count = self.scrub_file(key).await.unwrap_or(0);
+                    let delay = Duration::from_secs_f64(byte_count as f64 / SCRUB_BYTES_PER_SECOND);
+                    sleep(delay.max(SCRUB_FILE_INTERVAL)).await;
+                }
+            }
+        }
+    }
+
+    /// Returns the next page of the files that the catalog assigns to this server, and advances
+    /// `cursor`. The first page, at `Bound::Unbounded`, includes the segments.
+    fn list_assigned_files(&self, cursor: &mut Option<Bound<ObjectId>>) -> Option<Vec<FileKey>> {
+        let (start, server) = (cursor.take()?, self.log.server_id());
+        let mut keys = Vec::new();
+        self.log.read_state(|state| {
+            if start == Bound::Unbounded {
+                let segments = state.catalog.runs.iter().map(|run| &run.segment);
+                let assigned = segments.filter(|segment| segment.replicas.contains(&server));
+                keys.extend(assigned.map(|segment| FileKey::for_segment(segment.id)));
+            }
+            let objects = state.objects.iter_range((start, Bound::Unbounded));
+            for (object, layout) in objects.take(PAGE_OBJECT_COUNT) {
+                *cursor = Some(Bound::Excluded(object));
+                if layout.holders.contains(&Some(server)) {
+                    keys.push(FileKey::for_fragment(object, layout.generation));
+                }
+            }
+        });
+        Some(keys)
+    }
+
+    /// If the file of `key` is assigned to this server, verifies it and returns its size.
+    /// Removes a damaged file from the catalog.
+    async fn scrub_file(self: &Arc<Self>, key: FileKey) -> Result<u64, ServerError> {
+        let is_assigned = || {
+            let holder = self.log.read_state(|state| self.find_listed_incarnation(state, key));
+            holder == Some(self.log.server_id())
+        };
+        if !is_assigned() {
+            return Ok(0);
+        }
+        match self.verify_file(key).await {
+            Err(error) if is_assigned() => {
+                tracing::warn!(%key, %error, "a stored file failed verification");
+                if is_damage(&error)
+                    && let Some(command) = self.create_drop_command(key, &error)
+                    && let Err(error) = self.log.propose(Command::Repair(command)).await
+                {
+                    tracing::warn!(%key, %error, "cannot remove a damaged file from the catalog");
+                }
+                Err(error)
+            }
+            _ => Ok(self.directory.get_entry(key).map_or(0, |entry| entry.disk_bytes)),
+        }
+    }
+
+    /// Checks the whole file of `key`.
+    pub(super) async fn verify_file(self: &Arc<Self>, key: FileKey) -> Result<(), ServerError> {
+        self.access_files(move |directory| match key.id {
+            FileId::Object(_) => fragment_file::verify(directory, key),
+            FileId::Segment(_) => segment_file::verify(directory, key),
+        })
+        .await
+    }
+
+    /// Returns `None` for a corrupt fragment whose intact blocks the object cannot be read without.
+    fn create_drop_command(&self, key: FileKey, damage: &ServerError) -> Option<RepairCommand> {
+        let server = self.log.server_id();
+        match key.id {
+            FileId::Segment(segment) => {
+                Some(RepairCommand::DropReplica { segment, server, min_remaining: 0 })
+            }
+            FileId::Object(object) => {
+                let layout =
+                    self.log.read_state(|state| state.objects.get_layout(object).cloned())?;
+                let holder_count = layout.holders.iter().flatten().count();
+                let is_redundant = holder_count > usize::from(layout.data_fragments);
+                let generation = key.generation;
+                (is_redundant || *damage == ServerError::NotFound)
+                    .then_some(RepairCommand::DropFragment { object, generation, server })
+            }
+        }
+    }
+}
+
+/// Whether `error` shows that a file is lost, rather than briefly inaccessible.
+pub fn is_damage(error: &ServerError) -> bool {
+    matches!(error, ServerError::NotFound | ServerError::Corrupt(_))
+}

@@ -1,0 +1,137 @@
+//! Receives, maps and verifies segment files. `sealdex-index` defines their format and checksums.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use memmap2::{Advice, Mmap};
+use parking_lot::Mutex;
+use sealdex_index::{IndexError, Segment};
+use sealdex_protocol::SegmentId;
+use sealdex_protocol::message::ServerError;
+use sealdex_protocol::storage::message::{FileKey, NewFile};
+
+use super::convert_io_error;
+use super::directory::Directory;
+
+/// The in-memory state of a segment file.
+#[derive(Default)]
+pub struct SegmentState {
+    /// Set when the complete file is first mapped.
+    pub mapping: OnceLock<Segment<Mmap>>,
+    /// The chunks of a partial file that have been written.
+    written_chunks: Mutex<BTreeSet<u64>>,
+}
+
+impl SegmentState {
+    /// Returns the mapping of the complete file of `key`, and creates it if necessary.
+    pub fn load_mapping(
+        &self,
+        directory: &Directory,
+        key: FileKey,
+    ) -> Result<&Segment<Mmap>, ServerError> {
+        match self.mapping.get() {
+            Some(segment) => Ok(segment),
+            None => {
+                // Read-ahead would multiply the I/O of lookups in a file that is not in memory.
+                let segment = map_segment(&directory.open_file(key, false)?, key, Advice::Random)?;
+                Ok(self.mapping.get_or_init(|| segment))
+            }
+        }
+    }
+}
+
+/// Writes one chunk of a partial file, which the first chunk to arrive creates.
+pub fn write_chunk(
+    directory: &Directory,
+    file: &NewFile,
+    chunk_index: u64,
+    data: &[u8],
+) -> Result<(), ServerError> {
+    let range = file.get_chunk_range(chunk_index);
+    if data.len() as u64 != range.end - range.start {
+        let reason = format!("{} bytes do not fill the chunk {range:?}", data.len());
+        return Err(ServerError::InvalidRequest(reason));
+    }
+    if let Some(handle) = directory.create_file(file, file.length, true)? {
+        // Allocating now keeps concurrent uploads from counting on the same free space. On a file
+        // system that cannot allocate, the writes extend the file.
+        let result = fs4::FileExt::allocate(&handle, file.length).map_err(convert_io_error);
+        if result == Err(ServerError::DiskFull) {
+            return directory.delete_file(file.key, file.session).and(result);
+        }
+    }
+    let state = get_partial_state(directory, file)?;
+    let handle = directory.open_file(file.key, true)?;
+    handle.write_all_at(data, range.start).map_err(convert_io_error)?;
+    // Few dirty pages at a time keep the log's fsync on the same disk fast.
+    handle.sync_data().map_err(convert_io_error)?;
+    state.written_chunks.lock().insert(chunk_index);
+    Ok(())
+}
+
+/// Verifies a partial file and makes it a durable, complete file.
+pub fn finish(directory: &Directory, file: &NewFile) -> Result<(), ServerError> {
+    let state = get_partial_state(directory, file)?;
+    let (actual, expected) = (state.written_chunks.lock().len() as u64, file.count_chunks());
+    if actual != expected {
+        let reason = format!("{} has {actual} of {expected} chunks", file.key);
+        return Err(ServerError::InvalidRequest(reason));
+    }
+    verify(directory, file.key)?;
+    directory.rename_file(file.key, file.session, file.session)?;
+    directory.sync_file(&directory.open_file(file.key, false)?)?;
+    state.load_mapping(directory, file.key).map(drop)
+}
+
+/// Reads `range` without checking it. The recipient verifies its complete copy.
+pub fn read(directory: &Directory, key: FileKey, range: Range<u64>) -> Result<Bytes, ServerError> {
+    let mut data = vec![0; (range.end - range.start) as usize];
+    let file = directory.open_file(key, false)?;
+    file.read_exact_at(&mut data, range.start).map_err(convert_io_error)?;
+    Ok(data.into())
+}
+
+/// Checks the whole file.
+pub fn verify(directory: &Directory, key: FileKey) -> Result<(), ServerError> {
+    let segment = map_segment(&directory.open_file(key, false)?, key, Advice::Sequential)?;
+    segment.verify().map_err(convert_index_error)
+}
+
+/// Classifies an error of `sealdex-index`.
+pub fn convert_index_error(error: IndexError) -> ServerError {
+    match error {
+        IndexError::Corrupt(reason) => ServerError::Corrupt(reason.into()),
+        IndexError::UnsupportedVersion(_) => ServerError::Internal(error.to_string()),
+        IndexError::MalformedRequest(_) => ServerError::InvalidRequest(error.to_string()),
+    }
+}
+
+fn get_partial_state(
+    directory: &Directory,
+    file: &NewFile,
+) -> Result<Arc<SegmentState>, ServerError> {
+    let entry = directory.get_entry(file.key).filter(|entry| {
+        entry.is_partial && entry.session == file.session && entry.disk_bytes == file.length
+    });
+    entry.and_then(|entry| entry.segment).ok_or_else(|| {
+        let NewFile { key, session, .. } = file;
+        ServerError::InvalidRequest(format!("session {} is not uploading {key}", session.0))
+    })
+}
+
+fn map_segment(file: &File, key: FileKey, advice: Advice) -> Result<Segment<Mmap>, ServerError> {
+    // SAFETY: the server never modifies or truncates a file once its chunks are written, and
+    // `Segment` checks every byte that it reads.
+    let mapping = unsafe { Mmap::map(file) }.map_err(convert_io_error)?;
+    // Advice affects only speed.
+    _ = mapping.advise(advice);
+    let segment = Segment::open(mapping).map_err(convert_index_error)?;
+    if FileKey::for_segment(SegmentId(segment.header().segment_id)) != key {
+        return Err(ServerError::Corrupt("the header names another segment".into()));
+    }
+    Ok(segment)
+}
