@@ -116,6 +116,8 @@ impl ScanEvaluator {
         for (index, (term, &[label, _])) in terms.iter().zip(masks.iter()).enumerate() {
             let cells = file.read_bytes(term.bucket.start, term.bucket.len())?.as_chunks().0;
             let offsets = cells.iter().filter_map(|cell| decode_dictionary_cell(label, cell));
+            // Another list's cell can have the same fingerprint. It unmasks to a random offset.
+            let offsets = offsets.filter(|&offset| offset < view.layout.heap.len());
             headers.extend(offsets.map(|offset| (index, view.layout.heap.start + offset)));
         }
         for &(_, offset) in headers.iter() {

@@ -103,6 +103,15 @@ fn all_distinct_keywords_fill_the_dictionary_exactly() {
 }
 
 #[test]
+fn absent_keywords_match_nothing_despite_fingerprint_collisions() {
+    // About one token in 8,000 matches the dictionary fingerprint of an unrelated cell.
+    let mut searcher = Corpus::generate(1, 100, 10, 10).open_searcher(1, 10);
+    for keyword in 10..100_000 {
+        assert_eq!(search_ids(&mut searcher, &PlainQuery::from_keywords([keyword])), Ok(vec![]));
+    }
+}
+
+#[test]
 fn queries_may_have_more_clauses_than_a_scan() {
     let corpus = Corpus::from_fn(300, |number| (0..100).filter(|&n| n != number).collect());
     check_query(&corpus, &PlainQuery::from_keywords(0..90), 210);
