@@ -1,11 +1,8 @@
 //! The generated corpus. Any document is a pure function of the seed and its number.
 
-use std::sync::LazyLock;
-
-use rand_distr::Distribution;
-use rand_distr::weighted::WeightedAliasIndex;
 use serde::{Deserialize, Serialize};
 
+use super::distribution::{sample_client, sample_distinct_terms};
 use super::{Keyword, WorkloadRng, create_rng};
 
 /// One client, one year and 58 distinct terms.
@@ -13,11 +10,6 @@ pub const KEYWORDS_PER_DOCUMENT: usize = 60;
 
 const ID_PREFIX: &str = "case-";
 const ID_LENGTH: usize = 20;
-
-static CLIENT_RANKS: LazyLock<WeightedAliasIndex<f64>> =
-    LazyLock::new(|| create_zipf_distribution(Keyword::CLIENT_COUNT, 2.0));
-static TERM_RANKS: LazyLock<WeightedAliasIndex<f64>> =
-    LazyLock::new(|| create_zipf_distribution(Keyword::TERM_COUNT, 10.5));
 
 /// A corpus of case files with Zipf-distributed clients and terms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,21 +49,13 @@ impl Corpus {
         let mut keywords = [self.get_client(number); KEYWORDS_PER_DOCUMENT];
         keywords[1] = self.get_year(number);
         let mut rng = self.create_document_rng(number, 1 + u64::from(version));
-        let term_ranks = &*TERM_RANKS;
-        let mut sample_term = || Keyword::from_term(term_ranks.sample(&mut rng) as u32);
-        // Sampling before removing duplicates lets the alias table's cache misses overlap.
-        keywords[2..].fill_with(&mut sample_term);
-        for index in 3..KEYWORDS_PER_DOCUMENT {
-            while contains_keyword(&keywords[2..index], keywords[index]) {
-                keywords[index] = sample_term();
-            }
-        }
+        sample_distinct_terms(&mut rng, &mut keywords[2..]);
         Document { number, keywords }
     }
 
     /// Returns the client of document `number` without generating its terms.
     pub fn get_client(&self, number: u32) -> Keyword {
-        Keyword::from_client(CLIENT_RANKS.sample(&mut self.create_document_rng(number, 0)) as u32)
+        sample_client(&mut self.create_document_rng(number, 0))
     }
 
     /// Returns the year of document `number`. Documents added after the import have the last year.
@@ -94,7 +78,7 @@ impl Document {
 
     /// Whether the document has every keyword of `query`.
     pub fn matches_query(&self, query: &[Keyword]) -> bool {
-        query.iter().all(|&keyword| contains_keyword(&self.keywords, keyword))
+        query.iter().all(|keyword| self.keywords.contains(keyword))
     }
 }
 
@@ -129,16 +113,6 @@ impl DocumentId {
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.0).expect("document IDs are ASCII")
     }
-}
-
-/// Has no early exit, so that the compiler vectorizes it.
-fn contains_keyword(keywords: &[Keyword], keyword: Keyword) -> bool {
-    keywords.iter().fold(false, |found, &other| found | (other == keyword))
-}
-
-fn create_zipf_distribution(rank_count: u32, offset: f64) -> WeightedAliasIndex<f64> {
-    let weights = (0..rank_count).map(|rank| 1.0 / (f64::from(rank) + offset));
-    WeightedAliasIndex::new(weights.collect()).expect("weights are positive and finite")
 }
 
 #[cfg(test)]

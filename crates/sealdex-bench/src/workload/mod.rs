@@ -13,6 +13,7 @@
 //! ```
 
 mod corpus;
+mod distribution;
 mod keyword;
 mod query;
 mod real;
@@ -23,7 +24,7 @@ pub use keyword::{Keyword, get_keyword_names};
 pub use query::{COMMON_LIMIT, Query, generate_common_query, generate_query_for_document};
 use rand::{RngCore, SeedableRng};
 use rand_xoshiro::{SplitMix64, Xoshiro256PlusPlus};
-pub use real::{RealCorpus, RealDocument};
+pub use real::{RealCorpus, RealDocument, intersect_lists};
 pub use update::Update;
 
 /// A generator whose output is the same on every platform.

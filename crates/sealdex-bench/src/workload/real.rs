@@ -82,13 +82,16 @@ impl RealCorpus {
     pub fn find_matches<K: AsRef<str>>(&self, query: &[K]) -> Vec<u32> {
         let get_list =
             |keyword: &K| self.postings.get(keyword.as_ref()).map_or(&[][..], Vec::as_slice);
-        let mut lists: Vec<_> = query.iter().map(get_list).collect();
-        lists.sort_by_key(|list| list.len());
-        let Some((shortest, others)) = lists.split_first() else { return Vec::new() };
-        let is_in_others =
-            |number: &u32| others.iter().all(|list| list.binary_search(number).is_ok());
-        shortest.iter().copied().filter(is_in_others).collect()
+        intersect_lists(query.iter().map(get_list).collect())
     }
+}
+
+/// Intersects ascending `lists`.
+pub fn intersect_lists(mut lists: Vec<&[u32]>) -> Vec<u32> {
+    lists.sort_by_key(|list| list.len());
+    let Some((shortest, others)) = lists.split_first() else { return Vec::new() };
+    let is_in_others = |number: &u32| others.iter().all(|list| list.binary_search(number).is_ok());
+    shortest.iter().copied().filter(is_in_others).collect()
 }
 
 fn tokenize_line(line: ImportLine) -> Option<RealDocument> {
