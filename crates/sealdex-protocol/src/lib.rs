@@ -9,6 +9,7 @@ pub mod limits;
 pub mod membership;
 pub mod message;
 pub mod placement;
+pub mod process;
 pub mod state;
 pub mod storage;
 pub mod tls;

@@ -1,1 +1,13 @@
-//! The Sealdex server crate.
+//! The Sealdex server: one member of the replicated log, and a store of encrypted objects and
+//! segments. It handles no key that protects documents.
+
+mod config;
+mod error;
+pub mod log;
+mod service;
+mod storage;
+
+pub use config::{LogOptions, ServerConfig};
+pub use error::Error;
+pub use log::format_data_directory;
+pub use service::run_server;

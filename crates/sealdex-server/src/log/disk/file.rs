@@ -1,0 +1,73 @@
+//! Files that are replaced atomically: magic, version, payload, and a CRC-64 of those three.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+
+const MAGIC: &[u8; 7] = b"SDEXLOG";
+/// Covers the write-ahead log too, which is opened only after the identity file.
+const VERSION: u8 = 1;
+const HEADER_BYTES: usize = MAGIC.len() + 1;
+
+/// Replaces the file at `path`, durably.
+pub(in crate::log) fn write_file(path: &Path, payload: &[u8]) -> io::Result<()> {
+    let header = [MAGIC.as_slice(), &[VERSION]].concat();
+    let temporary_path = path.with_extension("new");
+    let result = File::create(&temporary_path).and_then(|mut file| {
+        file.write_all(&header)?;
+        file.write_all(payload)?;
+        file.write_all(&compute_checksum(&header, payload))?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)
+    });
+    // A partial file would occupy the space that a full disk needs for log entries.
+    result.inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+    sync_parent(path)
+}
+
+/// Returns the payload of the file at `path`.
+pub(in crate::log) fn read_file(path: &Path) -> io::Result<Bytes> {
+    let bytes = Bytes::from(fs::read(path)?);
+    let parts = bytes.split_first_chunk::<HEADER_BYTES>().and_then(|(header, rest)| {
+        let (payload, checksum) = rest.split_last_chunk()?;
+        let is_intact = header.starts_with(MAGIC) && *checksum == compute_checksum(header, payload);
+        is_intact.then_some((header[MAGIC.len()], payload))
+    });
+    match parts {
+        Some((VERSION, payload)) => Ok(bytes.slice_ref(payload)),
+        Some((version, _)) => Err(io::Error::new(
+            ErrorKind::Unsupported,
+            format!("{} has format version {version}, expected {VERSION}", path.display()),
+        )),
+        None => Err(create_corruption_error(format!("checksum mismatch in {}", path.display()))),
+    }
+}
+
+pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+pub(in crate::log) fn create_corruption_error(cause: impl ToString) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, cause.to_string())
+}
+
+/// Whether `error` means that files are missing or damaged, rather than inaccessible.
+pub(in crate::log) fn is_corruption(error: &io::Error) -> bool {
+    use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
+}
+
+pub(in crate::log) fn is_disk_full(error: &io::Error) -> bool {
+    use ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(error.kind(), FileTooLarge | QuotaExceeded | StorageFull)
+}
+
+fn compute_checksum(header: &[u8], payload: &[u8]) -> [u8; 8] {
+    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+    digest.update(header);
+    digest.update(payload);
+    digest.finalize().to_le_bytes()
+}

@@ -1,0 +1,117 @@
+//! The files of the log, in the subdirectory `log` of the data directory.
+
+mod file;
+mod store;
+mod wal;
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use sealdex_protocol::{ClusterId, ServerAddress, ServerId, codec};
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::file::{
+    create_corruption_error, is_corruption, is_disk_full, read_file, write_file,
+};
+pub(super) use self::store::LogStore;
+use super::machine::encode_initial_snapshot;
+use crate::Error;
+
+/// Prepares `directory` for server `number`, which is one of the `founders` of a new cluster.
+///
+/// Only formatted directories can elect the first leader. A server with an empty directory waits
+/// until a running cluster admits it.
+pub fn format_data_directory(
+    directory: impl AsRef<Path>,
+    cluster_id: ClusterId,
+    number: u16,
+    founders: &[ServerAddress],
+) -> Result<(), Error> {
+    let directory = LogDirectory::lock(directory.as_ref())?;
+    let write_files = || {
+        if directory.get_identity_path().exists() || directory.get_snapshot_path().exists() {
+            return Err(io::Error::new(io::ErrorKind::AlreadyExists, "it already holds a log"));
+        }
+        directory.clear_log()?;
+        write_file(&directory.get_snapshot_path(), &encode_initial_snapshot(founders))?;
+        let server = ServerId { number, incarnation: 0 };
+        directory.write_identity(&Identity { cluster_id, server, is_stale: false })
+    };
+    write_files().map_err(|error| directory.wrap_error(error))
+}
+
+/// The owner of a log.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Identity {
+    pub cluster_id: ClusterId,
+    pub server: ServerId,
+    /// The log has lost writes. This is stored because the peer that proved it may be unreachable
+    /// after a restart.
+    pub is_stale: bool,
+}
+
+/// Exclusive access to the files of a log.
+pub(super) struct LogDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl LogDirectory {
+    /// Creates the directory if it is missing, and locks it against other servers.
+    pub fn lock(data_directory: &Path) -> Result<Self, Error> {
+        let path = data_directory.join("log");
+        let lock_directory = || {
+            fs::create_dir_all(&path)?;
+            file::sync_parent(&path)?;
+            let lock = File::open(&path)?;
+            match lock.try_lock() {
+                Ok(()) => Ok(lock),
+                Err(TryLockError::WouldBlock) => Err(io::Error::other("another server uses it")),
+                Err(TryLockError::Error(error)) => Err(error),
+            }
+        };
+        match lock_directory() {
+            Ok(lock) => Ok(Self { path, _lock: lock }),
+            Err(error) => Err(Error::DataDirectory { path, error }),
+        }
+    }
+
+    pub fn get_snapshot_path(&self) -> PathBuf {
+        self.path.join("snapshot")
+    }
+
+    pub fn get_wal_path(&self) -> PathBuf {
+        self.path.join("wal")
+    }
+
+    fn get_identity_path(&self) -> PathBuf {
+        self.path.join("identity")
+    }
+
+    pub fn read_identity(&self) -> io::Result<Identity> {
+        codec::decode(&read_file(&self.get_identity_path())?).map_err(create_corruption_error)
+    }
+
+    pub fn write_identity(&self, identity: &Identity) -> io::Result<()> {
+        write_file(&self.get_identity_path(), &codec::encode(identity))
+    }
+
+    /// Leaves an empty log without an identity. The identity goes first, so that a crash cannot
+    /// leave it with a partial log.
+    pub fn clear_log(&self) -> io::Result<()> {
+        let ignore_missing = |result: io::Result<()>| match result {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        };
+        ignore_missing(fs::remove_file(self.get_identity_path()))?;
+        file::sync_parent(&self.get_identity_path())?;
+        ignore_missing(fs::remove_file(self.get_snapshot_path()))?;
+        ignore_missing(fs::remove_dir_all(self.get_wal_path()))?;
+        fs::create_dir(self.get_wal_path())
+    }
+
+    pub fn wrap_error(&self, error: io::Error) -> Error {
+        Error::DataDirectory { path: self.path.clone(), error }
+    }
+}

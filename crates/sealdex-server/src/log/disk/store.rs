@@ -1,0 +1,325 @@
+//! Raft's log storage: the entries in memory, and a thread that mirrors them to the [`Wal`].
+//!
+//! openraft stops for good at the first storage error. This store reports none: after a failed
+//! write it reopens the write-ahead log and retries, and Raft sees only a slow fsync.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::type_config::TypeConfigExt;
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::{Condvar, Mutex};
+use sealdex_protocol::message::ServerError;
+
+use super::is_disk_full;
+use super::wal::{Records, Wal};
+use crate::log::types::{Entry, LogId, Types, Vote, measure_bytes};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A replication message takes no further entry once it has this many bytes.
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(in crate::log) struct LogStore {
+    memory: Mutex<Memory>,
+    has_work: Condvar,
+    writer: Mutex<Option<JoinHandle<()>>>,
+    term: AtomicU64,
+    write_count: AtomicU64,
+    disk_bytes: AtomicU64,
+}
+
+#[derive(Default)]
+struct Memory {
+    records: Records,
+    /// Waiting for the next fsync.
+    callbacks: Vec<IOFlushed<Types>>,
+    must_rotate: bool,
+    is_closed: bool,
+    failure: Option<ServerError>,
+    flush_start: Option<Instant>,
+    last_flush_duration: Duration,
+}
+
+impl LogStore {
+    /// Reads the log in the directory `path` and starts the writer thread. Blocks.
+    pub fn open(path: PathBuf) -> io::Result<Arc<Self>> {
+        let wal = Wal::open(&path)?;
+        let records = wal.read_records()?;
+        let store = Arc::new(Self::default());
+        store.term.store(records.vote.map_or(0, |vote| vote.leader_id.term), Ordering::SeqCst);
+        store.publish_counters(&wal);
+        store.memory.lock().records = records;
+        let writer = store.clone();
+        let thread = thread::Builder::new().name("log-writer".into());
+        *store.writer.lock() = Some(thread.spawn(move || writer.run_writer(&path, wal))?);
+        Ok(store)
+    }
+
+    /// Fails the pending writes and releases the files. Blocks.
+    pub fn close(&self) {
+        self.memory.lock().is_closed = true;
+        self.has_work.notify_one();
+        if let Some(writer) = self.writer.lock().take() {
+            _ = writer.join();
+        }
+    }
+
+    /// Returns a term that is at least that of every vote which this server has granted.
+    pub fn get_term(&self) -> u64 {
+        self.term.load(Ordering::SeqCst)
+    }
+
+    pub fn get_vote(&self) -> Option<Vote> {
+        self.memory.lock().records.vote
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        let records = &self.memory.lock().records;
+        records.entries.back().map(|entry| entry.log_id).or(records.purged)
+    }
+
+    /// Returns the durable write count. See [`evidence`](crate::log::evidence).
+    pub fn get_write_count(&self) -> u64 {
+        self.write_count.load(Ordering::SeqCst)
+    }
+
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.disk_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Fails while the disk refuses writes.
+    pub fn check_writable(&self) -> Result<(), ServerError> {
+        self.memory.lock().failure.clone().map_or(Ok(()), Err)
+    }
+
+    pub fn is_flushing(&self) -> bool {
+        self.memory.lock().flush_start.is_some()
+    }
+
+    /// Returns the duration of the last fsync, or of the running one if that is longer.
+    pub fn get_flush_latency(&self) -> Duration {
+        let memory = self.memory.lock();
+        let running = memory.flush_start.map_or(Duration::ZERO, |start| start.elapsed());
+        running.max(memory.last_flush_duration)
+    }
+
+    pub fn visit_entries(&self, visit: impl FnMut(&Entry)) {
+        self.memory.lock().records.entries.iter().for_each(visit);
+    }
+
+    /// Makes later entries go to a new file, so that a purge can delete all earlier ones.
+    pub async fn rotate_chunk(&self) -> io::Result<()> {
+        self.update_durably(|memory| memory.must_rotate = true).await
+    }
+
+    /// Waits until the files reflect every earlier change.
+    pub async fn wait_for_writes(&self) -> io::Result<()> {
+        self.update_durably(|_| ()).await
+    }
+
+    fn update_memory(&self, callback: IOFlushed<Types>, update: impl FnOnce(&mut Memory)) {
+        let mut memory = self.memory.lock();
+        if memory.is_closed {
+            return callback.io_completed(Err(create_closed_error()));
+        }
+        update(&mut memory);
+        memory.callbacks.push(callback);
+        self.has_work.notify_one();
+    }
+
+    async fn update_durably(&self, update: impl FnOnce(&mut Memory)) -> io::Result<()> {
+        let (sender, receiver) = Types::oneshot();
+        self.update_memory(IOFlushed::signal(sender), update);
+        receiver.await.map_err(|_| create_closed_error())?
+    }
+
+    fn publish_counters(&self, wal: &Wal) {
+        self.write_count.store(wal.get_write_count(), Ordering::SeqCst);
+        self.disk_bytes.store(wal.get_disk_bytes(), Ordering::Relaxed);
+    }
+
+    fn run_writer(&self, path: &Path, wal: Wal) {
+        let mut open_wal = Some(wal);
+        let mut callbacks = Vec::new();
+        while self.wait_for_work() {
+            let result = open_wal.take().map_or_else(|| Wal::open(path), Ok).and_then(|mut wal| {
+                self.mirror_memory(&mut wal, &mut callbacks)?;
+                Ok(wal)
+            });
+            match result {
+                Ok(wal) => {
+                    self.publish_counters(&wal);
+                    open_wal = Some(wal);
+                    self.record_success();
+                    callbacks.drain(..).for_each(|callback| callback.io_completed(Ok(())));
+                }
+                Err(error) => {
+                    self.record_failure(&error);
+                    thread::sleep(RETRY_INTERVAL);
+                }
+            }
+        }
+        callbacks.append(&mut self.memory.lock().callbacks);
+        for callback in callbacks {
+            callback.io_completed(Err(create_closed_error()));
+        }
+    }
+
+    /// Returns `false` once the store is closed.
+    fn wait_for_work(&self) -> bool {
+        let mut memory = self.memory.lock();
+        self.has_work.wait_while(&mut memory, |memory| {
+            memory.callbacks.is_empty() && memory.failure.is_none() && !memory.is_closed
+        });
+        memory.flush_start.get_or_insert_with(Instant::now);
+        !memory.is_closed
+    }
+
+    /// Makes `wal` equal to the memory, and adds the callbacks that this satisfies to `callbacks`.
+    fn mirror_memory(
+        &self,
+        wal: &mut Wal,
+        callbacks: &mut Vec<IOFlushed<Types>>,
+    ) -> io::Result<()> {
+        let (mut memory, last) = loop {
+            let memory = self.memory.lock();
+            match wal.get_last_entry() {
+                Some(last) if !memory.contains_log_id(last) => {
+                    drop(memory);
+                    wal.truncate_entries(last.index)?;
+                }
+                last => break (memory, last),
+            }
+        };
+        let entries = memory.iter_entries(last.next_index()..).cloned().collect();
+        let records = Records { entries, ..memory.records };
+        let must_rotate = std::mem::take(&mut memory.must_rotate);
+        callbacks.append(&mut memory.callbacks);
+        drop(memory);
+        if must_rotate {
+            wal.rotate_chunk()?;
+        }
+        wal.write_records(records)
+    }
+
+    fn record_success(&self) {
+        let mut memory = self.memory.lock();
+        if let Some(start) = memory.flush_start.take() {
+            memory.last_flush_duration = start.elapsed();
+        }
+        if memory.failure.take().is_some() {
+            tracing::info!("the log is writable again");
+        }
+    }
+
+    fn record_failure(&self, error: &io::Error) {
+        let failure = if is_disk_full(error) {
+            ServerError::DiskFull
+        } else {
+            ServerError::NotReady(format!("cannot write the log: {error}"))
+        };
+        if self.memory.lock().failure.replace(failure).is_none() {
+            tracing::error!(%error, "cannot write the log; retrying until the write succeeds");
+        }
+    }
+}
+
+impl Memory {
+    /// Returns the number of entries whose index is less than `index`.
+    fn count_entries_before(&self, index: u64) -> usize {
+        self.records.entries.partition_point(|entry| entry.log_id.index < index)
+    }
+
+    fn iter_entries(&self, range: impl RangeBounds<u64>) -> impl Iterator<Item = &Entry> {
+        let start = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let entries = self.records.entries.range(self.count_entries_before(start)..);
+        entries.take_while(move |entry| range.contains(&entry.log_id.index))
+    }
+
+    fn contains_log_id(&self, log_id: LogId) -> bool {
+        self.records.purged == Some(log_id)
+            || self.iter_entries(log_id.index..).next().is_some_and(|entry| entry.log_id == log_id)
+    }
+}
+
+fn create_closed_error() -> io::Error {
+    io::Error::other("the log store is closed")
+}
+
+impl RaftLogReader<Types> for Arc<LogStore> {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        Ok(self.memory.lock().iter_entries(range).cloned().collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut message_bytes = 0;
+        let has_capacity = |entry: &&Entry| {
+            let previous_bytes = message_bytes;
+            message_bytes += measure_bytes(entry);
+            previous_bytes < MAX_MESSAGE_BYTES
+        };
+        Ok(self.memory.lock().iter_entries(start..end).take_while(has_capacity).cloned().collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.get_vote())
+    }
+}
+
+impl RaftLogStorage<Types> for Arc<LogStore> {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let last_purged_log_id = self.memory.lock().records.purged;
+        Ok(LogState { last_purged_log_id, last_log_id: self.get_last_log_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.term.fetch_max(vote.leader_id.term, Ordering::SeqCst);
+        self.update_durably(|memory| memory.records.vote = Some(*vote)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        self.update_memory(callback, |memory| memory.records.entries.extend(entries));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.update_memory(IOFlushed::noop(), |memory| {
+            let count = memory.count_entries_before(last_log_id.next_index());
+            memory.records.entries.truncate(count);
+        });
+        Ok(())
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        self.update_memory(IOFlushed::noop(), |memory| {
+            let count = memory.count_entries_before(log_id.index + 1);
+            memory.records.entries.drain(..count);
+            memory.records.purged = memory.records.purged.max(Some(log_id));
+        });
+        Ok(())
+    }
+}

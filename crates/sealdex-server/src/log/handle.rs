@@ -1,0 +1,131 @@
+//! What the rest of the server can do with an active replica.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use sealdex_protocol::ServerId;
+use sealdex_protocol::catalog::FileId;
+use sealdex_protocol::command::{Command, Proposal};
+use sealdex_protocol::message::{Role, ServerError, SyncReply, Witness};
+use sealdex_protocol::state::ClusterState;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::replica::Replica;
+use super::rpc::forward_proposal;
+use super::types::to_server_id;
+use super::{leader, truncation};
+
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The replicated log, as one incarnation of a server sees it.
+#[derive(Clone)]
+pub struct LogHandle(pub(super) Arc<Replica>);
+
+impl LogHandle {
+    /// Returns the server's ID, which is constant for this handle.
+    pub fn server_id(&self) -> ServerId {
+        to_server_id(self.0.node)
+    }
+
+    /// Whether this server considers itself the leader. Another server may already have replaced it.
+    pub fn is_leader(&self) -> bool {
+        self.0.get_leader_term().is_some()
+    }
+
+    /// Reads the applied state, which may lag behind the leader's and is empty on a new learner.
+    ///
+    /// `read` delays the application of commands, so it must be brief and must not use this handle.
+    pub fn read_state<T>(&self, read: impl FnOnce(&ClusterState) -> T) -> T {
+        read(&self.0.machine.applied.read().state)
+    }
+
+    /// Returns a receiver of [`ClusterState::index`].
+    pub fn subscribe(&self) -> watch::Receiver<u64> {
+        self.0.machine.index.subscribe()
+    }
+
+    /// Returns the files that commands have removed since the last call. Commands that arrive
+    /// inside a snapshot report none.
+    pub fn take_removed_files(&self) -> Vec<FileId> {
+        std::mem::take(&mut self.0.machine.applied.write().removed_files)
+    }
+
+    /// Commits `command` through the leader, at most once, and returns its index.
+    ///
+    /// Retries across elections, and then waits until this server has applied the command. After
+    /// any error but [`ServerError::Rejected`], the command may still apply.
+    pub async fn propose(&self, command: Command) -> Result<u64, ServerError> {
+        let proposal = Proposal::new(command, self.read_state(|state| state.index));
+        let attempts = async {
+            loop {
+                let result = match self.0.find_leader() {
+                    Some(leader) => {
+                        forward_proposal(&self.0.network.connections, &leader, proposal.clone())
+                            .await
+                    }
+                    None => leader::commit_proposal(&self.0, proposal.clone()).await,
+                };
+                match result {
+                    Ok(index) => {
+                        self.wait_for_index(index).await;
+                        return result;
+                    }
+                    Err(ServerError::Rejected(_) | ServerError::Forbidden) => return result,
+                    Err(_) => sleep(RETRY_INTERVAL).await,
+                }
+            }
+        };
+        timeout(PROPOSAL_TIMEOUT, attempts).await.unwrap_or(Err(ServerError::OutcomeUnknown))
+    }
+
+    pub(crate) fn get_witness(&self) -> Witness {
+        Witness { server: self.server_id(), term: self.0.store.get_term() }
+    }
+
+    /// Answers `Request::Sync` without a message to the Raft core.
+    pub(crate) fn get_changes(&self, after_index: Option<u64>) -> Result<SyncReply, ServerError> {
+        let term = self.0.get_leader_term().ok_or_else(|| self.0.create_redirect())?;
+        let applied = self.0.machine.applied.read();
+        Ok(SyncReply {
+            leader: Witness { server: self.server_id(), term },
+            voter_sets: applied.voter_sets.clone(),
+            index: applied.state.index,
+            digest: applied.state.digest,
+            changes: applied.get_changes(after_index),
+        })
+    }
+
+    /// Answers `Request::Propose` from `peer`.
+    pub(crate) async fn commit_proposal(
+        &self,
+        peer: Role,
+        proposal: Proposal,
+    ) -> Result<u64, ServerError> {
+        if let Role::Server(number) = peer {
+            self.0.network.proposal_times.lock().insert(number, Instant::now());
+        }
+        leader::commit_proposal(&self.0, proposal).await
+    }
+
+    /// Waits until `index` is applied, then deletes the entries and the snapshot that precede it.
+    pub(crate) async fn purge_history(&self, index: u64) -> Result<(), ServerError> {
+        let purge = Box::pin(async {
+            self.wait_for_index(index).await;
+            truncation::purge_history(&self.0).await
+        });
+        timeout(PURGE_TIMEOUT, purge).await.map_err(|_| {
+            ServerError::NotReady(format!("index {index} was not purged in {PURGE_TIMEOUT:?}"))
+        })?
+    }
+
+    pub(crate) fn get_disk_bytes(&self) -> u64 {
+        self.0.store.get_disk_bytes() + self.0.machine.get_snapshot_bytes()
+    }
+
+    async fn wait_for_index(&self, index: u64) {
+        _ = self.subscribe().wait_for(|&applied_index| applied_index >= index).await;
+    }
+}

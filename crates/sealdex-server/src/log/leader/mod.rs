@@ -1,0 +1,59 @@
+//! The duties of the leader. They run on every replica, and are idle on followers.
+
+mod group_commit;
+mod membership;
+mod timeouts;
+mod transfer;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sealdex_protocol::command::{Command, Proposal};
+
+pub(super) use self::group_commit::{ProposalQueue, commit_proposal};
+pub(super) use self::transfer::measure_latency;
+use super::evidence::WriteCounts;
+use super::replica::Replica;
+use super::types::Batch;
+
+const DUTY_INTERVAL: Duration = Duration::from_millis(100);
+const EVIDENCE_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(super) fn spawn_duties(replica: &Arc<Replica>) {
+    replica.spawn_task(group_commit::run_rounds(replica.clone()));
+    replica.spawn_task(membership::run_reconciliation(replica.clone()));
+    replica.spawn_task(timeouts::run_timeouts(replica.clone()));
+    replica.spawn_task(transfer::run_quorum_checks(replica.clone()));
+    replica.spawn_task(transfer::run_health_checks(replica.clone()));
+    replica.spawn_task(replicate_evidence(replica.clone()));
+}
+
+/// Writes the leader's evidence to the log, so that it outlives this process.
+async fn replicate_evidence(replica: Arc<Replica>) {
+    let mut replicated = WriteCounts::new();
+    loop {
+        tokio::time::sleep(EVIDENCE_INTERVAL).await;
+        if replica.get_leader_term().is_none() {
+            continue;
+        }
+        let mut write_counts = replica.machine.evidence.get_counts();
+        write_counts.insert(replica.node, replica.store.get_write_count());
+        // The entry itself adds one write on each server, which must not cause another entry.
+        let is_new =
+            |(node, &count): (_, &u64)| count > replicated.get(node).map_or(0, |old| old + 1);
+        if write_counts.iter().any(is_new) {
+            let batch = Batch { write_counts: write_counts.clone(), ..Batch::default() };
+            if replica.raft.client_write(batch).await.is_ok() {
+                replicated = write_counts;
+            }
+        }
+    }
+}
+
+/// Commits a decision of this leader. It is never forwarded: the next leader decides for itself.
+async fn commit_command(replica: &Replica, command: Command) {
+    let proposal = Proposal::new(command, replica.machine.applied.read().state.index);
+    if let Err(error) = commit_proposal(replica, proposal).await {
+        tracing::debug!(%error, "a command of the leader was not committed");
+    }
+}

@@ -1,0 +1,62 @@
+//! Marks unresponsive servers as down, and closes sessions that are not renewed.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use sealdex_protocol::command::{Command, MembershipCommand};
+use sealdex_protocol::limits::SESSION_TIMEOUT;
+use sealdex_protocol::membership::Member;
+
+use super::{DUTY_INTERVAL, commit_command};
+use crate::log::replica::Replica;
+use crate::log::types::to_node_id;
+
+/// A longer sleep means that the process was paused or that its clock jumped.
+const MAX_SLEEP: Duration = Duration::from_secs(2);
+
+pub(super) async fn run_timeouts(replica: Arc<Replica>) {
+    // Timeouts count only the time during which this server was the leader and was running.
+    let mut start_time = Instant::now();
+    let mut previous_term = None;
+    loop {
+        let sleep_start = Instant::now();
+        tokio::time::sleep(DUTY_INTERVAL).await;
+        let term = replica.get_leader_term();
+        if std::mem::replace(&mut previous_term, term) != term || sleep_start.elapsed() > MAX_SLEEP
+        {
+            start_time = Instant::now();
+        }
+        if term.is_some() {
+            let mut commands = expire_sessions(&replica, start_time);
+            commands.extend(update_liveness(&replica, start_time));
+            join_all(commands.into_iter().map(|command| commit_command(&replica, command))).await;
+        }
+    }
+}
+
+fn expire_sessions(replica: &Replica, start_time: Instant) -> Vec<Command> {
+    let now = Instant::now();
+    let applied = replica.machine.applied.read();
+    let expired = applied.state.sessions.keys().filter(|session| {
+        let renewal_time = applied.renewal_times.get(session).unwrap_or(&start_time);
+        now.duration_since(start_time.max(*renewal_time)) > SESSION_TIMEOUT
+    });
+    expired.copied().map(Command::CloseSession).collect()
+}
+
+fn update_liveness(replica: &Replica, start_time: Instant) -> Option<Command> {
+    let timeout = Duration::from_millis(replica.options.liveness_timeout_milliseconds);
+    let is_down = |member: &&Member| match replica.network.get_reply_time(to_node_id(member.id)) {
+        Some(reply_time) if reply_time >= start_time => reply_time.elapsed() > timeout,
+        _ => member.is_down || start_time.elapsed() > timeout,
+    };
+    let membership = replica.machine.applied.read().state.membership.clone();
+    let down: Vec<_> = membership.members.iter().filter(is_down).map(|member| member.id).collect();
+    if membership.members.iter().all(|member| member.is_down == down.contains(&member.id)) {
+        return None;
+    }
+    let numbers: Vec<_> = down.iter().map(|server| server.number).collect();
+    tracing::info!(down = ?numbers, "the set of unresponsive servers changed");
+    Some(Command::Membership(MembershipCommand::SetLiveness { down }))
+}

@@ -1,0 +1,123 @@
+//! Ends the leadership of a server that is isolated, cannot write, or is much slower than a peer.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::{IteratorRandom, SliceRandom};
+use sealdex_protocol::ServerAddress;
+use sealdex_protocol::membership::Member;
+use tokio::time::{Instant, sleep};
+
+use super::DUTY_INTERVAL;
+use crate::log::replica::Replica;
+use crate::log::rpc::Message;
+use crate::log::types::{has_quorum, to_node_id};
+
+/// A leader with a lower latency is never replaced for being slow.
+const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(30);
+/// A slow leader's latency is at least this multiple of its successor's.
+const SLOWDOWN_FACTOR: u32 = 4;
+/// Consecutive checks that must find the leader slow.
+const SLOW_CHECK_COUNT: u32 = 4;
+const PING_COUNT: usize = 3;
+
+/// Makes a leader without a quorum refuse requests. openraft itself would keep them waiting.
+pub(super) async fn run_quorum_checks(replica: Arc<Replica>) {
+    let mut quorum_time = Instant::now();
+    loop {
+        sleep(DUTY_INTERVAL).await;
+        if !replica.raft.is_leader()
+            || has_quorum(&replica.get_configuration(), |node| replica.network.is_responsive(node))
+        {
+            quorum_time = Instant::now();
+        }
+        let is_isolated = quorum_time.elapsed() > replica.network.call_timeout / 2;
+        if !replica.is_isolated.swap(is_isolated, Ordering::Relaxed) && is_isolated {
+            tracing::warn!("no majority answers this leader; refusing requests");
+        }
+    }
+}
+
+pub(super) async fn run_health_checks(replica: Arc<Replica>) {
+    let mut slow_count = 0;
+    let mut previous_term = None;
+    loop {
+        sleep(DUTY_INTERVAL).await;
+        let Some(term) = replica.get_leader_term() else { continue };
+        if previous_term.replace(term) != Some(term) {
+            tracing::info!(term, "this server is the leader");
+            slow_count = 0;
+        }
+        let Some(successor) = choose_successor(&replica) else { continue };
+        if replica.store.check_writable().is_err() {
+            transfer_leadership(&replica, &successor, "the log is not writable").await;
+        } else if !is_slower_than(&replica, &successor.address).await {
+            slow_count = 0;
+        } else if slow_count + 1 < SLOW_CHECK_COUNT {
+            slow_count += 1;
+        } else {
+            transfer_leadership(&replica, &successor, "this server is slow").await;
+        }
+    }
+}
+
+/// Returns a responsive voter that is not leaving and has the longest log among those.
+pub(super) fn choose_successor(replica: &Replica) -> Option<Member> {
+    let metrics = replica.get_metrics();
+    let progress = metrics.replication?;
+    let voters = metrics.membership_config.get_joint_config().last()?;
+    let membership = replica.machine.applied.read().state.membership.clone();
+    let is_eligible = |member: &&Member| {
+        let node = to_node_id(member.id);
+        node != replica.node
+            && member.state.is_target()
+            && voters.contains(&node)
+            && replica.network.is_responsive(node)
+    };
+    let mut members: Vec<_> = membership.members.iter().filter(is_eligible).collect();
+    members.shuffle(&mut rand::rng());
+    members.into_iter().max_by_key(|member| progress.get(&to_node_id(member.id))).cloned()
+}
+
+pub(super) async fn transfer_leadership(replica: &Replica, successor: &Member, reason: &str) {
+    tracing::info!(successor = %successor.id, reason, "transferring leadership");
+    _ = replica.raft.trigger().transfer_leader(to_node_id(successor.id)).await;
+    sleep(replica.network.call_timeout).await;
+}
+
+/// Returns the latency of this server's disk plus the shortest round trip to a few random peers.
+pub(in crate::log) async fn measure_latency(replica: &Replica) -> Duration {
+    let membership = replica.machine.applied.read().state.membership.clone();
+    let is_leader = replica.get_leader_term().is_some();
+    let peers = membership.members.iter().filter(|member| {
+        let node = to_node_id(member.id);
+        node != replica.node
+            && !member.is_down
+            && (!is_leader || replica.network.is_responsive(node))
+    });
+    let peers = peers.choose_multiple(&mut rand::rng(), PING_COUNT);
+    let (connections, timeout) =
+        (&replica.network.connections, replica.options.get_election_timeout());
+    let start_time = Instant::now();
+    let mut pings = FuturesUnordered::new();
+    for peer in peers {
+        pings
+            .push(async { Message::Ping.send_to::<()>(connections, &peer.address, timeout).await });
+    }
+    while let Some(Err(_)) = pings.next().await {}
+    start_time.elapsed() + replica.store.get_flush_latency()
+}
+
+async fn is_slower_than(replica: &Replica, peer: &ServerAddress) -> bool {
+    let latency = measure_latency(replica).await;
+    if latency <= MAX_HEALTHY_LATENCY {
+        return false;
+    }
+    let (connections, timeout) = (&replica.network.connections, replica.network.call_timeout);
+    let peer_latency =
+        Message::MeasureLatency.send_to::<Duration>(connections, peer, timeout).await;
+    peer_latency.is_ok_and(|peer_latency| peer_latency < latency / SLOWDOWN_FACTOR)
+}

@@ -1,0 +1,257 @@
+//! Takes a server from the files on its disk to an active replica.
+//!
+//! An intact log resumes its incarnation. A missing, corrupt or stale log is replaced by an empty
+//! one under a new incarnation, but only after a quorum has committed that replacement: until
+//! then the files may be the last copy.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use sealdex_protocol::command::{Command, MembershipCommand, Proposal};
+use sealdex_protocol::message::{Role, ServerError};
+use sealdex_protocol::transport::Connections;
+use sealdex_protocol::{ServerId, codec};
+use tokio::time::sleep;
+use tokio_util::task::TaskTracker;
+
+use super::disk::{Identity, LogDirectory, is_corruption, is_disk_full};
+use super::handle::LogHandle;
+use super::leader::measure_latency;
+use super::replica::{Replica, ReplicaFiles};
+use super::rpc::{Message, forward_proposal};
+use super::types::to_server_id;
+use super::verification::{Report, Reports, Verdict};
+use crate::{Error, ServerConfig};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica that hears from no leader asks this often whether it has been replaced.
+const REVERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A server's part of the log, across its incarnations.
+pub(crate) struct Log {
+    config: ServerConfig,
+    connections: Connections,
+    directory: Arc<LogDirectory>,
+    /// Operations on `directory`, which outlive a cancelled caller.
+    blocking_tasks: TaskTracker,
+    replica: RwLock<Option<Arc<Replica>>>,
+    /// Why there is no active replica.
+    wait_reason: Mutex<&'static str>,
+}
+
+impl Log {
+    /// Locks the data directory.
+    pub fn new(config: ServerConfig, connections: Connections) -> Result<Self, Error> {
+        let timeout = config.log.election_timeout_milliseconds;
+        if !(50..=60_000).contains(&timeout) {
+            return Err(Error::InvalidElectionTimeout(timeout));
+        }
+        let directory = Arc::new(LogDirectory::lock(&config.data_directory)?);
+        let wait_reason = Mutex::new("it is starting");
+        Ok(Self {
+            config,
+            connections,
+            directory,
+            blocking_tasks: TaskTracker::new(),
+            replica: RwLock::default(),
+            wait_reason,
+        })
+    }
+
+    /// Returns once the server has an active replica, however long that takes.
+    pub async fn start_replica(&self) -> Result<LogHandle, Error> {
+        loop {
+            match self.open_replica().await {
+                Ok(replica) if self.verify_replica(&replica).await => {
+                    tracing::info!(server = %to_server_id(replica.node), "the log is verified");
+                    return Ok(LogHandle(replica));
+                }
+                Ok(replica) => self.retire_replica(&replica).await?,
+                Err(Error::DataDirectory { error, .. }) if is_corruption(&error) => {
+                    tracing::warn!(%error, "the log is missing or corrupt; joining as a learner");
+                }
+                Err(error) => return Err(error),
+            }
+            let identity = self.create_identity(self.obtain_incarnation().await, false);
+            self.access_directory(move |directory| {
+                directory.clear_log()?;
+                directory.write_identity(&identity)
+            })
+            .await?;
+        }
+    }
+
+    /// Returns when the active replica has turned out to be stale, and has been stopped.
+    pub async fn monitor_replica(&self, LogHandle(replica): &LogHandle) -> Result<(), Error> {
+        while replica.stop.run_until_cancelled(sleep(REVERIFICATION_INTERVAL)).await.is_some() {
+            if let Err(error) = replica.get_metrics().running_state
+                && replica.is_active()
+            {
+                return Err(Error::Consensus(error.to_string()));
+            }
+            if replica.get_leader_term().is_none()
+                && replica.timer.get_time_without_leader() > REVERIFICATION_INTERVAL
+            {
+                let reports = Reports::collect_for_replica(replica, &self.config.seeds).await;
+                if reports.verify_replica(replica) == Verdict::Stale {
+                    break;
+                }
+            }
+        }
+        self.retire_replica(replica).await
+    }
+
+    /// Stops the replica, if there is one, and closes its files.
+    pub async fn stop_replica(&self) {
+        if let Ok(replica) = self.get_replica() {
+            replica.shut_down().await;
+        }
+        *self.replica.write() = None;
+        self.blocking_tasks.close();
+        self.blocking_tasks.wait().await;
+    }
+
+    /// Returns the active replica.
+    pub fn get_handle(&self) -> Result<LogHandle, ServerError> {
+        let replica = Some(self.get_replica()?).filter(|replica| replica.is_active());
+        replica.map(LogHandle).ok_or_else(|| self.describe_unavailability())
+    }
+
+    pub fn describe_unavailability(&self) -> ServerError {
+        ServerError::NotReady(self.wait_reason.lock().to_string())
+    }
+
+    /// Answers a message from the log of the server `peer`.
+    pub async fn handle_message(&self, peer: Role, message: &[u8]) -> Result<Bytes, ServerError> {
+        let reply = match Message::decode(message)? {
+            Message::Raft { sender, receiver, call } => {
+                if peer != Role::Server(to_server_id(sender.node).number) {
+                    return Err(ServerError::Forbidden);
+                }
+                // Boxing keeps the future of every other request small.
+                Box::pin(self.get_handle()?.0.answer_call(sender, receiver, call)).await?
+            }
+            // An unverified replica reports too, so that a whole cluster can restart.
+            Message::GetReport(subject) => {
+                codec::encode(&Report::new(&*self.get_replica()?, subject))
+            }
+            Message::Ping => codec::encode(&()),
+            Message::MeasureLatency => {
+                codec::encode(&Box::pin(measure_latency(&self.get_handle()?.0)).await)
+            }
+        };
+        Ok(reply.into())
+    }
+
+    fn get_replica(&self) -> Result<Arc<Replica>, ServerError> {
+        self.replica.read().clone().ok_or_else(|| self.describe_unavailability())
+    }
+
+    async fn open_replica(&self) -> Result<Arc<Replica>, Error> {
+        let Identity { cluster_id, server, is_stale } =
+            self.access_directory(LogDirectory::read_identity).await?;
+        if (cluster_id, server.number) != (self.config.cluster_id, self.config.number) {
+            let path = self.config.data_directory.clone();
+            return Err(Error::WrongDataDirectory { path, cluster_id, number: server.number });
+        }
+        if is_stale {
+            let error = io::Error::new(io::ErrorKind::InvalidData, "it is marked as stale");
+            return Err(self.directory.wrap_error(error));
+        }
+        let files = self.access_directory(ReplicaFiles::open).await?;
+        let replica =
+            Replica::start(server, files, self.config.log.clone(), self.connections.clone());
+        let replica = replica.await.map_err(|error| self.directory.wrap_error(error))?;
+        *self.replica.write() = Some(replica.clone());
+        Ok(replica)
+    }
+
+    /// Activates `replica` and returns `true`, unless it is stale.
+    async fn verify_replica(&self, replica: &Arc<Replica>) -> bool {
+        loop {
+            let reports = Reports::collect_for_replica(replica, &self.config.seeds).await;
+            match reports.verify_replica(replica) {
+                Verdict::Intact => {
+                    replica.activate(reports.find_longest_log());
+                    return true;
+                }
+                Verdict::Stale => return false,
+                Verdict::Unknown => {
+                    self.wait_for_retry("it needs a majority of the servers to verify its log")
+                        .await;
+                }
+            }
+        }
+    }
+
+    async fn retire_replica(&self, replica: &Replica) -> Result<(), Error> {
+        let server = to_server_id(replica.node);
+        tracing::warn!(%server, "the log is older than its peers have seen; joining as a learner");
+        self.stop_replica().await;
+        let identity = self.create_identity(server, true);
+        self.access_directory(move |directory| directory.write_identity(&identity)).await
+    }
+
+    /// Returns a new ID once the cluster has committed it as this server's.
+    async fn obtain_incarnation(&self) -> ServerId {
+        let timeout = self.config.log.get_call_timeout();
+        loop {
+            // A counter could repeat after the server is removed and added again.
+            let incarnation = rand::random_range(1..=u32::MAX);
+            let server = ServerId { number: self.config.number, incarnation };
+            let seeds = self.config.seeds.clone();
+            let reports = Reports::collect(&self.connections, server, seeds, timeout).await;
+            let reason = match reports.find_leader() {
+                Some((leader, Report { member: Some(previous), index, .. })) => {
+                    let command =
+                        MembershipCommand::ReplaceServer { previous: *previous, incarnation };
+                    let proposal = Proposal::new(Command::Membership(command), *index);
+                    if forward_proposal(&self.connections, leader, proposal).await.is_ok() {
+                        return server;
+                    }
+                    "the leader has not committed its new incarnation"
+                }
+                Some(_) => "it has not been added to the cluster",
+                None => "its log is missing, corrupt or stale, and it finds no leader to copy from",
+            };
+            self.wait_for_retry(reason).await;
+        }
+    }
+
+    fn create_identity(&self, server: ServerId, is_stale: bool) -> Identity {
+        Identity { cluster_id: self.config.cluster_id, server, is_stale }
+    }
+
+    /// Runs `operation` on a blocking thread, and repeats it while the disk is full.
+    async fn access_directory<T: Send + 'static>(
+        &self,
+        operation: impl Fn(&LogDirectory) -> io::Result<T> + Copy + Send + 'static,
+    ) -> Result<T, Error> {
+        loop {
+            let directory = self.directory.clone();
+            let task = self.blocking_tasks.spawn_blocking(move || operation(&directory));
+            match task.await.map_err(io::Error::from).flatten() {
+                Err(error) if is_disk_full(&error) => self.wait_for_retry("its disk is full").await,
+                result => return result.map_err(|error| self.directory.wrap_error(error)),
+            }
+        }
+    }
+
+    async fn wait_for_retry(&self, reason: &'static str) {
+        if std::mem::replace(&mut *self.wait_reason.lock(), reason) != reason {
+            tracing::info!("server {} is not ready: {reason}", self.config.number);
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        if let Some(replica) = self.replica.get_mut() {
+            replica.stop.cancel();
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Raft's state machine: the [`Applied`] state in memory, and its snapshot file.
+
+mod applied;
+mod deduplication;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::vote::leader_id_std::CommittedLeaderId;
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::{Mutex, RwLock};
+use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::{ServerAddress, codec};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+
+use self::applied::{Applied, Image};
+use super::disk::{create_corruption_error, read_file, write_file};
+use super::evidence::Evidence;
+use super::types::{Configuration, LogId, Snapshot, SnapshotMeta, Types, to_node_id};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Returns the snapshot with which every founder starts.
+pub(super) fn encode_initial_snapshot(founders: &[ServerAddress]) -> Vec<u8> {
+    let state = ClusterState::new(founders);
+    let members = state.membership.members.iter();
+    let voters: BTreeMap<_, _> =
+        members.map(|member| (to_node_id(member.id), member.address.clone())).collect();
+    let last_log_id = Some(LogId::new(CommittedLeaderId::new(0), 0));
+    let last_membership = Configuration::new(last_log_id, voters.into());
+    let meta = SnapshotMeta { last_log_id, last_membership };
+    codec::encode(&Image { meta, state, ..Image::default() })
+}
+
+#[derive(Default)]
+pub(super) struct StateMachine {
+    pub applied: RwLock<Applied>,
+    /// Follows `applied.state.index`.
+    pub index: watch::Sender<u64>,
+    pub evidence: Arc<Evidence>,
+    /// Equals the file. Followers are served from here, so damage to the file cannot spread.
+    snapshot: Mutex<Option<Snapshot>>,
+    /// `None` once closed. Locked during a write.
+    snapshot_path: Mutex<Option<PathBuf>>,
+}
+
+impl StateMachine {
+    /// Loads the snapshot at `snapshot_path`. A new learner has none. Blocks.
+    pub fn open(snapshot_path: PathBuf) -> io::Result<Arc<Self>> {
+        let machine = Self::default();
+        if snapshot_path.try_exists()? {
+            let snapshot = read_file(&snapshot_path)?;
+            let meta = machine.restore_image(&snapshot)?;
+            *machine.snapshot.lock() = Some(Snapshot { meta, snapshot });
+        }
+        *machine.snapshot_path.lock() = Some(snapshot_path);
+        Ok(Arc::new(machine))
+    }
+
+    /// Waits for a running write of the snapshot file and prevents further ones. Blocks.
+    pub fn close(&self) {
+        *self.snapshot_path.lock() = None;
+    }
+
+    pub fn get_snapshot_bytes(&self) -> u64 {
+        self.snapshot.lock().as_ref().map_or(0, |snapshot| snapshot.snapshot.len() as u64)
+    }
+
+    fn restore_image(&self, bytes: &[u8]) -> io::Result<SnapshotMeta> {
+        let image: Image = codec::decode(bytes).map_err(create_corruption_error)?;
+        self.evidence.record_counts(&image.write_counts);
+        let meta = image.meta.clone();
+        let applied = Applied::from_image(image);
+        *self.applied.write() = applied;
+        self.publish_index();
+        Ok(meta)
+    }
+
+    fn publish_index(&self) {
+        let index = self.applied.read().state.index;
+        self.index.send_if_modified(|published| std::mem::replace(published, index) != index);
+    }
+
+    /// Makes `snapshot`, or a newer one, durable. Retries, because an error would stop Raft.
+    fn save_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
+        loop {
+            let guard = self.snapshot_path.lock();
+            let path = guard.as_ref().ok_or_else(|| io::Error::other("the log is closed"))?;
+            let saved = self.snapshot.lock().as_ref().and_then(|saved| saved.meta.last_log_id);
+            if saved > snapshot.meta.last_log_id {
+                return Ok(());
+            }
+            let Err(error) = write_file(path, &snapshot.snapshot) else {
+                *self.snapshot.lock() = Some(snapshot.clone());
+                return Ok(());
+            };
+            drop(guard);
+            tracing::error!(%error, "cannot write the snapshot; retrying");
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Arc<StateMachine> {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let machine = self.clone();
+        spawn_blocking(move || {
+            machine.applied.write().bytes_since_snapshot = 0;
+            let image = machine.applied.read().to_image(machine.evidence.get_counts());
+            let snapshot = Snapshot { snapshot: codec::encode(&image).into(), meta: image.meta };
+            machine.save_snapshot(&snapshot)?;
+            Ok(snapshot)
+        })
+        .await?
+    }
+}
+
+impl RaftStateMachine<Types> for Arc<StateMachine> {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Configuration)> {
+        let meta = self.applied.read().meta.clone();
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            if let EntryPayload::Normal(batch) = &entry.payload {
+                self.evidence.record_counts(&batch.write_counts);
+            }
+            let results = self.applied.write().apply_entry(entry);
+            self.publish_index();
+            if let Some(responder) = responder {
+                responder.send(results);
+            }
+            tokio::task::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
+        let (machine, snapshot) = (self.clone(), Snapshot { meta: meta.clone(), snapshot });
+        spawn_blocking(move || {
+            machine.restore_image(&snapshot.snapshot)?;
+            machine.save_snapshot(&snapshot)
+        })
+        .await?
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.snapshot.lock().clone())
+    }
+}

@@ -1,0 +1,31 @@
+//! The replicated log: one Raft group in which every server votes.
+//!
+//! `docs/consistency.md` states its guarantees. No openraft type leaves this module.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `disk` | identity file, snapshot file, write-ahead log |
+//! | `machine` | applies entries to the [`ClusterState`](sealdex_protocol::state::ClusterState) |
+//! | `rpc`, `network` | messages between servers, and openraft's use of them |
+//! | `replica` | one incarnation's Raft node with its background tasks |
+//! | `evidence`, `verification` | detection of a disk that lost writes |
+//! | `election`, `truncation` | duties of every replica |
+//! | `leader` | group commit, timeouts, membership, leadership transfer |
+
+mod disk;
+mod election;
+mod evidence;
+mod handle;
+mod leader;
+mod lifecycle;
+mod machine;
+mod network;
+mod replica;
+mod rpc;
+mod truncation;
+mod types;
+mod verification;
+
+pub use disk::format_data_directory;
+pub use handle::LogHandle;
+pub(crate) use lifecycle::Log;

@@ -1,0 +1,163 @@
+//! Sends openraft's calls.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
+use sealdex_protocol::ServerAddress;
+use sealdex_protocol::transport::Connections;
+use serde::de::DeserializeOwned;
+
+use super::disk::LogStore;
+use super::evidence::Evidence;
+use super::rpc::{AppendRefusal, Message, RaftCall, Stamp};
+use super::types::{LogId, NodeId, Snapshot, Types, Vote};
+
+/// For this long after its last proposal, a server is notified of each commit at once.
+const NOTIFICATION_PERIOD: Duration = Duration::from_millis(500);
+
+/// What the clients of all peers share.
+pub(super) struct Network {
+    pub node: NodeId,
+    pub connections: Connections,
+    pub store: Arc<LogStore>,
+    pub evidence: Arc<Evidence>,
+    /// Several election timeouts. A follower has one heartbeat in flight, so a leader that can
+    /// send but not receive is silent for this long, and is replaced.
+    pub call_timeout: Duration,
+    /// When each node last answered a call.
+    pub reply_times: Mutex<HashMap<NodeId, Instant>>,
+    /// When each server number last sent a proposal.
+    pub proposal_times: Mutex<HashMap<u16, Instant>>,
+}
+
+impl Network {
+    pub fn get_reply_time(&self, node: NodeId) -> Option<Instant> {
+        if node == self.node {
+            return Some(Instant::now());
+        }
+        self.reply_times.lock().get(&node).copied()
+    }
+
+    /// Whether `node` has answered within half a call timeout.
+    pub fn is_responsive(&self, node: NodeId) -> bool {
+        self.get_reply_time(node).is_some_and(|time| time.elapsed() < self.call_timeout / 2)
+    }
+}
+
+impl RaftNetworkFactory<Types> for Arc<Network> {
+    type Network = PeerClient;
+
+    async fn new_client(&mut self, node: NodeId, address: &ServerAddress) -> PeerClient {
+        PeerClient { network: self.clone(), node, address: address.clone(), acknowledged: None }
+    }
+}
+
+/// Calls one peer. openraft uses separate clients for replication and for heartbeats.
+pub(super) struct PeerClient {
+    network: Arc<Network>,
+    node: NodeId,
+    address: ServerAddress,
+    /// The last entry of the previous call, if that call carried entries and succeeded.
+    acknowledged: Option<LogId>,
+}
+
+impl PeerClient {
+    async fn send_call<T: DeserializeOwned>(
+        &self,
+        call: RaftCall,
+    ) -> Result<T, Unreachable<Types>> {
+        let Self { network, node, address, .. } = self;
+        let sender = Stamp { node: network.node, write_count: network.store.get_write_count() };
+        let receiver = Stamp { node: *node, write_count: network.evidence.get_count(*node) };
+        let (write_count, response) = Message::Raft { sender, receiver, call }
+            .send_to(&network.connections, address, network.call_timeout)
+            .await
+            .map_err(|error| Unreachable::new(&error))?;
+        network.evidence.record_count(*node, write_count);
+        network.reply_times.lock().insert(*node, Instant::now());
+        Ok(response)
+    }
+
+    fn is_waiting_for_commit(&self) -> bool {
+        let proposal_time = self.network.proposal_times.lock().get(&self.address.number).copied();
+        proposal_time.is_some_and(|time| time.elapsed() < NOTIFICATION_PERIOD)
+    }
+}
+
+impl RaftNetworkV2<Types> for PeerClient {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        // openraft follows each round with a call that carries only the commit index. The next
+        // round or heartbeat carries that too, so repeat the acknowledgment instead of calling.
+        // This prolongs the leader's lease by one round, and no read relies on that lease.
+        let has_entries = !request.entries.is_empty();
+        if let Some(acknowledged) = self.acknowledged.take()
+            && !has_entries
+            && request.prev_log_id == Some(acknowledged)
+            && !self.is_waiting_for_commit()
+        {
+            return Ok(Ok(Some(acknowledged)));
+        }
+        let result: Result<_, AppendRefusal> = self.send_call(RaftCall::Append(request)).await?;
+        if has_entries && let Ok(matching) = result {
+            self.acknowledged = matching;
+        }
+        Ok(result.map_err(Into::into))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.send_call(RaftCall::Vote(request)).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.send_call(RaftCall::PreVote(request)).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.send_call(RaftCall::TransferLeader(request)).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        Snapshot { meta, snapshot }: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        // Heartbeats show when the peer is back. Until then each retry would copy the snapshot.
+        if !self.network.is_responsive(self.node) {
+            return Err(Unreachable::from_string("the peer answers no heartbeat").into());
+        }
+        tokio::select! {
+            result = self.send_call(RaftCall::InstallSnapshot { vote, meta, snapshot }) => Ok(result?),
+            closed = cancel => Err(closed.into()),
+        }
+    }
+}

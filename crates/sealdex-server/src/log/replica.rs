@@ -1,0 +1,268 @@
+//! The Raft node of one incarnation of a server.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{EntryPayload, SnapshotPolicy};
+use sealdex_protocol::message::ServerError;
+use sealdex_protocol::transport::Connections;
+use sealdex_protocol::{ServerAddress, ServerId, codec};
+use serde::Serialize;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::disk::{LogDirectory, LogStore, create_corruption_error};
+use super::election::{self, ElectionTimer};
+use super::leader::{self, ProposalQueue};
+use super::machine::StateMachine;
+use super::network::Network;
+use super::rpc::{AppendRefusal, RaftCall, Stamp};
+use super::truncation;
+use super::types::{
+    Configuration, LogId, Metrics, NodeId, Raft, Snapshot, to_node_id, to_server_id,
+};
+use crate::LogOptions;
+
+/// The open files of a replica. Dropping them blocks until they are closed.
+pub(super) struct ReplicaFiles {
+    store: Arc<LogStore>,
+    machine: Arc<StateMachine>,
+}
+
+impl ReplicaFiles {
+    /// Loads and checks the snapshot and the entries. Blocks.
+    pub fn open(directory: &LogDirectory) -> io::Result<Self> {
+        let machine = StateMachine::open(directory.get_snapshot_path())?;
+        let store = LogStore::open(directory.get_wal_path())?;
+        // Evidence is valid whether or not its entry is committed.
+        store.visit_entries(|entry| {
+            if let EntryPayload::Normal(batch) = &entry.payload {
+                machine.evidence.record_counts(&batch.write_counts);
+            }
+        });
+        Ok(Self { store, machine })
+    }
+}
+
+impl Drop for ReplicaFiles {
+    fn drop(&mut self) {
+        self.store.close();
+        self.machine.close();
+    }
+}
+
+pub(super) struct Replica {
+    pub node: NodeId,
+    pub options: LogOptions,
+    pub raft: Raft,
+    pub store: Arc<LogStore>,
+    pub machine: Arc<StateMachine>,
+    pub network: Arc<Network>,
+    pub proposals: ProposalQueue,
+    pub timer: ElectionTimer,
+    /// Set on a leader to which no quorum has replied for a call timeout.
+    pub is_isolated: AtomicBool,
+    /// Cancelled when the replica must stop: at shutdown, or on proof that it has lost writes.
+    pub stop: CancellationToken,
+    is_verified: AtomicBool,
+    /// The stored term at the start. Leadership of that term ended with the previous process.
+    initial_term: u64,
+    tasks: TaskTracker,
+}
+
+impl Replica {
+    /// Starts a node that takes no part in Raft until [`Self::activate`].
+    pub async fn start(
+        server: ServerId,
+        files: ReplicaFiles,
+        options: LogOptions,
+        connections: Connections,
+    ) -> io::Result<Arc<Self>> {
+        let (node, store, machine) =
+            (to_node_id(server), files.store.clone(), files.machine.clone());
+        let network = Arc::new(Network {
+            node,
+            connections,
+            store: store.clone(),
+            evidence: machine.evidence.clone(),
+            call_timeout: options.get_call_timeout(),
+            reply_times: Default::default(),
+            proposal_times: Default::default(),
+        });
+        let initial_term = store.get_term();
+        let config = Arc::new(create_raft_config(&options));
+        // The stores return no I/O errors, so a failure means that log and snapshot do not match.
+        let raft = Raft::new(node, config, network.clone(), store.clone(), machine.clone());
+        let raft = raft.await.map_err(create_corruption_error)?;
+        let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
+        tasks.spawn(close_on_stop(stop.clone(), raft.clone(), files));
+        Ok(Arc::new(Self {
+            node,
+            options,
+            raft,
+            store,
+            machine,
+            network,
+            proposals: ProposalQueue::default(),
+            timer: ElectionTimer::new(),
+            is_isolated: AtomicBool::new(false),
+            stop,
+            is_verified: AtomicBool::new(false),
+            initial_term,
+            tasks,
+        }))
+    }
+
+    /// Lets the replica vote, acknowledge and witness. Its disk must have been verified.
+    pub fn activate(self: &Arc<Self>, longest_log: Option<LogId>) {
+        self.timer.record_leader_contact();
+        self.timer.prefer_log(longest_log);
+        self.is_verified.store(true, Ordering::SeqCst);
+        self.spawn_task(election::run_elections(self.clone()));
+        self.spawn_task(truncation::run_truncation(self.clone()));
+        leader::spawn_duties(self);
+    }
+
+    /// Runs `task` until the replica stops.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Stops the replica and waits until its files are closed.
+    pub async fn shut_down(&self) {
+        self.stop.cancel();
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_verified.load(Ordering::SeqCst) && !self.stop.is_cancelled()
+    }
+
+    /// Returns the current term if this process won it and has applied an entry of it. From then
+    /// on, the applied state includes every command that was acknowledged in that term or before.
+    pub fn get_leader_term(&self) -> Option<u64> {
+        let vote = self.store.get_vote()?;
+        let term = vote.leader_id.term;
+        let is_leader = vote.committed
+            && vote.leader_id.voted_for == self.node
+            && term > self.initial_term
+            && !self.is_isolated.load(Ordering::Relaxed)
+            && self.machine.applied.read().meta.last_log_id?.leader_id.term == term;
+        is_leader.then_some(term)
+    }
+
+    /// Returns the address of the last known leader, unless that is this server.
+    pub fn find_leader(&self) -> Option<ServerAddress> {
+        let leader = self.store.get_vote().filter(|vote| vote.committed)?.leader_id.voted_for;
+        self.get_configuration().get_node(&leader).filter(|_| leader != self.node).cloned()
+    }
+
+    pub fn create_redirect(&self) -> ServerError {
+        ServerError::NotLeader { leader: self.find_leader() }
+    }
+
+    /// Returns a copy, because a borrow of the metrics blocks the Raft core.
+    pub fn get_metrics(&self) -> Metrics {
+        self.raft.metrics().borrow_watched().clone()
+    }
+
+    /// Returns the latest configuration in the log.
+    pub fn get_configuration(&self) -> Arc<Configuration> {
+        self.raft.metrics().borrow_watched().membership_config.clone()
+    }
+
+    /// Passes `call` to Raft and returns the encoded reply.
+    pub async fn answer_call(
+        &self,
+        sender: Stamp,
+        receiver: Stamp,
+        call: RaftCall,
+    ) -> Result<Vec<u8>, ServerError> {
+        self.machine.evidence.record_count(sender.node, sender.write_count);
+        if receiver.node != self.node {
+            let (actual, expected) = (to_server_id(self.node), to_server_id(receiver.node));
+            return Err(ServerError::NotReady(format!("this is server {actual}, not {expected}")));
+        }
+        if receiver.write_count > self.store.get_write_count() {
+            self.stop.cancel();
+            return Err(ServerError::NotReady("its log has lost writes".into()));
+        }
+        self.store.check_writable()?;
+        match call {
+            RaftCall::Append(request) => {
+                let is_current = request.vote.leader_id.term >= self.store.get_term();
+                let record_contact = || is_current.then(|| self.timer.record_leader_contact());
+                record_contact();
+                let result = self.raft.append_entries(request).await;
+                // The leader sends nothing while it waits for this server's fsync.
+                record_contact();
+                self.encode_reply(result.map(|result| result.map_err(AppendRefusal::from)))
+            }
+            RaftCall::PreVote(request) => {
+                self.timer.check_candidate(request.last_log_id)?;
+                let result = self.raft.pre_vote(request).await;
+                if result.as_ref().is_ok_and(|response| response.vote_granted) {
+                    self.timer.record_pre_vote();
+                }
+                self.encode_reply(result)
+            }
+            RaftCall::Vote(request) => {
+                let result = self.raft.vote(request).await;
+                if result.as_ref().is_ok_and(|response| response.vote_granted) {
+                    self.timer.restart();
+                }
+                self.encode_reply(result)
+            }
+            RaftCall::TransferLeader(request) => {
+                self.encode_reply(self.raft.handle_transfer_leader(request).await)
+            }
+            RaftCall::InstallSnapshot { vote, meta, snapshot } => {
+                let snapshot = Snapshot { meta, snapshot };
+                self.encode_reply(self.raft.install_full_snapshot(vote, snapshot).await)
+            }
+        }
+    }
+
+    fn encode_reply(
+        &self,
+        result: Result<impl Serialize, impl ToString>,
+    ) -> Result<Vec<u8>, ServerError> {
+        let response = result.map_err(|error| ServerError::Internal(error.to_string()))?;
+        Ok(codec::encode(&(self.store.get_write_count(), response)))
+    }
+}
+
+async fn close_on_stop(stop: CancellationToken, raft: Raft, files: ReplicaFiles) {
+    stop.cancelled().await;
+    // With a full disk, the core can wait for a write that fails only when the files are closed.
+    _ = tokio::time::timeout(std::time::Duration::from_secs(1), raft.shutdown()).await;
+    _ = tokio::task::spawn_blocking(move || drop(files)).await;
+}
+
+fn create_raft_config(options: &LogOptions) -> openraft::Config {
+    let timeout = options.election_timeout_milliseconds;
+    openraft::Config {
+        heartbeat_interval: timeout / 5,
+        heartbeat_min_interval: Some(timeout / 8),
+        // `election` starts the campaigns. The maximum is also the lease during which a follower
+        // refuses other candidates, so it must end before the first campaign.
+        enable_elect: false,
+        election_timeout_min: timeout * 3 / 5,
+        election_timeout_max: timeout * 4 / 5,
+        enable_pre_vote: Some(true),
+        // A former leader must not campaign before its disk is verified.
+        enable_leader_restore: Some(false),
+        // A rollback that no reachable peer could prove must not stop the leader.
+        allow_log_reversion: Some(true),
+        // `truncation` counts bytes instead of entries.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        max_payload_entries: 4096,
+        install_snapshot_timeout: 300_000,
+        backoff: Some(format!("{0}ms {0}ms {0}ms", timeout / 2)),
+        ..openraft::Config::default()
+    }
+}

@@ -1,0 +1,124 @@
+//! The messages between the logs of two servers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, ConflictHint, TransferLeaderRequest, VoteRequest,
+};
+use sealdex_protocol::command::Proposal;
+use sealdex_protocol::message::{Request, Response, ServerError};
+use sealdex_protocol::transport::{CallError, Connections, Lane};
+use sealdex_protocol::{ServerAddress, ServerId, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::types::{LogId, NodeId, SnapshotMeta, Types, Vote};
+
+const VERSION: u8 = 1;
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(3);
+/// Larger messages use another connection, so that they do not delay heartbeats.
+const MAX_SMALL_MESSAGE_BYTES: usize = 64 << 10;
+/// The timeout of a call grows with its size at this rate.
+const MIN_BYTES_PER_SECOND: f64 = 1e6;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Message {
+    /// The reply is the receiver's write count and openraft's response.
+    Raft { sender: Stamp, receiver: Stamp, call: RaftCall },
+    /// The reply is a [`Report`](super::verification::Report) about this server.
+    GetReport(ServerId),
+    /// The reply is `()`.
+    Ping,
+    /// The reply is the `Duration` of a round of replication if the receiver were the leader.
+    MeasureLatency,
+}
+
+/// A node, and the highest write count of that node which the sender knows.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Stamp {
+    pub node: NodeId,
+    pub write_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum RaftCall {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    TransferLeader(TransferLeaderRequest<Types>),
+    InstallSnapshot { vote: Vote, meta: SnapshotMeta, snapshot: Bytes },
+}
+
+/// The encoding of [`AppendError`].
+#[derive(Serialize, Deserialize)]
+pub(super) enum AppendRefusal {
+    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
+    HigherVote(Vote),
+}
+
+impl From<AppendError<Types>> for AppendRefusal {
+    fn from(error: AppendError<Types>) -> Self {
+        match error {
+            AppendError::Conflict { log_id, hint } => {
+                Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
+            }
+            AppendError::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendRefusal> for AppendError<Types> {
+    fn from(refusal: AppendRefusal) -> Self {
+        match refusal {
+            AppendRefusal::Conflict { log_id, hint } => {
+                Self::Conflict { log_id, hint: hint.map(ConflictHint::new) }
+            }
+            AppendRefusal::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl Message {
+    pub fn decode(bytes: &[u8]) -> Result<Self, ServerError> {
+        let result = match bytes.split_first() {
+            Some((&VERSION, body)) => codec::decode(body).map_err(|error| error.to_string()),
+            _ => Err(format!("expected a consensus message of version {VERSION}")),
+        };
+        result.map_err(ServerError::InvalidRequest)
+    }
+
+    /// Sends this message to `address` and decodes the reply.
+    pub async fn send_to<T: DeserializeOwned>(
+        &self,
+        connections: &Connections,
+        address: &ServerAddress,
+        timeout: Duration,
+    ) -> Result<T, CallError> {
+        let bytes = codec::encode(&(VERSION, self));
+        let lane =
+            if bytes.len() > MAX_SMALL_MESSAGE_BYTES { Lane::Large } else { Lane::Consensus };
+        let timeout = timeout + Duration::from_secs_f64(bytes.len() as f64 / MIN_BYTES_PER_SECOND);
+        let request = Request::Consensus(bytes.into());
+        let reply = match connections.call(address, lane, &request, timeout).await? {
+            Response::Consensus(reply) => codec::decode(&reply).ok(),
+            _ => None,
+        };
+        Ok(reply.ok_or_else(|| ServerError::Internal("malformed consensus reply".into()))?)
+    }
+}
+
+/// Asks the server at `leader` to commit `proposal`, once, and returns the command's index.
+pub(super) async fn forward_proposal(
+    connections: &Connections,
+    leader: &ServerAddress,
+    proposal: Proposal,
+) -> Result<u64, ServerError> {
+    let request = Request::Propose(proposal);
+    match connections.call(leader, Lane::Interactive, &request, FORWARD_TIMEOUT).await {
+        Ok(Response::Committed { index }) => Ok(index),
+        Err(CallError::Server(error)) => Err(error),
+        Err(CallError::NotSent(reason)) => Err(ServerError::NotReady(reason)),
+        _ => Err(ServerError::OutcomeUnknown),
+    }
+}

@@ -1,0 +1,67 @@
+//! Bounds the size of the log with snapshots.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sealdex_protocol::message::ServerError;
+use tokio::time::sleep;
+
+use super::replica::Replica;
+use super::types::LogId;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Keeps the entries since the previous snapshot, from which a slow follower can catch up.
+pub(super) async fn run_truncation(replica: Arc<Replica>) {
+    loop {
+        // The threshold grows with the snapshot, which bounds write amplification. Its random part
+        // keeps the servers from writing their snapshots at the same time.
+        let snapshot_bytes = replica.machine.get_snapshot_bytes();
+        let threshold = replica.options.snapshot_interval_bytes.max(snapshot_bytes);
+        let threshold = threshold.saturating_add(rand::random_range(0..=threshold / 4));
+        while replica.machine.applied.read().bytes_since_snapshot <= threshold {
+            sleep(CHECK_INTERVAL).await;
+        }
+        let previous = replica.get_metrics().snapshot;
+        let last_applied = replica.machine.applied.read().meta.last_log_id;
+        take_snapshot(&replica, last_applied).await;
+        purge_entries(&replica, previous).await;
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Deletes every file that holds an applied entry or an earlier state.
+pub(super) async fn purge_history(replica: &Replica) -> Result<(), ServerError> {
+    let describe_error = |error: std::io::Error| ServerError::Internal(error.to_string());
+    replica.store.check_writable()?;
+    replica.store.rotate_chunk().await.map_err(describe_error)?;
+    let last_log_id = replica.store.get_last_log_id();
+    take_snapshot(replica, last_log_id).await;
+    purge_entries(replica, last_log_id).await;
+    replica.store.wait_for_writes().await.map_err(describe_error)
+}
+
+/// Returns when the snapshot file includes `log_id`.
+async fn take_snapshot(replica: &Replica, log_id: Option<LogId>) {
+    loop {
+        let metrics = replica.get_metrics();
+        if metrics.snapshot >= log_id {
+            return;
+        }
+        // openraft ignores the trigger while it builds a snapshot.
+        if metrics.last_applied >= log_id {
+            _ = replica.raft.trigger().snapshot().await;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns when the entries up to `log_id`, which a snapshot includes, have left the store.
+async fn purge_entries(replica: &Replica, log_id: Option<LogId>) {
+    let Some(LogId { index, .. }) = log_id else { return };
+    while replica.get_metrics().purged.is_none_or(|purged| purged.index < index) {
+        _ = replica.raft.trigger().purge_log(index).await;
+        sleep(POLL_INTERVAL).await;
+    }
+}

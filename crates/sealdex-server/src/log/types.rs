@@ -1,0 +1,84 @@
+//! The types with which openraft is instantiated.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::type_config::alias;
+use sealdex_protocol::command::{Proposal, Rejection};
+use sealdex_protocol::{ServerAddress, ServerId};
+use serde::{Deserialize, Serialize};
+
+use super::evidence::WriteCounts;
+use super::machine::StateMachine;
+
+openraft::declare_raft_types!(
+    /// Standard Raft: the read barrier relies on at most one leader in each term.
+    pub(super) Types:
+        D = Batch,
+        R = Vec<Result<u64, Rejection>>,
+        Node = ServerAddress,
+        LeaderId = openraft::impls::leader_id_std::LeaderId<u64, NodeId>,
+);
+
+/// A [`ServerId`] as an integer. Each incarnation is a different Raft node.
+pub(super) type NodeId = u64;
+pub(super) type Raft = openraft::Raft<Types, Arc<StateMachine>>;
+pub(super) type Metrics = openraft::RaftMetrics<Types>;
+pub(super) type Entry = alias::EntryOf<Types>;
+pub(super) type LogId = alias::LogIdOf<Types>;
+pub(super) type Vote = alias::VoteOf<Types>;
+pub(super) type Snapshot = alias::SnapshotOf<Types, Bytes>;
+pub(super) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+/// Raft's voters and learners. The leader makes them follow the state's `Membership`.
+pub(super) type Configuration = alias::StoredMembershipOf<Types>;
+
+pub(super) fn to_node_id(server: ServerId) -> NodeId {
+    u64::from(server.number) << 32 | u64::from(server.incarnation)
+}
+
+pub(super) fn to_server_id(node: NodeId) -> ServerId {
+    ServerId { number: (node >> 32) as u16, incarnation: node as u32 }
+}
+
+/// Whether more than half of `voters` satisfy `predicate`.
+pub(super) fn has_majority(voters: &BTreeSet<NodeId>, predicate: impl Fn(NodeId) -> bool) -> bool {
+    2 * voters.iter().filter(|&&voter| predicate(voter)).count() > voters.len()
+}
+
+/// Whether a majority of each voter set of `configuration` satisfies `predicate`.
+pub(super) fn has_quorum(
+    configuration: &Configuration,
+    predicate: impl Fn(NodeId) -> bool,
+) -> bool {
+    let voter_sets = configuration.get_joint_config();
+    !voter_sets.is_empty() && voter_sets.iter().all(|voters| has_majority(voters, &predicate))
+}
+
+/// The application data of one Raft entry.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Batch {
+    pub proposals: Arc<[Proposal]>,
+    /// The leader's evidence, which becomes durable on every server this way.
+    pub write_counts: WriteCounts,
+}
+
+// openraft logs entries, so neither format may print a command.
+impl fmt::Display for Batch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} proposals", self.proposals.len())
+    }
+}
+
+impl fmt::Debug for Batch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// Returns the length of the encoding of `value`.
+pub(super) fn measure_bytes(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("counting bytes cannot fail")
+}

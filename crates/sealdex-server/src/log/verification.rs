@@ -1,0 +1,143 @@
+//! Asks the peers whether this server's log still has every write that they know of.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use sealdex_protocol::transport::Connections;
+use sealdex_protocol::{ServerAddress, ServerId};
+use serde::{Deserialize, Serialize};
+
+use super::replica::Replica;
+use super::rpc::Message;
+use super::types::{Configuration, LogId, NodeId, has_quorum, to_node_id, to_server_id};
+
+/// What a peer knows about the cluster and about the server that asks.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Report {
+    reporter: NodeId,
+    /// The highest write count that the asking server has reported.
+    write_count: u64,
+    last_log_id: Option<LogId>,
+    configuration: Configuration,
+    leader_term: Option<u64>,
+    /// The index of the reporter's state.
+    pub index: u64,
+    /// The member that has the asking server's number in that state.
+    pub member: Option<ServerId>,
+}
+
+impl Report {
+    pub fn new(replica: &Replica, subject: ServerId) -> Self {
+        let leader_term = replica.get_leader_term();
+        let configuration = Configuration::clone(&replica.get_configuration());
+        let state = &replica.machine.applied.read().state;
+        Self {
+            reporter: replica.node,
+            write_count: replica.machine.evidence.get_count(to_node_id(subject)),
+            last_log_id: replica.store.get_last_log_id(),
+            configuration,
+            leader_term,
+            index: state.index,
+            member: state.membership.get_member_by_number(subject.number).map(|member| member.id),
+        }
+    }
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum Verdict {
+    /// The leader or a quorum has answered, and no peer knows of a write that the log lacks.
+    Intact,
+    /// The log has lost writes, or its incarnation has been replaced.
+    Stale,
+    /// Too few peers have answered.
+    Unknown,
+}
+
+/// The reports of all reachable peers.
+pub(super) struct Reports(Vec<(ServerAddress, Report)>);
+
+impl Reports {
+    /// Asks the servers at `addresses` about `subject`, and all servers that their reports name.
+    pub async fn collect(
+        connections: &Connections,
+        subject: ServerId,
+        mut addresses: Vec<ServerAddress>,
+        timeout: Duration,
+    ) -> Self {
+        let mut contacted = HashSet::new();
+        let mut calls = FuturesUnordered::new();
+        let mut reports = Vec::new();
+        loop {
+            for address in addresses.drain(..) {
+                if address.number != subject.number && contacted.insert(address.clone()) {
+                    calls.push(async move {
+                        let message = Message::GetReport(subject);
+                        let result =
+                            message.send_to::<Report>(connections, &address, timeout).await;
+                        result.map(|report| (address, report))
+                    });
+                }
+            }
+            match calls.next().await {
+                Some(Ok((address, report))) => {
+                    addresses.extend(list_addresses(&report.configuration));
+                    reports.push((address, report));
+                }
+                Some(Err(error)) => tracing::debug!(%error, "a peer sent no report"),
+                None => return Self(reports),
+            }
+        }
+    }
+
+    /// Asks `seeds` and the nodes in the log of `replica` about that replica.
+    pub async fn collect_for_replica(replica: &Replica, seeds: &[ServerAddress]) -> Self {
+        let mut addresses = seeds.to_vec();
+        addresses.extend(list_addresses(&replica.get_configuration()));
+        let (network, subject) = (&replica.network, to_server_id(replica.node));
+        Self::collect(&network.connections, subject, addresses, network.call_timeout).await
+    }
+
+    pub fn find_leader(&self) -> Option<&(ServerAddress, Report)> {
+        let leaders = self.0.iter().filter(|(_, report)| report.leader_term.is_some());
+        leaders.max_by_key(|(_, report)| report.leader_term)
+    }
+
+    pub fn find_longest_log(&self) -> Option<LogId> {
+        self.iter().filter_map(|report| report.last_log_id).max()
+    }
+
+    pub fn verify_replica(&self, replica: &Replica) -> Verdict {
+        let write_count = replica.store.get_write_count();
+        let leader = self.find_leader();
+        let member = leader.and_then(|(_, report)| report.member);
+        if self.iter().any(|report| report.write_count > write_count)
+            || member.is_some_and(|member| to_node_id(member) != replica.node)
+        {
+            Verdict::Stale
+        } else if leader.is_some() || self.has_quorum(replica) {
+            Verdict::Intact
+        } else {
+            Verdict::Unknown
+        }
+    }
+
+    /// Whether the reporters and `replica` form a quorum of the newest configuration among them.
+    fn has_quorum(&self, replica: &Replica) -> bool {
+        let local = replica.get_configuration();
+        let configurations = self.iter().map(|report| &report.configuration).chain([&*local]);
+        let newest = configurations.max_by_key(|configuration| *configuration.log_id());
+        has_quorum(newest.unwrap_or(&local), |node| {
+            node == replica.node || self.iter().any(|report| report.reporter == node)
+        })
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Report> {
+        self.0.iter().map(|(_, report)| report)
+    }
+}
+
+fn list_addresses(configuration: &Configuration) -> impl Iterator<Item = ServerAddress> {
+    configuration.nodes().map(|(_, address)| address.clone())
+}

@@ -1,0 +1,144 @@
+//! Runs the log and the storage, and dispatches requests to them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use sealdex_protocol::message::{
+    Request, Response, Role, SegmentRequest, ServerError, ServerStatus,
+};
+use sealdex_protocol::process::get_cpu_seconds;
+use sealdex_protocol::transport::{self, Connections, Handler, Lane};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::log::{Log, LogHandle};
+use crate::storage::Storage;
+use crate::{Error, ServerConfig};
+
+/// Runs a server until `shutdown` is cancelled. On return its port and its files are released.
+pub async fn run_server(config: ServerConfig, shutdown: CancellationToken) -> Result<(), Error> {
+    let connections = Connections::new(&config.tls)?;
+    let log = Log::new(config.clone(), connections.clone())?;
+    let address = config.listen_address.clone();
+    let listener =
+        TcpListener::bind(&address).await.map_err(|error| Error::Listen { address, error })?;
+    let service = Arc::new(Service {
+        log,
+        storage: watch::Sender::default(),
+        search_reply_bytes: AtomicU64::new(0),
+    });
+    let shutdown = shutdown.child_token();
+    let serving = async {
+        let _cancel_on_return = shutdown.drop_guard_ref();
+        transport::serve(listener, &config.tls, service.clone(), shutdown.clone()).await
+    };
+    let incarnations = async {
+        let _cancel_on_return = shutdown.drop_guard_ref();
+        let running = service.run_incarnations(&config, &connections);
+        let result = shutdown.run_until_cancelled(running).await;
+        service.log.stop_replica().await;
+        service.wait_for_storage().await;
+        result.unwrap_or(Ok(()))
+    };
+    let (serve_result, result) = tokio::join!(serving, incarnations);
+    serve_result?;
+    result
+}
+
+struct Service {
+    log: Log,
+    /// `None` until the log has verified the disk.
+    storage: watch::Sender<Option<Arc<Storage>>>,
+    search_reply_bytes: AtomicU64,
+}
+
+impl Service {
+    /// Runs the storage beside each incarnation of the server. Returns only on an error.
+    async fn run_incarnations(
+        &self,
+        config: &ServerConfig,
+        connections: &Connections,
+    ) -> Result<(), Error> {
+        loop {
+            let log = self.log.start_replica().await?;
+            let stop = CancellationToken::new();
+            let _cancel_on_drop = stop.drop_guard_ref();
+            let path = config.data_directory.join("files");
+            let storage = Storage::start(&path, log.clone(), connections.clone(), stop.clone())
+                .map_err(|error| Error::DataDirectory { path, error })?;
+            self.storage.send_replace(Some(storage));
+            self.log.monitor_replica(&log).await?;
+            stop.cancel();
+            self.wait_for_storage().await;
+        }
+    }
+
+    /// Waits until the storage, which has been cancelled, no longer uses its files.
+    async fn wait_for_storage(&self) {
+        if let Some(storage) = self.storage.send_replace(None) {
+            storage.wait_for_shutdown().await;
+        }
+    }
+
+    fn get_storage(&self) -> Result<Arc<Storage>, ServerError> {
+        self.storage.borrow().clone().ok_or_else(|| self.log.describe_unavailability())
+    }
+
+    async fn evaluate_requests(&self, lane: Lane, requests: Vec<SegmentRequest>) -> Response {
+        let witness = self.log.get_handle().ok().map(|log| log.get_witness());
+        let replies = match self.get_storage() {
+            _ if requests.is_empty() => Vec::new(),
+            Ok(storage) => storage.evaluate(lane, requests).await,
+            Err(error) => vec![Err(error); requests.len()],
+        };
+        let reply_bytes: usize = replies.iter().flatten().map(Bytes::len).sum();
+        self.search_reply_bytes.fetch_add(reply_bytes as u64, Ordering::Relaxed);
+        Response::Evaluated { witness, replies }
+    }
+
+    fn get_status(&self) -> ServerStatus {
+        let (log, storage) = self.log.get_handle().ok().zip(self.get_storage().ok()).unzip();
+        ServerStatus {
+            server: log.as_ref().map(LogHandle::server_id),
+            applied_index: log.as_ref().map_or(0, |log| log.read_state(|state| state.index)),
+            disk_bytes: log.map_or(0, |log| log.get_disk_bytes())
+                + storage.map_or(0, |storage| storage.get_disk_bytes()),
+            cpu_seconds: get_cpu_seconds(),
+            search_reply_bytes: self.search_reply_bytes.load(Ordering::Relaxed),
+        }
+    }
+}
+
+impl Handler for Service {
+    async fn handle(
+        self: &Arc<Self>,
+        peer: Role,
+        lane: Lane,
+        request: Request,
+    ) -> Result<Response, ServerError> {
+        Ok(match request {
+            Request::Evaluate(requests) => self.evaluate_requests(lane, requests).await,
+            Request::Sync { after_index } => {
+                Response::Synced(self.log.get_handle()?.get_changes(after_index)?)
+            }
+            Request::Propose(proposal) => {
+                let index = self.log.get_handle()?.commit_proposal(peer, proposal).await?;
+                Response::Committed { index }
+            }
+            Request::GetStatus => Response::Status(self.get_status()),
+            Request::Purge { index } => {
+                self.log.get_handle()?.purge_history(index).await?;
+                self.get_storage()?.collect_garbage().await?;
+                Response::Purged
+            }
+            Request::Storage(request) => {
+                Response::Storage(self.get_storage()?.handle(request).await?)
+            }
+            Request::Consensus(message) => {
+                Response::Consensus(self.log.handle_message(peer, &message).await?)
+            }
+        })
+    }
+}
