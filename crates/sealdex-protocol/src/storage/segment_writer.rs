@@ -23,6 +23,8 @@ use crate::{SegmentId, ServerId, SessionId, Shard, placement};
 
 /// The least time after which a substitute is started for an unfinished replica.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// How long a replica waits for a chunk from another replica before the writer sends it directly.
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Stores `data` on [`SEGMENT_REPLICAS`] servers and returns them. It substitutes servers that
 /// fail or stall, and returns fewer, but at least one, only when no substitute is left.
@@ -41,7 +43,9 @@ pub async fn write_segment(
     ranking.sort_by_cached_key(|member| !health::is_writable(connections, member));
     let mut candidates = ranking.into_iter();
 
-    let hedge_delay = HEDGE_DELAY + estimate_transfer_time(length) * 4;
+    // A replica that waits for a stalled peer is not stalled itself.
+    let peer_delay = if length > CHUNK_BYTES { PEER_TIMEOUT } else { Duration::ZERO };
+    let hedge_delay = HEDGE_DELAY + peer_delay + estimate_transfer_time(length) * 4;
     let mut uploads = FuturesUnordered::new();
     // The servers whose upload has started and is not overdue.
     let mut awaited = BTreeMap::new();
@@ -130,7 +134,7 @@ impl SegmentWriter<'_> {
                     number => send_request(ChunkSource::Peer(number)).await,
                 }
             };
-            if let Ok(Ok(_)) = tokio::time::timeout(HEDGE_DELAY * 5, share_chunk).await {
+            if let Ok(Ok(_)) = tokio::time::timeout(PEER_TIMEOUT, share_chunk).await {
                 return Ok(());
             }
             uses_peers.store(false, Ordering::Relaxed);
