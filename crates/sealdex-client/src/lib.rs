@@ -1,1 +1,58 @@
-//! The Sealdex client crate.
+//! The Rust API of Sealdex. A [`Client`] holds the master key, talks to the servers directly, and
+//! keeps no durable state. The gateway is this library behind HTTP.
+//!
+//! ```
+//! use sealdex_client::{Body, Client, ClientConfig, Document, MasterKey, SearchRequest};
+//!
+//! # #[tokio::main]
+//! # async fn main() -> sealdex_client::Result<()> {
+//! // In a deployment, these values come from a gateway's bundle.
+//! let servers = sealdex_testkit::InProcessCluster::start(3).await;
+//! let client = Client::connect(ClientConfig {
+//!     cluster_id: servers.cluster_id(),
+//!     seeds: servers.seeds(),
+//!     tls: servers.gateway_identity(),
+//!     master_key: MasterKey::generate(),
+//!     indexer: Default::default(),
+//! })
+//! .await?;
+//!
+//! let body = Body::Text("The supplier invokes force majeure.".into());
+//! let keywords = vec!["client:acme".into()];
+//! client.put_document(Document { id: "letter-1".into(), keywords, body }).await?;
+//!
+//! let keywords = vec!["Client:Acme".into(), "majeure".into()];
+//! let mut results = client.search(SearchRequest { keywords, ..Default::default() }).await?;
+//! assert_eq!(results.collect_ids().await?, ["letter-1"]);
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod cluster;
+mod document;
+mod error;
+mod indexer;
+mod read;
+mod record;
+mod restriction;
+mod search;
+mod settings;
+mod snapshot;
+mod status;
+#[cfg(test)]
+mod tests;
+mod update;
+mod verify;
+
+pub use client::{Client, ClientConfig};
+pub use document::{Body, BodyKind, Content, Document, Operation};
+pub use error::{Error, Result};
+pub use indexer::{EncodedDocuments, Importer, IndexerConfig};
+pub use read::StoredDocument;
+pub use restriction::Restriction;
+pub use sealdex_scheme::keys::MasterKey;
+pub use search::{IdBatch, SearchRequest, SearchResults, TraceMessage};
+pub use settings::Setting;
+pub use status::{ClusterStatus, PendingRepairs, ServerSummary};
+pub use verify::VerifyReport;

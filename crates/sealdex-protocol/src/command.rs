@@ -90,8 +90,6 @@ pub enum Task {
     Import,
     /// Uploads objects for updates.
     Upload,
-    /// Keeps these objects until the session ends.
-    Read(Vec<ObjectId>),
     /// Keeps every object that exists when the session opens, or is added while it is open.
     Scan,
     /// Copies or re-encodes files on a server.

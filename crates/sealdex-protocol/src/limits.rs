@@ -12,6 +12,8 @@ pub const MAX_CONTENT_BYTES: u64 = 1 << 30;
 pub const MAX_FILE_NAME_BYTES: usize = 4096;
 /// Keywords in a search, alternatives and excluded keywords included.
 pub const MAX_SEARCH_KEYWORDS: usize = 64;
+/// IDs in a page. A search without a limit streams any number.
+pub const MAX_PAGE_IDS: usize = 1_000_000;
 /// Operations in a batch.
 pub const MAX_BATCH_OPERATIONS: usize = 10_000;
 /// Bytes of IDs and keywords in a batch.

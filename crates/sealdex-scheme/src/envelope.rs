@@ -87,6 +87,12 @@ impl ObjectCipher {
         object
     }
 
+    /// Returns the padded plaintext length of an object of `object_length` bytes.
+    pub fn get_plaintext_length(object_length: u64) -> u64 {
+        let block_count = object_length.div_ceil(ENCRYPTED_BLOCK_BYTES as u64);
+        object_length.saturating_sub(block_count * TAG_BYTES as u64)
+    }
+
     /// Maps a plaintext range to the blocks that hold it in an object of `object_length` bytes.
     pub fn get_ciphertext_range(plaintext: &Range<u64>, object_length: u64) -> Range<u64> {
         let to_offset = |block: u64| (block * ENCRYPTED_BLOCK_BYTES as u64).min(object_length);

@@ -45,7 +45,7 @@ impl ClusterState {
 
     pub(super) fn open_session(&mut self, index: u64, task: &Task) -> Result<(), Rejection> {
         // Maintenance is exempt from the limit, so that overload cannot block recovery.
-        let is_for_user = matches!(task, Task::Import | Task::Upload | Task::Read(_) | Task::Scan);
+        let is_for_user = matches!(task, Task::Import | Task::Upload | Task::Scan);
         if is_for_user && self.sessions.len() >= MAX_SESSIONS {
             return Err(Rejection::TooManySessions);
         }
@@ -62,12 +62,6 @@ impl ClusterState {
             Task::Seal if self.has_task(task) => return Err(Rejection::TaskClaimed),
             Task::Seal => self.min_read_index = index,
             Task::Scan => pinned_objects.extend(self.objects.iter_range(..).map(|(id, _)| id)),
-            Task::Read(objects) => {
-                for &object in objects {
-                    self.objects.get_layout(object).ok_or(Rejection::ObjectMissing(object))?;
-                    pinned_objects.insert(object);
-                }
-            }
             _ => {}
         }
         pinned_objects.iter().for_each(|&object| self.objects.add_reference(object));

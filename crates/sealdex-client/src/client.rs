@@ -1,0 +1,75 @@
+//! Connects a client and starts its background tasks.
+
+use std::sync::Arc;
+
+use sealdex_protocol::tls::TlsIdentity;
+use sealdex_protocol::{ClusterId, ServerAddress};
+use sealdex_scheme::keys::MasterKey;
+use tokio_util::sync::DropGuard;
+
+use crate::cluster::Cluster;
+use crate::indexer::Indexer;
+use crate::search::Searcher;
+use crate::snapshot::Snapshots;
+use crate::update::Uploader;
+use crate::{IndexerConfig, Result, settings};
+
+/// Everything that a client needs to use a cluster.
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// The cluster's ID, which is an input of every key.
+    pub cluster_id: ClusterId,
+    /// Some of the servers. The client learns the others from them.
+    pub seeds: Vec<ServerAddress>,
+    /// A gateway certificate of the cluster.
+    pub tls: TlsIdentity,
+    /// The key under which the cluster's data is encrypted.
+    pub master_key: MasterKey,
+    /// Settings of the background seals and merges.
+    pub indexer: IndexerConfig,
+}
+
+/// A connection to a cluster. Clones share it, and dropping the last one stops its tasks.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<Components>);
+
+pub(crate) struct Components {
+    pub cluster: Arc<Cluster>,
+    pub snapshots: Arc<Snapshots>,
+    pub searcher: Searcher,
+    pub uploader: Uploader,
+    pub indexer: Arc<Indexer>,
+    _shutdown: DropGuard,
+}
+
+impl Client {
+    /// Connects to the cluster and checks the master key. A majority of the servers must answer.
+    pub async fn connect(config: ClientConfig) -> Result<Self> {
+        let (cluster, shutdown) = Cluster::start(&config)?;
+        settings::check_master_key(&cluster).await?;
+        let snapshots = Arc::new(Snapshots::new(cluster));
+        snapshots.start_following();
+        Self::assemble(snapshots, config.indexer, shutdown)
+    }
+
+    pub(crate) fn assemble(
+        snapshots: Arc<Snapshots>,
+        indexer: IndexerConfig,
+        shutdown: DropGuard,
+    ) -> Result<Self> {
+        let cluster = snapshots.cluster.clone();
+        Ok(Self(Arc::new(Components {
+            searcher: Searcher::start(snapshots.clone()),
+            uploader: Uploader::start(cluster.clone()),
+            indexer: Indexer::start(snapshots.clone(), indexer)?,
+            cluster,
+            snapshots,
+            _shutdown: shutdown,
+        })))
+    }
+
+    /// Waits until this client has seen every change that was acknowledged before the call.
+    pub async fn synchronize(&self) -> Result<()> {
+        self.0.cluster.run_barrier().await
+    }
+}

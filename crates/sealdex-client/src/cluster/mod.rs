@@ -1,0 +1,122 @@
+//! Access to the servers: the log's replica, the leader, sessions, objects and segments.
+
+mod barrier;
+mod envelopes;
+mod extents;
+mod fanout;
+mod health;
+mod leader;
+mod objects;
+mod sessions;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+pub(crate) use envelopes::Payload;
+pub(crate) use extents::{Extent, Extents};
+pub(crate) use fanout::{Fanout, SegmentReply};
+pub(crate) use objects::{Layouts, OBJECT_BYTES, ObjectWriter};
+use parking_lot::RwLock;
+use sealdex_protocol::ServerAddress;
+use sealdex_protocol::membership::Membership;
+use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::transport::Connections;
+use sealdex_scheme::keys::Keys;
+pub(crate) use sessions::Session;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::{ClientConfig, Error, Result};
+
+/// How long an operation retries before it fails.
+pub(crate) const OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often background tasks look at the log.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct Cluster {
+    pub keys: Keys,
+    pub connections: Connections,
+    seeds: Vec<ServerAddress>,
+    /// A replica of the servers' state machine. It has no members until the first sync.
+    state: RwLock<ClusterState>,
+    /// Set when `state` no longer matches the servers' log.
+    divergence: OnceLock<Error>,
+    leader: leader::LeaderLocator,
+    health: health::ServerHealth,
+    shutdown: CancellationToken,
+}
+
+impl Cluster {
+    /// Starts the background tasks, which run until the returned guard is dropped.
+    pub fn start(config: &ClientConfig) -> Result<(Arc<Self>, DropGuard)> {
+        if config.seeds.is_empty() {
+            return Err(Error::from_input("seeds", "must name at least one server"));
+        }
+        let cluster = Arc::new(Self {
+            keys: Keys::new(&config.master_key, config.cluster_id.0),
+            connections: Connections::new(&config.tls)
+                .map_err(|error| Error::from_input("tls", format!("is invalid: {error}")))?,
+            seeds: config.seeds.clone(),
+            state: RwLock::default(),
+            divergence: OnceLock::new(),
+            leader: leader::LeaderLocator::default(),
+            health: health::ServerHealth::default(),
+            shutdown: CancellationToken::new(),
+        });
+        cluster.spawn_task(cluster.clone().locate_leaders());
+        let guard = cluster.shutdown.clone().drop_guard();
+        Ok((cluster, guard))
+    }
+
+    /// Runs `task` until it ends or the client is dropped.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+
+    pub fn read_state<T>(&self, read: impl FnOnce(&ClusterState) -> T) -> T {
+        read(&self.state.read())
+    }
+
+    pub fn get_index(&self) -> u64 {
+        self.read_state(|state| state.index)
+    }
+
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.read_state(|state| state.membership.clone())
+    }
+}
+
+/// Repeats `attempt` for up to [`OPERATION_TIMEOUT`] while another server or a newer catalog can
+/// change its result.
+pub(crate) async fn retry_operation<T, F: Future<Output = Result<T>>>(
+    mut attempt: impl FnMut() -> F,
+) -> Result<T> {
+    let deadline = Instant::now() + OPERATION_TIMEOUT;
+    let mut backoff = Duration::from_millis(2);
+    loop {
+        match attempt().await {
+            Err(Error::Unavailable(_) | Error::Corrupt(_)) if Instant::now() < deadline => {
+                sleep(backoff).await;
+                backoff = (backoff * 2).min(POLL_INTERVAL);
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Runs `work` over `byte_count` bytes: inline if that is quick, otherwise on a blocking thread.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    byte_count: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T> {
+    if byte_count <= 64 << 10 { Ok(work()) } else { Ok(tokio::task::spawn_blocking(work).await?) }
+}
+
+/// Runs `tasks`, at most `concurrency` at once, and returns their results in order.
+pub(crate) fn run_concurrently<T, F: Future<Output = Result<T>>>(
+    concurrency: usize,
+    tasks: Vec<F>,
+) -> impl Future<Output = Result<Vec<T>>> {
+    use futures::{StreamExt, TryStreamExt};
+    futures::stream::iter(tasks).buffered(concurrency).try_collect()
+}

@@ -1,0 +1,47 @@
+//! Opens, renews and closes sessions.
+
+use std::sync::Arc;
+
+use sealdex_protocol::SessionId;
+use sealdex_protocol::command::{Command, Rejection, Task};
+use sealdex_protocol::limits::SESSION_RENEWAL_INTERVAL;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::Cluster;
+use crate::{Error, Result};
+
+/// An open session, which is renewed until it is dropped and is then closed.
+pub(crate) struct Session {
+    pub id: SessionId,
+    _close_on_drop: oneshot::Sender<()>,
+}
+
+impl Cluster {
+    /// Opens a session for a task that excludes no other.
+    pub async fn open_session(self: &Arc<Self>, task: Task) -> Result<Session> {
+        self.claim_task(task).await?.ok_or_else(|| Rejection::TaskClaimed.into())
+    }
+
+    /// Opens a session for `task`, unless another session has claimed or completed it.
+    pub async fn claim_task(self: &Arc<Self>, task: Task) -> Result<Option<Session>> {
+        let id = match self.propose_command(Command::OpenSession(task)).await {
+            Ok(Err(Rejection::TaskClaimed | Rejection::Conflict)) => return Ok(None),
+            // A session that opens without an owner changes no document, and expires.
+            Err(Error::OutcomeUnknown(reason)) => return Err(Error::Unavailable(reason)),
+            index => SessionId(index??),
+        };
+        let (sender, mut dropped) = oneshot::channel();
+        let cluster = self.clone();
+        self.spawn_task(async move {
+            while timeout(SESSION_RENEWAL_INTERVAL, &mut dropped).await.is_err() {
+                // If the session expires, its owner's commit is rejected.
+                _ = cluster.propose_command(Command::RenewSession(id)).await;
+            }
+            if !cluster.read_state(|state| state.is_session_closed(id)) {
+                _ = cluster.propose_command(Command::CloseSession(id)).await;
+            }
+        });
+        Ok(Some(Session { id, _close_on_drop: sender }))
+    }
+}

@@ -1,0 +1,123 @@
+//! Documents as callers supply them.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use sealdex_protocol::limits::{MAX_ID_BYTES, MAX_KEYWORD_BYTES};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Error, Result, check_limit};
+use crate::update::Uploaded;
+
+/// A document to store.
+#[derive(Clone, Debug)]
+pub struct Document {
+    /// An exact string that is unique in the cluster.
+    pub id: String,
+    /// Indexed whole, after trimming, NFKC and case folding.
+    pub keywords: Vec<String>,
+    /// The content.
+    pub body: Body,
+}
+
+/// The content of a [`Document`].
+#[derive(Clone, Debug)]
+pub enum Body {
+    /// No content.
+    Empty,
+    /// Text whose words are indexed.
+    Text(String),
+    /// Any bytes, indexed by the `words` that the caller extracted from them.
+    File { name: String, media_type: String, words: Vec<String>, content: Content },
+}
+
+/// Which [`Body`] a stored document was given.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BodyKind {
+    /// [`Body::Empty`].
+    Empty,
+    /// [`Body::Text`].
+    Text,
+    /// [`Body::File`].
+    File { name: String, media_type: String },
+}
+
+/// The bytes of a file: in memory, or streamed by [`Client::upload_content`](crate::Client).
+#[derive(Clone)]
+pub struct Content(pub(crate) ContentSource);
+
+#[derive(Clone)]
+pub(crate) enum ContentSource {
+    Memory(Bytes),
+    Uploaded { uploaded: Uploaded, hash: blake3::Hash },
+}
+
+impl From<Bytes> for Content {
+    fn from(bytes: Bytes) -> Self {
+        Self(ContentSource::Memory(bytes))
+    }
+}
+
+impl std::fmt::Debug for Content {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Content").finish_non_exhaustive()
+    }
+}
+
+/// One step of a batch.
+#[derive(Clone, Debug)]
+pub enum Operation {
+    /// Adds a document, or replaces its whole earlier version.
+    Put(Document),
+    /// Deletes the document with this ID, if there is one.
+    Delete(String),
+}
+
+impl Operation {
+    /// Returns the ID of the affected document.
+    pub fn get_id(&self) -> &str {
+        match self {
+            Self::Put(Document { id, .. }) | Self::Delete(id) => id,
+        }
+    }
+}
+
+pub(crate) fn validate_id(id: &str) -> Result<()> {
+    if id.is_empty() {
+        return Err(Error::from_input("id", "must not be empty"));
+    }
+    check_limit("id", id.len(), MAX_ID_BYTES)
+}
+
+/// Normalizes a keyword of the list `field` and checks its length.
+pub(crate) fn validate_keyword<'a>(field: &str, keyword: &'a str) -> Result<Cow<'a, str>> {
+    let normalized = sealdex_text::normalize_keyword(keyword);
+    if normalized.is_empty() {
+        return Err(Error::from_input(field, "must not contain an empty keyword"));
+    }
+    if normalized.len() > MAX_KEYWORD_BYTES {
+        check_limit(&format!("a keyword in {field}"), normalized.len(), MAX_KEYWORD_BYTES)?;
+    }
+    Ok(normalized)
+}
+
+/// Applies [`validate_keyword`] to a list, and sorts and deduplicates it.
+pub(crate) fn validate_keywords(field: &str, keywords: &[String]) -> Result<Vec<String>> {
+    let normalized = keywords.iter().map(|keyword| Ok(validate_keyword(field, keyword)?.into()));
+    let mut normalized = normalized.collect::<Result<Vec<String>>>()?;
+    normalized.sort_unstable();
+    normalized.dedup();
+    Ok(normalized)
+}
+
+impl Body {
+    /// Returns the upload that holds the content, if the content was streamed.
+    pub(crate) fn into_uploaded(self) -> Option<Uploaded> {
+        match self {
+            Self::File { content: Content(ContentSource::Uploaded { uploaded, .. }), .. } => {
+                Some(uploaded)
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! The errors of the client.
+
+use sealdex_protocol::codec::DecodeError;
+use sealdex_protocol::command::Rejection;
+use sealdex_protocol::storage::StorageError;
+use sealdex_scheme::envelope::AuthenticationError;
+use sealdex_scheme::segment::SchemeError;
+
+/// The result of a client operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why an operation failed. Only [`Error::OutcomeUnknown`] means that an update may have applied.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The input is not valid.
+    #[error("{field} {reason}")]
+    InvalidInput { field: String, reason: String },
+    /// The input exceeds a limit.
+    #[error("{field} has size {actual}, above the limit of {limit}")]
+    TooLarge { field: String, limit: u64, actual: u64 },
+    /// The old or the new version of a document is outside the caller's restriction.
+    #[error("document {id:?} is outside the keywords that the caller may access")]
+    Forbidden { id: String },
+    /// The idempotency key was used before, for different operations.
+    #[error("the idempotency key was already used for different operations")]
+    IdempotencyKeyReused,
+    /// A queue is full.
+    #[error("overloaded: {0}")]
+    Overloaded(String),
+    /// The servers that the operation needs did not answer in time.
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    /// The update was sent, but not acknowledged. It may still apply.
+    #[error("the update may or may not apply: {0}")]
+    OutcomeUnknown(String),
+    /// The cluster's data is encrypted under another master key.
+    #[error("wrong master key: the cluster's data is encrypted under a different master key")]
+    WrongMasterKey,
+    /// A server returned data that is malformed or not authentic.
+    #[error("corrupt data: {0}")]
+    Corrupt(String),
+    /// The servers' log is behind, or differs from, what this client has already seen.
+    #[error(
+        "the servers' log at index {server_index} does not extend the log seen at index \
+         {seen_index}: a majority of the servers may have been rolled back"
+    )]
+    LogDiverged { seen_index: u64, server_index: u64 },
+}
+
+impl Error {
+    pub(crate) fn from_input(field: &str, reason: impl Into<String>) -> Self {
+        Self::InvalidInput { field: field.to_owned(), reason: reason.into() }
+    }
+}
+
+/// Fails with [`Error::TooLarge`] if `actual` exceeds `limit`.
+pub(crate) fn check_limit(field: &str, actual: usize, limit: usize) -> Result<()> {
+    if actual <= limit {
+        return Ok(());
+    }
+    Err(Error::TooLarge { field: field.to_owned(), limit: limit as u64, actual: actual as u64 })
+}
+
+impl From<Rejection> for Error {
+    fn from(rejection: Rejection) -> Self {
+        match rejection {
+            Rejection::TailFull | Rejection::TooManySessions => {
+                Self::Overloaded(rejection.to_string())
+            }
+            Rejection::RequestIdReused => Self::IdempotencyKeyReused,
+            Rejection::Invalid(reason) => {
+                Self::from_input("request", format!("is invalid: {reason}"))
+            }
+            _ => Self::Unavailable(rejection.to_string()),
+        }
+    }
+}
+
+macro_rules! convert_errors {
+    ($($source:ty => $variant:ident),*) => {$(
+        impl From<$source> for Error {
+            fn from(error: $source) -> Self {
+                Self::$variant(error.to_string())
+            }
+        }
+    )*};
+}
+
+convert_errors! {
+    AuthenticationError => Corrupt,
+    DecodeError => Corrupt,
+    SchemeError => Corrupt,
+    StorageError => Unavailable,
+    tokio::task::JoinError => Unavailable,
+    tokio::sync::oneshot::error::RecvError => Unavailable,
+    tokio::sync::AcquireError => Unavailable
+}

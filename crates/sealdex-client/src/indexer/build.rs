@@ -1,0 +1,165 @@
+//! Builds runs: uploads their records, then builds and uploads their segments.
+
+use rand::seq::SliceRandom;
+use sealdex_protocol::catalog::SegmentLayout;
+use sealdex_protocol::command::Upload;
+use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard, storage};
+use sealdex_scheme::keys::DocumentHash;
+use sealdex_scheme::segment::{BuildOptions, RecordLocation, SegmentSource, build_segment};
+
+use super::contents::{Repacking, RunRecords, pack_contents};
+use super::{Indexer, policy};
+use crate::Result;
+use crate::cluster::{ObjectWriter, run_blocking, run_concurrently};
+use crate::snapshot::{HashedRecord, PurgePoint, RunDescriptor};
+
+/// A run whose files are stored, but which is not in the catalog yet.
+pub(super) struct BuiltRun {
+    pub id: RunId,
+    pub shard: Shard,
+    pub descriptor: RunDescriptor,
+    pub segment: SegmentLayout,
+    pub manifest: Vec<DocumentHash>,
+    /// Every object that the run references.
+    pub objects: Vec<ObjectId>,
+    /// The new ones among them.
+    pub uploads: Vec<Upload>,
+}
+
+/// The records of a run with their locations, by ordinal.
+pub(super) struct LocatedRecords(pub Vec<(HashedRecord, RecordLocation)>);
+
+impl SegmentSource for LocatedRecords {
+    fn document_count(&self) -> u32 {
+        self.0.len() as u32
+    }
+
+    fn get_hash(&self, ordinal: u32) -> DocumentHash {
+        self.0[ordinal as usize].0.hash
+    }
+
+    fn get_id(&self, ordinal: u32) -> &[u8] {
+        self.0[ordinal as usize].0.record.get_header().id
+    }
+
+    fn get_location(&self, ordinal: u32) -> RecordLocation {
+        self.0[ordinal as usize].1
+    }
+
+    fn get_keywords(&self, ordinal: u32) -> impl Iterator<Item = &[u8]> {
+        self.0[ordinal as usize].0.record.get_header().iter_keywords()
+    }
+}
+
+pub(super) fn count_pairs<'a>(records: impl IntoIterator<Item = &'a HashedRecord>) -> u64 {
+    records.into_iter().map(|hashed| u64::from(hashed.record.get_header().keyword_count)).sum()
+}
+
+impl Indexer {
+    /// Builds one run for each shard at `depth` that has any of the ascending `records`.
+    pub(super) async fn build_runs(
+        &self,
+        session: SessionId,
+        records: Vec<HashedRecord>,
+        depth: u8,
+        repacking: Repacking,
+        purged: PurgePoint,
+    ) -> Result<Vec<BuiltRun>> {
+        let get_shard = move |record: &HashedRecord| Shard::from_hash(record.hash.0, depth);
+        let runs = run_blocking(records.len() * 64, move || {
+            let shards = records.chunk_by(|left, right| get_shard(left) == get_shard(right));
+            Vec::from_iter(shards.map(|records| RunRecords {
+                records: records.to_vec(),
+                uploads: Vec::new(),
+                has_foreign_content: false,
+            }))
+        });
+        let runs = pack_contents(&self.cluster, session, runs.await?, repacking).await?;
+        let builds = runs
+            .into_iter()
+            .map(|run| self.build_run(session, get_shard(&run.records[0]), run, purged));
+        run_concurrently(6, builds.collect()).await
+    }
+
+    async fn build_run(
+        &self,
+        session: SessionId,
+        shard: Shard,
+        run: RunRecords,
+        purged: PurgePoint,
+    ) -> Result<BuiltRun> {
+        let RunRecords { records, mut uploads, has_foreign_content } = run;
+        let document_count = records.len() as u32;
+        let (manifest, pair_count, mut objects, (data, located)) =
+            run_blocking(usize::MAX, move || {
+                let extents =
+                    records.iter().flat_map(|hashed| hashed.record.get_content_extents().0);
+                let objects =
+                    std::collections::BTreeSet::from_iter(extents.map(|extent| extent.object));
+                let manifest = Vec::from_iter(records.iter().map(|record| record.hash));
+                (
+                    manifest,
+                    count_pairs(&records),
+                    Vec::from_iter(objects),
+                    serialize_records(records),
+                )
+            })
+            .await?;
+        let write_data = async move {
+            let mut writer = ObjectWriter::new(&self.cluster, session);
+            Ok((writer.append_bytes(&data).await?, writer.finish_uploads().await?))
+        };
+        let ((data, data_uploads), segment) =
+            tokio::try_join!(write_data, self.write_segment(session, shard, located, pair_count))?;
+        objects.extend(data.iter_objects());
+        uploads.extend(data_uploads);
+        let descriptor =
+            RunDescriptor { document_count, pair_count, data, has_foreign_content, purged };
+        Ok(BuiltRun {
+            id: RunId::generate(),
+            shard,
+            descriptor,
+            segment,
+            manifest,
+            objects,
+            uploads,
+        })
+    }
+
+    /// Builds the segment of `records` under a new ID and stores its replicas.
+    pub(super) async fn write_segment(
+        &self,
+        session: SessionId,
+        shard: Shard,
+        records: LocatedRecords,
+        pair_count: u64,
+    ) -> Result<SegmentLayout> {
+        let weight = policy::get_weight(records.0.len() as u64, pair_count);
+        let _memory = self.workers.reserve_memory(weight).await?;
+        let (id, keys) = (SegmentId::generate(), self.cluster.keys.clone());
+        let build = move || build_segment(&keys, id.0, &records, &BuildOptions::default());
+        let bytes = self.workers.run_build(weight, build).await?;
+        let (length, membership) = (bytes.len() as u64, self.cluster.get_membership());
+        let connections = &self.cluster.connections;
+        let write =
+            storage::write_segment(connections, &membership, session, id, shard, bytes.into());
+        Ok(SegmentLayout { id, length, replicas: write.await? })
+    }
+}
+
+/// Lays out [`RunDescriptor::data`]. The records are shuffled, so that the range that a get reads
+/// says nothing about the document's hash.
+fn serialize_records(records: Vec<HashedRecord>) -> (Vec<u8>, LocatedRecords) {
+    let lengths = records.iter().map(|hashed| size_of_val(&hashed.hash) + hashed.record.0.len());
+    let mut data = Vec::with_capacity(lengths.sum());
+    records.iter().for_each(|hashed| data.extend(hashed.hash.0.to_le_bytes()));
+    let unassigned = RecordLocation { offset: 0, length: 0 };
+    let mut located = Vec::from_iter(records.into_iter().map(|record| (record, unassigned)));
+    let mut order = Vec::from_iter(&mut located);
+    order.shuffle(&mut rand::rng());
+    for (HashedRecord { record, .. }, location) in order {
+        *location = RecordLocation { offset: data.len() as u64, length: record.0.len() as u32 };
+        data.extend_from_slice(&record.0);
+    }
+    (data, LocatedRecords(located))
+}

@@ -1,0 +1,131 @@
+//! The indexer, a role of every client: it seals the tail, merges runs and rebuilds lost segments.
+//!
+//! Clients claim tasks through sessions only to avoid duplicate work. Correctness rests on the
+//! compare-and-swap in [`publish`].
+
+mod build;
+mod compact;
+mod contents;
+mod import;
+mod policy;
+mod publish;
+mod scheduler;
+mod tasks;
+mod workers;
+
+use std::sync::Arc;
+
+pub use import::{EncodedDocuments, Importer};
+pub(crate) use policy::MergePlan;
+use policy::RunSummary;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::cluster::{Cluster, retry_operation};
+use crate::snapshot::{CatalogView, PurgePoint, RunView, Snapshots};
+use crate::{Error, Result};
+
+/// Settings of the background work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct IndexerConfig {
+    /// Whether this client seals, merges and rebuilds by itself. At least one client must.
+    pub enabled: bool,
+    /// A deleted or replaced document leaves the servers' files within this time.
+    pub purge_deadline_seconds: u64,
+}
+
+impl Default for IndexerConfig {
+    fn default() -> Self {
+        Self { enabled: true, purge_deadline_seconds: 24 * 3600 }
+    }
+}
+
+pub(crate) struct Indexer {
+    cluster: Arc<Cluster>,
+    snapshots: Arc<Snapshots>,
+    config: IndexerConfig,
+    workers: workers::BuildWorkers,
+    /// Bound the concurrent merges and rebuilds: the small ones, and the large ones.
+    merge_permits: [Arc<Semaphore>; 2],
+}
+
+impl Indexer {
+    pub fn start(snapshots: Arc<Snapshots>, config: IndexerConfig) -> Result<Arc<Self>> {
+        if config.purge_deadline_seconds == 0 {
+            return Err(Error::from_input("purge_deadline_seconds", "must be at least 1"));
+        }
+        let indexer = Arc::new(Self {
+            cluster: snapshots.cluster.clone(),
+            snapshots,
+            config,
+            workers: workers::BuildWorkers::new()?,
+            merge_permits: [3, 2].map(|count| Arc::new(Semaphore::new(count))),
+        });
+        if indexer.config.enabled {
+            indexer.cluster.spawn_task(indexer.clone().schedule_tasks());
+        }
+        Ok(indexer)
+    }
+
+    /// Returns the merges that are due, with a compaction of what precedes `compaction_version`.
+    pub fn plan_merges(&self, catalog: &CatalogView, compaction_version: u64) -> Vec<MergePlan> {
+        policy::plan_merges(&self.summarize_runs(catalog, compaction_version), self.count_servers())
+    }
+
+    fn summarize_runs(&self, catalog: &CatalogView, compaction_version: u64) -> Vec<RunSummary> {
+        let now = get_purge_point(catalog).unix_seconds;
+        let summaries =
+            catalog.runs.iter().map(|RunView { run, descriptor, deleted_count, .. }| {
+                let (stored, deleted) =
+                    (u64::from(descriptor.document_count), u64::from(*deleted_count));
+                let needs_compaction = descriptor.purged.version < compaction_version;
+                // Half of the deadline is left for the merge and for the servers' purge.
+                let is_overdue = now.abs_diff(descriptor.purged.unix_seconds)
+                    >= self.config.purge_deadline_seconds / 2;
+                let has_garbage = deleted > 0 || descriptor.has_foreign_content;
+                RunSummary {
+                    id: run.id,
+                    shard: run.shard,
+                    weight: policy::get_weight(stored, descriptor.pair_count) * (stored - deleted)
+                        / stored,
+                    needs_rewrite: deleted * 4 > stored
+                        || (has_garbage && (is_overdue || needs_compaction)),
+                    needs_compaction,
+                }
+            });
+        summaries.collect()
+    }
+
+    pub async fn load_latest_catalog(&self) -> Result<Arc<CatalogView>> {
+        retry_operation(|| async {
+            self.cluster.run_barrier().await?;
+            self.snapshots.load_catalog().await
+        })
+        .await
+    }
+
+    fn count_servers(&self) -> usize {
+        self.cluster
+            .get_membership()
+            .members
+            .iter()
+            .filter(|member| member.state.is_target())
+            .count()
+    }
+
+    fn is_segment_lost(&self, run: &RunView) -> bool {
+        let membership = self.cluster.get_membership();
+        let replicas = run.run.segment.replicas.iter();
+        replicas.filter_map(|&id| membership.get_member(id)).all(|member| member.is_down)
+    }
+
+    fn get_merge_permits(&self, weight: u64) -> &Arc<Semaphore> {
+        &self.merge_permits[usize::from(weight > workers::MAX_SMALL_WEIGHT)]
+    }
+}
+
+fn get_purge_point(catalog: &CatalogView) -> PurgePoint {
+    let unix_seconds = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    PurgePoint { version: catalog.source.version, unix_seconds }
+}

@@ -1,0 +1,146 @@
+//! The merge policy: a pure function from the sizes of the runs to the merges that are due.
+//!
+//! Shards form a binary trie. Seals add runs at the root, and most documents are at the leaf
+//! depth. The runs of one shard merge geometrically, and an inner shard splits when it has grown
+//! to half the size of a leaf.
+
+use std::collections::BTreeMap;
+
+use sealdex_protocol::{RunId, Shard};
+
+/// The largest mean weight of a leaf, which bounds the memory of a segment build.
+const MAX_LEAF_WEIGHT: u64 = 64_000_000;
+/// Data is spread over more leaves only while each keeps this weight.
+const MIN_LEAF_WEIGHT: u64 = 4096;
+/// Bounds the records that one merge holds in memory.
+const MAX_MERGE_WEIGHT: u64 = 2 * MAX_LEAF_WEIGHT;
+/// A split makes at most `2^SPLIT_BITS` runs.
+const SPLIT_BITS: u8 = 3;
+/// A run merges with the smaller runs of its shard once it is at most this many times their sum.
+const INNER_MERGE_RATIO: u64 = 3;
+const LEAF_MERGE_RATIO: u64 = 8;
+
+/// What the policy knows about a run.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RunSummary {
+    pub id: RunId,
+    pub shard: Shard,
+    /// The [`get_weight`] of the documents that are not deleted.
+    pub weight: u64,
+    /// Whether the run should be rewritten even by itself, to drop deleted documents.
+    pub needs_rewrite: bool,
+    /// Whether a compaction has yet to merge the run into one run for each leaf.
+    pub needs_compaction: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct MergePlan {
+    pub inputs: Vec<RunId>,
+    /// The depth of the output runs.
+    pub depth: u8,
+    pub weight: u64,
+    /// Whether the outputs must not share content objects with deleted documents.
+    pub is_purge: bool,
+}
+
+/// Returns a measure of the size of a segment.
+pub(crate) fn get_weight(document_count: u64, pair_count: u64) -> u64 {
+    pair_count + 16 * document_count
+}
+
+/// Returns the depth at which segments fit in memory and every replica group has two of them.
+pub(crate) fn get_leaf_depth(total_weight: u64, server_count: usize) -> u8 {
+    let get_depth = |leaf_count: u64| leaf_count.next_power_of_two().ilog2() as u8;
+    let spread_depth = match server_count as u64 {
+        ..=3 => 0,
+        count => get_depth((count / 3 * 2).max(4)),
+    };
+    let max_spread_depth = (total_weight / MIN_LEAF_WEIGHT).max(1).ilog2() as u8;
+    get_depth(total_weight.div_ceil(MAX_LEAF_WEIGHT)).max(spread_depth.min(max_spread_depth))
+}
+
+/// Returns the depth at which to store new documents of `weight` beside `existing_weight`.
+pub(crate) fn choose_initial_depth(weight: u64, existing_weight: u64, server_count: usize) -> u8 {
+    let trie = Trie::new(weight + existing_weight, server_count);
+    trie.find_depth(0, weight)
+}
+
+struct Trie {
+    leaf_depth: u8,
+    /// An inner shard above this weight splits.
+    split_weight: u64,
+}
+
+impl Trie {
+    fn new(total_weight: u64, server_count: usize) -> Self {
+        let leaf_depth = get_leaf_depth(total_weight, server_count);
+        Self { leaf_depth, split_weight: total_weight >> (leaf_depth + 1) }
+    }
+
+    /// Returns the depth to which a shard at `depth` with `weight` splits.
+    fn find_depth(&self, depth: u8, weight: u64) -> u8 {
+        let mut target = depth;
+        while target < self.leaf_depth && weight >> (target - depth) > self.split_weight {
+            target = (target + SPLIT_BITS).min(self.leaf_depth);
+        }
+        target
+    }
+}
+
+/// Returns the merges that are due. No run is an input of two.
+pub(crate) fn plan_merges(runs: &[RunSummary], server_count: usize) -> Vec<MergePlan> {
+    let trie = Trie::new(sum_weights(runs), server_count);
+    let mut shards = BTreeMap::<Shard, Vec<RunSummary>>::new();
+    for run in runs {
+        // After the data or the cluster has shrunk, runs two levels below the leaves move up.
+        let excess = run.shard.depth.saturating_sub(trie.leaf_depth);
+        let shift = if excess >= 2 || run.needs_compaction { excess } else { 0 };
+        let shard = Shard { depth: run.shard.depth - shift, prefix: run.shard.prefix >> shift };
+        shards.entry(shard).or_default().push(*run);
+    }
+    let mut plans = Vec::new();
+    while let Some((shard, mut inputs)) = shards.pop_first() {
+        inputs.sort_by_key(|run| run.weight);
+        while inputs.len() > 1 && sum_weights(&inputs) > MAX_MERGE_WEIGHT {
+            inputs.pop();
+        }
+        let weight = sum_weights(&inputs);
+        let is_compaction = inputs.iter().any(|run| run.needs_compaction);
+        let mut depth = trie.find_depth(shard.depth, if is_compaction { u64::MAX } else { weight });
+        if depth > shard.depth {
+            // A split takes along the runs below it if they are small. Otherwise their merges
+            // wait for its outputs.
+            let below = shards.extract_if(.., |other, _| shard.contains_shard(*other));
+            let below: Vec<_> = below.flat_map(|(_, runs)| runs).collect();
+            let total = weight + sum_weights(&below);
+            if total <= MAX_MERGE_WEIGHT && (is_compaction || total <= 4 * weight) {
+                inputs.extend(below);
+                depth = depth.max(trie.find_depth(shard.depth, total));
+            }
+        } else {
+            let is_leaf = shard.depth >= trie.leaf_depth;
+            let ratio = if is_leaf { LEAF_MERGE_RATIO } else { INNER_MERGE_RATIO };
+            let last_due = (0..inputs.len()).rfind(|&index| {
+                let is_outweighed = inputs[index].weight <= ratio * sum_weights(&inputs[..index]);
+                inputs[index].needs_rewrite || (index > 0 && (is_compaction || is_outweighed))
+            });
+            inputs.truncate(last_due.map_or(0, |index| index + 1));
+        }
+        if !inputs.is_empty() {
+            plans.push(MergePlan {
+                depth,
+                weight: sum_weights(&inputs),
+                is_purge: inputs.iter().any(|run| run.needs_rewrite || run.needs_compaction),
+                inputs: inputs.iter().map(|run| run.id).collect(),
+            });
+        }
+    }
+    plans
+}
+
+pub(crate) fn sum_weights(runs: &[RunSummary]) -> u64 {
+    runs.iter().map(|run| run.weight).sum()
+}
+
+#[cfg(test)]
+mod tests;

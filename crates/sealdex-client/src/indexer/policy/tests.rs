@@ -1,0 +1,126 @@
+//! Simulates the policy under a steady stream of adds and deletes.
+
+use super::*;
+
+const DOCUMENT_WEIGHT: u64 = 76;
+/// Ten seconds of 440 puts a second. Each seal also deletes as many random documents.
+const SEAL_WEIGHT: u64 = 4400 * DOCUMENT_WEIGHT;
+
+struct Simulation {
+    runs: Vec<RunSummary>,
+    /// For each run, its weight when it was built.
+    stored_weights: BTreeMap<RunId, u64>,
+    server_count: usize,
+    written_weight: u64,
+}
+
+impl Simulation {
+    fn new(document_count: u64, chunk_count: u64, server_count: usize) -> Self {
+        let mut simulation = Self {
+            runs: Vec::new(),
+            stored_weights: BTreeMap::new(),
+            server_count,
+            written_weight: 0,
+        };
+        (0..chunk_count)
+            .for_each(|_| simulation.add_documents(document_count * DOCUMENT_WEIGHT / chunk_count));
+        simulation.run_merges();
+        simulation
+    }
+
+    fn add_documents(&mut self, weight: u64) {
+        let depth = choose_initial_depth(weight, sum_weights(&self.runs), self.server_count);
+        self.write_runs(&[(Shard::ROOT, weight)], depth);
+    }
+
+    fn write_runs(&mut self, inputs: &[(Shard, u64)], depth: u8) {
+        for shard in (0..1 << depth).map(|prefix| Shard { depth, prefix }) {
+            let overlapping = inputs
+                .iter()
+                .filter(|(input, _)| input.contains_shard(shard) || shard.contains_shard(*input));
+            let weight = overlapping
+                .map(|(input, weight)| weight >> depth.saturating_sub(input.depth))
+                .sum();
+            assert!(
+                weight <= MAX_LEAF_WEIGHT,
+                "a segment of weight {weight} does not fit in memory"
+            );
+            if weight > 0 {
+                let id = RunId((self.stored_weights.len() as u128).to_be_bytes());
+                self.runs.push(RunSummary {
+                    id,
+                    shard,
+                    weight,
+                    needs_rewrite: false,
+                    needs_compaction: false,
+                });
+                self.stored_weights.insert(id, weight);
+                self.written_weight += weight;
+            }
+        }
+    }
+
+    fn run_merges(&mut self) {
+        for _ in 0..10 {
+            let plans = plan_merges(&self.runs, self.server_count);
+            if plans.is_empty() {
+                return;
+            }
+            for plan in plans {
+                let inputs = self.runs.extract_if(.., |run| plan.inputs.contains(&run.id));
+                let inputs = Vec::from_iter(inputs.map(|run| (run.shard, run.weight)));
+                self.write_runs(&inputs, plan.depth);
+            }
+        }
+        panic!("the merges do not converge");
+    }
+
+    /// Returns the mean number of segments and the write amplification over `seal_count` seals.
+    fn run_churn(&mut self, seal_count: u64) -> (f64, f64) {
+        self.written_weight = 0;
+        let mut segment_count = 0;
+        let total_weight = sum_weights(&self.runs);
+        for _ in 0..seal_count {
+            for run in &mut self.runs {
+                run.weight -= run.weight * SEAL_WEIGHT / total_weight;
+                run.needs_rewrite = run.weight * 4 < self.stored_weights[&run.id] * 3;
+            }
+            self.add_documents(SEAL_WEIGHT);
+            self.run_merges();
+            segment_count += self.runs.len();
+        }
+        let amplification = self.written_weight as f64 / (seal_count * SEAL_WEIGHT) as f64;
+        (segment_count as f64 / seal_count as f64, amplification)
+    }
+}
+
+#[test]
+fn a_day_of_churn_keeps_segments_and_write_amplification_bounded() {
+    for (document_count, server_count, max_segments) in
+        [(1_000_000, 5, 9.0), (50_000_000, 40, 120.0)]
+    {
+        let (segments, amplification) =
+            Simulation::new(document_count, 1, server_count).run_churn(8640);
+        println!(
+            "{document_count} documents: {segments:.1} segments, amplification {amplification:.1}"
+        );
+        assert!(segments < max_segments && amplification < 40.0);
+    }
+}
+
+#[test]
+fn chunked_import_ends_with_one_run_for_each_leaf() {
+    let simulation = Simulation::new(50_000_000, 40, 40);
+    assert_eq!(simulation.runs.len(), 64);
+    assert!(simulation.written_weight < 3 * sum_weights(&simulation.runs));
+}
+
+#[test]
+fn runs_follow_the_server_count() {
+    let mut simulation = Simulation::new(100_000, 1, 3);
+    for (server_count, run_count) in [(3, 1), (40, 32), (5, 4)] {
+        simulation.server_count = server_count;
+        simulation.run_merges();
+        assert_eq!(simulation.runs.len(), run_count);
+    }
+}

@@ -1,0 +1,188 @@
+//! Publishes built runs by compare-and-swap, with the deletions that are due at that version.
+
+use std::sync::Arc;
+
+use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
+use sealdex_protocol::catalog::Run;
+use sealdex_protocol::command::{Command, Publication, Rejection, Upload};
+use sealdex_protocol::{RunId, codec};
+use sealdex_scheme::keys::{DocumentHash, Purpose};
+
+use super::Indexer;
+use super::build::BuiltRun;
+use crate::Result;
+use crate::cluster::{ObjectWriter, Payload, Session, run_blocking};
+use crate::snapshot::{CatalogView, DeletionDelta, ManifestCache, RunView, SPARSE_ENTRY_BITS};
+use crate::snapshot::{encode_run_identity, find_ordinals};
+
+/// After this many deltas, the next one is a checkpoint that replaces them.
+const MAX_DELTAS: usize = 64;
+const MAX_INLINE_DELTA_BYTES: usize = 32 << 10;
+
+/// A seal, merge or import whose files are stored.
+pub(crate) struct PendingPublication {
+    pub session: Session,
+    pub(super) runs: Vec<BuiltRun>,
+    /// Objects that the runs reference and that were uploaded under other sessions.
+    pub other_uploads: Vec<Upload>,
+    pub(super) replaces: Replaced,
+}
+
+pub(super) enum Replaced {
+    /// The earlier versions of the documents with these ascending hashes, in whichever run.
+    Documents(Arc<Vec<DocumentHash>>),
+    /// These runs as the merge read them, each with its manifest.
+    Runs(Vec<(RunView, Vec<DocumentHash>)>),
+}
+
+impl Indexer {
+    /// Commits `pending`. If another publication comes first, only the deletions are recomputed.
+    pub(super) async fn publish_runs(
+        &self,
+        pending: PendingPublication,
+        manifests: &mut ManifestCache,
+    ) -> Result<()> {
+        let mut superseded = HashMap::default();
+        loop {
+            let catalog = self.load_latest_catalog().await?;
+            manifests.retain(|&run, _| catalog.get_run(run).is_some());
+            let deletions = match &pending.replaces {
+                Replaced::Runs(inputs) => translate_deletions(&catalog, inputs, &pending.runs),
+                Replaced::Documents(hashes) => {
+                    let mut runs = Vec::from_iter(&catalog.runs);
+                    runs.retain(|run| !superseded.contains_key(&run.run.id));
+                    let ordinals = find_ordinals(&self.cluster, &runs, hashes, manifests).await;
+                    if ordinals.is_err()
+                        && self.load_latest_catalog().await?.source.version > catalog.source.version
+                    {
+                        continue;
+                    }
+                    superseded.extend(runs.iter().map(|run| run.run.id).zip(ordinals?));
+                    Vec::from_iter(catalog.runs.iter().map(|run| {
+                        let mut ordinals: Vec<u32> = superseded[&run.run.id].clone();
+                        ordinals.retain(|&ordinal| !run.deleted.contains(ordinal as usize));
+                        (run.run.id, ordinals)
+                    }))
+                }
+            };
+            let publication = self.create_publication(&pending, &catalog, deletions).await?;
+            match self.cluster.propose_command(Command::Publish(publication)).await? {
+                Err(Rejection::Conflict) => continue,
+                result => result?,
+            };
+            // The publication is committed even if the replica cannot be refreshed now.
+            _ = self.cluster.run_barrier().await;
+            return Ok(());
+        }
+    }
+
+    async fn create_publication(
+        &self,
+        pending: &PendingPublication,
+        catalog: &CatalogView,
+        deletions: Vec<(RunId, Vec<u32>)>,
+    ) -> Result<Publication> {
+        let (session, version) = (pending.session.id, catalog.source.version + 1);
+        let (delta, is_checkpoint) = encode_delta(pending, catalog, deletions).await?;
+        let mut writer = ObjectWriter::new(&self.cluster, session);
+        let payload = match delta.len() {
+            ..=MAX_INLINE_DELTA_BYTES => Payload::Inline(delta.into()),
+            _ => Payload::Stored(writer.append_bytes(&delta).await?),
+        };
+        let mut uploads = writer.finish_uploads().await?;
+        let objects = uploads.iter().map(|upload| upload.object);
+        let deletions = self.cluster.encrypt_envelope(
+            Purpose::Deletions,
+            &version.to_le_bytes(),
+            &payload,
+            objects,
+        );
+        let runs = pending.runs.iter().map(
+            |BuiltRun { id, shard, descriptor, segment, objects, .. }| {
+                let identity = encode_run_identity(*id, *shard, version);
+                let descriptor = self.cluster.encrypt_envelope(
+                    Purpose::RunDescriptor,
+                    &identity,
+                    descriptor,
+                    objects.clone(),
+                );
+                Arc::new(Run {
+                    id: *id,
+                    shard: *shard,
+                    version,
+                    descriptor,
+                    segment: segment.clone(),
+                })
+            },
+        );
+        uploads.extend(
+            pending.runs.iter().flat_map(|run| &run.uploads).chain(&pending.other_uploads).cloned(),
+        );
+        Ok(Publication {
+            session,
+            version,
+            runs: runs.collect(),
+            deletions,
+            is_checkpoint,
+            uploads,
+        })
+    }
+}
+
+/// Maps the documents that were deleted from `inputs` during the merge to ordinals of `outputs`.
+fn translate_deletions(
+    catalog: &CatalogView,
+    inputs: &[(RunView, Vec<DocumentHash>)],
+    outputs: &[BuiltRun],
+) -> Vec<(RunId, Vec<u32>)> {
+    let mut hashes = Vec::new();
+    for (input, manifest) in inputs {
+        // An input is missing only if the session has expired, and then the commit is rejected.
+        if let Some(current) = catalog.get_run(input.run.id) {
+            hashes.extend(
+                current.deleted.difference(&input.deleted).map(|ordinal| manifest[ordinal]),
+            );
+        }
+    }
+    let lists = outputs.iter().map(|output| {
+        let ordinals = hashes.iter().flat_map(|hash| output.manifest.binary_search(hash));
+        (output.id, ordinals.map(|ordinal| ordinal as u32).collect())
+    });
+    lists.collect()
+}
+
+/// Encodes `deletions` in a form whose size depends only on public sizes. Also returns whether it
+/// is a checkpoint.
+async fn encode_delta(
+    pending: &PendingPublication,
+    catalog: &CatalogView,
+    deletions: Vec<(RunId, Vec<u32>)>,
+) -> Result<(Vec<u8>, bool)> {
+    let mut is_checkpoint = catalog.source.deletions.len() >= MAX_DELTAS;
+    if let Replaced::Documents(hashes) = &pending.replaces {
+        is_checkpoint |= hashes.len() as u64 * SPARSE_ENTRY_BITS >= catalog.stored_document_count;
+        if !is_checkpoint {
+            return Ok((
+                codec::encode(&DeletionDelta::from_lists(&deletions, hashes.len())),
+                false,
+            ));
+        }
+    }
+    let mut sets = HashMap::default();
+    for run in &pending.runs {
+        sets.insert(run.id, Arc::new(FixedBitSet::with_capacity(run.manifest.len())));
+    }
+    if is_checkpoint {
+        sets.extend(catalog.runs.iter().map(|run| (run.run.id, run.deleted.clone())));
+    }
+    run_blocking(usize::MAX, move || {
+        for (run, ordinals) in deletions {
+            let set = sets.get_mut(&run).expect("the delta covers every run with deletions");
+            Arc::make_mut(set).extend(ordinals.into_iter().map(|ordinal| ordinal as usize));
+        }
+        let delta = DeletionDelta::from_sets(sets.iter().map(|(run, set)| (*run, &**set)));
+        (codec::encode(&delta), is_checkpoint)
+    })
+    .await
+}

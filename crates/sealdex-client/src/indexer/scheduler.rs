@@ -1,0 +1,116 @@
+//! Starts the seals, merges, rebuilds and purges that are due.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use sealdex_protocol::command::Task;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use super::Indexer;
+use super::workers::MAX_SMALL_WEIGHT;
+use crate::Result;
+use crate::cluster::POLL_INTERVAL;
+
+/// The tail is sealed at this size, which is several thousand typical records.
+const SEAL_BYTES: u64 = 4 << 20;
+/// The tail is sealed when its oldest update has this age.
+const SEAL_AGE: Duration = Duration::from_secs(10);
+/// During an import, a large merge waits until it has this many inputs.
+const MIN_INPUTS_DURING_IMPORT: usize = 48;
+const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
+
+impl Indexer {
+    pub(super) async fn schedule_tasks(self: Arc<Self>) {
+        let (seal_permit, purge_permit) =
+            (Arc::new(Semaphore::new(1)), Arc::new(Semaphore::new(1)));
+        let purge_interval = Duration::from_secs(self.config.purge_deadline_seconds) / 8;
+        let mut last_purge = Instant::now();
+        // The index of the oldest update in the tail, and when it was first seen there.
+        let mut oldest = (None, Instant::now());
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let (first_index, tail_bytes, is_sealing) = self.cluster.read_state(|state| {
+                (
+                    state.tail.front().map(|entry| entry.index),
+                    state.tail_bytes,
+                    state.has_task(&Task::Seal),
+                )
+            });
+            if oldest.0 != first_index {
+                oldest = (first_index, Instant::now());
+            }
+            let is_due =
+                tail_bytes >= SEAL_BYTES || oldest.1.elapsed() >= SEAL_AGE.min(purge_interval);
+            if first_index.is_some() && is_due && !is_sealing {
+                self.start_task("seal", &seal_permit, |indexer| async move {
+                    indexer.seal_tail().await
+                });
+            }
+            if last_purge.elapsed() >= purge_interval {
+                last_purge = Instant::now();
+                self.start_task("purge", &purge_permit, |indexer| async move {
+                    indexer.purge_servers().await.map(|()| true)
+                });
+            }
+            self.start_rebuilds_and_merges();
+        }
+    }
+
+    /// Tries the tasks in random order, so that clients seldom compete for the same one.
+    fn start_rebuilds_and_merges(self: &Arc<Self>) {
+        let catalog = self.snapshots.get_cached_catalog();
+        let mut lost = Vec::from_iter(catalog.runs.iter().filter(|run| self.is_segment_lost(run)));
+        let is_rebuilding = !lost.is_empty();
+        let mut plans = self.plan_merges(&catalog, 0);
+        self.cluster.read_state(|state| {
+            let is_busy = is_rebuilding || state.has_task(&Task::Import);
+            lost.retain(|run| !state.is_run_claimed(run.run.id));
+            plans.retain(|plan| {
+                let can_wait = plan.weight > MAX_SMALL_WEIGHT
+                    && plan.inputs.len() < MIN_INPUTS_DURING_IMPORT
+                    && !plan.is_purge;
+                !(is_busy && can_wait) && !plan.inputs.iter().any(|&run| state.is_run_claimed(run))
+            });
+        });
+        lost.shuffle(&mut rand::rng());
+        plans.shuffle(&mut rand::rng());
+        for run in lost {
+            let (id, permits) = (run.run.id, self.get_merge_permits(run.descriptor.pair_count));
+            self.start_task("rebuild", permits, move |indexer| async move {
+                indexer.rebuild_segment(id).await
+            });
+        }
+        for plan in plans {
+            let permits = self.get_merge_permits(plan.weight);
+            self.start_task(
+                "merge",
+                permits,
+                |indexer| async move { indexer.merge_runs(&plan).await },
+            );
+        }
+    }
+
+    /// Starts a task in the background if one of `permits` is free.
+    fn start_task<F: Future<Output = Result<bool>> + Send + 'static>(
+        self: &Arc<Self>,
+        name: &'static str,
+        permits: &Arc<Semaphore>,
+        create_task: impl FnOnce(Arc<Self>) -> F,
+    ) {
+        let Ok(permit) = permits.clone().try_acquire_owned() else { return };
+        let (task, started) = (create_task(self.clone()), Instant::now());
+        self.cluster.spawn_task(async move {
+            match task.await {
+                Ok(true) => tracing::info!(task = name, elapsed = ?started.elapsed(), "finished"),
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!(task = name, %error, "failed");
+                    sleep(FAILURE_BACKOFF).await;
+                }
+            }
+            drop(permit);
+        });
+    }
+}

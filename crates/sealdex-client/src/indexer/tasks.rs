@@ -1,0 +1,138 @@
+//! Seals, merges and rebuilds. Each returns `None` or `false` if another client has claimed it.
+
+use std::sync::Arc;
+
+use sealdex_protocol::RunId;
+use sealdex_protocol::command::{Command, Rejection, Task};
+use sealdex_scheme::keys::DocumentHash;
+
+use super::build::{LocatedRecords, count_pairs};
+use super::contents::Repacking;
+use super::policy::{self, MergePlan};
+use super::publish::{PendingPublication, Replaced};
+use super::{Indexer, get_purge_point};
+use crate::Result;
+use crate::cluster::{Session, run_blocking, run_concurrently};
+use crate::snapshot::{HashedRecord, LatestVersions, ManifestCache, load_updates};
+
+impl Indexer {
+    /// Builds runs from the updates that precede the seal's session.
+    pub async fn prepare_seal(&self) -> Result<Option<PendingPublication>> {
+        let Some(session) = self.cluster.claim_task(Task::Seal).await? else { return Ok(None) };
+        self.cluster.run_barrier().await?;
+        let entries = self.cluster.read_state(|state| {
+            Vec::from_iter(
+                state.tail.iter().take_while(|entry| entry.index < session.id.0).cloned(),
+            )
+        });
+        let updates = load_updates(&self.cluster, &entries).await?;
+        let (hashes, records) = run_blocking(usize::MAX, move || {
+            let mut versions = LatestVersions::default();
+            updates
+                .iter()
+                .for_each(|(index, update)| versions.apply_update(*index, update, |_| ()));
+            let mut versions = Vec::from_iter(versions.0);
+            versions.sort_unstable_by_key(|(hash, _)| *hash);
+            let hashes = versions.iter().map(|(hash, _)| *hash).collect();
+            let puts = versions
+                .into_iter()
+                .filter_map(|(hash, (_, record))| Some(HashedRecord { hash, record: record? }));
+            (hashes, puts.collect())
+        })
+        .await?;
+        self.prepare_new_versions(session, hashes, records).await.map(Some)
+    }
+
+    /// Builds runs from the ascending `records`, which replace the documents with `hashes`.
+    pub(super) async fn prepare_new_versions(
+        &self,
+        session: Session,
+        hashes: Vec<DocumentHash>,
+        records: Vec<HashedRecord>,
+    ) -> Result<PendingPublication> {
+        let catalog = self.load_latest_catalog().await?;
+        let (weight, records) = run_blocking(records.len() * 64, move || {
+            (policy::get_weight(records.len() as u64, count_pairs(&records)), records)
+        })
+        .await?;
+        let existing_weight = policy::sum_weights(&self.summarize_runs(&catalog, 0));
+        let depth = policy::choose_initial_depth(weight, existing_weight, self.count_servers());
+        let purged = get_purge_point(&catalog);
+        let runs = self.build_runs(session.id, records, depth, Repacking::Never, purged).await?;
+        let replaces = Replaced::Documents(Arc::new(hashes));
+        Ok(PendingPublication { session, runs, other_uploads: Vec::new(), replaces })
+    }
+
+    /// Builds runs from the documents of the plan's inputs that are not deleted.
+    pub async fn prepare_merge(&self, plan: &MergePlan) -> Result<Option<PendingPublication>> {
+        let task = Task::Merge(plan.inputs.clone());
+        let Some(session) = self.cluster.claim_task(task).await? else { return Ok(None) };
+        let catalog = self.load_latest_catalog().await?;
+        let reads = plan.inputs.iter().map(|&id| {
+            let run = catalog.get_run(id).ok_or(Rejection::SessionClosed(session.id));
+            async {
+                let run = run?.clone();
+                Ok((run.read_records(&self.cluster).await?, run))
+            }
+        });
+        let sources = run_concurrently(4, reads.collect()).await?;
+        let (inputs, live) = run_blocking(usize::MAX, move || {
+            let (mut inputs, mut live) = (Vec::new(), Vec::new());
+            for (records, run) in sources {
+                let manifest = records.iter().map(|(record, _)| record.hash).collect();
+                let kept =
+                    (0..).zip(records).filter(|(ordinal, _)| !run.deleted.contains(*ordinal));
+                live.extend(kept.map(|(_, (record, _))| record));
+                inputs.push((run, manifest));
+            }
+            live.sort_by_key(|record| record.hash);
+            assert!(
+                live.is_sorted_by(|left, right| left.hash < right.hash),
+                "a document is live in two runs"
+            );
+            (inputs, live)
+        })
+        .await?;
+        let repacking = if plan.is_purge { Repacking::Purge } else { Repacking::Sparse };
+        let purged = get_purge_point(&catalog);
+        let mut runs = self.build_runs(session.id, live, plan.depth, repacking, purged).await?;
+        let oldest = inputs.iter().map(|(run, _)| run.descriptor.purged).min().unwrap_or(purged);
+        for run in runs.iter_mut().filter(|run| run.descriptor.has_foreign_content) {
+            run.descriptor.purged = oldest;
+        }
+        let replaces = Replaced::Runs(inputs);
+        Ok(Some(PendingPublication { session, runs, other_uploads: Vec::new(), replaces }))
+    }
+
+    pub(super) async fn seal_tail(&self) -> Result<bool> {
+        self.publish_if_claimed(self.prepare_seal().await?).await
+    }
+
+    pub async fn merge_runs(&self, plan: &MergePlan) -> Result<bool> {
+        self.publish_if_claimed(self.prepare_merge(plan).await?).await
+    }
+
+    /// Builds a new segment for a run from its records. Its ordinals and deletion set stay valid.
+    pub async fn rebuild_segment(&self, id: RunId) -> Result<bool> {
+        let Some(session) = self.cluster.claim_task(Task::Rebuild(id)).await? else {
+            return Ok(false);
+        };
+        let catalog = self.load_latest_catalog().await?;
+        let Some(run) = catalog.get_run(id).filter(|run| self.is_segment_lost(run)) else {
+            return Ok(false);
+        };
+        let records = LocatedRecords(run.read_records(&self.cluster).await?);
+        let segment = self
+            .write_segment(session.id, run.run.shard, records, run.descriptor.pair_count)
+            .await?;
+        let command =
+            Command::ReplaceSegment { session: session.id, previous: run.run.segment.id, segment };
+        self.cluster.propose_command(command).await??;
+        Ok(true)
+    }
+
+    pub async fn publish_if_claimed(&self, pending: Option<PendingPublication>) -> Result<bool> {
+        let Some(pending) = pending else { return Ok(false) };
+        self.publish_runs(pending, &mut ManifestCache::default()).await.map(|()| true)
+    }
+}

@@ -1,0 +1,66 @@
+//! The threads and the memory that segment builds may use.
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+
+use crate::{Error, Result};
+
+/// Work up to this weight has its own threads and queue, so that it never waits for a large merge.
+pub(super) const MAX_SMALL_WEIGHT: u64 = 2_000_000;
+/// The total weight of the large segments that are in memory at once.
+const MAX_WEIGHT_IN_MEMORY: u32 = 128_000_000;
+
+pub(super) struct BuildWorkers {
+    small_pool: ThreadPool,
+    large_pool: ThreadPool,
+    memory: Semaphore,
+}
+
+impl BuildWorkers {
+    pub fn new() -> Result<Self> {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let create_pool = |thread_count: usize| {
+            ThreadPoolBuilder::new()
+                .num_threads(thread_count)
+                .thread_name(|_| "segment-build".into())
+                .start_handler(|_| lower_thread_priority())
+                .panic_handler(|_| tracing::error!("a segment build panicked"))
+                .build()
+                .map_err(|error| {
+                    Error::Unavailable(format!("failed to start build threads: {error}"))
+                })
+        };
+        Ok(Self {
+            small_pool: create_pool((core_count / 2).clamp(1, 4))?,
+            large_pool: create_pool((core_count * 3 / 4).clamp(1, 12))?,
+            memory: Semaphore::new(MAX_WEIGHT_IN_MEMORY as usize),
+        })
+    }
+
+    /// Waits until a segment of `weight` may be held in memory.
+    pub async fn reserve_memory(&self, weight: u64) -> Result<Option<SemaphorePermit<'_>>> {
+        if weight <= MAX_SMALL_WEIGHT {
+            return Ok(None);
+        }
+        Ok(Some(self.memory.acquire_many(weight.min(MAX_WEIGHT_IN_MEMORY.into()) as u32).await?))
+    }
+
+    pub async fn run_build<T: Send + 'static>(
+        &self,
+        weight: u64,
+        build: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        let pool = if weight <= MAX_SMALL_WEIGHT { &self.small_pool } else { &self.large_pool };
+        let (sender, receiver) = oneshot::channel();
+        pool.spawn(move || _ = sender.send(build()));
+        Ok(receiver.await?)
+    }
+}
+
+/// Lets searches preempt the calling thread. Only Linux has a priority for each thread.
+fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::setpriority_process(None, 10) {
+        tracing::debug!(%error, "failed to lower the priority of a build thread");
+    }
+}

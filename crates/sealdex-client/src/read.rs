@@ -1,0 +1,168 @@
+//! Reads documents and their contents.
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use sealdex_protocol::command::Task;
+use sealdex_scheme::keys::DocumentHash;
+
+use crate::cluster::{Cluster, Layouts, Session, retry_operation, run_concurrently};
+use crate::document::validate_id;
+use crate::record::{ContentLocation, Record};
+use crate::{BodyKind, Client, Error, Result};
+
+const CONTENT_CHUNK_BYTES: u64 = 8 << 20;
+
+/// One version of a stored document, without its content.
+#[derive(Clone)]
+pub struct StoredDocument {
+    /// The document's ID.
+    pub id: String,
+    /// The keywords that were given explicitly, normalized and without repeats.
+    pub keywords: Vec<String>,
+    /// The indexed words of the content that are not in `keywords`.
+    pub words: Vec<String>,
+    /// What kind of content it has.
+    pub kind: BodyKind,
+    /// The content's size in bytes.
+    pub content_length: u64,
+    pub(crate) record: Record,
+    layouts: Layouts,
+    /// Keeps the content readable if the document came from a scan.
+    _scan: Option<std::sync::Arc<Session>>,
+}
+
+impl StoredDocument {
+    fn decode(cluster: &Cluster, record: Record) -> Self {
+        let header = record.get_header();
+        let to_string = |bytes| String::from_utf8_lossy(bytes).into_owned();
+        let mut keywords: Vec<_> = header.iter_keywords().map(to_string).collect();
+        let (content_length, layouts) = match record.get_content() {
+            ContentLocation::Inline(bytes) => (bytes.len() as u64, Layouts::default()),
+            ContentLocation::Stored { extents, .. } => {
+                (extents.get_length(), cluster.get_layouts(extents.iter_objects()))
+            }
+        };
+        Self {
+            id: to_string(header.id),
+            words: keywords.split_off(header.explicit_count as usize),
+            keywords,
+            kind: record.get_kind(),
+            content_length,
+            layouts,
+            record,
+            _scan: None,
+        }
+    }
+}
+
+impl std::fmt::Debug for StoredDocument {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("StoredDocument").field("id", &self.id).finish_non_exhaustive()
+    }
+}
+
+impl Client {
+    /// Returns the current version of the document `id`.
+    pub async fn get_document(&self, id: &str) -> Result<Option<StoredDocument>> {
+        validate_id(id)?;
+        let hashes = [self.0.cluster.keys.hash_document_id(id.as_bytes())];
+        let (_, mut records) = retry_operation(|| self.read_records(&hashes)).await?;
+        Ok(records.pop().map(|record| StoredDocument::decode(&self.0.cluster, record)))
+    }
+
+    /// Streams the content of this version of `document`. The stream fails if the version is
+    /// replaced or deleted, and then purged, before the end.
+    pub fn read_content(&self, document: &StoredDocument) -> BoxStream<'static, Result<Bytes>> {
+        let start = (self.clone(), document.clone(), 0);
+        let chunks = stream::try_unfold(start, |(client, mut document, offset)| async move {
+            if offset >= document.content_length {
+                return Ok(None);
+            }
+            let chunk = client.read_chunk(&mut document, offset).await?;
+            let next_offset = offset + chunk.len() as u64;
+            Ok(Some((chunk, (client, document, next_offset))))
+        });
+        chunks.boxed()
+    }
+
+    /// Streams every document of one snapshot. The servers keep its contents until the stream and
+    /// its documents are dropped.
+    pub fn scan_documents(&self) -> BoxStream<'static, Result<StoredDocument>> {
+        let client = self.clone();
+        let open_scan = async move {
+            let cluster = client.0.cluster.clone();
+            let session = std::sync::Arc::new(cluster.open_session(Task::Scan).await?);
+            let snapshot = retry_operation(|| async {
+                cluster.run_barrier().await?;
+                client.0.snapshots.lock_snapshot().await
+            })
+            .await?;
+            let versions = snapshot.tail.versions.0.values();
+            let tail: Vec<_> = versions.filter_map(|(_, record)| record.clone().map(Ok)).collect();
+            let runs: Vec<_> =
+                snapshot.catalog.runs.iter().cloned().zip(snapshot.hidden.to_vec()).collect();
+            drop(snapshot);
+            let sealed = stream::iter(runs).then(move |(run, hidden)| {
+                let cluster = cluster.clone();
+                async move {
+                    let records = retry_operation(|| run.read_records(&cluster)).await?;
+                    let live =
+                        (0..).zip(records).filter(move |(ordinal, _)| !hidden.contains(*ordinal));
+                    Ok::<_, Error>(stream::iter(live.map(|(_, (hashed, _))| Ok(hashed.record))))
+                }
+            });
+            Ok(stream::iter(tail).chain(sealed.try_flatten()).map_ok(move |record| {
+                StoredDocument {
+                    _scan: Some(session.clone()),
+                    ..StoredDocument::decode(&client.0.cluster, record)
+                }
+            }))
+        };
+        open_scan.try_flatten_stream().boxed()
+    }
+
+    /// Returns the index of a new snapshot, and the records that `hashes` have in it.
+    pub(crate) async fn read_records(&self, hashes: &[DocumentHash]) -> Result<(u64, Vec<Record>)> {
+        let cluster = &self.0.cluster;
+        cluster.run_barrier().await?;
+        let snapshot = self.0.snapshots.lock_snapshot().await?;
+        let (index, catalog) = (snapshot.index, snapshot.catalog.clone());
+        let (mut records, mut sealed) = (Vec::new(), Vec::new());
+        for hash in hashes {
+            match snapshot.tail.versions.0.get(hash) {
+                Some((_, record)) => records.extend(record.clone()),
+                None => sealed.push(*hash),
+            }
+        }
+        drop(snapshot);
+        let live = catalog.find_live_documents(cluster, sealed).await?;
+        let reads = live.into_values().map(|(run, hit)| run.read_record(cluster, hit.location));
+        records.extend(run_concurrently(64, reads.collect()).await?);
+        Ok((index, records))
+    }
+
+    /// Reads from `offset`, and updates `document` if a merge has moved its content.
+    async fn read_chunk(&self, document: &mut StoredDocument, offset: u64) -> Result<Bytes> {
+        let mut remaining_attempts = 3;
+        loop {
+            let (content_id, extents) = match document.record.get_content() {
+                ContentLocation::Inline(bytes) => return Ok(bytes),
+                ContentLocation::Stored { content_id, extents } => (content_id, extents),
+            };
+            let chunk = extents.slice(offset, CONTENT_CHUNK_BYTES);
+            let result = self.0.cluster.read_extents_with(&chunk, &document.layouts).await;
+            remaining_attempts -= 1;
+            if result.is_ok() || remaining_attempts == 0 {
+                return result;
+            }
+            if let Some(current) = self.get_document(&document.id).await?
+                && let ContentLocation::Stored { content_id: current_id, .. } =
+                    current.record.get_content()
+                && current_id == content_id
+            {
+                *document = current;
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Searches. Concurrent searches run in batches that share a barrier and all messages.
+
+mod batch;
+mod paging;
+mod request;
+mod results;
+mod rounds;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use request::PreparedSearch;
+pub use request::SearchRequest;
+pub use results::{IdBatch, SearchResults};
+pub use rounds::TraceMessage;
+use sealdex_protocol::transport::Lane;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::timeout;
+
+use crate::cluster::{OPERATION_TIMEOUT, retry_operation};
+use crate::snapshot::Snapshots;
+use crate::{Client, Error, Result};
+
+const MAX_QUEUED_SEARCHES: usize = 4096;
+const MAX_BATCH_SEARCHES: usize = 256;
+const MAX_CONCURRENT_BATCHES: usize = 128;
+const MAX_CONCURRENT_LARGE_SEARCHES: usize = 32;
+/// A search whose estimated cost in nanoseconds is higher runs by itself, on its own connections.
+const MAX_BATCHED_COST: u64 = 500_000;
+/// A batch takes no more searches above this estimated cost in nanoseconds.
+const MAX_BATCH_COST: u64 = 4_000_000;
+/// A batch starts when the previous one ends, or after this long for each server in the cluster.
+/// That bounds the message rate of a gateway at any cluster size.
+const BATCH_INTERVAL_PER_SERVER: Duration = Duration::from_micros(100);
+
+pub(crate) struct Searcher {
+    queue: mpsc::Sender<QueuedSearch>,
+    large_search_permits: Arc<Semaphore>,
+}
+
+struct QueuedSearch {
+    search: PreparedSearch,
+    cost: u64,
+    reply: oneshot::Sender<Result<SearchResults>>,
+}
+
+impl Searcher {
+    pub fn start(snapshots: Arc<Snapshots>) -> Self {
+        let (queue, receiver) = mpsc::channel(MAX_QUEUED_SEARCHES);
+        snapshots.cluster.spawn_task(dispatch_batches(snapshots.clone(), receiver));
+        Self {
+            queue,
+            large_search_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_LARGE_SEARCHES)),
+        }
+    }
+}
+
+impl Client {
+    /// Finds exactly the documents that match `request` after every update that was acknowledged
+    /// before the call.
+    pub async fn search(&self, request: SearchRequest) -> Result<SearchResults> {
+        let (searcher, snapshots) = (&self.0.searcher, &self.0.snapshots);
+        let search = PreparedSearch::new(&self.0.cluster.keys, &request)?;
+        let cost = search.estimate_cost(&snapshots.get_cached_catalog());
+        if cost <= MAX_BATCHED_COST && !search.is_traced {
+            let (reply, receiver) = oneshot::channel();
+            let queued = searcher.queue.try_send(QueuedSearch { search, cost, reply });
+            queued.map_err(|_| {
+                Error::Overloaded(format!("{MAX_QUEUED_SEARCHES} searches are waiting"))
+            })?;
+            return receiver.await?;
+        }
+        let permit =
+            timeout(OPERATION_TIMEOUT, searcher.large_search_permits.clone().acquire_owned());
+        let permit = permit.await.map_err(|_| {
+            Error::Overloaded(format!("{MAX_CONCURRENT_LARGE_SEARCHES} large searches are running"))
+        })??;
+        let searches = [search];
+        let results =
+            retry_operation(|| Box::pin(batch::run_batch(snapshots, &searches, Lane::Large)));
+        Ok(results.await?.remove(0).hold_permit(permit))
+    }
+}
+
+async fn dispatch_batches(snapshots: Arc<Snapshots>, mut queue: mpsc::Receiver<QueuedSearch>) {
+    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BATCHES));
+    while let Ok(permit) = permits.clone().acquire_owned().await
+        && let Some(first) = queue.recv().await
+    {
+        let (mut searches, mut replies, mut cost) =
+            (vec![first.search], vec![first.reply], first.cost);
+        while searches.len() < MAX_BATCH_SEARCHES
+            && cost < MAX_BATCH_COST
+            && let Ok(next) = queue.try_recv()
+        {
+            searches.push(next.search);
+            replies.push(next.reply);
+            cost += next.cost;
+        }
+        let is_full = searches.len() == MAX_BATCH_SEARCHES || cost >= MAX_BATCH_COST;
+        let server_count = snapshots.cluster.get_membership().members.len() as u32;
+        let snapshots = snapshots.clone();
+        let batch = tokio::spawn(async move {
+            let run_batch = || batch::run_batch(&snapshots, &searches, Lane::Interactive);
+            match retry_operation(run_batch).await {
+                Ok(all) => {
+                    replies.into_iter().zip(all).for_each(|(reply, one)| _ = reply.send(Ok(one)))
+                }
+                Err(error) => {
+                    replies.into_iter().for_each(|reply| _ = reply.send(Err(error.clone())))
+                }
+            }
+            drop(permit);
+        });
+        if !is_full {
+            _ = timeout(BATCH_INTERVAL_PER_SERVER * server_count, batch).await;
+        }
+    }
+}

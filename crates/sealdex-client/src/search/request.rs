@@ -1,0 +1,79 @@
+//! Validates a search and turns it into a query.
+
+use sealdex_protocol::limits::{MAX_PAGE_IDS, MAX_SEARCH_KEYWORDS};
+use sealdex_scheme::keys::Keys;
+use sealdex_scheme::segment::Query;
+
+use super::paging::Page;
+use crate::document::validate_keywords;
+use crate::error::{Error, Result, check_limit};
+use crate::snapshot::CatalogView;
+
+/// A search. It needs at least one of `keywords` or one group in `any_of`.
+#[derive(Clone, Debug, Default)]
+pub struct SearchRequest {
+    /// A match has all of these.
+    pub keywords: Vec<String>,
+    /// A match has at least one keyword of each group.
+    pub any_of: Vec<Vec<String>>,
+    /// A match has none of these.
+    pub exclude: Vec<String>,
+    /// The size of a page. Without it, every ID is returned, in no particular order.
+    pub limit: Option<usize>,
+    /// Where the previous page ended.
+    pub cursor: Option<String>,
+    /// Whether to record what the servers receive, for [`SearchResults::trace`](crate::SearchResults).
+    pub trace: bool,
+}
+
+pub(super) struct PreparedSearch {
+    /// Normalized keywords, for the tail.
+    pub groups: Vec<Vec<String>>,
+    pub excluded: Vec<String>,
+    /// Their digests, for the segments.
+    pub query: Query,
+    pub page: Option<Page>,
+    pub is_traced: bool,
+}
+
+impl PreparedSearch {
+    pub fn new(keys: &Keys, request: &SearchRequest) -> Result<Self> {
+        let alternative_count: usize = request.any_of.iter().map(Vec::len).sum();
+        let keyword_count = request.keywords.len() + alternative_count + request.exclude.len();
+        check_limit("keywords", keyword_count, MAX_SEARCH_KEYWORDS)?;
+        check_limit("limit", request.limit.unwrap_or(0), MAX_PAGE_IDS)?;
+        let required = validate_keywords("keywords", &request.keywords)?;
+        let mut groups: Vec<_> = required.into_iter().map(|keyword| vec![keyword]).collect();
+        for group in &request.any_of {
+            if group.is_empty() {
+                return Err(Error::from_input("any_of", "must not contain an empty group"));
+            }
+            groups.push(validate_keywords("any_of", group)?);
+        }
+        if groups.is_empty() {
+            return Err(Error::from_input(
+                "keywords",
+                "must contain at least one keyword to match",
+            ));
+        }
+        let excluded = validate_keywords("exclude", &request.exclude)?;
+        let digest_all = |keywords: &Vec<String>| {
+            keywords.iter().map(|keyword| keys.digest_keyword(keyword.as_bytes())).collect()
+        };
+        let query = Query {
+            groups: groups.iter().map(digest_all).collect(),
+            excluded: digest_all(&excluded),
+        };
+        let page = Page::parse(keys, request.limit, request.cursor.as_deref())?;
+        Ok(Self { groups, excluded, query, page, is_traced: request.trace })
+    }
+
+    /// Estimates the search's CPU time in nanoseconds. Shards are random samples of the documents,
+    /// so the largest run stands for all.
+    pub fn estimate_cost(&self, catalog: &CatalogView) -> u64 {
+        let Some(largest) = catalog.runs.get(catalog.largest_run_index) else { return 0 };
+        let cost = largest.get_reader().map_or(0, |reader| reader.estimate_cost(&self.query));
+        cost.saturating_mul(catalog.stored_document_count)
+            / u64::from(largest.descriptor.document_count)
+    }
+}

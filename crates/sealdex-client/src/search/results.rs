@@ -1,0 +1,155 @@
+//! The results of a search, which are in memory or are streamed from the servers.
+
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use sealdex_protocol::transport::Lane;
+use sealdex_scheme::segment::Candidates;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::TraceMessage;
+use super::rounds::{Matches, Rounds};
+use crate::cluster::Cluster;
+use crate::snapshot::RunView;
+use crate::{Error, Result};
+
+/// Candidates in one request of a streamed search.
+const STREAM_CHUNK_CANDIDATES: usize = 8192;
+const MAX_CONCURRENT_CHUNKS: usize = 48;
+
+/// Some of the matching IDs.
+#[derive(Clone, Debug, Default)]
+pub struct IdBatch {
+    text: String,
+    /// The end offset of each ID in `text`.
+    ends: Vec<usize>,
+}
+
+impl IdBatch {
+    /// Iterates over the IDs.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &str> {
+        let mut start = 0;
+        self.ends.iter().map(move |&end| &self.text[std::mem::replace(&mut start, end)..end])
+    }
+
+    /// Returns the number of IDs.
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// Whether there are no IDs.
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    pub(super) fn from_matches(matches: Matches) -> Result<Self> {
+        let text = String::from_utf8(matches.id_bytes);
+        let text = text.map_err(|_| Error::Corrupt("a document ID is not UTF-8".into()))?;
+        Ok(Self { text, ends: matches.id_ends })
+    }
+}
+
+impl<'a> FromIterator<&'a str> for IdBatch {
+    fn from_iter<I: IntoIterator<Item = &'a str>>(ids: I) -> Self {
+        let mut batch = Self::default();
+        for id in ids {
+            batch.text.push_str(id);
+            batch.ends.push(batch.text.len());
+        }
+        batch
+    }
+}
+
+/// The matches of one snapshot.
+pub struct SearchResults {
+    pub(super) count: u64,
+    pub(super) cursor: Option<String>,
+    pub(super) trace: Vec<TraceMessage>,
+    pub(super) first_ids: Option<IdBatch>,
+    pub(super) remaining_ids: Option<BoxStream<'static, Result<IdBatch>>>,
+}
+
+impl SearchResults {
+    /// Returns the next IDs, or `None` after the last. After an error the IDs so far are not the
+    /// whole result, and every later call returns that error.
+    pub async fn next_ids(&mut self) -> Result<Option<IdBatch>> {
+        let (None, Some(stream)) = (&self.first_ids, &mut self.remaining_ids) else {
+            return Ok(self.first_ids.take());
+        };
+        let next = stream.try_next().await;
+        match &next {
+            Ok(Some(ids)) => self.count += ids.len() as u64,
+            Ok(None) => self.remaining_ids = None,
+            Err(error) => *stream = futures::stream::repeat(Err(error.clone())).boxed(),
+        }
+        next
+    }
+
+    /// Returns all remaining IDs.
+    pub async fn collect_ids(&mut self) -> Result<Vec<String>> {
+        let mut all = Vec::new();
+        while let Some(ids) = self.next_ids().await? {
+            all.extend(ids.iter().map(str::to_owned));
+        }
+        Ok(all)
+    }
+
+    /// Whether nothing remains to be fetched from the servers.
+    pub fn is_complete(&self) -> bool {
+        self.remaining_ids.is_none()
+    }
+
+    /// Returns the number of matches on all pages. It is final once [`Self::is_complete`].
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// Returns the cursor of the next page, if there is one.
+    pub fn cursor(&self) -> Option<&str> {
+        self.cursor.as_deref()
+    }
+
+    /// Returns the messages of a traced search, except those that stream its IDs.
+    pub fn trace(&self) -> &[TraceMessage] {
+        &self.trace
+    }
+
+    /// Keeps `permit` for as long as IDs are streamed.
+    pub(super) fn hold_permit(mut self, permit: OwnedSemaphorePermit) -> Self {
+        self.remaining_ids =
+            self.remaining_ids.map(|ids| ids.inspect(move |_| _ = &permit).boxed());
+        self
+    }
+}
+
+/// Fetches the IDs of `candidates` in chunks that rotate over the segments, as the caller reads.
+pub(super) fn stream_ids(
+    cluster: Arc<Cluster>,
+    candidates: impl IntoIterator<Item = (RunView, Candidates)>,
+) -> BoxStream<'static, Result<IdBatch>> {
+    let mut queue = std::collections::VecDeque::from_iter(candidates);
+    queue.retain(|(_, candidates)| !candidates.ordinals().is_empty());
+    let concurrency = cluster.get_membership().members.len().clamp(2, MAX_CONCURRENT_CHUNKS);
+    let chunks = std::iter::from_fn(move || {
+        let (run, mut rest) = queue.pop_front()?;
+        let chunk = rest.split_off(STREAM_CHUNK_CANDIDATES);
+        if !rest.ordinals().is_empty() {
+            queue.push_back((run.clone(), rest));
+        }
+        let task = AbortOnDropHandle::new(tokio::spawn(fetch_chunk(cluster.clone(), run, chunk)));
+        Some(async { task.await? })
+    });
+    futures::stream::iter(chunks).buffer_unordered(concurrency).boxed()
+}
+
+async fn fetch_chunk(cluster: Arc<Cluster>, run: RunView, chunk: Candidates) -> Result<IdBatch> {
+    let segments = [(&run, run.load_reader(&cluster).await?)];
+    let mut rounds = Rounds::new(&cluster, Lane::Large, false);
+    let candidates = rounds.filter_candidates(&segments, vec![vec![chunk]]).await?;
+    let mut matches = [Matches::default()];
+    rounds.probe_candidates(&segments, candidates, &[None], &mut matches).await?;
+    let [matches] = matches;
+    IdBatch::from_matches(matches)
+}

@@ -1,0 +1,93 @@
+//! The plaintext of an update in the log, and the document versions that a sequence of them leaves.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use sealdex_protocol::RunId;
+use sealdex_protocol::state::TailEntry;
+use sealdex_scheme::keys::{DocumentHash, Purpose};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::{Cluster, run_concurrently};
+use crate::record::Record;
+use crate::{Restriction, Result};
+
+/// The operations of one batch.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LoggedUpdate {
+    pub operations: Vec<LoggedOperation>,
+    /// The catalog version at which the writer looked for earlier versions, or 0 if it could not.
+    pub resolved_version: u64,
+    /// The index at which the writer checked its restriction, and that restriction.
+    pub guard: Option<(u64, Restriction)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct LoggedOperation {
+    /// The document's hash. Like `superseded`, it has a fixed size when encoded.
+    hash: [u8; 16],
+    /// The run and ordinal of the live version at `resolved_version`; all zeros if there was none.
+    /// With it, readers apply the update without a round trip.
+    superseded: (RunId, [u8; 4]),
+    /// `None` for a delete.
+    pub record: Option<Record>,
+}
+
+impl LoggedOperation {
+    pub fn new(hash: DocumentHash, record: Option<Record>) -> Self {
+        Self { hash: hash.0.to_le_bytes(), superseded: (RunId([0; 16]), [0; 4]), record }
+    }
+
+    pub fn get_hash(&self) -> DocumentHash {
+        DocumentHash(u128::from_le_bytes(self.hash))
+    }
+
+    pub fn get_superseded(&self) -> (RunId, u32) {
+        (self.superseded.0, u32::from_le_bytes(self.superseded.1))
+    }
+
+    pub fn set_superseded(&mut self, run: RunId, ordinal: u32) {
+        self.superseded = (run, ordinal.to_le_bytes());
+    }
+}
+
+/// Decrypts `entries` and returns each update with its index.
+pub(crate) async fn load_updates(
+    cluster: &Cluster,
+    entries: &[Arc<TailEntry>],
+) -> Result<Vec<(u64, LoggedUpdate)>> {
+    let loads = entries.iter().map(|entry| async {
+        tokio::task::coop::consume_budget().await;
+        Ok((entry.index, cluster.load_payload(Purpose::Update, &[], &entry.records).await?))
+    });
+    run_concurrently(32, loads.collect()).await
+}
+
+/// For each updated document, the index of its last update and its record unless it is deleted.
+#[derive(Default)]
+pub(crate) struct LatestVersions(pub HashMap<DocumentHash, (u64, Option<Record>)>);
+
+impl LatestVersions {
+    /// Applies `update` and calls `on_applied` for each operation that takes effect.
+    ///
+    /// An operation takes none if a concurrent put moved its document outside the writer's
+    /// restriction after the writer's check. The result is as if that put had come second.
+    pub fn apply_update(
+        &mut self,
+        index: u64,
+        update: &LoggedUpdate,
+        mut on_applied: impl FnMut(&LoggedOperation),
+    ) {
+        for operation in &update.operations {
+            if let Some((read_index, restriction)) = &update.guard
+                && let Some((written_index, Some(record))) = self.0.get(&operation.get_hash())
+                && written_index > read_index
+                && !restriction.allows_record(record)
+            {
+                continue;
+            }
+            self.0.insert(operation.get_hash(), (index, operation.record.clone()));
+            on_applied(operation);
+        }
+    }
+}

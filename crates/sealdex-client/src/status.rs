@@ -1,0 +1,202 @@
+//! The cluster's status, and changes to its servers.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use sealdex_protocol::command::{Command, MembershipCommand, Task};
+use sealdex_protocol::membership::{Member, MemberState};
+use sealdex_protocol::message::{Request, Response, ServerStatus};
+use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::transport::Lane;
+use sealdex_protocol::{ServerAddress, placement, process};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use crate::snapshot::CatalogView;
+use crate::{Client, Result};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The state of a cluster. Without a leader, it is the last state that this client saw.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterStatus {
+    /// The leader's server number, or `None` if no majority answers.
+    pub leader: Option<u16>,
+    /// The number of commands in the log so far.
+    pub log_index: u64,
+    /// Documents that a search can find.
+    pub document_count: u64,
+    /// Keyword-document pairs in segments, those of deleted documents included.
+    pub pair_count: u64,
+    /// Documents whose last update is not sealed yet.
+    pub tail_operations: usize,
+    /// Segments that each search reads.
+    pub segment_count: usize,
+    /// Bytes in one copy of every segment.
+    pub index_bytes: u64,
+    /// Objects that hold records and contents.
+    pub object_count: usize,
+    /// Their bytes before erasure coding.
+    pub object_bytes: u64,
+    /// How many of the reachable servers can still be destroyed without loss of data or majority.
+    pub tolerated_server_losses: usize,
+    /// Whether a server is being added or removed.
+    pub membership_change_pending: bool,
+    /// Merges that are due or running.
+    pub pending_merges: usize,
+    /// The kind of each task that is running in the cluster.
+    pub active_tasks: Vec<&'static str>,
+    /// What is waiting for repair.
+    pub repairs: PendingRepairs,
+    /// User and system time of this process.
+    pub gateway_cpu_seconds: f64,
+    /// Resident memory of this process.
+    pub gateway_memory_bytes: u64,
+    /// The members.
+    pub servers: Vec<ServerSummary>,
+}
+
+/// Files that have too few copies or are on the wrong servers.
+#[derive(Clone, Debug, Serialize)]
+pub struct PendingRepairs {
+    /// Segments to copy or rebuild.
+    pub segments: usize,
+    /// Objects to re-encode.
+    pub objects: usize,
+}
+
+/// One server. Its counters are 0 if it is not reachable.
+#[derive(Clone, Debug, Serialize)]
+pub struct ServerSummary {
+    /// The number in its certificate.
+    pub number: u16,
+    /// Changes when it rejoins with an empty, old or corrupt disk.
+    pub incarnation: u32,
+    /// `host:port`.
+    pub address: String,
+    /// Its part in a membership change.
+    pub state: MemberState,
+    /// Whether it answered just now, as this incarnation.
+    pub reachable: bool,
+    /// Segments of which it has a replica.
+    pub segment_count: usize,
+    /// Bytes in its files.
+    pub disk_bytes: u64,
+    /// User and system time of its process.
+    pub cpu_seconds: f64,
+    /// Bytes that it has returned to searches since it started.
+    pub search_reply_bytes: u64,
+}
+
+impl Client {
+    /// Returns the cluster's status, also when no majority of the servers answers.
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        let (cluster, snapshots) = (&self.0.cluster, &self.0.snapshots);
+        let has_leader = matches!(timeout(STATUS_TIMEOUT, cluster.run_barrier()).await, Ok(Ok(())));
+        _ = timeout(STATUS_TIMEOUT, snapshots.lock_snapshot()).await;
+        let snapshot = snapshots.lock_cached_snapshot().await;
+        let catalog = snapshot.catalog.clone();
+        let versions = &snapshot.tail.versions.0;
+        let tail_operations = versions.len();
+        let document_count = versions.values().filter(|(_, record)| record.is_some()).count()
+            + snapshot.hidden.iter().map(|hidden| hidden.count_zeroes(..)).sum::<usize>();
+        drop(snapshot);
+        let membership = cluster.get_membership();
+        let servers =
+            membership.members.iter().map(|member| self.describe_server(member, &catalog));
+        let servers = join_all(servers).await;
+        let pending_merges = self.0.indexer.plan_merges(&catalog, 0).len();
+        let state = cluster.read_state(ClusterState::clone);
+        let leader = cluster.get_leader_number().filter(|_| has_leader);
+        Ok(tokio::task::spawn_blocking(move || {
+            let (segments, objects) = placement::count_pending_repairs(&state);
+            ClusterStatus {
+                leader,
+                log_index: state.index,
+                document_count: document_count as u64,
+                pair_count: catalog.runs.iter().map(|run| run.descriptor.pair_count).sum(),
+                tail_operations,
+                segment_count: catalog.runs.len(),
+                index_bytes: catalog.runs.iter().map(|run| run.run.segment.length).sum(),
+                object_count: state.objects.count_objects(),
+                object_bytes: state.objects.iter_range(..).map(|(_, layout)| layout.length).sum(),
+                tolerated_server_losses: count_tolerated_losses(&state, &servers),
+                membership_change_pending: state.membership.is_changing(),
+                pending_merges,
+                active_tasks: state.sessions.values().map(|open| name_task(&open.task)).collect(),
+                repairs: PendingRepairs { segments, objects },
+                gateway_cpu_seconds: process::get_cpu_seconds(),
+                gateway_memory_bytes: process::get_memory_bytes(),
+                servers,
+            }
+        })
+        .await?)
+    }
+
+    /// Starts adding a server. [`ClusterStatus::membership_change_pending`] tells when it is done.
+    pub async fn add_server(&self, address: ServerAddress) -> Result<()> {
+        self.change_membership(MembershipCommand::AddServer(address)).await
+    }
+
+    /// Starts removing a server, which must keep running until the change is done.
+    pub async fn remove_server(&self, number: u16) -> Result<()> {
+        self.change_membership(MembershipCommand::RemoveServer(number)).await
+    }
+
+    async fn change_membership(&self, command: MembershipCommand) -> Result<()> {
+        self.0.cluster.propose_command(Command::Membership(command)).await??;
+        Ok(())
+    }
+
+    async fn describe_server(&self, member: &Member, catalog: &CatalogView) -> ServerSummary {
+        let connections = &self.0.cluster.connections;
+        let status = match connections
+            .call(&member.address, Lane::Large, &Request::GetStatus, STATUS_TIMEOUT)
+            .await
+        {
+            Ok(Response::Status(status)) => status,
+            _ => ServerStatus::default(),
+        };
+        let segments = catalog.runs.iter().map(|run| &run.run.segment);
+        ServerSummary {
+            number: member.id.number,
+            incarnation: member.id.incarnation,
+            address: member.address.address.clone(),
+            state: member.state,
+            reachable: status.server == Some(member.id),
+            segment_count: segments.filter(|segment| segment.replicas.contains(&member.id)).count(),
+            disk_bytes: status.disk_bytes,
+            cpu_seconds: status.cpu_seconds,
+            search_reply_bytes: status.search_reply_bytes,
+        }
+    }
+}
+
+fn count_tolerated_losses(state: &ClusterState, servers: &[ServerSummary]) -> usize {
+    let reachable = servers.iter().filter(|server| server.reachable).map(|server| server.number);
+    let reachable = foldhash::HashSet::from_iter(reachable);
+    let is_reachable = |member: &Member| reachable.contains(&member.id.number);
+    let voters = state.membership.members.iter().filter(|member| member.state.is_current());
+    let majority = voters.clone().count() / 2 + 1;
+    let spare_voters =
+        voters.filter(|member| is_reachable(member)).count().saturating_sub(majority);
+    let spare_holders = state.objects.iter_range(..).map(|(_, layout)| {
+        state
+            .membership
+            .count_holders(layout, is_reachable)
+            .saturating_sub(layout.data_fragments.into())
+    });
+    spare_holders.fold(spare_voters, usize::min)
+}
+
+fn name_task(task: &Task) -> &'static str {
+    match task {
+        Task::Seal => "seal",
+        Task::Merge(_) => "merge",
+        Task::Rebuild(_) => "rebuild",
+        Task::Import => "import",
+        Task::Upload => "upload",
+        Task::Scan => "scan",
+        Task::Repair => "repair",
+    }
+}

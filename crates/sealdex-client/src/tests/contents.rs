@@ -1,0 +1,66 @@
+//! Streaming, repacking and purging of contents.
+
+use bytes::Bytes;
+
+use super::*;
+
+fn create_file(id: &str, content: Content) -> Document {
+    let body =
+        Body::File { name: id.into(), media_type: "image/png".into(), words: Vec::new(), content };
+    Document { body, ..create_document(id, "file") }
+}
+
+fn create_bytes(length: usize) -> Bytes {
+    (0..length).map(|index| (index % 251 + index / 65_536) as u8).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn streamed_content_stays_readable_when_a_compaction_moves_it() {
+    let (_servers, client) = start_cluster(3).await;
+    let bytes = create_bytes(40 << 20);
+    let chunks = Vec::from_iter(bytes.chunks(1 << 20).map(|chunk| Ok(bytes.slice_ref(chunk))));
+    let content = client.upload_content(futures::stream::iter(chunks)).await.unwrap();
+    client.put_document(create_file("large", content)).await.unwrap();
+    let before_compaction = client.get_document("large").await.unwrap().unwrap();
+    client.compact().await.unwrap();
+    assert!(read_bytes(&client, &before_compaction).await == bytes);
+
+    client.delete_document("large").await.unwrap();
+    client.compact().await.unwrap();
+    assert_eq!(client.get_status().await.unwrap().object_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_content_leaves_the_objects_without_a_compaction() {
+    let servers = InProcessCluster::start(3).await;
+    let indexer = IndexerConfig { enabled: true, purge_deadline_seconds: 4 };
+    let client =
+        Client::connect(ClientConfig { indexer, ..create_config(&servers) }).await.unwrap();
+    let mut documents = create_corpus(100);
+    documents.push(create_file("kept", create_bytes(1000).into()));
+    documents.push(create_file("deleted", create_bytes(1 << 20).into()));
+    import_documents(&client, documents).await;
+    assert!(client.get_status().await.unwrap().object_bytes > 1 << 20);
+
+    client.delete_document("deleted").await.unwrap();
+    wait_until(async || client.get_status().await.unwrap().object_bytes < 100_000).await;
+    let kept = client.get_document("kept").await.unwrap().unwrap();
+    assert_eq!(read_bytes(&client, &kept).await, create_bytes(1000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scan_returns_one_snapshot_while_documents_are_deleted_and_merged() {
+    let (_servers, client) = start_cluster(3).await;
+    import_documents(&client, vec![create_file("sealed", create_bytes(50_000).into())]).await;
+    client.put_document(create_document("recent", "a")).await.unwrap();
+    let mut scan = client.scan_documents();
+    assert_eq!(scan.try_next().await.unwrap().unwrap().id, "recent");
+
+    client.delete_document("sealed").await.unwrap();
+    client.seal().await.unwrap();
+    client.0.indexer.merge_runs(&plan_full_merge(&client, 0).await).await.unwrap();
+    client.0.indexer.purge_servers().await.unwrap();
+    let sealed = scan.try_next().await.unwrap().unwrap();
+    assert_eq!(read_bytes(&client, &sealed).await, create_bytes(50_000));
+    assert!(scan.try_next().await.unwrap().is_none());
+}

@@ -1,0 +1,109 @@
+//! Tests of the client against in-process servers with real sockets and disks.
+
+mod contents;
+mod model;
+mod races;
+mod searches;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use sealdex_testkit::InProcessCluster;
+
+use crate::indexer::MergePlan;
+use crate::*;
+
+fn create_config(servers: &InProcessCluster) -> ClientConfig {
+    ClientConfig {
+        cluster_id: servers.cluster_id(),
+        seeds: servers.seeds(),
+        tls: servers.gateway_identity(),
+        master_key: MasterKey::from_bytes([1; 32]),
+        indexer: IndexerConfig { enabled: false, ..IndexerConfig::default() },
+    }
+}
+
+/// Connects a client that seals and merges only when the test tells it to.
+async fn connect_client(servers: &InProcessCluster) -> Client {
+    Client::connect(create_config(servers)).await.unwrap()
+}
+
+async fn start_cluster(server_count: usize) -> (InProcessCluster, Client) {
+    let servers = InProcessCluster::start(server_count).await;
+    let client = connect_client(&servers).await;
+    (servers, client)
+}
+
+fn split_words(text: &str) -> Vec<String> {
+    text.split_whitespace().map(str::to_owned).collect()
+}
+
+fn create_document(id: &str, keywords: &str) -> Document {
+    Document { id: id.into(), keywords: split_words(keywords), body: Body::Empty }
+}
+
+/// Returns documents `d0`, `d1`, ... with the keywords `all`, `half0` or `half1`, and so on.
+fn create_corpus(count: usize) -> Vec<Document> {
+    let create =
+        |n| create_document(&format!("d{n}"), &format!("all half{} third{}", n % 2, n % 3));
+    (0..count).map(create).collect()
+}
+
+fn create_search(keywords: &str) -> SearchRequest {
+    SearchRequest { keywords: split_words(keywords), ..SearchRequest::default() }
+}
+
+async fn import_documents(client: &Client, documents: Vec<Document>) {
+    finish_import(client.begin_import().await.unwrap(), documents).await;
+}
+
+async fn finish_import(mut importer: Importer, documents: Vec<Document>) {
+    let mut encoded = EncodedDocuments::default();
+    documents.into_iter().for_each(|document| encoded.push(document).unwrap());
+    importer.add_documents(encoded).await.unwrap();
+    importer.finish().await.unwrap();
+}
+
+/// Follows the cursors, and checks the counts, the page sizes and that no ID repeats.
+async fn collect_matches(client: &Client, mut request: SearchRequest) -> BTreeSet<String> {
+    let (mut ids, mut counts) = (Vec::new(), BTreeSet::new());
+    loop {
+        let mut results = client.search(request.clone()).await.unwrap();
+        let page = results.collect_ids().await.unwrap();
+        counts.insert(results.count());
+        request.cursor = results.cursor().map(str::to_owned);
+        assert!(request.cursor.is_none() || Some(page.len()) == request.limit);
+        ids.extend(page);
+        if request.cursor.is_none() {
+            let distinct = BTreeSet::from_iter(ids.clone());
+            assert_eq!(distinct.len(), ids.len());
+            assert_eq!(counts, [ids.len() as u64].into());
+            return distinct;
+        }
+    }
+}
+
+async fn search_ids(client: &Client, keywords: &str) -> Vec<String> {
+    Vec::from_iter(collect_matches(client, create_search(keywords)).await)
+}
+
+async fn read_bytes(client: &Client, document: &StoredDocument) -> Vec<u8> {
+    client.read_content(document).try_collect::<Vec<_>>().await.unwrap().concat()
+}
+
+/// Plans a merge of every run into runs at `depth`.
+async fn plan_full_merge(client: &Client, depth: u8) -> MergePlan {
+    let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
+    let inputs = catalog.runs.iter().map(|run| run.run.id).collect();
+    MergePlan { inputs, depth, weight: 0, is_purge: false }
+}
+
+async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), poll).await.expect("the condition never held");
+}

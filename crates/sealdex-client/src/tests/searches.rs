@@ -1,0 +1,43 @@
+//! Paging, streaming, input checks and the master key check.
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_results_stream_and_page_exactly() {
+    let (_servers, client) = start_cluster(5).await;
+    import_documents(&client, create_corpus(70_000)).await;
+    let deletes = (0..300).map(|n| Operation::Delete(format!("d{n}")));
+    client.apply_batch(deletes.collect(), None).await.unwrap();
+    let list_ids = |step| BTreeSet::from_iter((300..70_000).step_by(step).map(|n| format!("d{n}")));
+
+    assert!(!client.search(create_search("all")).await.unwrap().is_complete());
+    assert_eq!(collect_matches(&client, create_search("all")).await, list_ids(1));
+    let paged = SearchRequest { limit: Some(700), ..create_search("half0 third0") };
+    assert_eq!(collect_matches(&client, paged).await, list_ids(6));
+
+    let mut counted =
+        client.search(SearchRequest { limit: Some(0), ..create_search("all") }).await.unwrap();
+    assert_eq!((counted.count(), counted.collect_ids().await.unwrap().len()), (69_700, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invalid_input_names_its_field_and_changes_nothing() {
+    let (_servers, client) = start_cluster(1).await;
+    let batch = [create_document("valid", "a"), create_document("long", &"k".repeat(257))];
+    let error = client.apply_batch(batch.map(Operation::Put).into(), None).await.unwrap_err();
+    assert!(matches!(error, Error::TooLarge { limit: 256, actual: 257, .. }), "{error}");
+    assert!(search_ids(&client, "a").await.is_empty());
+
+    let foreign_cursor = SearchRequest { cursor: Some("0".repeat(48)), ..create_search("a") };
+    for (request, expected) in [(create_search(""), "keywords"), (foreign_cursor, "cursor")] {
+        let result = client.search(request).await;
+        assert!(matches!(result, Err(Error::InvalidInput { field, .. }) if field == expected));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wrong_master_key_is_an_error() {
+    let (servers, _client) = start_cluster(1).await;
+    let config = ClientConfig { master_key: MasterKey::generate(), ..create_config(&servers) };
+    assert!(matches!(Client::connect(config).await, Err(Error::WrongMasterKey)));
+}

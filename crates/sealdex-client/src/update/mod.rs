@@ -1,0 +1,149 @@
+//! Puts, deletes and batches.
+
+mod prepare;
+mod uploader;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use prepare::PreparedBatch;
+use sealdex_protocol::codec;
+use sealdex_protocol::command::{Command, Proposal, Update};
+use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
+use sealdex_scheme::envelope::pad_length;
+use sealdex_scheme::keys::Purpose;
+pub(crate) use uploader::{Uploaded, Uploader};
+
+use crate::cluster::{Payload, retry_operation};
+use crate::error::check_limit;
+use crate::record::ContentLocation;
+use crate::snapshot::{LoggedOperation, LoggedUpdate};
+use crate::{Client, Document, Operation, Restriction, Result};
+
+/// An update goes into an object if the leader would send more than this to all servers together.
+const MAX_REPLICATED_BYTES: usize = 160 << 10;
+/// After this long the writer leaves the lookup of earlier versions to the readers.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
+
+impl Client {
+    /// Adds `document` or replaces its whole earlier version, and returns once that is durable.
+    pub async fn put_document(&self, document: Document) -> Result<()> {
+        self.apply_batch(vec![Operation::Put(document)], None).await
+    }
+
+    /// Deletes the document `id` if it exists, and returns once that is durable.
+    pub async fn delete_document(&self, id: &str) -> Result<()> {
+        self.apply_batch(vec![Operation::Delete(id.to_owned())], None).await
+    }
+
+    /// Applies `operations` in order, all or nothing, and returns once they are durable. A retry
+    /// with the same `idempotency_key`, through any client, applies them once.
+    pub async fn apply_batch(
+        &self,
+        operations: Vec<Operation>,
+        idempotency_key: Option<&str>,
+    ) -> Result<()> {
+        self.apply_restricted_batch(operations, idempotency_key, &Restriction::default()).await
+    }
+
+    /// Like [`Client::apply_batch`], but fails with [`Error::Forbidden`](crate::Error) if the old or the new
+    /// version of a document is outside `restriction`.
+    pub async fn apply_restricted_batch(
+        &self,
+        operations: Vec<Operation>,
+        idempotency_key: Option<&str>,
+        restriction: &Restriction,
+    ) -> Result<()> {
+        if operations.is_empty() {
+            return Ok(());
+        }
+        let batch = PreparedBatch::encode(&self.0.cluster, operations, idempotency_key).await?;
+        restriction
+            .check_records(batch.operations.iter().flat_map(|operation| &operation.record))?;
+        retry_operation(|| self.commit_batch(&batch, restriction)).await
+    }
+
+    async fn commit_batch(&self, batch: &PreparedBatch, restriction: &Restriction) -> Result<()> {
+        let cluster = &self.0.cluster;
+        let hashes: Vec<_> = batch.operations.iter().map(LoggedOperation::get_hash).collect();
+        let mut read_index = None;
+        if !restriction.is_empty() {
+            let (index, records) = self.read_records(&hashes).await?;
+            restriction.check_records(&records)?;
+            read_index = Some(index);
+        }
+        let mut operations = batch.operations.clone();
+        let max_inline_bytes = MAX_REPLICATED_BYTES / cluster.get_membership().members.len().max(5);
+        let catalog = self.0.snapshots.get_cached_catalog();
+        let (contents, live) = tokio::join!(
+            self.upload_contents(&mut operations, max_inline_bytes),
+            tokio::time::timeout(LOOKUP_TIMEOUT, catalog.find_live_documents(cluster, hashes)),
+        );
+        let mut uploaded: Vec<Uploaded> = batch.streamed.iter().cloned().chain(contents?).collect();
+        let mut resolved_version = 0;
+        if let Ok(Ok(live)) = live {
+            resolved_version = catalog.source.version;
+            for operation in &mut operations {
+                if let Some((run, hit)) = live.get(&operation.get_hash()) {
+                    operation.set_superseded(run.run.id, hit.ordinal);
+                }
+            }
+        }
+
+        let guard = read_index.map(|index| (index, restriction.clone()));
+        let bytes =
+            Bytes::from(codec::encode(&LoggedUpdate { operations, resolved_version, guard }));
+        check_limit("the IDs and keywords of the batch", bytes.len(), MAX_BATCH_RECORD_BYTES)?;
+        let record_bytes = pad_length(bytes.len()) as u64;
+        let payload = if bytes.len() <= max_inline_bytes {
+            Payload::Inline(bytes)
+        } else {
+            let stored = self.0.uploader.upload_parts(vec![bytes]).await?;
+            uploaded.push(stored.clone());
+            Payload::Stored(stored.extents)
+        };
+        let uploads: Vec<_> = uploaded.iter().flat_map(|stored| stored.uploads.clone()).collect();
+        let objects = uploads.iter().map(|upload| upload.object);
+        let records = cluster.encrypt_envelope(Purpose::Update, &[], &payload, objects);
+        // For an inline payload, a second rounding of its length would reveal more than the first.
+        let record_bytes = record_bytes.max(records.ciphertext.len() as u64);
+        let update = Update { records, record_bytes, uploads, read_index };
+        let proposal = Proposal {
+            request_id: batch.request_id,
+            fingerprint: batch.fingerprint,
+            first_index: cluster.get_index(),
+            command: Arc::new(Command::Update(update)),
+        };
+        cluster.submit_proposal(proposal).await??;
+        Ok(())
+    }
+
+    /// Moves the contents into objects, unless the whole update fits in the log.
+    async fn upload_contents(
+        &self,
+        operations: &mut [LoggedOperation],
+        max_inline_bytes: usize,
+    ) -> Result<Option<Uploaded>> {
+        let records: Vec<_> =
+            operations.iter_mut().flat_map(|operation| &mut operation.record).collect();
+        if records.iter().map(|record| record.0.len()).sum::<usize>() <= max_inline_bytes {
+            return Ok(None);
+        }
+        let (contents, records): (Vec<_>, Vec<_>) = records
+            .into_iter()
+            .filter_map(|record| Some((record.get_oversized_content()?, record)))
+            .unzip();
+        if contents.is_empty() {
+            return Ok(None);
+        }
+        let uploaded = self.0.uploader.upload_parts(contents.clone()).await?;
+        let mut offset = 0;
+        for (record, content) in records.into_iter().zip(contents) {
+            let extents = uploaded.extents.slice(offset, content.len() as u64);
+            record.set_content(&ContentLocation::from_extents(extents));
+            offset += content.len() as u64;
+        }
+        Ok(Some(uploaded))
+    }
+}

@@ -1,0 +1,79 @@
+//! Checks every stored object and segment.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use sealdex_protocol::command::Task;
+use sealdex_protocol::message::{Request, Response};
+use sealdex_protocol::storage::message::{StorageRequest, StorageResponse};
+use sealdex_protocol::transport::Lane;
+use serde::Serialize;
+
+use crate::{Client, Result};
+
+const SERVER_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+
+/// The result of [`Client::verify`].
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct VerifyReport {
+    /// Fragments and segment replicas whose checksums the servers checked.
+    pub file_count: u64,
+    /// Their bytes.
+    pub byte_count: u64,
+    /// Objects that the client decoded and authenticated.
+    pub object_count: u64,
+    /// What is missing, corrupt or unreachable. Empty if all is intact.
+    pub problems: Vec<String>,
+}
+
+impl Client {
+    /// Makes every server check its files and start repairs, and authenticates every object.
+    pub async fn verify(&self) -> Result<VerifyReport> {
+        let cluster = &self.0.cluster;
+        let _scan = cluster.open_session(Task::Scan).await?;
+        cluster.run_barrier().await?;
+        let state = cluster.read_state(Clone::clone);
+        let mut report = VerifyReport::default();
+
+        let request = Request::Storage(StorageRequest::Verify);
+        let members = &state.membership.members;
+        let calls = members.iter().map(|member| {
+            cluster.connections.call(&member.address, Lane::Bulk, &request, SERVER_TIMEOUT)
+        });
+        for (member, response) in members.iter().zip(join_all(calls).await) {
+            let problems = match response {
+                Ok(Response::Storage(StorageResponse::Verified {
+                    file_count,
+                    byte_count,
+                    problems,
+                })) => {
+                    report.file_count += file_count;
+                    report.byte_count += byte_count;
+                    problems
+                }
+                Ok(_) => vec!["unexpected response".to_owned()],
+                Err(error) => vec![error.to_string()],
+            };
+            let number = member.id.number;
+            report
+                .problems
+                .extend(problems.iter().map(|problem| format!("server {number}: {problem}")));
+        }
+        for run in &state.catalog.runs {
+            if run.segment.replicas.iter().all(|&id| state.membership.get_member(id).is_none()) {
+                report.problems.push(format!("segment {} has no replica", run.segment.id));
+            }
+        }
+
+        let objects = Vec::from_iter(state.objects.iter_range(..).map(|(object, _)| object));
+        let mut reads = futures::stream::iter(objects)
+            .map(|object| async move { (object, cluster.read_whole_object(object).await.err()) })
+            .buffer_unordered(8);
+        while let Some((object, error)) = reads.next().await {
+            report.object_count += 1;
+            report.problems.extend(error.map(|error| format!("object {object}: {error}")));
+        }
+        Ok(report)
+    }
+}
