@@ -7,7 +7,9 @@
 use std::borrow::Cow;
 
 use icu_properties::CodePointMapData;
-use icu_properties::props::{GeneralCategory, GeneralCategoryGroup, LineBreak};
+use icu_properties::props::{
+    BinaryProperty, GeneralCategory, GeneralCategoryGroup, Ideographic, LineBreak,
+};
 use icu_segmenter::WordSegmenter;
 use indexmap::IndexSet;
 
@@ -149,11 +151,23 @@ impl<'text> WordSet<'text> {
         if let Some(level) = CONNECTOR_LEVELS.into_iter().find(|&level| token.contains(level)) {
             token.split(level).for_each(|part| self.insert_token(part));
         } else if !token.is_ascii() && token.contains(needs_segmentation) {
-            let segmenter = WordSegmenter::new_auto(Default::default());
-            let mut start = 0;
-            for end in segmenter.segment_str(token).skip(1) {
-                self.insert_word(Cow::Borrowed(&token[start..end]));
-                start = end;
+            self.insert_segments(token);
+        }
+    }
+
+    /// Inserts the words of `token`, which is written without spaces.
+    fn insert_segments(&mut self, token: &'text str) {
+        let segmenter = WordSegmenter::new_auto(Default::default());
+        let mut start = 0;
+        for end in segmenter.segment_str(token).skip(1) {
+            self.insert_word(Cow::Borrowed(&token[start..end]));
+            start = end;
+        }
+        // The dictionary sometimes cuts through a word, and most words have two ideographs.
+        for ((index, first), second) in token.char_indices().zip(token.chars().skip(1)) {
+            if [first, second].into_iter().all(Ideographic::for_char) {
+                let end = index + first.len_utf8() + second.len_utf8();
+                self.insert_word(Cow::Borrowed(&token[index..end]));
             }
         }
     }

@@ -88,7 +88,7 @@ impl GatewayClient {
     ///
     /// `partition` spreads work over the gateways. Each attempt calls `attach_body`, and
     /// `read_reply` if the status is a success. All attempts share one idempotency key.
-    pub(super) async fn send_request<T, F: Future<Output = reqwest::Result<T>>>(
+    pub async fn send_request<T, F: Future<Output = reqwest::Result<T>>>(
         &self,
         partition: usize,
         method: Method,

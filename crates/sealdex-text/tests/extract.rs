@@ -1,0 +1,156 @@
+//! Text extraction. LibreOffice wrote the `lease` fixtures, and ReportLab and qpdf the others.
+
+use std::io::{Cursor, Write};
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use sealdex_text::{ExtractOptions, Extraction, extract_file, extract_words};
+
+const LEASE_DOCX: &[u8] = include_bytes!("fixtures/lease.docx");
+const LEASE_PDF: &[u8] = include_bytes!("fixtures/lease.pdf");
+const LEASE_WORDS: &str =
+    "privileged pinecrest zoë o'brien confidential at&t rent deposit landlord tenant";
+
+fn extract_with_options(name: &str, bytes: &[u8], options: &ExtractOptions) -> Extraction {
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(bytes).unwrap();
+    extract_file(file.path(), name, options)
+}
+
+fn extract_bytes(name: &str, bytes: impl AsRef<[u8]>) -> Extraction {
+    extract_with_options(name, bytes.as_ref(), &ExtractOptions::default())
+}
+
+#[track_caller]
+fn assert_has_words(extraction: &Extraction, expected: &str) {
+    for word in expected.split(' ') {
+        assert!(extraction.words.iter().any(|actual| actual == word), "{word}: {extraction:?}");
+    }
+}
+
+#[track_caller]
+fn assert_warns(extraction: &Extraction, expected: &str) {
+    let warning = extraction.warning.as_deref().unwrap_or_default();
+    assert!(warning.contains(expected), "{expected:?} is not in {warning:?}");
+}
+
+fn build_email(attachments: &[(&str, &[u8])]) -> String {
+    let mut message = "From: =?utf-8?q?Ren=C3=A9e?= <renee@acme.example>\r\n\
+        Cc: Bob <bob@firm.example>\r\nSubject: =?utf-8?b?S8O8bmRpZ3VuZw==?=\r\n\
+        Content-Type: multipart/mixed; boundary=separator\r\n\r\n--separator\r\n\
+        Content-Type: text/html; charset=iso-8859-1\r\n\
+        Content-Transfer-Encoding: quoted-printable\r\n\r\n<p>Arbi=\r\ntration r=E9sum=E9</p>\r\n"
+        .to_owned();
+    for (name, bytes) in attachments {
+        message += &format!(
+            "--separator\r\nContent-Type: application/octet-stream; name={name}\r\n\
+             Content-Transfer-Encoding: base64\r\n\r\n{}\r\n",
+            BASE64_STANDARD.encode(bytes)
+        );
+    }
+    message + "--separator--\r\n"
+}
+
+#[test]
+fn every_encoding_gives_the_same_words() {
+    let text = "The naïve “œuvre” of O’Brien.\r\nSecond line";
+    let marked = format!("\u{feff}{text}");
+    let mut files = vec![text.into(), marked.clone().into_bytes()];
+    files.push(encoding_rs::WINDOWS_1252.encode(text).0.into_owned());
+    for text in [text, &marked] {
+        files.push(text.encode_utf16().flat_map(u16::to_le_bytes).collect());
+        files.push(text.encode_utf16().flat_map(u16::to_be_bytes).collect());
+    }
+    for bytes in files {
+        let extraction = extract_bytes("MEMO.TXT", &bytes);
+        assert_eq!((extraction.words, extraction.warning), (extract_words(text), None));
+    }
+}
+
+#[test]
+fn no_word_is_split_between_chunks() {
+    let extraction = extract_bytes("large.txt", "générale ".repeat(300_000) + "end");
+    assert_eq!(extraction.words, ["générale", "end"]);
+}
+
+#[test]
+fn html_markup_is_not_indexed() {
+    let html = "<!DOCTYPE html><title>Title</title><style>p { color: red }</style>\
+        <script>if (a<b) run('<p>code')</script><!-- comment --><p class=x>caf&eacute;&nbsp;\
+        <b>L</b>ease<td>one<td>two";
+    assert_eq!(
+        extract_bytes("page", html).words,
+        ["title", "café", "lease", "one", "two", "l", "ease"]
+    );
+}
+
+#[test]
+fn reads_docx_and_pdf_under_any_name() {
+    for (bytes, media_type) in [(LEASE_DOCX, "wordprocessingml"), (LEASE_PDF, "pdf")] {
+        let extraction = extract_bytes("misnamed.txt", bytes);
+        assert_has_words(&extraction, LEASE_WORDS);
+        assert!(extraction.media_type.contains(media_type));
+        assert_eq!(extraction.warning, None);
+    }
+    assert_has_words(&extract_bytes("lease.pdf", LEASE_PDF), "indemnification");
+}
+
+#[test]
+fn reports_pdf_pages_without_readable_text() {
+    let extraction = extract_bytes("a.pdf", include_bytes!("fixtures/blank-page.pdf"));
+    assert_has_words(&extraction, "cover letter");
+    assert_warns(&extraction, "1 of 2 pages have no text layer");
+    assert_warns(&extract_bytes("a.pdf", include_bytes!("fixtures/password.pdf")), "password");
+    let extraction = extract_bytes("a.pdf", include_bytes!("fixtures/print-restricted.pdf"));
+    assert_has_words(&extraction, "cover letter");
+}
+
+#[test]
+fn reads_email_past_a_damaged_attachment() {
+    for attachment in [LEASE_DOCX, LEASE_PDF] {
+        let email = build_email(&[("broken.pdf", b"%PDF-1.4"), ("lease", attachment)]);
+        let extraction = extract_bytes("mail.eml", email);
+        assert_has_words(&extraction, "renée bob@firm.example kündigung arbitration résumé");
+        assert_has_words(&extraction, LEASE_WORDS);
+        assert_warns(&extraction, "attachment \"broken.pdf\": damaged PDF");
+    }
+}
+
+#[test]
+fn reports_damaged_empty_and_binary_files() {
+    assert_warns(&extract_bytes("a.docx", &LEASE_DOCX[..3000]), "damaged DOCX");
+    assert_warns(&extract_bytes("a.pdf", &LEASE_PDF[..3000]), "damaged PDF");
+    assert_warns(&extract_bytes("a.txt", ""), "no text");
+    assert_warns(&extract_bytes("a.png", b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR"), "file type");
+}
+
+#[test]
+fn refuses_a_zip_bomb() {
+    let mut archive = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    archive.start_file("word/document.xml", zip::write::SimpleFileOptions::default()).unwrap();
+    let spaces = vec![b' '; 1 << 20];
+    (0..257).for_each(|_| archive.write_all(&spaces).unwrap());
+    assert_warns(&extract_bytes("a.docx", archive.finish().unwrap().get_ref()), "limit");
+}
+
+#[test]
+fn limits_nesting_and_word_count() {
+    let nested = "Subject: level\nContent-Type: message/rfc822\n\n".repeat(50) + "Subject: a\n\nb";
+    assert_warns(&extract_bytes("a.eml", nested), "nested");
+    let options = ExtractOptions { max_words: 2, ..ExtractOptions::default() };
+    assert_eq!(extract_with_options("a.txt", b"a b a", &options).warning, None);
+    assert_warns(&extract_with_options("a.txt", b"a b c", &options), "first 2 distinct words");
+}
+
+#[test]
+fn keeps_the_text_that_precedes_a_worker_timeout() {
+    let program = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/hanging-worker.sh");
+    let options = ExtractOptions {
+        worker_program: Some(program.into()),
+        timeout: Duration::from_secs(2),
+        ..ExtractOptions::default()
+    };
+    let extraction = extract_with_options("a.pdf", LEASE_PDF, &options);
+    assert_eq!(extraction.words, ["first", "page"]);
+    assert_warns(&extraction, "timeout");
+}

@@ -1,0 +1,56 @@
+//! The words that a text is indexed under.
+
+use rand::prelude::*;
+use sealdex_text::{MAX_WORD_BYTES, extract_words, normalize_keyword};
+
+#[test]
+fn words_are_found_as_people_type_them() {
+    for (text, typed_words) in [
+        ("(“Lease”), ‘rent’; «café»…end—dash", "LEASE rent café end dash"),
+        ("Cafe\u{301} STRASSE ﬁling", "café Straße filing"),
+        ("O’Brien-Smith’s lawyers’", "O'Brien O’Brien Smith smith's o'brien-smith lawyers"),
+        ("non\u{2011}compete/non-solicit", "non-compete non-solicit compete"),
+        ("<bob.lee@acme.com>", "bob.lee@acme.com acme.com lee"),
+        ("the U.S. and AT&T's $1,250.50, §12.3.", "U.S. u.s AT&T 1,250.50 12.3"),
+        ("Acme™ damages² in\u{ad}demnity _stressed_", "acme damages indemnity stressed"),
+        ("2018–2021 a,b", "2018-2021 2021 b"),
+        ("本合同适用法律。東京で契約した", "合同 法律 東京 契約"),
+        ("हिन्दी अनुबंध। Договор", "हिन्दी अनुबंध договор"),
+    ] {
+        let words = extract_words(text);
+        for typed_word in typed_words.split(' ') {
+            let keyword = normalize_keyword(typed_word).into_owned();
+            assert!(words.contains(&keyword), "{keyword} is not in {words:?}");
+        }
+    }
+}
+
+#[test]
+fn text_cannot_produce_a_label_that_access_rules_use() {
+    assert_eq!(extract_words("client:acme client：acme"), ["client", "acme"]);
+}
+
+#[test]
+fn oversized_words_are_skipped_but_their_parts_are_not() {
+    let longest = "a".repeat(MAX_WORD_BYTES);
+    assert_eq!(extract_words(&format!("{longest}b {longest}-c")), [&longest, "c"]);
+    assert_eq!(extract_words(&"a's".repeat(100_000)), ["a", "sa", "s"]);
+}
+
+#[test]
+fn words_are_normalized_distinct_and_independent_of_context() {
+    let alphabet: Vec<char> =
+        "asS1 '’-–./@,_:éßİς合ก™½\u{301}\u{345}\u{ad}\u{200c}".chars().collect();
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..20_000 {
+        let [left, right]: [String; 2] =
+            [(); 2].map(|()| (0..6).map(|_| alphabet.choose(&mut random).unwrap()).collect());
+        let mut expected = [extract_words(&left), extract_words(&right)].concat();
+        expected.sort();
+        expected.dedup();
+        let mut words = extract_words(&format!("{left} {right}"));
+        words.sort();
+        assert_eq!(words, expected, "{left:?} {right:?}");
+        assert!(words.iter().all(|word| !word.is_empty() && normalize_keyword(word) == *word));
+    }
+}
