@@ -1,1 +1,27 @@
-//! The Sealdex gateway crate.
+//! The Sealdex gateway: the client library behind an HTTP API, with API keys, an audit log,
+//! export, backup and the web page.
+//!
+//! A request passes through `server` (connections), `router` (admission, authentication, audit
+//! and metrics, driven by the table in `endpoint`) and one handler in `routes`.
+
+mod access;
+mod admission;
+mod audit;
+mod backup_format;
+mod config;
+mod context;
+mod endpoint;
+mod error;
+pub mod limits;
+mod line_blocks;
+mod metrics;
+mod request;
+mod response;
+mod router;
+mod routes;
+mod scan;
+mod server;
+
+pub use access::generate_api_key;
+pub use config::{GatewayConfig, GatewayError, HttpsConfig};
+pub use server::{Gateway, run_gateway};

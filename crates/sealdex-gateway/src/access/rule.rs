@@ -1,0 +1,61 @@
+//! The keyword rule that decides which documents an API key can access.
+
+use sealdex_client::{Restriction, SearchRequest};
+use sealdex_protocol::limits::MAX_KEYWORD_BYTES;
+use sealdex_text::normalize_keyword;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{ApiError, ErrorCode};
+use crate::limits::MAX_RULE_KEYWORDS;
+
+/// Permits the documents that match every keyword of `require` and none of `deny`. As in a
+/// search, the words of a document's content count as its keywords.
+#[derive(Debug, Default, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AccessRule {
+    pub require: Vec<String>,
+    pub deny: Vec<String>,
+}
+
+impl AccessRule {
+    pub fn new(require: &[String], deny: &[String]) -> Result<Self, ApiError> {
+        let count = require.len() + deny.len();
+        if count > MAX_RULE_KEYWORDS {
+            let message =
+                format!("require and deny have {count} keywords; the limit is {MAX_RULE_KEYWORDS}");
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
+        let require = normalize_keywords("require", require)?;
+        let deny = normalize_keywords("deny", deny)?;
+        if let Some(keyword) = require.iter().find(|keyword| deny.contains(keyword)) {
+            return Err(ApiError::invalid_input(format!(
+                "{keyword:?} is in both require and deny"
+            )));
+        }
+        Ok(Self { require, deny })
+    }
+
+    pub fn is_restricted(&self) -> bool {
+        !self.require.is_empty() || !self.deny.is_empty()
+    }
+
+    /// Adds the rule to the query, so that counts and pages cover permitted documents only.
+    pub fn restrict_search(&self, search: &mut SearchRequest) {
+        search.keywords.extend_from_slice(&self.require);
+        search.exclude.extend_from_slice(&self.deny);
+    }
+
+    /// Returns the form in which the client checks documents against the rule.
+    pub fn to_restriction(&self) -> Result<Restriction, ApiError> {
+        Ok(Restriction::new(&self.require, &self.deny)?)
+    }
+}
+
+fn normalize_keywords(field: &str, keywords: &[String]) -> Result<Vec<String>, ApiError> {
+    let normalized = keywords.iter().map(|keyword| normalize_keyword(keyword));
+    let checked = normalized.map(|keyword| match keyword.len() {
+        0 => Err(ApiError::invalid_input(format!("{field} has an empty keyword"))),
+        1..=MAX_KEYWORD_BYTES => Ok(keyword.into_owned()),
+        _ => Err(ApiError::too_large(&format!("a keyword in {field}"), MAX_KEYWORD_BYTES)),
+    });
+    checked.collect()
+}

@@ -1,0 +1,59 @@
+//! The configuration of a gateway, and the reasons why one fails to start.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use sealdex_client::ClientConfig;
+use sealdex_text::ExtractOptions;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::MIN_API_KEY_BYTES;
+
+/// Everything that a gateway needs to run.
+pub struct GatewayConfig {
+    /// How to reach and decrypt the cluster.
+    pub client: ClientConfig,
+    /// The `host:port` of the HTTP API. Any address but loopback requires `https`.
+    pub listen_address: String,
+    /// Holds the audit log and uploads in progress. Correctness does not depend on its contents.
+    pub data_directory: PathBuf,
+    /// The built-in API key, which has the name `admin` and the admin scope.
+    pub admin_api_key: String,
+    /// Serves HTTPS instead of HTTP.
+    pub https: Option<HttpsConfig>,
+    /// How text is extracted from uploaded files.
+    pub extract_options: ExtractOptions,
+}
+
+/// The TLS identity of the HTTP API.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HttpsConfig {
+    /// The certificate chain, leaf first.
+    pub certificate_pem: String,
+    /// The private key of the leaf certificate.
+    pub private_key_pem: String,
+}
+
+/// Why a gateway did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    /// `listen_address` cannot be resolved or bound.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(String, io::Error),
+    /// `listen_address` is reachable from other machines, and `https` is not set.
+    #[error("{0} is not a loopback address, so the gateway needs an HTTPS certificate and key")]
+    HttpsRequired(SocketAddr),
+    /// `https` does not hold a usable certificate and key.
+    #[error("invalid HTTPS certificate or private key: {0}")]
+    InvalidHttpsConfig(Box<dyn std::error::Error + Send + Sync>),
+    /// `admin_api_key` is short enough to guess.
+    #[error("admin_api_key must have at least {MIN_API_KEY_BYTES} bytes")]
+    AdminApiKeyTooShort,
+    /// `data_directory` is not writable.
+    #[error("cannot create the directory {0}: {1}")]
+    DataDirectory(PathBuf, io::Error),
+    /// The cluster refused the client, for example because of a wrong master key.
+    #[error(transparent)]
+    Client(#[from] sealdex_client::Error),
+}

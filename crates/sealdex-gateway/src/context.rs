@@ -1,0 +1,78 @@
+//! What handlers work with: the state of the gateway and the context of one request.
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use sealdex_client::Client;
+use sealdex_scheme::keys::MasterKey;
+use sealdex_text::ExtractOptions;
+use serde::Serialize;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::access::{ApiKey, KeyStore};
+use crate::admission::Admission;
+use crate::audit::AuditLog;
+use crate::config::{GatewayConfig, GatewayError};
+use crate::error::ApiError;
+use crate::metrics::Metrics;
+use crate::response::append_json;
+
+/// State that all requests of a gateway share.
+pub(crate) struct GatewayState {
+    pub client: Client,
+    pub key_store: KeyStore,
+    pub admission: Admission,
+    pub audit_log: Arc<AuditLog>,
+    pub metrics: Metrics,
+    /// Encrypts backups, which must not depend on the cluster ID.
+    pub master_key: MasterKey,
+    pub spool_directory: PathBuf,
+    pub extract_options: ExtractOptions,
+}
+
+impl GatewayState {
+    pub fn new(client: Client, config: &GatewayConfig) -> Result<Self, GatewayError> {
+        let spool_directory = config.data_directory.join("upload-spool");
+        let audit_directory = config.data_directory.join("audit");
+        // Removes the plaintext of uploads that a crash interrupted.
+        let _ = std::fs::remove_dir_all(&spool_directory);
+        for directory in [&spool_directory, &audit_directory] {
+            let created = DirBuilder::new().recursive(true).mode(0o700).create(directory);
+            created.map_err(|error| GatewayError::DataDirectory(directory.clone(), error))?;
+        }
+        Ok(Self {
+            key_store: KeyStore::new(client.clone(), config.admin_api_key.trim()),
+            client,
+            admission: Admission::new(),
+            audit_log: AuditLog::start(audit_directory),
+            metrics: Metrics::new(),
+            master_key: config.client.master_key.clone(),
+            spool_directory,
+            extract_options: config.extract_options.clone(),
+        })
+    }
+}
+
+/// An admitted and authenticated request.
+pub(crate) struct RequestContext {
+    pub state: Arc<GatewayState>,
+    pub api_key: Arc<ApiKey>,
+    /// The request's slot in its concurrency limit. A streamed response takes it over.
+    pub permit: Option<OwnedSemaphorePermit>,
+    /// JSON that says what the request acted on, or nothing.
+    pub audit_target: Vec<u8>,
+}
+
+impl RequestContext {
+    pub fn check_not_revoked(&self) -> Result<(), ApiError> {
+        self.state.key_store.check_not_revoked(&self.api_key)
+    }
+
+    pub fn set_audit_target(&mut self, target: &impl Serialize) {
+        self.audit_target.clear();
+        self.audit_target.reserve(128);
+        append_json(&mut self.audit_target, target);
+    }
+}

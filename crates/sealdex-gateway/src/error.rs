@@ -1,0 +1,139 @@
+//! API errors, and the one mapping from errors to HTTP statuses.
+
+use std::fmt::Display;
+
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::response::respond_with_json;
+
+/// The body of every error response.
+#[derive(Serialize, ToSchema)]
+pub(crate) struct ErrorResponse {
+    error: ApiError,
+}
+
+#[derive(Debug, Serialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub(crate) struct ApiError {
+    pub code: ErrorCode,
+    /// Names the cause, and for invalid input the field and the limit.
+    pub message: String,
+}
+
+/// After `unavailable` nothing was applied. After `outcome_unknown` an update may still apply.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum ErrorCode {
+    InvalidInput,
+    InvalidBackup,
+    Unauthorized,
+    Forbidden,
+    NotFound,
+    MethodNotAllowed,
+    RequestTimeout,
+    AlreadyExists,
+    IdempotencyKeyReused,
+    TooLarge,
+    Overloaded,
+    Internal,
+    WrongMasterKey,
+    Corrupt,
+    LogDiverged,
+    Unavailable,
+    OutcomeUnknown,
+}
+
+impl ErrorCode {
+    fn to_status(self) -> StatusCode {
+        match self {
+            Self::InvalidInput | Self::InvalidBackup => StatusCode::BAD_REQUEST,
+            Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::Forbidden => StatusCode::FORBIDDEN,
+            Self::NotFound => StatusCode::NOT_FOUND,
+            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
+            Self::AlreadyExists | Self::IdempotencyKeyReused => StatusCode::CONFLICT,
+            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Self::Internal | Self::WrongMasterKey | Self::Corrupt | Self::LogDiverged => {
+                StatusCode::INTERNAL_SERVER_ERROR
+            }
+            Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Self::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
+        }
+    }
+}
+
+impl ApiError {
+    pub fn new(code: ErrorCode, message: impl Display) -> Self {
+        Self { code, message: message.to_string() }
+    }
+
+    pub fn invalid_input(message: impl Display) -> Self {
+        Self::new(ErrorCode::InvalidInput, message)
+    }
+
+    pub fn too_large(field: &str, limit_bytes: impl Display) -> Self {
+        Self::new(ErrorCode::TooLarge, format!("{field} exceeds the limit of {limit_bytes} bytes"))
+    }
+
+    /// Says that a request failed after it had stored `document_count` documents. It then cannot
+    /// have a code that promises that nothing was applied.
+    pub fn with_applied_count(mut self, document_count: u64) -> Self {
+        if document_count == 0 {
+            return self;
+        }
+        if matches!(self.code, ErrorCode::Unavailable | ErrorCode::Overloaded) {
+            self.code = ErrorCode::OutcomeUnknown;
+        }
+        self.with_location(format_args!("after {document_count} documents were stored"))
+    }
+
+    /// Prefixes the message with the part of the input that it is about.
+    pub fn with_location(self, location: impl Display) -> Self {
+        Self::new(self.code, format!("{location}: {}", self.message))
+    }
+}
+
+impl From<sealdex_client::Error> for ApiError {
+    fn from(error: sealdex_client::Error) -> Self {
+        use sealdex_client::Error;
+        let code = match &error {
+            Error::InvalidInput { .. } => ErrorCode::InvalidInput,
+            Error::TooLarge { .. } => ErrorCode::TooLarge,
+            Error::Forbidden { .. } => ErrorCode::Forbidden,
+            Error::IdempotencyKeyReused => ErrorCode::IdempotencyKeyReused,
+            Error::Overloaded(..) => ErrorCode::Overloaded,
+            Error::Unavailable(..) => ErrorCode::Unavailable,
+            Error::OutcomeUnknown(..) => ErrorCode::OutcomeUnknown,
+            Error::WrongMasterKey => ErrorCode::WrongMasterKey,
+            Error::Corrupt(..) => ErrorCode::Corrupt,
+            Error::LogDiverged { .. } => ErrorCode::LogDiverged,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<tokio::task::JoinError> for ApiError {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::new(ErrorCode::Internal, error)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let code = self.code;
+        let mut response = respond_with_json(&ErrorResponse { error: self });
+        *response.status_mut() = code.to_status();
+        let (name, value) = match code {
+            ErrorCode::Unauthorized => (header::WWW_AUTHENTICATE, "Bearer"),
+            ErrorCode::Overloaded | ErrorCode::Unavailable => (header::RETRY_AFTER, "1"),
+            _ => return response,
+        };
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response
+    }
+}

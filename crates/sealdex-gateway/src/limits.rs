@@ -1,0 +1,45 @@
+//! Limits of one gateway. Limits of documents and queries are in [`sealdex_protocol::limits`].
+
+use std::time::Duration;
+
+/// Bytes of a put or batch body, or of an import line. The largest content fits in base64.
+pub const MAX_DOCUMENT_JSON_BYTES: usize = 1536 << 20;
+/// Bytes of any other JSON body.
+pub const MAX_REQUEST_JSON_BYTES: usize = 1 << 20;
+/// Bytes of a multipart form outside its file.
+pub const MAX_FORM_OVERHEAD_BYTES: usize = 64 << 20;
+/// Bytes of all request bodies that are in memory at once.
+pub const MAX_BUFFERED_BYTES: usize = 2048 << 20;
+/// Bytes of an `Idempotency-Key` header.
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
+
+/// Open HTTP connections. Further ones wait in the listen backlog.
+pub const MAX_CONNECTIONS: usize = 32_768;
+/// Searches, gets and status requests in progress.
+pub const MAX_CONCURRENT_READS: usize = 8192;
+/// Puts, deletes and batches in progress.
+pub const MAX_CONCURRENT_UPDATES: usize = 4096;
+/// Multipart uploads in progress. Each one spools its file to the data directory.
+pub const MAX_CONCURRENT_UPLOADS: usize = 64;
+/// Imports, exports, backups and restores in progress.
+pub const MAX_CONCURRENT_TRANSFERS: usize = 8;
+/// Other administrative requests in progress.
+pub const MAX_CONCURRENT_ADMINISTRATION: usize = 64;
+
+/// How long a connection may take to send a request head, including idle time before it.
+pub const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a client may send or read nothing in the middle of a body.
+pub const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a TLS handshake may take.
+pub const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Bytes that the built-in API key must have.
+pub const MIN_API_KEY_BYTES: usize = 16;
+/// API keys of a cluster.
+pub const MAX_API_KEYS: usize = 10_000;
+/// Bytes of an API key's name.
+pub const MAX_API_KEY_NAME_BYTES: usize = 128;
+/// Keywords in `require` and `deny` of one API key together.
+pub const MAX_RULE_KEYWORDS: usize = 32;
+/// Bytes of audit records that wait for the disk.
+pub const MAX_AUDIT_BUFFER_BYTES: usize = 64 << 20;

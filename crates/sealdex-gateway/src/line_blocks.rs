@@ -1,0 +1,123 @@
+//! Cuts a request body into blocks of whole lines, which can be parsed independently.
+
+use axum::body::Body;
+
+use crate::admission::{Admission, MemoryReservation};
+use crate::error::ApiError;
+use crate::request::{UTF8_BOM, read_chunk};
+
+pub(crate) struct LineBlockReader {
+    body: Body,
+    block_bytes: usize,
+    max_line_bytes: usize,
+    /// The start of the line that follows the last returned block.
+    partial_line: Vec<u8>,
+    next_line_number: u64,
+    has_ended: bool,
+}
+
+pub(crate) struct LineBlock {
+    bytes: Vec<u8>,
+    first_line_number: u64,
+    pub reservation: MemoryReservation,
+}
+
+impl LineBlockReader {
+    pub fn new(body: Body, block_bytes: usize, max_line_bytes: usize) -> Self {
+        let partial_line = Vec::new();
+        Self {
+            body,
+            block_bytes,
+            max_line_bytes,
+            partial_line,
+            next_line_number: 1,
+            has_ended: false,
+        }
+    }
+
+    /// Returns about `block_bytes` of lines, or more if one line is longer.
+    pub async fn read_block(
+        &mut self,
+        admission: &Admission,
+    ) -> Result<Option<LineBlock>, ApiError> {
+        let first_line_number = self.next_line_number;
+        let mut reservation = MemoryReservation::default();
+        let mut bytes = Vec::with_capacity(2 * self.block_bytes);
+        bytes.append(&mut self.partial_line);
+        let mut line_start = 0;
+        while !self.has_ended && (line_start == 0 || bytes.len() < self.block_bytes) {
+            let chunk = read_chunk(&mut self.body).await?;
+            self.has_ended = chunk.is_none();
+            let chunk = chunk.as_deref().unwrap_or(b"\n");
+            for offset in memchr::memchr_iter(b'\n', chunk) {
+                self.check_line_length(bytes.len() + offset - line_start)?;
+                line_start = bytes.len() + offset + 1;
+                self.next_line_number += 1;
+            }
+            self.check_line_length(bytes.len() + chunk.len() - line_start)?;
+            admission.reserve_memory(&mut reservation, bytes.len() + chunk.len())?;
+            bytes.extend_from_slice(chunk);
+        }
+        self.partial_line.extend(bytes.drain(line_start..));
+        Ok((!bytes.is_empty()).then_some(LineBlock { bytes, first_line_number, reservation }))
+    }
+
+    fn check_line_length(&self, length: usize) -> Result<(), ApiError> {
+        if length > self.max_line_bytes {
+            let error = ApiError::too_large("the line", self.max_line_bytes);
+            return Err(error.with_location(format_args!("line {}", self.next_line_number)));
+        }
+        Ok(())
+    }
+}
+
+impl LineBlock {
+    pub fn byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Iterates over the lines that are not blank, with their numbers in the body.
+    pub fn lines(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        let mut start = 0;
+        let lines = memchr::memchr_iter(b'\n', &self.bytes).map(move |end| {
+            let line = &self.bytes[std::mem::replace(&mut start, end + 1)..end];
+            line.strip_prefix(UTF8_BOM).unwrap_or(line).trim_ascii_end()
+        });
+        (self.first_line_number..).zip(lines).filter(|(_, line)| !line.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn read_lines(
+        input: &str,
+        chunk_bytes: usize,
+        block_bytes: usize,
+    ) -> Result<Vec<String>, ApiError> {
+        let chunks = input.as_bytes().chunks(chunk_bytes).map(|chunk| Ok(chunk.to_vec()));
+        let chunks: Vec<std::io::Result<_>> = chunks.collect();
+        let body = Body::from_stream(futures::stream::iter(chunks));
+        let (mut reader, admission) =
+            (LineBlockReader::new(body, block_bytes, 8), Admission::new());
+        let mut lines = Vec::new();
+        while let Some(block) = reader.read_block(&admission).await? {
+            let format_line =
+                |(number, line): (_, &[u8])| format!("{number}:{}", line.escape_ascii());
+            lines.extend(block.lines().map(format_line));
+        }
+        Ok(lines)
+    }
+
+    #[tokio::test]
+    async fn lines_and_errors_do_not_depend_on_chunk_or_block_boundaries() {
+        for (chunk_bytes, block_bytes) in (1..30).flat_map(|a| (1..30).map(move |b| (a, b))) {
+            let input = "\u{feff}a\r\n\r\n \t\n12345678\nbc\n\nlast";
+            let lines = read_lines(input, chunk_bytes, block_bytes).await.unwrap();
+            assert_eq!(lines, ["1:a", "4:12345678", "5:bc", "7:last"]);
+            let error = read_lines("a\n\n123456789\nb", chunk_bytes, block_bytes).await;
+            assert_eq!(error.unwrap_err().message, "line 3: the line exceeds the limit of 8 bytes");
+        }
+    }
+}

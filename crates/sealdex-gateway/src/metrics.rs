@@ -1,0 +1,65 @@
+//! Prometheus metrics: this gateway's requests, and the numbers of the cluster status.
+
+use std::time::Duration;
+
+use prometheus_client::encoding::EncodeLabelSet;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Registry, Unit};
+use sealdex_client::ClusterStatus;
+use serde_json::Value;
+
+pub(crate) const METRICS_MEDIA_TYPE: &str =
+    "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct RequestLabels {
+    operation: &'static str,
+    status: u16,
+}
+
+pub(crate) struct Metrics {
+    request_durations: Family<RequestLabels, Histogram>,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let create_histogram = || Histogram::new(exponential_buckets(0.000_25, 2.0, 18));
+        Self { request_durations: Family::new_with_constructor(create_histogram) }
+    }
+
+    pub fn record_request(&self, operation: &'static str, status: u16, duration: Duration) {
+        let labels = RequestLabels { operation, status };
+        self.request_durations.get_or_create(&labels).observe(duration.as_secs_f64());
+    }
+
+    /// Encodes all metrics. `status` is `None` if the cluster is unavailable.
+    pub fn encode_text(&self, status: Option<&ClusterStatus>) -> String {
+        let mut registry = Registry::with_prefix("sealdex");
+        let (help, durations) = ("Time until the response head", self.request_durations.clone());
+        registry.register_with_unit("request_duration", help, Unit::Seconds, durations);
+        let has_leader = status.is_some_and(|status| status.leader.is_some());
+        register_gauges(&mut registry, "has_leader", &has_leader.into());
+        if let Some(status) = status {
+            let reachable_count = status.servers.iter().filter(|server| server.reachable).count();
+            register_gauges(&mut registry, "server_count", &status.servers.len().into());
+            register_gauges(&mut registry, "reachable_server_count", &reachable_count.into());
+            register_gauges(&mut registry, "", &serde_json::json!(status));
+        }
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .expect("a String accepts every write");
+        text
+    }
+}
+
+/// Registers each number and Boolean in `value` under its path, joined with underscores.
+fn register_gauges(registry: &mut Registry, name: &str, value: &Value) {
+    if let Some(number) = value.as_f64().or(value.as_bool().map(f64::from)) {
+        registry.register(name, "From the cluster status", ConstGauge::new(number));
+    }
+    for (field, value) in value.as_object().into_iter().flatten() {
+        register_gauges(registry, format!("{name}_{field}").trim_start_matches('_'), value);
+    }
+}

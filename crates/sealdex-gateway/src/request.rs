@@ -1,0 +1,105 @@
+//! Reading path parameters and bodies, within the limits.
+
+use axum::RequestExt;
+use axum::body::{Body, HttpBody};
+use axum::extract::{Path, Request};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use serde::de::DeserializeOwned;
+
+use crate::admission::{Admission, MemoryReservation};
+use crate::error::{ApiError, ErrorCode};
+use crate::limits::{BODY_IDLE_TIMEOUT, MAX_REQUEST_JSON_BYTES};
+
+pub(crate) const UTF8_BOM: &[u8] = b"\xEF\xBB\xBF";
+/// Larger bodies are parsed on a blocking thread, so that they do not delay searches.
+const MAX_INLINE_PARSE_BYTES: usize = 64 << 10;
+/// serde quotes the offending value, which can be as large as the body.
+const MAX_PARSE_ERROR_BYTES: usize = 512;
+
+/// Returns the percent-decoded value of the route's only parameter.
+pub(crate) async fn read_path_parameter(request: &mut Request) -> Result<String, ApiError> {
+    match request.extract_parts().await {
+        Ok(Path(value)) => Ok(value),
+        Err(rejection) => Err(ApiError::invalid_input(rejection.body_text())),
+    }
+}
+
+/// Returns the next bytes of `body`, or `None` at its end. A truncated body is an error.
+pub(crate) async fn read_chunk(body: &mut Body) -> Result<Option<Bytes>, ApiError> {
+    if body.is_end_stream() {
+        return Ok(None);
+    }
+    match tokio::time::timeout(BODY_IDLE_TIMEOUT, body.frame()).await {
+        // A frame without data holds the trailers, which end a body.
+        Ok(Some(Ok(frame))) => Ok(frame.into_data().ok()),
+        Ok(None) => Ok(None),
+        Ok(Some(Err(error))) => {
+            Err(ApiError::invalid_input(format!("the request body is incomplete: {error}")))
+        }
+        Err(_) => Err(ApiError::new(
+            ErrorCode::RequestTimeout,
+            format!("no part of the request body arrived for {BODY_IDLE_TIMEOUT:?}"),
+        )),
+    }
+}
+
+/// Reads a JSON object of at most [`MAX_REQUEST_JSON_BYTES`].
+pub(crate) async fn read_json<T: DeserializeOwned + Send + 'static>(
+    admission: &Admission,
+    body: Body,
+) -> Result<T, ApiError> {
+    Ok(read_json_with_limit(admission, body, MAX_REQUEST_JSON_BYTES).await?.0)
+}
+
+/// Reads a JSON object of at most `limit_bytes`. Keep the reservation as long as the value.
+pub(crate) async fn read_json_with_limit<T: DeserializeOwned + Send + 'static>(
+    admission: &Admission,
+    mut body: Body,
+    limit_bytes: usize,
+) -> Result<(T, MemoryReservation), ApiError> {
+    let size_error = || ApiError::too_large("the request body", limit_bytes);
+    if body.size_hint().lower() > limit_bytes as u64 {
+        return Err(size_error());
+    }
+    let mut reservation = MemoryReservation::default();
+    let mut json = Vec::new();
+    while let Some(chunk) = read_chunk(&mut body).await? {
+        if json.len() + chunk.len() > limit_bytes {
+            return Err(size_error());
+        }
+        admission.reserve_memory(&mut reservation, json.len() + chunk.len())?;
+        json.extend_from_slice(&chunk);
+    }
+    let value = if json.len() <= MAX_INLINE_PARSE_BYTES {
+        parse_json_object(&json)?
+    } else {
+        admission.run_blocking(move || parse_json_object(&json)).await??
+    };
+    Ok((value, reservation))
+}
+
+/// Parses one JSON object, after an optional BOM. An error names the field and the position.
+pub(crate) fn parse_json_object<T: DeserializeOwned>(json: &[u8]) -> Result<T, ApiError> {
+    let json = std::str::from_utf8(json.strip_prefix(UTF8_BOM).unwrap_or(json));
+    let json = json.map_err(|error| {
+        ApiError::invalid_input(format!("JSON must be encoded as UTF-8: {error}"))
+    })?;
+    // serde would also accept an array as the fields of a struct.
+    if !json.trim_ascii_start().starts_with('{') {
+        return Err(ApiError::invalid_input("invalid JSON: expected an object, starting with `{`"));
+    }
+    serde_json::from_str(json).map_err(|error| {
+        let mut reason = error.to_string().replace(" at line 1 column ", " at column ");
+        // Tracking the path slows parsing down, so only invalid input is parsed again with it.
+        let mut deserializer = serde_json::Deserializer::from_str(json);
+        if error.is_data()
+            && let Err(error) = serde_path_to_error::deserialize::<_, T>(&mut deserializer)
+            && error.path().iter().next().is_some()
+        {
+            reason = format!("{}: {reason}", error.path());
+        }
+        reason.truncate(reason.floor_char_boundary(MAX_PARSE_ERROR_BYTES));
+        ApiError::invalid_input(format!("invalid JSON: {reason}"))
+    })
+}

@@ -1,0 +1,144 @@
+//! JSON responses, and streamed responses that cannot end cleanly after a failure.
+
+use std::io;
+
+use axum::body::Body;
+use axum::http::{HeaderValue, header};
+use axum::response::Response;
+use bytes::Bytes;
+use futures::StreamExt;
+use serde::Serialize;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::error::{ApiError, ErrorCode};
+use crate::limits::BODY_IDLE_TIMEOUT;
+
+pub(crate) const JSON_MEDIA_TYPE: &str = "application/json";
+/// A streamed body is sent in chunks of about this size. A smaller body is sent whole.
+const CHUNK_BYTES: usize = 256 << 10;
+const MAX_QUEUED_CHUNKS: usize = 2;
+
+pub(crate) fn append_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
+    serde_json::to_writer(output, value).expect("API types serialize to JSON");
+}
+
+pub(crate) fn respond_with_json(value: &impl Serialize) -> Response {
+    let mut json = Vec::with_capacity(128);
+    append_json(&mut json, value);
+    respond_with_body(JSON_MEDIA_TYPE, json)
+}
+
+pub(crate) fn respond_with_body(media_type: &'static str, body: impl Into<Body>) -> Response {
+    let mut response = Response::new(body.into());
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(media_type));
+    response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response
+}
+
+enum BodyEvent {
+    Chunk(Bytes),
+    LastChunk(Bytes),
+    Failure(ApiError),
+}
+
+/// The producing end of a streamed body.
+pub(crate) struct BodyWriter {
+    /// Bytes that are not yet sent. Append to it, then call [`Self::flush_if_full`].
+    pub buffer: Vec<u8>,
+    events: mpsc::Sender<BodyEvent>,
+}
+
+impl BodyWriter {
+    /// Sends the buffer once it holds a chunk, and waits if the HTTP client is behind.
+    pub async fn flush_if_full(&mut self) -> Result<(), ApiError> {
+        if self.buffer.len() < CHUNK_BYTES {
+            return Ok(());
+        }
+        let chunk = std::mem::replace(&mut self.buffer, Vec::with_capacity(2 * CHUNK_BYTES));
+        let sent = self.events.send_timeout(BodyEvent::Chunk(chunk.into()), BODY_IDLE_TIMEOUT);
+        sent.await.map_err(|_| {
+            ApiError::new(ErrorCode::RequestTimeout, "the client stopped reading the response")
+        })?;
+        // A producer that never has to wait would otherwise keep its thread from other requests.
+        tokio::task::yield_now().await;
+        Ok(())
+    }
+}
+
+/// Builds a body from what `produce` writes, holding `permit` until it is done.
+///
+/// A failure before the first chunk is returned, so it gets its own status. A later failure
+/// aborts the connection without the terminating chunk of HTTP. Producers of JSON also flush only
+/// inside an unclosed object, so the bytes that arrived are not valid by themselves.
+pub(crate) async fn stream_body<F>(
+    permit: Option<OwnedSemaphorePermit>,
+    produce: impl FnOnce(BodyWriter) -> F,
+) -> Result<Body, ApiError>
+where
+    F: Future<Output = Result<BodyWriter, ApiError>> + Send + 'static,
+{
+    let (sender, mut events) = mpsc::channel(MAX_QUEUED_CHUNKS);
+    let production = produce(BodyWriter { buffer: Vec::new(), events: sender.clone() });
+    let producer = AbortOnDropHandle::new(tokio::spawn(async move {
+        let last_event = match production.await {
+            Ok(writer) => BodyEvent::LastChunk(writer.buffer.into()),
+            Err(error) => BodyEvent::Failure(error),
+        };
+        drop(permit);
+        let _ = sender.send(last_event).await;
+    }));
+    let first_chunk = match receive_event(&mut events).await {
+        BodyEvent::Chunk(chunk) => chunk,
+        BodyEvent::LastChunk(chunk) => return Ok(chunk.into()),
+        BodyEvent::Failure(error) => return Err(error),
+    };
+    let later_chunks = futures::stream::unfold(Some((events, producer)), async |state| {
+        let (mut events, producer) = state?;
+        Some(match receive_event(&mut events).await {
+            BodyEvent::Chunk(chunk) => (Ok(chunk), Some((events, producer))),
+            BodyEvent::LastChunk(chunk) => (Ok(chunk), None),
+            BodyEvent::Failure(error) => {
+                tracing::warn!(%error, "aborting a streamed response");
+                (Err(io::Error::other(error)), None)
+            }
+        })
+    });
+    Ok(Body::from_stream(futures::stream::iter([Ok(first_chunk)]).chain(later_chunks)))
+}
+
+async fn receive_event(events: &mut mpsc::Receiver<BodyEvent>) -> BodyEvent {
+    events.recv().await.unwrap_or_else(|| {
+        BodyEvent::Failure(ApiError::new(ErrorCode::Internal, "the response task panicked"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use http_body_util::BodyExt;
+
+    use super::*;
+
+    async fn stream_then_finish(
+        byte_count: usize,
+        finish: fn(BodyWriter) -> Result<BodyWriter, ApiError>,
+    ) -> Result<Body, ApiError> {
+        let produce = async move |mut writer: BodyWriter| {
+            writer.buffer.resize(byte_count, 1);
+            writer.flush_if_full().await?;
+            finish(writer)
+        };
+        stream_body(None, produce).await
+    }
+
+    #[tokio::test]
+    async fn only_a_successful_producer_ends_the_body_cleanly() {
+        let fail = |_| Err(ApiError::new(ErrorCode::Unavailable, "no quorum"));
+        let body = stream_then_finish(CHUNK_BYTES, Ok).await.unwrap();
+        assert_eq!(body.collect().await.unwrap().to_bytes().len(), CHUNK_BYTES);
+        assert_eq!(stream_then_finish(10, fail).await.unwrap_err().code, ErrorCode::Unavailable);
+        assert!(stream_then_finish(CHUNK_BYTES, fail).await.unwrap().collect().await.is_err());
+        let body = stream_then_finish(CHUNK_BYTES, |_| panic!("planted")).await.unwrap();
+        assert!(body.collect().await.is_err());
+    }
+}

@@ -1,0 +1,100 @@
+//! Reading one document and its content.
+
+use axum::extract::Request;
+use axum::http::{HeaderValue, header};
+use futures::TryStreamExt;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use sealdex_client::{BodyKind, StoredDocument};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::context::RequestContext;
+use crate::endpoint::HandlerResult;
+use crate::error::{ApiError, ErrorCode};
+use crate::request::read_path_parameter;
+use crate::response::{BodyWriter, respond_with_body, respond_with_json, stream_body};
+
+const FILE_NAME_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
+
+#[derive(Serialize, ToSchema)]
+struct DocumentResponse {
+    id: String,
+    /// The keywords that were given, without the words of the content.
+    keywords: Vec<String>,
+    /// `empty`, `text` or `file`.
+    kind: &'static str,
+    content_length: u64,
+    /// The number of distinct words that were indexed from the content.
+    word_count: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    file_name: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    media_type: Option<String>,
+}
+
+/// Get a document's keywords and metadata
+#[utoipa::path(get, path = "/v1/documents/{id}", params(("id" = String, Path)),
+    responses((status = 200, description = "The document", body = DocumentResponse)))]
+pub(crate) async fn get_document(context: &mut RequestContext, request: Request) -> HandlerResult {
+    let document = find_permitted_document(context, request).await?;
+    let (kind, file_name, media_type) = match document.kind {
+        BodyKind::Empty => ("empty", None, None),
+        BodyKind::Text => ("text", None, None),
+        BodyKind::File { name, media_type } => ("file", Some(name), Some(media_type)),
+    };
+    Ok(respond_with_json(&DocumentResponse {
+        id: document.id,
+        keywords: document.keywords,
+        kind,
+        content_length: document.content_length,
+        word_count: document.words.len(),
+        file_name,
+        media_type,
+    }))
+}
+
+/// Get a document's stored bytes
+#[utoipa::path(get, path = "/v1/documents/{id}/content", params(("id" = String, Path)),
+    responses((status = 200, description = "The text or the file", content_type = "*/*")))]
+pub(crate) async fn get_content(context: &mut RequestContext, request: Request) -> HandlerResult {
+    let document = find_permitted_document(context, request).await?;
+    let mut content = context.state.client.read_content(&document);
+    let produce = async move |mut writer: BodyWriter| {
+        while let Some(chunk) = content.try_next().await? {
+            // Flushing first holds the last bytes back until the stream has ended without error.
+            writer.flush_if_full().await?;
+            writer.buffer.extend_from_slice(&chunk);
+        }
+        Ok(writer)
+    };
+    let body = stream_body(context.permit.take(), produce).await?;
+
+    let mut response = respond_with_body("text/plain; charset=utf-8", body);
+    let headers = response.headers_mut();
+    headers.insert(header::CONTENT_LENGTH, document.content_length.into());
+    // An uploaded HTML file must never run with the origin of the web page.
+    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static("sandbox"));
+    if let BodyKind::File { name, media_type } = document.kind {
+        let binary = HeaderValue::from_static("application/octet-stream");
+        headers.insert(header::CONTENT_TYPE, media_type.try_into().unwrap_or(binary));
+        let name = utf8_percent_encode(&name, FILE_NAME_ESCAPES);
+        let disposition = format!("attachment; filename*=UTF-8''{name}").try_into();
+        headers.insert(header::CONTENT_DISPOSITION, disposition.expect("the name is escaped"));
+    }
+    Ok(response)
+}
+
+/// A document outside the API key's rule gets the same error as an absent one.
+async fn find_permitted_document(
+    context: &mut RequestContext,
+    mut request: Request,
+) -> Result<StoredDocument, ApiError> {
+    let id = read_path_parameter(&mut request).await?;
+    context.set_audit_target(&id);
+    let restriction = context.api_key.rule.to_restriction()?;
+    let document = context.state.client.get_document(&id).await?;
+    document
+        .filter(|document| restriction.allows_document(document))
+        .ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("no document has the ID {id:?}")))
+}

@@ -1,0 +1,13 @@
+//! Request handlers, each with its request and response types and its OpenAPI description.
+
+pub(crate) mod api_keys;
+pub(crate) mod backup;
+pub(crate) mod cluster;
+pub(crate) mod documents;
+pub(crate) mod export;
+pub(crate) mod import;
+pub(crate) mod openapi;
+pub(crate) mod search;
+pub(crate) mod updates;
+mod upload;
+pub(crate) mod web;

@@ -1,0 +1,81 @@
+//! `GET /openapi.json`, generated from the handlers' annotations and types.
+
+use axum::response::Response;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+
+use super::{api_keys, backup, cluster, documents, export, import, search, updates};
+use crate::error::ErrorResponse;
+use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Sealdex", description = "Exact multi-keyword search over encrypted documents."),
+    paths(
+        search::search_documents,
+        documents::get_document,
+        documents::get_content,
+        updates::put_document,
+        updates::delete_document,
+        updates::apply_batch,
+        import::import_documents,
+        export::export_documents,
+        backup::create_backup,
+        backup::restore_backup,
+        api_keys::list_api_keys,
+        api_keys::create_api_key,
+        api_keys::revoke_api_key,
+        cluster::get_health,
+        cluster::get_status,
+        cluster::get_metrics,
+        cluster::compact_cluster,
+        cluster::verify_cluster,
+        cluster::add_node,
+        cluster::remove_node,
+    ),
+    components(schemas(ErrorResponse)),
+    security(("api_key" = []))
+)]
+struct ApiDescription;
+
+pub(crate) async fn get_openapi() -> Response {
+    let mut description = ApiDescription::openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("api_key", bearer);
+    let error_response = ResponseBuilder::new()
+        .description("An error")
+        .content(JSON_MEDIA_TYPE, Content::new(Some(Ref::from_schema_name("ErrorResponse"))))
+        .build();
+    for path in description.paths.paths.values_mut() {
+        let operations = [&mut path.get, &mut path.put, &mut path.post, &mut path.delete];
+        for operation in operations.into_iter().flatten() {
+            operation.responses.responses.insert("default".into(), error_response.clone().into());
+        }
+    }
+    respond_with_json(&description)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::routing::MethodFilter;
+
+    use super::*;
+    use crate::endpoint::ENDPOINTS;
+
+    #[test]
+    fn every_endpoint_is_described() {
+        let description = ApiDescription::openapi();
+        for endpoint in ENDPOINTS {
+            let path = &description.paths.paths[endpoint.path];
+            let operation = match endpoint.method {
+                MethodFilter::GET => &path.get,
+                MethodFilter::PUT => &path.put,
+                MethodFilter::POST => &path.post,
+                _ => &path.delete,
+            };
+            let operation_id = operation.as_ref().and_then(|found| found.operation_id.as_deref());
+            assert_eq!(operation_id, Some(endpoint.operation));
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Multipart uploads: spool the file to disk, extract its words, and store its bytes.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use axum::body::HttpBody;
+use axum::http::{HeaderMap, header};
+use multer::{Field, Multipart};
+use sealdex_client::Body;
+use sealdex_protocol::limits::MAX_CONTENT_BYTES;
+use tempfile::NamedTempFile;
+use tokio::io::{AsyncWriteExt, BufWriter};
+use tokio_util::io::ReaderStream;
+use utoipa::ToSchema;
+
+use crate::admission::RequestClass;
+use crate::context::GatewayState;
+use crate::error::{ApiError, ErrorCode};
+use crate::limits::MAX_FORM_OVERHEAD_BYTES;
+use crate::request::read_chunk;
+
+const SPOOL_BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(ToSchema)]
+pub(super) struct UploadForm {
+    /// Stored as the content; the words of its text are indexed.
+    #[schema(value_type = String, format = Binary)]
+    file: SpooledFile,
+    /// One field for each keyword.
+    #[schema(rename = "keyword", required = false)]
+    keywords: Vec<String>,
+}
+
+struct SpooledFile {
+    name: String,
+    spool: NamedTempFile,
+}
+
+/// A file whose bytes are stored, but which no document names yet.
+pub(super) struct Upload {
+    pub keywords: Vec<String>,
+    pub body: Body,
+    pub word_count: usize,
+    pub warning: Option<String>,
+}
+
+/// Returns `None` if the body is not `multipart/form-data`.
+pub(super) fn find_multipart_boundary(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
+    let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    match content_type.map(multer::parse_boundary) {
+        Some(Ok(boundary)) => Ok(Some(boundary)),
+        Some(Err(error @ multer::Error::NoBoundary)) => Err(error.into()),
+        _ => Ok(None),
+    }
+}
+
+pub(super) async fn receive_upload(
+    state: &GatewayState,
+    body: axum::body::Body,
+    boundary: String,
+) -> Result<Upload, ApiError> {
+    if body.size_hint().lower() > MAX_CONTENT_BYTES + MAX_FORM_OVERHEAD_BYTES as u64 {
+        return Err(ApiError::too_large("file", MAX_CONTENT_BYTES));
+    }
+    let _permit = state.admission.admit_request(RequestClass::Upload)?;
+    let UploadForm { file, keywords } = read_form(state, body, boundary).await?;
+
+    let (path, name) = (file.spool.path().to_owned(), file.name.clone());
+    let reader = tokio::fs::File::open(&path).await.map_err(convert_spool_error)?;
+    let options = state.extract_options.clone();
+    let (extraction, content) = tokio::join!(
+        state.admission.run_blocking(move || sealdex_text::extract_file(&path, &name, &options)),
+        state.client.upload_content(ReaderStream::with_capacity(reader, SPOOL_BUFFER_BYTES)),
+    );
+    let sealdex_text::Extraction { media_type, words, warning } = extraction?;
+    let word_count = words.len();
+    let body = Body::File { name: file.name, media_type, words, content: content? };
+    Ok(Upload { keywords, body, word_count, warning })
+}
+
+async fn read_form(
+    state: &GatewayState,
+    body: axum::body::Body,
+    boundary: String,
+) -> Result<UploadForm, ApiError> {
+    // multer buffers part headers without a limit, so count the bytes that are not yet on disk.
+    let unspooled_bytes = Arc::new(AtomicUsize::new(0));
+    let source = (body, unspooled_bytes.clone());
+    let chunks = futures::stream::try_unfold(source, async |(mut body, unspooled_bytes)| {
+        // multer reads for as long as its source is ready.
+        tokio::task::yield_now().await;
+        let Some(chunk) = read_chunk(&mut body).await? else { return Ok(None) };
+        if unspooled_bytes.fetch_add(chunk.len(), Relaxed) > MAX_FORM_OVERHEAD_BYTES {
+            return Err(ApiError::too_large("the form without its file", MAX_FORM_OVERHEAD_BYTES));
+        }
+        Ok(Some((chunk, (body, unspooled_bytes))))
+    });
+    let mut multipart = Multipart::new(chunks, boundary);
+
+    let (mut file, mut keywords) = (None, Vec::new());
+    while let Some(field) = multipart.next_field().await? {
+        match field.name().unwrap_or_default() {
+            "file" if file.is_none() => {
+                file = Some(spool_file(state, field, &unspooled_bytes).await?);
+            }
+            "keyword" => keywords.push(
+                String::from_utf8(field.bytes().await?.to_vec())
+                    .map_err(|_| ApiError::invalid_input("keyword must be encoded as UTF-8"))?,
+            ),
+            name => {
+                return Err(ApiError::invalid_input(format!(
+                    "unexpected form field {name:?}; expected one `file` and any `keyword` fields"
+                )));
+            }
+        }
+    }
+    let file = file.ok_or_else(|| ApiError::invalid_input("the form has no field `file`"))?;
+    Ok(UploadForm { file, keywords })
+}
+
+async fn spool_file(
+    state: &GatewayState,
+    mut field: Field<'_>,
+    unspooled_bytes: &AtomicUsize,
+) -> Result<SpooledFile, ApiError> {
+    let name = field.file_name().unwrap_or_default().to_owned();
+    let spool = NamedTempFile::new_in(&state.spool_directory).map_err(convert_spool_error)?;
+    let file = spool.as_file().try_clone().map_err(convert_spool_error)?;
+    let mut writer = BufWriter::with_capacity(SPOOL_BUFFER_BYTES, tokio::fs::File::from(file));
+    let mut length = 0;
+    while let Some(chunk) = field.chunk().await? {
+        length += chunk.len() as u64;
+        if length > MAX_CONTENT_BYTES {
+            return Err(ApiError::too_large("file", MAX_CONTENT_BYTES));
+        }
+        writer.write_all(&chunk).await.map_err(convert_spool_error)?;
+        unspooled_bytes.fetch_sub(chunk.len(), Relaxed);
+    }
+    writer.flush().await.map_err(convert_spool_error)?;
+    Ok(SpooledFile { name, spool })
+}
+
+fn convert_spool_error(error: io::Error) -> ApiError {
+    let message = format!("cannot spool the file in the gateway's data directory: {error}");
+    ApiError::new(ErrorCode::Unavailable, message)
+}
+
+impl From<multer::Error> for ApiError {
+    fn from(error: multer::Error) -> Self {
+        let multer::Error::StreamReadFailed(cause) = error else {
+            return Self::invalid_input(format!("invalid multipart body: {error}"));
+        };
+        cause.downcast().map_or_else(Self::invalid_input, |error| *error)
+    }
+}

@@ -1,0 +1,64 @@
+//! Reads every document of one snapshot with its content, for export and backup.
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use sealdex_client::{Client, Error, Restriction, StoredDocument};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Contents up to this size are read ahead, so that their round trips overlap.
+const MAX_PREFETCHED_CONTENT_BYTES: u64 = 1 << 20;
+const MAX_PREFETCHED_DOCUMENTS: usize = 64;
+
+pub(crate) type ContentStream = BoxStream<'static, Result<Bytes, Error>>;
+
+/// A scan that runs in its own task. A slow HTTP client therefore pauses it only between two
+/// reads, never within one, where it would run into a timeout.
+pub(crate) struct DocumentScan {
+    documents: mpsc::Receiver<(StoredDocument, ContentStream)>,
+    task: AbortOnDropHandle<Result<(), Error>>,
+}
+
+impl DocumentScan {
+    /// Scans the documents that `restriction` allows.
+    pub fn start(client: Client, restriction: Restriction) -> Self {
+        let (sender, documents) = mpsc::channel(MAX_PREFETCHED_DOCUMENTS);
+        let task = tokio::spawn(async move {
+            let mut scan = client.scan_documents();
+            while let Some(document) = scan.try_next().await? {
+                if restriction.allows_document(&document) {
+                    let content = start_content_read(&client, &document);
+                    let _ = sender.send((document, content)).await;
+                } else {
+                    tokio::task::consume_budget().await;
+                }
+            }
+            Ok(())
+        });
+        Self { documents, task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Returns `None` only if the whole snapshot was read. Do not call it again after that.
+    pub async fn next_document(
+        &mut self,
+    ) -> Result<Option<(StoredDocument, ContentStream)>, Error> {
+        let next = self.documents.recv().await;
+        if next.is_none() {
+            (&mut self.task).await??;
+        }
+        Ok(next)
+    }
+}
+
+fn start_content_read(client: &Client, document: &StoredDocument) -> ContentStream {
+    match document.content_length {
+        0 => stream::empty().boxed(),
+        1..=MAX_PREFETCHED_CONTENT_BYTES => {
+            let read = tokio::spawn(client.read_content(document).try_collect::<Vec<_>>());
+            let read = AbortOnDropHandle::new(read);
+            async { Ok(stream::iter(read.await??).map(Ok)) }.try_flatten_stream().boxed()
+        }
+        _ => client.read_content(document),
+    }
+}

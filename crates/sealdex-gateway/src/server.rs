@@ -1,0 +1,203 @@
+//! Start-up, the listener and HTTP connections.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use sealdex_client::{Client, ClientConfig};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
+use crate::context::GatewayState;
+use crate::limits::{
+    MAX_CONNECTIONS, MIN_API_KEY_BYTES, REQUEST_HEAD_TIMEOUT, TLS_HANDSHAKE_TIMEOUT,
+};
+use crate::router::Dispatcher;
+
+const LISTEN_BACKLOG: u32 = 8192;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Runs a gateway until `shutdown` is cancelled. Waits for the cluster if it is unavailable.
+pub async fn run_gateway(
+    config: GatewayConfig,
+    shutdown: CancellationToken,
+) -> Result<(), GatewayError> {
+    if let Some(gateway) = shutdown.run_until_cancelled(Gateway::start(config)).await {
+        gateway?.serve(shutdown).await;
+    }
+    Ok(())
+}
+
+/// A gateway that is connected to its cluster and listens for HTTP connections.
+pub struct Gateway {
+    listener: TcpListener,
+    local_address: SocketAddr,
+    tls: Option<TlsAcceptor>,
+    state: Arc<GatewayState>,
+}
+
+impl Gateway {
+    /// Checks `config`, waits until the cluster answers, and only then accepts connections.
+    pub async fn start(config: GatewayConfig) -> Result<Self, GatewayError> {
+        if config.admin_api_key.trim().len() < MIN_API_KEY_BYTES {
+            return Err(GatewayError::AdminApiKeyTooShort);
+        }
+        let tls = config.https.as_ref().map(build_tls_acceptor).transpose();
+        let tls = tls.map_err(GatewayError::InvalidHttpsConfig)?;
+        let listen_error = |error| GatewayError::Listen(config.listen_address.clone(), error);
+        let address = resolve_address(&config.listen_address).await.map_err(listen_error)?;
+        if tls.is_none() && !address.ip().is_loopback() {
+            return Err(GatewayError::HttpsRequired(address));
+        }
+        let socket = bind_socket(address).map_err(listen_error)?;
+        let client = connect_client(&config.client).await?;
+        let state = Arc::new(GatewayState::new(client, &config)?);
+        let listener = socket.listen(LISTEN_BACKLOG).map_err(listen_error)?;
+        let local_address = listener.local_addr().map_err(listen_error)?;
+        tracing::info!(%local_address, https = tls.is_some(), "gateway is listening");
+        Ok(Self { listener, local_address, tls, state })
+    }
+
+    /// The bound address, which has the chosen port if `listen_address` had port 0.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Serves requests until `shutdown` is cancelled, then gives those in progress a few seconds.
+    pub async fn serve(self, shutdown: CancellationToken) {
+        let connection_slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        tokio::select! {
+            () = shutdown.cancelled() => {}
+            () = self.accept_connections(&connection_slots, &shutdown) => {}
+        }
+        drop(self.listener);
+        let all_slots = connection_slots.acquire_many(MAX_CONNECTIONS as u32);
+        let _ = timeout(SHUTDOWN_TIMEOUT, all_slots).await;
+        let _ = tokio::task::spawn_blocking(move || self.state.audit_log.flush()).await;
+    }
+
+    async fn accept_connections(&self, slots: &Arc<Semaphore>, shutdown: &CancellationToken) {
+        let dispatcher = Arc::new(Dispatcher::new(self.state.clone()));
+        while let Ok(slot) = slots.clone().acquire_owned().await {
+            match self.listener.accept().await {
+                Ok((stream, peer)) => {
+                    // A child token has its own lock, so polling it contends with no other task.
+                    let shutdown = shutdown.child_token();
+                    let connection = Connection { dispatcher: dispatcher.clone(), peer, shutdown };
+                    let tls = self.tls.clone();
+                    tokio::spawn(async move {
+                        if let Err(error) = connection.serve_tcp(stream, tls).await {
+                            tracing::debug!(%peer, %error, "HTTP connection failed");
+                        }
+                        drop(slot);
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an HTTP connection");
+                    sleep(RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+}
+
+struct Connection {
+    dispatcher: Arc<Dispatcher>,
+    peer: SocketAddr,
+    shutdown: CancellationToken,
+}
+
+impl Connection {
+    async fn serve_tcp(self, stream: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        match tls {
+            None => self.serve_http(stream).await,
+            Some(tls) => {
+                self.serve_http(timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??).await
+            }
+        }
+    }
+
+    async fn serve_http(self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        let (dispatcher, peer) = (&*self.dispatcher, self.peer);
+        let service = service_fn(move |request: hyper::Request<Incoming>| async move {
+            Ok::<_, Infallible>(dispatcher.dispatch_request(peer, request.map(Body::new)).await)
+        });
+        {
+            let mut connection = pin!(
+                http1::Builder::new()
+                    .timer(TokioTimer::new())
+                    .header_read_timeout(REQUEST_HEAD_TIMEOUT)
+                    .serve_connection(TokioIo::new(&mut stream), service)
+            );
+            let result = match self.shutdown.run_until_cancelled(connection.as_mut()).await {
+                Some(result) => result,
+                None => {
+                    connection.as_mut().graceful_shutdown();
+                    connection.await
+                }
+            };
+            result.map_err(io::Error::other)?;
+        }
+        // Closing a socket with unread input resets it, and a client that is still sending a
+        // refused body would lose the error response.
+        let mut sink = tokio::io::sink();
+        let discard_input = timeout(LINGER_TIMEOUT, tokio::io::copy(&mut stream, &mut sink));
+        self.shutdown.run_until_cancelled(discard_input).await;
+        Ok(())
+    }
+}
+
+async fn resolve_address(address: &str) -> io::Result<SocketAddr> {
+    lookup_host(address).await?.next().ok_or_else(|| io::Error::other("the host has no address"))
+}
+
+fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
+async fn connect_client(config: &ClientConfig) -> Result<Client, sealdex_client::Error> {
+    use sealdex_client::Error::{OutcomeUnknown, Overloaded, Unavailable};
+    loop {
+        match Client::connect(config.clone()).await {
+            Err(error @ (Unavailable(..) | Overloaded(..) | OutcomeUnknown(..))) => {
+                tracing::warn!(%error, "waiting for the cluster");
+                sleep(RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+fn build_tls_acceptor(
+    https: &HttpsConfig,
+) -> Result<TlsAcceptor, Box<dyn std::error::Error + Send + Sync>> {
+    let chain = CertificateDer::pem_slice_iter(https.certificate_pem.as_bytes());
+    let private_key = PrivateKeyDer::from_pem_slice(https.private_key_pem.as_bytes())?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain.collect::<Result<_, _>>()?, private_key)?;
+    Ok(TlsAcceptor::from(Arc::new(config)))
+}

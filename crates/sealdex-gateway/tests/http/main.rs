@@ -1,0 +1,8 @@
+//! Tests of the gateway over real HTTP, against servers with real sockets and disks.
+
+mod access;
+mod documents;
+mod harness;
+mod invalid_input;
+mod operation;
+mod transfer;

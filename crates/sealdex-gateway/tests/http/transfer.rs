@@ -1,0 +1,127 @@
+//! Import, export, backup and restore.
+
+use sealdex_scheme::keys::MasterKey;
+use serde_json::json;
+
+use crate::harness::{Api, ExpectResponse, TestSystem, generate_bytes, start_single_server};
+
+const BINARY_LENGTH: usize = (5 << 20) + 1;
+
+/// Stores every kind of document, some in segments and some in the tail.
+async fn populate_cluster(api: &Api) {
+    let lines = (0..500).map(|number| {
+        json!({"id": format!("d{number}"), "keywords": ["all"], "text": format!("word{number}")})
+    });
+    api.import_lines(lines).expect_json().await;
+    api.request("DELETE /v1/documents/d1").expect_json().await;
+    api.put_document("d2", json!({"keywords": ["all", "Force Majeure"]})).await;
+    api.put_document("no-content", json!({})).await;
+    api.put_document("empty-text", json!({"text": ""})).await;
+    api.put_document("long-text", json!({"text": "é€𝄞 \"\\\u{0}\r\n".repeat(200_000)})).await;
+    api.upload_file("empty.txt", b"", "file").expect_json().await;
+    api.upload_file("memo.html", b"<p>Indemnity</p>", "file").expect_json().await;
+    api.upload_file("scan.bin", &generate_bytes(BINARY_LENGTH), "file").expect_json().await;
+}
+
+async fn assert_same_documents(source: &Api, target: &Api) {
+    let expected = source.export_documents().await;
+    assert_eq!(expected.len(), 505);
+    assert!(target.export_documents().await == expected);
+    for query in ["all", "word7", "word1", "word2", "\"force majeure\"", "file indemnity"] {
+        assert_eq!(target.search_ids(query).await, source.search_ids(query).await, "{query}");
+    }
+    for id in ["d7", "no-content", "empty-text", "long-text", "empty.txt", "memo.html", "scan.bin"]
+    {
+        for route in [format!("GET /v1/documents/{id}"), format!("GET /v1/documents/{id}/content")]
+        {
+            let expected = source.request(&route).expect_bytes().await;
+            assert!(target.request(&route).expect_bytes().await == expected, "{route}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn import_keeps_line_order_and_numbers_across_blocks() {
+    let (_system, api) = start_single_server().await;
+    assert_eq!(api.import_lines([]).expect_json().await["imported"], 0);
+    let padding = " ".repeat(1000);
+    let lines = (0..5000).map(|number| {
+        let (id, keyword) = (format!("d{}", number % 10), format!("version{}", number / 10));
+        format!("{}{padding}\r\n\r\n", json!({"id": id, "keywords": ["all", keyword]}))
+    });
+    let body = format!("\u{feff}{}", lines.collect::<String>());
+    let invalid = api.request("POST /v1/import").body(format!("{body}{{\"id\":5}}\n{body}x"));
+    invalid.expect_error(400, "line 10001: invalid JSON: id").await;
+    assert!(api.search_ids("all").await.is_empty());
+    assert_eq!(api.request("POST /v1/import").body(body).expect_json().await["imported"], 5000);
+    assert_eq!(api.search_ids("all").await.len(), 10);
+    assert_eq!(api.search_ids("version499").await.len(), 10);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_imports_into_another_cluster_without_loss() {
+    let ((_source_system, source), (_target_system, target)) =
+        tokio::join!(start_single_server(), start_single_server());
+    populate_cluster(&source).await;
+    let lines = source.request("GET /v1/export").expect_bytes().await;
+    assert_eq!(target.request("POST /v1/import").body(lines).expect_json().await["imported"], 505);
+    assert_same_documents(&source, &target).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_restores_into_a_cluster_of_another_size_unless_damaged() {
+    let (source_system, source) = start_single_server().await;
+    populate_cluster(&source).await;
+    let user =
+        source.create_key(json!({"name": "clerk-1", "scope": "read", "deny": ["all"]})).await;
+    let backup = source.request("GET /v1/backup").expect_bytes().await;
+    let master_key = source_system.master_key.as_bytes();
+    for secret in [&b"memo.html"[..], b"ndemnity", b"clerk-1", user.key.as_bytes(), master_key] {
+        assert_eq!(memchr::memmem::find(&backup, secret), None);
+    }
+
+    let target_system = TestSystem::start(3).await;
+    assert_ne!(target_system.cluster.cluster_id(), source_system.cluster.cluster_id());
+    let target = target_system.start_gateway("gateway").await;
+    let restore = |file: &[u8]| target.request("POST /v1/restore").body(file.to_vec());
+    let mut flipped = backup.clone();
+    flipped[backup.len() / 2] ^= 1;
+    restore(&flipped).expect_error(400, "damaged at byte").await;
+    restore(&backup[..backup.len() - 1]).expect_error(400, "truncated").await;
+    assert!(target.export_documents().await.is_empty());
+    target.with_key(&user.key).request("GET /v1/export").expect_error(401, "unknown").await;
+
+    let expected = json!({"restored": 505, "api_keys": ["clerk-1"]});
+    assert_eq!(restore(&backup).expect_json().await, expected);
+    assert_same_documents(&source, &target).await;
+    assert_eq!(target.with_key(&user.key).search_ids("all|indemnity").await, ["memo.html"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_with_another_master_key_is_refused() {
+    let (_source_system, source) = start_single_server().await;
+    let backup = source.request("GET /v1/backup").expect_bytes().await;
+    let mut target_system = TestSystem::start(1).await;
+    target_system.master_key = MasterKey::from_bytes([8; 32]);
+    let target = target_system.start_gateway("gateway").await;
+    target.request("POST /v1/restore").body(backup).expect_error(400, "master key").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_is_one_snapshot_despite_deletes_and_compaction() {
+    let (_system, api) = start_single_server().await;
+    // More than socket buffers and read-ahead hold, so the scan is paused during the deletes.
+    let text = format!("all{}", " ".repeat(20_000));
+    let lines = (0..2000).map(|number| json!({"id": number.to_string(), "text": text}));
+    api.import_lines(lines).expect_json().await;
+    let backup = api.request("GET /v1/backup").send().await.unwrap();
+
+    let deletes = (0..2000).map(|number| json!({"op": "delete", "id": number.to_string()}));
+    let batch = json!({ "operations": Vec::from_iter(deletes) });
+    api.request("POST /v1/batch").json(&batch).expect_json().await;
+    api.request("POST /v1/compact").expect_json().await;
+    assert!(api.search_ids("all").await.is_empty());
+
+    api.request("POST /v1/restore").body(backup.bytes().await.unwrap()).expect_json().await;
+    assert_eq!(api.search_ids("all").await.len(), 2000);
+}
