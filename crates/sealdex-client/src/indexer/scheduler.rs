@@ -71,7 +71,8 @@ impl Indexer {
                 let can_wait = plan.weight > MAX_SMALL_WEIGHT
                     && plan.inputs.len() < MIN_INPUTS_DURING_IMPORT
                     && !plan.is_purge;
-                !(is_busy && can_wait) && !plan.inputs.iter().any(|&run| state.is_run_claimed(run))
+                let is_claimed = plan.inputs.iter().any(|&run| state.is_run_claimed(run));
+                !(is_claimed || (is_busy && can_wait))
             });
         });
         lost.shuffle(&mut rand::rng());

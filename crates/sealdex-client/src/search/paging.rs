@@ -8,8 +8,6 @@ use sealdex_scheme::segment::FENCE_INTERVAL;
 use super::IdBatch;
 use crate::{Error, Result};
 
-const BLOCK_ORDINALS: u32 = FENCE_INTERVAL as u32;
-
 #[derive(Clone, Copy)]
 pub(super) struct Page {
     limit: usize,
@@ -47,7 +45,7 @@ impl Page {
             let first_block =
                 fences.partition_point(|&fence| Some(fence) < lower).saturating_sub(1);
             let end_block = fences.partition_point(|&fence| fence <= upper);
-            first_block as u32 * BLOCK_ORDINALS..end_block as u32 * BLOCK_ORDINALS
+            first_block as u32 * FENCE_INTERVAL..end_block as u32 * FENCE_INTERVAL
         });
         windows.collect()
     }
@@ -68,7 +66,7 @@ impl Page {
                 // The blocks from one fence to the next that are entirely inside the guess.
                 let first_block = fences.partition_point(|&fence| Some(fence) <= lower);
                 let end_block = fences.partition_point(|&fence| fence <= guess).saturating_sub(1);
-                let blocks = ordinals.iter().map(|ordinal| (ordinal / BLOCK_ORDINALS) as usize);
+                let blocks = ordinals.iter().map(|ordinal| (ordinal / FENCE_INTERVAL) as usize);
                 let inside = blocks.filter(|block| (first_block..end_block).contains(block));
                 bounds.extend(inside.map(|block| fences[block + 1]));
             }
