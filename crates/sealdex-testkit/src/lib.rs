@@ -1,0 +1,158 @@
+//! Runs real Sealdex servers, with loopback sockets and temporary disks, inside a test process.
+//!
+//! The server at `index` has the number `index + 1`. Every function panics on failure.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use sealdex_protocol::tls::{CertificateAuthority, TlsIdentity};
+use sealdex_protocol::transport::bind_free_loopback_port;
+use sealdex_protocol::{ClusterId, ServerAddress};
+pub use sealdex_server::LogOptions;
+use sealdex_server::{ServerConfig, format_data_directory, run_server};
+use tempfile::TempDir;
+use tokio::net::TcpStream;
+use tokio_util::sync::CancellationToken;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Servers without a gateway. Dropping the cluster stops them and deletes their files.
+pub struct InProcessCluster {
+    cluster_id: ClusterId,
+    authority: CertificateAuthority,
+    log_options: LogOptions,
+    /// Declared before `directory`, so that the servers stop before their files are deleted.
+    servers: Vec<Server>,
+    directory: TempDir,
+}
+
+struct Server {
+    address: ServerAddress,
+    thread: Option<ServerThread>,
+}
+
+/// A server with its own runtime, so that none of its tasks outlives it.
+struct ServerThread {
+    shutdown: CancellationToken,
+    handle: Option<std::thread::JoinHandle<()>>,
+}
+
+impl ServerThread {
+    fn spawn(config: ServerConfig) -> Self {
+        let shutdown = CancellationToken::new();
+        let server_shutdown = shutdown.clone();
+        let handle = std::thread::spawn(move || {
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            let runtime =
+                builder.worker_threads(2).enable_all().build().expect("cannot build a runtime");
+            runtime.block_on(run_server(config, server_shutdown)).expect("the server failed");
+        });
+        Self { shutdown, handle: Some(handle) }
+    }
+
+    fn is_finished(&self) -> bool {
+        self.handle.as_ref().is_none_or(|handle| handle.is_finished())
+    }
+}
+
+impl Drop for ServerThread {
+    fn drop(&mut self) {
+        self.shutdown.cancel();
+        let has_failed = self.handle.take().is_some_and(|handle| handle.join().is_err());
+        assert!(!has_failed || std::thread::panicking(), "a server failed");
+    }
+}
+
+impl InProcessCluster {
+    /// Founds a cluster of `server_count` servers. They listen, but may not have a leader yet.
+    pub async fn start(server_count: usize) -> Self {
+        Self::start_with_options(server_count, LogOptions::default()).await
+    }
+
+    /// Like [`Self::start`], with other timeouts and sizes for the replicated log.
+    pub async fn start_with_options(server_count: usize, log_options: LogOptions) -> Self {
+        let mut cluster = Self {
+            log_options,
+            cluster_id: ClusterId::generate(),
+            authority: CertificateAuthority::generate().expect("cannot generate the authority"),
+            servers: Vec::new(),
+            directory: TempDir::new().expect("cannot create a temporary directory"),
+        };
+        let founders: Vec<_> = (0..server_count).map(|_| cluster.register_server()).collect();
+        for (index, server) in founders.iter().enumerate() {
+            let directory = cluster.data_directory(index);
+            format_data_directory(&directory, cluster.cluster_id, server.number, &founders)
+                .expect("cannot format the data directory");
+            cluster.start_server(index).await;
+        }
+        cluster
+    }
+
+    /// The ID of the cluster.
+    pub fn cluster_id(&self) -> ClusterId {
+        self.cluster_id
+    }
+
+    /// The address of every server, running or not, by index.
+    pub fn seeds(&self) -> Vec<ServerAddress> {
+        self.servers.iter().map(|server| server.address.clone()).collect()
+    }
+
+    /// Issues a new gateway certificate.
+    pub fn gateway_identity(&self) -> TlsIdentity {
+        self.authority.issue_gateway().expect("cannot issue a gateway certificate")
+    }
+
+    /// Issues a new certificate for the server at `index`.
+    pub fn server_identity(&self, index: usize) -> TlsIdentity {
+        let number = self.servers[index].address.number;
+        self.authority.issue_server(number).expect("cannot issue a server certificate")
+    }
+
+    /// The data directory of the server at `index`.
+    pub fn data_directory(&self, index: usize) -> PathBuf {
+        self.directory.path().join(format!("server-{}", self.servers[index].address.number))
+    }
+
+    /// Stops the server at `index`. On return it has released its port and its files.
+    pub async fn stop_server(&mut self, index: usize) {
+        let thread = self.servers[index].thread.take().expect("the server is not running");
+        tokio::task::spawn_blocking(|| drop(thread)).await.expect("the server failed");
+    }
+
+    /// Starts the stopped server at `index` and waits until it listens.
+    pub async fn start_server(&mut self, index: usize) {
+        assert!(self.servers[index].thread.is_none(), "the server at index {index} is running");
+        let ServerAddress { number, address } = self.servers[index].address.clone();
+        let thread = ServerThread::spawn(ServerConfig {
+            cluster_id: self.cluster_id,
+            number,
+            listen_address: address.clone(),
+            seeds: self.seeds(),
+            tls: self.server_identity(index),
+            data_directory: self.data_directory(index),
+            log: self.log_options.clone(),
+        });
+        while TcpStream::connect(&address).await.is_err() {
+            assert!(!thread.is_finished(), "server {number} stopped before it listened");
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        self.servers[index].thread = Some(thread);
+    }
+
+    /// Starts a server with an empty disk at the next index. The caller adds it to the membership.
+    pub async fn add_server(&mut self) -> ServerAddress {
+        let address = self.register_server();
+        self.start_server(self.servers.len() - 1).await;
+        address
+    }
+
+    fn register_server(&mut self) -> ServerAddress {
+        let number = u16::try_from(self.servers.len() + 1).expect("too many servers");
+        let socket_address = bind_free_loopback_port().and_then(|listener| listener.local_addr());
+        let address = socket_address.expect("cannot find a free port").to_string();
+        let address = ServerAddress { number, address };
+        self.servers.push(Server { address: address.clone(), thread: None });
+        address
+    }
+}
