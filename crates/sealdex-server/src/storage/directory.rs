@@ -49,9 +49,6 @@ pub struct Directory {
     naming_lock: Mutex<()>,
     /// The keys created or renamed since [`Self::take_new_keys`].
     new_keys: Mutex<Vec<FileKey>>,
-    /// The number of creations and renames so far, and the number that have been fsynced.
-    change_count: AtomicU64,
-    synced_change_count: Mutex<u64>,
 }
 
 impl Directory {
@@ -75,8 +72,6 @@ impl Directory {
             entries: RwLock::new(entries),
             naming_lock: Mutex::default(),
             new_keys: Mutex::default(),
-            change_count: AtomicU64::default(),
-            synced_change_count: Mutex::default(),
         })
     }
 
@@ -180,18 +175,10 @@ impl Directory {
         Ok(())
     }
 
-    /// Makes the content of `file`, and its name, durable. Concurrent calls share one fsync of the
-    /// directory.
+    /// Makes the content of `file`, and its name, durable.
     pub fn sync_file(&self, file: &File) -> Result<(), ServerError> {
-        let required_count = self.change_count.load(Ordering::SeqCst);
         file.sync_data().map_err(convert_io_error)?;
-        let mut synced_count = self.synced_change_count.lock();
-        if *synced_count < required_count {
-            let change_count = self.change_count.load(Ordering::SeqCst);
-            self.sync_names()?;
-            *synced_count = change_count;
-        }
-        Ok(())
+        self.sync_names()
     }
 
     /// Makes all creations, renames and deletions durable.
@@ -200,7 +187,6 @@ impl Directory {
     }
 
     fn record_entry(&self, key: FileKey, entry: FileEntry) {
-        self.change_count.fetch_add(1, Ordering::SeqCst);
         self.entries.write().insert(key, entry);
         self.new_keys.lock().push(key);
     }
