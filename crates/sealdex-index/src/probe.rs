@@ -1,15 +1,13 @@
 //! Round 2 on the server: tests cross-tags and returns the encrypted IDs of the matches.
 //!
 //! A request holds only the *address* of each cross-tag: its bucket and a short prefix of its
-//! cell. The server learns the rest of a tag only if the table holds it. The hash of the sum of a
+//! stored bits. The server learns the rest of a tag only if the table holds it. The hash of the sum of a
 //! candidate's tags yields the mask of its slot, and a confirmation with which the client discards
 //! the false hits that short prefixes cause.
 
-use std::ops::Range;
-
 use crate::IndexError;
-use crate::format::bits::{read_bits, truncate_bits};
-use crate::format::layout::{CROSS_TAG_BYTES, Layout};
+use crate::format::bits::{count_bits, decode_integer, read_bits, truncate_bits};
+use crate::format::layout::{CROSS_TAG_CELL_BYTES, Layout};
 use crate::format::wire::{
     MalformedMessage, count_prefix_bits, join_cross_tag, probe_flag, split_probe_hash, take_array,
     take_bytes, take_varint, write_varint,
@@ -44,7 +42,7 @@ impl<'a> ProbeRequest<'a> {
         let has_nonce = flags & probe_flag::HAS_NONCE != 0;
         let nonce = if has_nonce { u64::from_le_bytes(take_array(request)?) } else { 0 };
         let prefix_bits = count_prefix_bits(term_count);
-        let address_bits = layout.cross_tags.bucket_bits + prefix_bits;
+        let address_bits = count_bits(layout.cross_tags.bucket_count) + prefix_bits;
         let slot_bits = if flags & probe_flag::HAS_SLOTS != 0 { layout.slot_bits } else { 0 };
         let candidate_bits = term_count * address_bits as usize + slot_bits as usize;
         let candidates = take_bytes(request, (candidate_count * candidate_bits).div_ceil(8))?;
@@ -81,7 +79,8 @@ pub(crate) struct ProbeEvaluator {
     hits: Vec<Hit>,
     next_hits: Vec<Hit>,
     addresses: Vec<u64>,
-    buckets: Vec<Range<usize>>,
+    /// The index in `hits` and the payload offset of each cell with a matching fingerprint.
+    cells: Vec<(usize, usize)>,
     hashes: Vec<u128>,
 }
 
@@ -115,31 +114,31 @@ impl ProbeEvaluator {
         request: &ProbeRequest,
         term_index: usize,
     ) -> Result<(), IndexError> {
-        let Self { hits, next_hits, addresses, buckets, .. } = self;
+        let Self { hits, next_hits, addresses, cells, .. } = self;
         let (file, table) = (&mut view.file, &view.layout.cross_tags);
         let prefix_bits = request.prefix_bits;
         addresses.clear();
         addresses.extend(hits.iter().map(|hit| {
             let address = request.read_field(hit.candidate, term_index, request.address_bits);
-            table.prefetch_directory(file, (address >> prefix_bits) as usize);
+            table.prefetch_bucket(file, (address >> prefix_bits) as usize);
             address
         }));
-        buckets.clear();
-        for &address in addresses.iter() {
-            buckets.push(table.locate_bucket(file, (address >> prefix_bits) as usize)?);
+        cells.clear();
+        for (index, &address) in addresses.iter().enumerate() {
+            let bucket = (address >> prefix_bits) as usize;
+            if bucket >= table.bucket_count as usize {
+                return Err(MalformedMessage("a cross-tag's bucket is out of range").into());
+            }
+            table.find_cells(file, bucket, address as u8, |offset| cells.push((index, offset)))?;
         }
         next_hits.clear();
-        for ((hit, &address), bucket) in hits.iter().zip(&*addresses).zip(&*buckets) {
-            let cells = file.read_bytes(bucket.start, bucket.len())?;
-            for cell in cells.as_chunks::<CROSS_TAG_BYTES>().0 {
-                let prefix = u64::from(u16::from_le_bytes([cell[0], cell[1]]));
-                if truncate_bits(prefix ^ address, prefix_bits) == 0 {
-                    let mut tag = [0; 16];
-                    tag[..CROSS_TAG_BYTES].copy_from_slice(cell);
-                    let tag =
-                        join_cross_tag((address >> prefix_bits) as usize, u128::from_le_bytes(tag));
-                    next_hits.push(Hit { tag_sum: hit.tag_sum.wrapping_add(tag), ..*hit });
-                }
+        for &(index, offset) in cells.iter() {
+            let (hit, address) = (hits[index], addresses[index]);
+            let cell = decode_integer(file.read_array::<CROSS_TAG_CELL_BYTES>(offset)?);
+            let tag = cell << 8 | u128::from(address as u8);
+            if truncate_bits(tag as u64 ^ address, prefix_bits) == 0 {
+                let tag = join_cross_tag((address >> prefix_bits) as usize, tag);
+                next_hits.push(Hit { tag_sum: hit.tag_sum.wrapping_add(tag), ..hit });
             }
         }
         if next_hits.len() > MAX_BATCH_HITS {

@@ -1,15 +1,13 @@
 //! Round 1 on the server: filters the s-term's posting list through the pair lists that exist.
 
-use std::ops::Range;
-
 use crate::IndexError;
 use crate::format::bits::{BitWriter, get_packed_length, read_bits};
+use crate::format::blocks::PAYLOAD_BYTES;
 use crate::format::list::{
-    MAX_HEADER_BYTES, decode_dictionary_cell, decode_header, expand_tokens, get_header_length,
-    mask_positions,
+    decode_dictionary_cell, decode_header, expand_tokens, get_header_length, mask_positions,
 };
 use crate::format::positions::PositionCodec;
-use crate::format::table::get_bucket;
+use crate::format::table::select_bucket;
 use crate::format::wire::{
     MAX_SCAN_CLAUSES, MalformedMessage, role, take_array, take_varint, write_varint,
 };
@@ -28,11 +26,11 @@ struct List {
     offset: usize,
 }
 
-/// A token, and the progress of its dictionary lookup.
+/// A token, and its list once that is found.
 struct Term {
     token: u128,
     role: u8,
-    bucket: Range<usize>,
+
     list: Option<List>,
 }
 
@@ -43,7 +41,9 @@ pub(crate) struct ScanEvaluator {
     terms: Vec<Term>,
     /// The label and the header mask of each term.
     masks: Vec<[u128; 2]>,
-    /// The term index and the payload offset of each dictionary cell with a matching fingerprint.
+    /// The term index and the payload offset of each dictionary cell that may be the term's.
+    cells: Vec<(usize, usize)>,
+    /// The same for list headers.
     headers: Vec<(usize, usize)>,
     survivors: Vec<u64>,
     clause: Vec<u64>,
@@ -77,12 +77,8 @@ impl ScanEvaluator {
     }
 
     fn parse_terms(&mut self, request: &mut &[u8]) -> Result<(), MalformedMessage> {
-        let create_term = |role, token| Term {
-            token: u128::from_le_bytes(token),
-            role,
-            bucket: 0..0,
-            list: None,
-        };
+        let create_term =
+            |role, token| Term { token: u128::from_le_bytes(token), role, list: None };
         self.terms.clear();
         self.terms.push(create_term(role::REQUIRED, take_array(request)?));
         let mut clause_count = 0;
@@ -102,30 +98,30 @@ impl ScanEvaluator {
 
     /// Looks up all tokens in lockstep, so that their cache misses overlap.
     fn find_lists(&mut self, view: &mut SegmentView) -> Result<(), IndexError> {
-        let Self { terms, masks, headers, .. } = self;
+        let Self { terms, masks, cells, headers, .. } = self;
         let (file, dictionary) = (&mut view.file, &view.layout.dictionary);
         expand_tokens(view.hash, terms.len(), |index| terms[index].token, masks);
-        for &[label, _] in masks.iter() {
-            dictionary.prefetch_directory(file, get_bucket(label, dictionary.bucket_bits));
-        }
-        for (term, &[label, _]) in terms.iter_mut().zip(masks.iter()) {
-            term.bucket =
-                dictionary.locate_bucket(file, get_bucket(label, dictionary.bucket_bits))?;
+        let get_bucket = |label| select_bucket(label, dictionary.bucket_count);
+        masks.iter().for_each(|&[label, _]| dictionary.prefetch_bucket(file, get_bucket(label)));
+        cells.clear();
+        for (index, &[label, _]) in masks.iter().enumerate() {
+            let on_cell = |offset| cells.push((index, offset));
+            dictionary.find_cells(file, get_bucket(label), label as u8, on_cell)?;
         }
         headers.clear();
-        for (index, (term, &[label, _])) in terms.iter().zip(masks.iter()).enumerate() {
-            let cells = file.read_bytes(term.bucket.start, term.bucket.len())?.as_chunks().0;
-            let offsets = cells.iter().filter_map(|cell| decode_dictionary_cell(label, cell));
+        let heap = &view.layout.heap;
+        for &(index, offset) in cells.iter() {
+            let [label, _] = masks[index];
+            let offset = decode_dictionary_cell(label, &file.read_array(offset)?);
             // Another list's cell can have the same fingerprint. It unmasks to a random offset.
-            let offsets = offsets.filter(|&offset| offset < view.layout.heap.len());
-            headers.extend(offsets.map(|offset| (index, view.layout.heap.start + offset)));
-        }
-        for &(_, offset) in headers.iter() {
-            file.prefetch_bytes(offset, 128);
+            if let Some(offset) = offset.filter(|&offset| offset < heap.len()) {
+                file.prefetch_bytes(heap.start + offset, PAYLOAD_BYTES + 1);
+                headers.push((index, heap.start + offset));
+            }
         }
         for &(index, offset) in headers.iter() {
             let [_, header_mask] = masks[index];
-            let header = file.read_bytes(offset, MAX_HEADER_BYTES)?;
+            let header = &file.read_array(offset)?;
             if let Some(entry_count) = decode_header(header, header_mask) {
                 let offset = offset + get_header_length(entry_count);
                 terms[index].list = Some(List { entry_count, offset });

@@ -21,6 +21,14 @@ pub const fn truncate_bits(value: u64, width: u32) -> u64 {
     value & ((1 << width) - 1)
 }
 
+/// Zero-extends a little-endian integer of at most 16 bytes.
+#[inline]
+pub fn decode_integer<const N: usize>(bytes: [u8; N]) -> u128 {
+    let mut extended = [0; 16];
+    extended[..N].copy_from_slice(&bytes);
+    u128::from_le_bytes(extended)
+}
+
 /// Reads `width` bits at `bit_offset`. Bits past the end of `bytes` are zero.
 #[inline]
 pub fn read_bits(bytes: &[u8], bit_offset: usize, width: u32) -> u64 {

@@ -1,17 +1,19 @@
 //! The checksum layer: a file is a sequence of small blocks, each ending in a CRC-32C.
 //!
-//! Every other module addresses the *payload*, the file without its checksums. A read copies the
-//! blocks that it touches and checks the copy, so damage that appears in a mapped file at any time
-//! is an error and never a wrong reply.
+//! Every other module addresses the *payload*, the file without its checksums. Every read checks the
+//! blocks that it touches, so damage that appears in a mapped file after it was opened is an error
+//! too, and not a wrong reply.
 
 use std::ops::Range;
 
 use crate::IndexError;
 
-/// The size of a block in the file.
-pub const BLOCK_BYTES: usize = 128;
+/// The size of a block in the file: one cache line.
+pub const BLOCK_BYTES: usize = 64;
 /// The size of a block without its checksum.
 pub const PAYLOAD_BYTES: usize = BLOCK_BYTES - 4;
+
+const PAST_THE_END: IndexError = IndexError::Corrupt("an offset is past the end of the file");
 
 /// Returns the size of the file that holds `payload_length` bytes.
 pub const fn get_file_length(payload_length: usize) -> usize {
@@ -23,15 +25,39 @@ pub const fn get_file_length(payload_length: usize) -> usize {
 pub fn insert_checksums(blocks: &mut [u8], first_index: usize) {
     for index in (0..blocks.len() / BLOCK_BYTES).rev() {
         blocks.copy_within(index * PAYLOAD_BYTES..(index + 1) * PAYLOAD_BYTES, index * BLOCK_BYTES);
-        let (payload, rest) = blocks[index * BLOCK_BYTES..].split_at_mut(PAYLOAD_BYTES);
-        rest[..4].copy_from_slice(&compute_checksum(payload, first_index + index));
+        let block = blocks[index * BLOCK_BYTES..][..BLOCK_BYTES].split_first_chunk_mut();
+        let (payload, checksum) = block.expect("a block starts with its payload");
+        checksum.copy_from_slice(&compute_checksum(payload, first_index + index));
     }
 }
 
 /// Includes `block_index`, so that a block at the wrong offset is detected too.
 #[inline]
-fn compute_checksum(payload: &[u8], block_index: usize) -> [u8; 4] {
-    (crc_fast::crc32_iscsi(payload) ^ block_index as u32).to_le_bytes()
+fn compute_checksum(payload: &[u8; PAYLOAD_BYTES], block_index: usize) -> [u8; 4] {
+    (compute_crc(payload) ^ block_index as u32).to_le_bytes()
+}
+
+/// At this length the library's dispatch costs more than the CRC (`journal/search-kernels.md`).
+#[inline]
+fn compute_crc(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("sse4.2") {
+        // SAFETY: the processor has SSE 4.2.
+        return unsafe { compute_crc_sse(payload) };
+    }
+    crc_fast::crc32_iscsi(payload)
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "sse4.2")]
+fn compute_crc_sse(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
+    use std::arch::x86_64::{_mm_crc32_u32, _mm_crc32_u64};
+    let (words, rest) = payload.as_chunks();
+    let mut crc = u64::from(u32::MAX);
+    for word in words {
+        crc = _mm_crc32_u64(crc, u64::from_le_bytes(*word));
+    }
+    !_mm_crc32_u32(crc as u32, u32::from_le_bytes(rest.try_into().expect("4 bytes remain")))
 }
 
 /// Reads checked ranges of a file's payload.
@@ -58,28 +84,50 @@ impl<'a> BlockReader<'a> {
         Ok(&self.buffer[offset - self.buffered.start..][..length])
     }
 
-    /// Starts loading the blocks of a later `read_bytes(offset, length)` into the CPU cache.
+    /// Returns `N` bytes at `offset` of the payload.
+    #[inline]
+    pub fn read_array<const N: usize>(&mut self, offset: usize) -> Result<[u8; N], IndexError> {
+        let start = offset % PAYLOAD_BYTES;
+        let bytes = match start + N <= PAYLOAD_BYTES {
+            true => &self.read_block(offset / PAYLOAD_BYTES)?[start..],
+            false => self.read_bytes(offset, N)?,
+        };
+        Ok(*bytes.first_chunk().expect("N bytes were read"))
+    }
+
+    /// Returns the payload of the block at `index`, without a copy.
+    #[inline]
+    pub fn read_block(&self, index: usize) -> Result<&'a [u8; PAYLOAD_BYTES], IndexError> {
+        let block = self.blocks.get(index).ok_or(PAST_THE_END)?;
+        let (payload, checksum) = block.split_first_chunk().expect("a block has a payload");
+        if compute_checksum(payload, index) != checksum {
+            return Err(IndexError::Corrupt("a block does not match its checksum"));
+        }
+        Ok(payload)
+    }
+
+    /// Starts loading the block at `index` into the CPU cache.
+    #[inline]
+    pub fn prefetch_block(&self, index: usize) {
+        self.blocks.get(index).into_iter().for_each(prefetch_value);
+    }
+
+    /// Prefetches the first and the last block of a later `read_bytes(offset, length)`.
     #[inline]
     pub fn prefetch_bytes(&self, offset: usize, length: usize) {
-        let indexes = offset / PAYLOAD_BYTES..(offset + length).div_ceil(PAYLOAD_BYTES);
-        for block in self.blocks.get(indexes).unwrap_or_default() {
-            block.iter().step_by(64).for_each(prefetch_value);
-        }
+        self.prefetch_block(offset / PAYLOAD_BYTES);
+        self.prefetch_block((offset + length).saturating_sub(1) / PAYLOAD_BYTES);
     }
 
     fn load_blocks(&mut self, indexes: Range<usize>) -> Result<(), IndexError> {
-        let blocks = self.blocks.get(indexes.clone());
-        let blocks = blocks.ok_or(IndexError::Corrupt("an offset is past the end of the file"))?;
-        if self.buffer.len() < blocks.len() * PAYLOAD_BYTES {
-            self.buffer.resize(blocks.len() * PAYLOAD_BYTES, 0);
+        if indexes.end > self.blocks.len() {
+            return Err(PAST_THE_END);
+        } else if self.buffer.len() < indexes.len() * PAYLOAD_BYTES {
+            self.buffer.resize(indexes.len() * PAYLOAD_BYTES, 0);
         }
         self.buffered = 0..0;
-        let copies = self.buffer.as_chunks_mut::<PAYLOAD_BYTES>().0;
-        for ((block, copy), index) in blocks.iter().zip(copies).zip(indexes.clone()) {
-            copy.copy_from_slice(&block[..PAYLOAD_BYTES]);
-            if compute_checksum(copy, index) != block[PAYLOAD_BYTES..] {
-                return Err(IndexError::Corrupt("a block does not match its checksum"));
-            }
+        for (copy_index, index) in indexes.clone().enumerate() {
+            self.buffer.as_chunks_mut().0[copy_index] = *self.read_block(index)?;
         }
         self.buffered = indexes.start * PAYLOAD_BYTES..indexes.end * PAYLOAD_BYTES;
         Ok(())
@@ -97,4 +145,15 @@ pub fn prefetch_value<T>(value: &T) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = value;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn crc_equals_that_of_the_portable_library() {
+        let payload = std::array::from_fn(|index| (index * 37) as u8);
+        assert_eq!(compute_crc(&payload), crc_fast::crc32_iscsi(&payload));
+    }
 }

@@ -1,12 +1,10 @@
 //! AES-128 on batches of blocks: a keyed PRF for clients, and a fixed-key hash for both sides.
 
-use aes::cipher::consts::U16;
-use aes::cipher::{
-    Array, BlockCipherEncBackend, BlockCipherEncClosure, BlockCipherEncrypt, BlockSizeUser, KeyInit,
-};
-use aes::{Aes128Enc, Block};
+use aes::Aes128Enc;
+use aes::cipher::inout::InOutBuf;
+use aes::cipher::{BlockEncrypt, KeyInit};
 
-/// The number of blocks that the widest AES backend encrypts at once.
+/// The number of blocks in one call that keeps the AES units busy.
 pub const BATCH_BLOCKS: usize = 64;
 
 /// AES-128 with an expanded key, which is wiped on drop.
@@ -20,8 +18,8 @@ impl BlockCipher {
 
     /// Encrypts each block in place.
     pub fn encrypt_blocks(&self, blocks: &mut [u128]) {
-        let blocks = Block::cast_slice_from_core_mut(bytemuck::cast_slice_mut(blocks));
-        self.0.encrypt_with_backend(InlinedBatch(blocks));
+        let bytes: &mut [u8] = bytemuck::cast_slice_mut(blocks);
+        self.0.encrypt_blocks_inout(InOutBuf::from(bytes).into_chunks().0);
     }
 
     /// Encrypts one block.
@@ -29,27 +27,6 @@ impl BlockCipher {
     pub fn encrypt_block(&self, mut block: u128) -> u128 {
         self.encrypt_blocks(std::slice::from_mut(&mut block));
         block
-    }
-}
-
-/// The library's `encrypt_blocks` loop, forced inline so that it is compiled with the backend's
-/// CPU features. Otherwise each block of a short batch costs a call (`journal/search-kernels.md`).
-struct InlinedBatch<'a>(&'a mut [Block]);
-
-impl BlockSizeUser for InlinedBatch<'_> {
-    type BlockSize = U16;
-}
-
-impl BlockCipherEncClosure for InlinedBatch<'_> {
-    #[inline(always)]
-    fn call<B: BlockCipherEncBackend<BlockSize = U16>>(self, backend: &B) {
-        let (batches, remainder) = Array::slice_as_chunks_mut(self.0);
-        for batch in batches {
-            backend.encrypt_par_blocks(batch.into());
-        }
-        for block in remainder {
-            backend.encrypt_block(block.into());
-        }
     }
 }
 

@@ -11,8 +11,8 @@ use crate::IndexError;
 
 /// The version of the file format, and of the requests and replies for such a file.
 pub const FORMAT_VERSION: u32 = 1;
-/// The stored size of a cross-tag. The index of its bucket adds up to 23 bits.
-pub const CROSS_TAG_BYTES: usize = 12;
+/// The size of a cross-tag's cell. With its fingerprint, 96 bits of a cross-tag are stored.
+pub const CROSS_TAG_CELL_BYTES: usize = 11;
 
 const MAGIC: [u8; 8] = *b"SDXSEGMT";
 pub(crate) const HEADER_BYTES: usize = 56;
@@ -117,7 +117,7 @@ impl Layout {
         let summary = HEADER_BYTES..HEADER_BYTES + header.summary_bytes as usize;
         let dictionary = HashTable::new(summary.end, header.pair_count, DICTIONARY_CELL_BYTES);
         let heap = dictionary.cells.end..dictionary.cells.end + header.heap_bytes as usize;
-        let cross_tags = HashTable::new(heap.end, header.pair_count, CROSS_TAG_BYTES);
+        let cross_tags = HashTable::new(heap.end, header.pair_count, CROSS_TAG_CELL_BYTES);
         let ids = create_array(cross_tags.cells.end, header.slot_count, header.id_cell_bytes);
         let lookups =
             create_array(ids.range.end, header.lookup_cell_count, header.lookup_cell_bytes);

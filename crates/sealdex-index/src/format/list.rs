@@ -4,19 +4,20 @@
 //!
 //! | Counter | Use |
 //! |---|---|
-//! | 0 | the label: a dictionary bucket, a 16-bit fingerprint and the mask of the heap offset |
+//! | 0 | the label: a dictionary bucket, two fingerprint bytes and the mask of the heap offset |
 //! | 1 | the mask of the list header: 7 zero bytes and the varint entry count |
 //! | 2.. | the mask of a pair list's positions (postings are encrypted under a client-only key) |
 
+use super::bits::decode_integer;
 use super::cipher::{BATCH_BLOCKS, PublicHash, xor_keystream};
 use super::wire::{take_varint, write_varint};
 
-/// The size of a dictionary cell: a fingerprint and a masked `u32` offset.
-pub const DICTIONARY_CELL_BYTES: usize = 6;
+/// The size of a dictionary cell: a second fingerprint byte and a masked `u32` offset.
+pub const DICTIONARY_CELL_BYTES: usize = 5;
 
-/// With the fingerprint, and 12 cells a bucket, a token opens a wrong list with probability 2^-68.
+/// With the fingerprint bytes, a token opens a wrong list with probability below 2^-66.
 const CHECK_BYTES: usize = 7;
-pub(crate) const MAX_HEADER_BYTES: usize = CHECK_BYTES + 5;
+const MAX_HEADER_BYTES: usize = CHECK_BYTES + 5;
 
 /// Sets `masks` to the label and the header mask of each of `token_count` tokens.
 #[inline]
@@ -42,8 +43,8 @@ pub(crate) fn decode_dictionary_cell(
     label: u128,
     cell: &[u8; DICTIONARY_CELL_BYTES],
 ) -> Option<usize> {
-    let [low, high, offset @ ..] = *cell;
-    (u16::from_le_bytes([low, high]) == label as u16)
+    let [fingerprint, offset @ ..] = *cell;
+    (fingerprint == (label >> 8) as u8)
         .then(|| (u32::from_le_bytes(offset) ^ (label >> 16) as u32) as usize)
 }
 
@@ -62,12 +63,10 @@ pub fn write_header(mask: u128, entry_count: u32, output: &mut Vec<u8>) {
     xor_keystream(&mut output[start..], &[mask]);
 }
 
-/// Returns the entry count, if the `MAX_HEADER_BYTES` of `bytes` start with a header under `mask`.
+/// Returns the entry count, if `bytes` starts with a header under `mask`.
 #[inline]
-pub(crate) fn decode_header(bytes: &[u8], mask: u128) -> Option<u32> {
-    let mut header = [0; 16];
-    header[..MAX_HEADER_BYTES].copy_from_slice(bytes);
-    let header = (u128::from_le_bytes(header) ^ mask).to_le_bytes();
+pub(crate) fn decode_header(bytes: &[u8; MAX_HEADER_BYTES], mask: u128) -> Option<u32> {
+    let header = (decode_integer(*bytes) ^ mask).to_le_bytes();
     take_varint(&mut header.strip_prefix(&[0; CHECK_BYTES])?).ok()
 }
 

@@ -1,66 +1,107 @@
 //! A static hash table of pseudorandom 128-bit entries.
 //!
-//! The highest bits of an entry select its bucket, and its lowest bytes are stored as its cell.
-//! Buckets are contiguous, and a directory holds the index of each bucket's first cell.
+//! The highest 32 bits of an entry select its bucket, its lowest byte is its fingerprint, and the
+//! next bytes are stored as its cell. A bucket is one block: the index of its first cell, its cell
+//! count and its fingerprints. So most lookups of an absent entry read one cache line.
 
 use std::ops::Range;
 
-use super::bits::read_word;
-use super::blocks::BlockReader;
+use super::blocks::{BlockReader, PAYLOAD_BYTES};
 use crate::IndexError;
 
-/// The mean number of cells in a bucket is above half of this value and at most this value.
-const MAX_MEAN_BUCKET_CELLS: u32 = 12;
+/// A bucket's fingerprints are followed by a `u8` cell count and a `u32` cell index.
+const MAX_FINGERPRINTS: usize = PAYLOAD_BYTES - 5;
+/// With this mean, one bucket in 800 has cells without a fingerprint. They match every lookup.
+const MEAN_BUCKET_CELLS: u32 = 36;
 
-/// Returns the width of a bucket index in a table of `cell_count` cells.
-pub fn count_bucket_bits(cell_count: u32) -> u32 {
-    cell_count.div_ceil(MAX_MEAN_BUCKET_CELLS).next_power_of_two().ilog2()
+/// Returns the number of buckets in a table of `cell_count` cells.
+pub fn count_buckets(cell_count: u32) -> u32 {
+    cell_count.div_ceil(MEAN_BUCKET_CELLS)
 }
 
-/// Returns the highest `bucket_bits` (at most 32) bits of `entry`.
+/// Returns the bucket of `entry`.
 #[inline]
-pub fn get_bucket(entry: u128, bucket_bits: u32) -> usize {
-    ((entry >> 96) as u64 >> (32 - bucket_bits)) as usize
+pub fn select_bucket(entry: u128, bucket_count: u32) -> usize {
+    (((entry >> 96) as u64 * u64::from(bucket_count)) >> 32) as usize
+}
+
+/// Returns the bucket whose cells start at `first_cell` and have `fingerprints`.
+#[inline]
+pub fn encode_bucket(
+    first_cell: u32,
+    fingerprints: impl ExactSizeIterator<Item = u8>,
+) -> [u8; PAYLOAD_BYTES] {
+    let mut bucket = [0; PAYLOAD_BYTES];
+    bucket[MAX_FINGERPRINTS] = fingerprints.len().try_into().expect("entries are pseudorandom");
+    bucket[MAX_FINGERPRINTS + 1..].copy_from_slice(&first_cell.to_le_bytes());
+    bucket[..MAX_FINGERPRINTS].iter_mut().zip(fingerprints).for_each(|(byte, value)| *byte = value);
+    bucket
 }
 
 /// The location and dimensions of a hash table.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct HashTable {
-    /// The payload range of the directory: a `u32` for each bucket, then the cell count.
-    pub directory: Range<usize>,
+    /// The payload range of the buckets, which starts at a block boundary.
+    pub buckets: Range<usize>,
     /// The payload range of the cells.
     pub cells: Range<usize>,
     /// The size of a cell.
     pub cell_bytes: usize,
-    /// The width of a bucket index.
-    pub bucket_bits: u32,
+    /// The number of buckets.
+    pub bucket_count: u32,
+    first_block: usize,
 }
 
 impl HashTable {
-    pub(crate) fn new(start: usize, cell_count: u32, cell_bytes: usize) -> Self {
-        let bucket_bits = count_bucket_bits(cell_count);
-        let directory = start..start + 4 * ((1 << bucket_bits) + 1);
-        let cells = directory.end..directory.end + cell_count as usize * cell_bytes;
-        Self { directory, cells, cell_bytes, bucket_bits }
+    pub(crate) fn new(min_start: usize, cell_count: u32, cell_bytes: usize) -> Self {
+        let bucket_count = count_buckets(cell_count);
+        let first_block = min_start.div_ceil(PAYLOAD_BYTES);
+        let end_block = first_block + bucket_count as usize;
+        let buckets = first_block * PAYLOAD_BYTES..end_block * PAYLOAD_BYTES;
+        let cells = buckets.end..buckets.end + cell_count as usize * cell_bytes;
+        Self { buckets, cells, cell_bytes, bucket_count, first_block }
     }
 
-    /// Prefetches what `locate_bucket` reads.
+    /// Prefetches what `find_cells` reads.
     #[inline]
-    pub(crate) fn prefetch_directory(&self, file: &BlockReader, bucket: usize) {
-        file.prefetch_bytes(self.directory.start + 4 * bucket, 8);
+    pub(crate) fn prefetch_bucket(&self, file: &BlockReader, bucket: usize) {
+        file.prefetch_block(self.first_block + bucket);
     }
 
-    /// Returns the payload range of the cells of `bucket`, and prefetches them.
+    /// Prefetches each cell of `bucket` that may have `fingerprint`, and passes its payload offset
+    /// to `on_cell`.
     #[inline]
-    pub(crate) fn locate_bucket(
+    pub(crate) fn find_cells(
         &self,
-        file: &mut BlockReader,
+        file: &BlockReader,
         bucket: usize,
-    ) -> Result<Range<usize>, IndexError> {
-        let bounds = read_word(file.read_bytes(self.directory.start + 4 * bucket, 8)?, 0);
-        let get_offset = |index: u32| self.cells.start + index as usize * self.cell_bytes;
-        let range = get_offset(bounds as u32)..get_offset((bounds >> 32) as u32);
-        file.prefetch_bytes(range.start, range.len());
-        Ok(range)
+        fingerprint: u8,
+        mut on_cell: impl FnMut(usize),
+    ) -> Result<(), IndexError> {
+        let bucket = file.read_block(self.first_block + bucket)?;
+        let cell_count = usize::from(bucket[MAX_FINGERPRINTS]);
+        let first_cell = u32::from_le_bytes(*bucket.last_chunk().expect("a bucket ends in a u32"));
+        let mut visit_cell = |index: usize| {
+            let offset = self.cells.start + (first_cell as usize + index) * self.cell_bytes;
+            file.prefetch_bytes(offset, self.cell_bytes);
+            on_cell(offset);
+        };
+        let mut matches = compare_bytes(bucket, fingerprint);
+        matches &= (1 << cell_count.min(MAX_FINGERPRINTS)) - 1;
+        while matches != 0 {
+            visit_cell(matches.trailing_zeros() as usize);
+            matches &= matches - 1;
+        }
+        (MAX_FINGERPRINTS..cell_count).for_each(visit_cell);
+        Ok(())
     }
+}
+
+/// Returns a mask in which bit `index` is set if `bytes[index]` equals `value`.
+#[inline]
+fn compare_bytes(bytes: &[u8; PAYLOAD_BYTES], value: u8) -> u64 {
+    [0, 16, 32, PAYLOAD_BYTES - 16].into_iter().fold(0, |mask, start| {
+        let lanes = wide::u8x16::from(*bytes[start..].first_chunk().expect("16 bytes remain"));
+        mask | u64::from(lanes.simd_eq(wide::u8x16::splat(value)).to_bitmask()) << start
+    })
 }

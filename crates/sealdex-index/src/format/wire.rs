@@ -4,7 +4,7 @@
 //! of them can be concatenated. Their version is that of the segment that they address.
 
 use super::bits::{BitWriter, count_bits};
-use super::layout::CROSS_TAG_BYTES;
+use super::layout::CROSS_TAG_CELL_BYTES;
 
 /// The first byte of a request.
 pub mod opcode {
@@ -41,25 +41,25 @@ pub mod probe_flag {
 /// The most clauses in one scan: its reply reports the applied clauses in a `u32` mask.
 pub const MAX_SCAN_CLAUSES: usize = 32;
 
-/// Returns how many bits of each cross-tag's cell a probe of `term_count` terms sends.
+/// Returns how many of each cross-tag's lowest bits a probe of `term_count` terms sends.
 ///
 /// With a single term every false hit costs a reply entry. With many terms, ambiguous prefixes
 /// multiply the combinations that the server must try. Both call for a longer prefix.
 #[inline]
 pub fn count_prefix_bits(term_count: usize) -> u32 {
     match term_count {
-        1 => 11,
-        2..=4 => 8,
+        1 => 13,
+        2..=4 => 10,
         _ => 16,
     }
 }
 
-/// Returns the part of a cross-tag that its table holds: the bucket above the cell. The cell is the
-/// lowest bytes of `cell`.
+/// Returns the part of a cross-tag that its table holds: `bucket`, above the lowest bytes of `tag`,
+/// which are the fingerprint and the cell.
 #[inline]
-pub fn join_cross_tag(bucket: usize, cell: u128) -> u128 {
-    const CELL_BITS: usize = 8 * CROSS_TAG_BYTES;
-    (bucket as u128) << CELL_BITS | cell & ((1 << CELL_BITS) - 1)
+pub fn join_cross_tag(bucket: usize, tag: u128) -> u128 {
+    const STORED_BITS: usize = 8 * (1 + CROSS_TAG_CELL_BYTES);
+    (bucket as u128) << STORED_BITS | tag & ((1 << STORED_BITS) - 1)
 }
 
 /// Appends a request for the cells at `indexes` of a table of `cell_count` cells.

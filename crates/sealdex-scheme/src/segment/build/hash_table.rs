@@ -7,7 +7,9 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use sealdex_index::format::table::{HashTable, get_bucket};
+use sealdex_index::format::bits::decode_integer;
+use sealdex_index::format::blocks::PAYLOAD_BYTES;
+use sealdex_index::format::table::{HashTable, encode_bucket, select_bucket};
 
 use super::partition::{count_tasks, divide_range, split_slice};
 use crate::segment::ciphers::SegmentCiphers;
@@ -15,9 +17,12 @@ use crate::segment::random::{Domain, get_stream_input};
 
 const BATCH_ENTRIES: usize = 1024;
 /// A partition has at most `2^MAX_LOCAL_BITS` buckets, so that it is sorted within the L2 cache.
-const MAX_LOCAL_BITS: u32 = 12;
-/// The radix sort orders a bucket's cells by this many further bits. Comparisons break the ties.
-const EXTRA_BITS: u32 = u16::BITS - MAX_LOCAL_BITS;
+const MAX_LOCAL_BITS: u32 = 10;
+/// The radix sort orders a bucket's entries by this many bits of the fingerprint.
+const RADIX_FINGERPRINT_BITS: u32 = 7;
+
+/// An entry's fingerprint, then the index of its bucket within its partition.
+type SortKey = [u8; 3];
 
 /// The entries of a table. Cells past `count` get pseudorandom filler entries.
 pub(super) struct TableEntries<'a, F> {
@@ -52,52 +57,53 @@ pub(super) fn write_hash_table<const CELL_BYTES: usize>(
     table: &HashTable,
     payload: &mut [u8],
 ) {
-    let [directory, cells] = payload
-        .get_disjoint_mut([table.directory.clone(), table.cells.clone()])
+    let [buckets, cells] = payload
+        .get_disjoint_mut([table.buckets.clone(), table.cells.clone()])
         .expect("regions do not overlap");
-    let directory = directory.as_chunks_mut::<4>().0;
+    let buckets = buckets.as_chunks_mut::<PAYLOAD_BYTES>().0;
     let cells = cells.as_chunks_mut::<CELL_BYTES>().0;
-    let local_bits = table.bucket_bits.saturating_sub(4).min(MAX_LOCAL_BITS);
-    let partition_bits = table.bucket_bits - local_bits;
+    let local_bits = buckets.len().ilog2().saturating_sub(4).min(MAX_LOCAL_BITS);
+    let partition_count = buckets.len().div_ceil(1 << local_bits);
+    let get_bucket = |entry| select_bucket(entry, table.bucket_count);
 
     let tasks = divide_range(cells.len(), count_tasks(cells.len(), 2));
     let count_entries = |indexes| {
-        let mut counts = vec![0; 1 << partition_bits];
-        entries.visit_entries(indexes, |entry| counts[get_bucket(entry, partition_bits)] += 1);
+        let mut counts = vec![0; partition_count];
+        entries.visit_entries(indexes, |entry| counts[get_bucket(entry) >> local_bits] += 1);
         counts
     };
     let counts_by_task: Vec<Vec<usize>> = tasks.par_iter().map(count_entries).collect();
     let list_counts = |partition: usize| counts_by_task.iter().map(move |counts| counts[partition]);
 
-    let mut sort_keys = vec![0_u16; cells.len()];
-    let lengths = (0..1 << partition_bits).flat_map(list_counts);
+    let mut sort_keys = vec![SortKey::default(); cells.len()];
+    let lengths = (0..partition_count).flat_map(list_counts);
     let parts = split_slice(cells, lengths.clone()).into_iter();
     let mut outputs_by_task: Vec<Vec<_>> = tasks.iter().map(|_| Vec::new()).collect();
     for (index, (cells, keys)) in parts.zip(split_slice(&mut sort_keys, lengths)).enumerate() {
         outputs_by_task[index % tasks.len()].push(cells.iter_mut().zip(keys));
     }
-    let key_mask = (1 << (local_bits + EXTRA_BITS)) - 1;
+
     tasks.par_iter().zip(outputs_by_task).for_each(|(indexes, mut outputs)| {
         entries.visit_entries(indexes, |entry| {
-            let output = &mut outputs[get_bucket(entry, partition_bits)];
+            let output = &mut outputs[get_bucket(entry) >> local_bits];
             let (cell, sort_key) = output.next().expect("each entry was counted");
-            cell.copy_from_slice(&entry.to_le_bytes()[..CELL_BYTES]);
-            *sort_key = (get_bucket(entry, table.bucket_bits + EXTRA_BITS) & key_mask) as u16;
+            cell.copy_from_slice(&(entry >> 8).to_le_bytes()[..CELL_BYTES]);
+            let local_bucket = get_bucket(entry) % (1 << local_bits);
+            *sort_key = [entry as u8, local_bucket as u8, (local_bucket >> 8) as u8];
         });
     });
 
-    directory[1 << table.bucket_bits] = (cells.len() as u32).to_le_bytes();
-    let lengths = (0..1 << partition_bits).map(|partition| list_counts(partition).sum());
+    let lengths = (0..partition_count).map(|partition| list_counts(partition).sum());
     let mut end = 0;
     let partitions = split_slice(cells, lengths).into_iter().map(|cells| {
         end += cells.len();
         (end - cells.len()..end, cells)
     });
     let partitions = partitions.collect::<Vec<_>>().into_par_iter();
-    partitions.zip(directory.par_chunks_exact_mut(1 << local_bits)).for_each_init(
+    partitions.zip(buckets.par_chunks_mut(1 << local_bits)).for_each_init(
         PartitionSorter::default,
-        |sorter, ((range, cells), directory)| {
-            sorter.sort_partition(range.start as u32, &sort_keys[range], cells, directory);
+        |sorter, ((range, cells), buckets)| {
+            sorter.sort_partition(range.start as u32, &sort_keys[range], cells, buckets);
         },
     );
 }
@@ -113,39 +119,42 @@ impl PartitionSorter {
     fn sort_partition<const CELL_BYTES: usize>(
         &mut self,
         first_cell: u32,
-        sort_keys: &[u16],
+        sort_keys: &[SortKey],
         cells: &mut [[u8; CELL_BYTES]],
-        directory: &mut [[u8; 4]],
+        buckets: &mut [[u8; PAYLOAD_BYTES]],
     ) {
         let Self { cursors, entries } = self;
+        let get_radix = |key| decode_integer(key) as usize >> (8 - RADIX_FINGERPRINT_BITS);
         cursors.clear();
-        cursors.resize(directory.len() << EXTRA_BITS, 0);
-        sort_keys.iter().for_each(|&key| cursors[usize::from(key)] += 1);
+        cursors.resize(buckets.len() << RADIX_FINGERPRINT_BITS, 0);
+        sort_keys.iter().for_each(|&key| cursors[get_radix(key)] += 1);
         let mut total = 0;
         for cursor in cursors.iter_mut() {
             total += std::mem::replace(cursor, total);
         }
-        for (bucket, start) in directory.iter_mut().enumerate() {
-            *start = (first_cell + cursors[bucket << EXTRA_BITS]).to_le_bytes();
-        }
 
         entries.resize(cells.len(), 0);
         for (cell, &key) in cells.iter().zip(sort_keys) {
-            let mut entry = [0; 16];
-            entry[..CELL_BYTES].copy_from_slice(cell);
-            let cursor = &mut cursors[usize::from(key)];
-            entries[*cursor as usize] = u128::from_le_bytes(entry) | u128::from(key) << 112;
+            let cursor = &mut cursors[get_radix(key)];
+            entries[*cursor as usize] = decode_integer(*cell) | decode_integer(key) << 96;
             *cursor += 1;
         }
-        // Only entries with equal sort keys are out of order, so an insertion sort is linear.
+        // Only entries with the same radix are out of order, so an insertion sort is linear.
         for mut index in 1..entries.len() {
             while index > 0 && entries[index] < entries[index - 1] {
                 entries.swap(index, index - 1);
                 index -= 1;
             }
         }
-        for (cell, entry) in cells.iter_mut().zip(entries) {
+        for (cell, entry) in cells.iter_mut().zip(&*entries) {
             cell.copy_from_slice(&entry.to_le_bytes()[..CELL_BYTES]);
+        }
+        let mut start = 0;
+        for (index, bucket) in buckets.iter_mut().enumerate() {
+            let end = cursors[((index + 1) << RADIX_FINGERPRINT_BITS) - 1];
+            let entries = entries[start as usize..end as usize].iter();
+            *bucket = encode_bucket(first_cell + start, entries.map(|entry| (entry >> 96) as u8));
+            start = end;
         }
     }
 }

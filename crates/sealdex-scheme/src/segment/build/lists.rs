@@ -1,7 +1,7 @@
 //! Encodes and encrypts the posting lists and the pair lists.
 
 use rayon::prelude::*;
-use sealdex_index::format::bits::{BitWriter, get_packed_length};
+use sealdex_index::format::bits::{BitWriter, decode_integer, get_packed_length};
 use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::list::{expand_tokens, get_header_length, mask_positions, write_header};
 use sealdex_index::format::positions::PositionCodec;
@@ -34,9 +34,7 @@ pub(super) struct EncodedList {
 
 impl EncodedList {
     pub fn get_label(&self) -> u128 {
-        let mut label = [0; 16];
-        label[..self.label.len()].copy_from_slice(&self.label);
-        u128::from_le_bytes(label).rotate_right(32)
+        decode_integer(self.label).rotate_right(32)
     }
 }
 

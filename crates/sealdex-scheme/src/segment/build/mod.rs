@@ -11,7 +11,7 @@ mod vocabulary;
 use rayon::prelude::*;
 use sealdex_index::format::bits::count_bits;
 use sealdex_index::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES, insert_checksums};
-use sealdex_index::format::layout::{CROSS_TAG_BYTES, Header, Layout};
+use sealdex_index::format::layout::{CROSS_TAG_CELL_BYTES, Header, Layout};
 
 use self::hash_table::{TableEntries, write_hash_table};
 use self::inverted_index::InvertedIndex;
@@ -156,7 +156,7 @@ fn write_cross_tags(
     };
     let count = postings.values.len();
     let entries = TableEntries { ciphers, count, generate, filler: Domain::CrossTagFiller };
-    write_hash_table::<CROSS_TAG_BYTES>(&entries, &layout.cross_tags, payload);
+    write_hash_table::<CROSS_TAG_CELL_BYTES>(&entries, &layout.cross_tags, payload);
 }
 
 /// Spreads the payload at the start of `file` over checksummed blocks, in place.

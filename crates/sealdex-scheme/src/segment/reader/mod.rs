@@ -11,7 +11,7 @@ mod scan;
 mod tags;
 
 use sealdex_index::format::bits::count_bits;
-use sealdex_index::format::table::count_bucket_bits;
+use sealdex_index::format::table::count_buckets;
 use sealdex_index::format::wire::{opcode, take_bytes, take_varint};
 
 pub use self::filter::Filter;
@@ -33,8 +33,8 @@ pub struct SegmentReader {
     slots: Vec<u32>,
     /// The width of a posting and of a slot.
     slot_bits: u32,
-    /// The width of a bucket index of the cross-tag table.
-    bucket_bits: u32,
+    /// The number of buckets in the cross-tag table.
+    bucket_count: u32,
 }
 
 impl SegmentReader {
@@ -55,7 +55,7 @@ impl SegmentReader {
         Ok(Self {
             slots: generate_slots(&ciphers.randomness, summary.metadata.slot_count),
             slot_bits: count_bits(summary.metadata.slot_count),
-            bucket_bits: count_bucket_bits(summary.metadata.pair_count),
+            bucket_count: count_buckets(summary.metadata.pair_count),
             ciphers,
             summary,
         })

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use sealdex_index::format::bits::{BitWriter, truncate_bits};
+use sealdex_index::format::bits::{BitWriter, count_bits, truncate_bits};
 use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::cipher::BATCH_BLOCKS;
-use sealdex_index::format::table::get_bucket;
+use sealdex_index::format::table::select_bucket;
 use sealdex_index::format::wire::{
     MalformedMessage, count_prefix_bits, join_cross_tag, opcode, probe_flag, split_probe_hash,
     take_array, take_bytes, take_varint, write_varint,
@@ -43,6 +43,7 @@ impl SegmentReader {
 
         let nonce = u128::from(nonce.unwrap_or(0));
         let prefix_bits = count_prefix_bits(x_terms.len());
+        let address_bits = count_bits(self.bucket_count) + prefix_bits;
         let mut confirmations = Vec::with_capacity(ordinals.len());
         let mut writer = BitWriter::new(request);
         let batch_length = ordinals.len().min(BATCH_BLOCKS);
@@ -61,7 +62,7 @@ impl SegmentReader {
             self.ciphers.cross_tag.encrypt_blocks(tags);
             for (sum, tags) in sums.iter_mut().zip(tags.chunks_exact(x_terms.len())) {
                 *sum = tags.iter().fold(0, |sum: u128, &tag| {
-                    sum.wrapping_add(join_cross_tag(get_bucket(tag, self.bucket_bits), tag))
+                    sum.wrapping_add(join_cross_tag(select_bucket(tag, self.bucket_count), tag))
                 });
             }
             self.ciphers.public_hash.hash_blocks(hashes, |index| sums[index] ^ nonce);
@@ -69,9 +70,9 @@ impl SegmentReader {
                 tags.chunks_exact(x_terms.len()).zip(&*hashes).zip(batch)
             {
                 for &tag in tags {
-                    let bucket = get_bucket(tag, self.bucket_bits) as u64;
+                    let bucket = select_bucket(tag, self.bucket_count) as u64;
                     let address = bucket << prefix_bits | truncate_bits(tag as u64, prefix_bits);
-                    writer.write_bits(address, self.bucket_bits + prefix_bits);
+                    writer.write_bits(address, address_bits);
                 }
                 let (confirmation, slot_mask) = split_probe_hash(hash);
                 confirmations.push(confirmation);

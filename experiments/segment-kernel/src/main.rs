@@ -1,0 +1,117 @@
+//! Times the segment builder, and each phase of a search, in one process.
+//!
+//! `cargo run --release -- --documents 1000000 --segments 4 --budgets 0,10`
+
+mod search;
+mod source;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use cpu_time::ProcessTime;
+use sealdex_bench::workload::{
+    COMMON_LIMIT, Corpus, RealCorpus, create_rng, generate_common_query,
+};
+use sealdex_scheme::keys::{Keys, MasterKey};
+use sealdex_scheme::segment::{BuildOptions, InProcessSearcher, build_segment};
+
+use crate::search::{Mix, measure_mix};
+use crate::source::Source;
+
+#[derive(Parser)]
+struct Arguments {
+    /// Number of generated documents.
+    #[arg(long, default_value_t = 1_000_000)]
+    documents: u32,
+    /// Number of segments over which the generated documents are spread.
+    #[arg(long, default_value_t = 1)]
+    segments: u32,
+    /// A JSONL corpus to use instead of generated documents.
+    #[arg(long)]
+    real: Option<PathBuf>,
+    /// Pair-list budgets to compare, in bytes for each pair.
+    #[arg(long, value_delimiter = ',', default_values_t = [BuildOptions::default().pair_list_bytes_per_pair])]
+    budgets: Vec<u8>,
+    /// Numbers of searches that share one message.
+    #[arg(long, value_delimiter = ',', default_values_t = [1, 16])]
+    batch_sizes: Vec<usize>,
+    /// Number of `firm` or `real` searches. `common` runs one twentieth as many.
+    #[arg(long, default_value_t = 40_000)]
+    searches: usize,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn main() -> anyhow::Result<()> {
+    let arguments = Arguments::parse();
+    let keys = &Keys::new(&MasterKey::generate(), [0; 16]);
+    let rng = &mut create_rng(arguments.seed, 0);
+    if let Some(path) = &arguments.real {
+        let corpus = RealCorpus::read_file(path)?;
+        let queries = (0..arguments.searches).map(|_| corpus.generate_query(rng)).collect();
+        let mix = Mix { name: "real", queries, id_limit: None };
+        return compare_budgets(&arguments, keys, &[Source::from_real(keys, &corpus)], &[mix]);
+    }
+    let corpus = Corpus::new(arguments.seed, arguments.documents);
+    let sources: Vec<_> = (0..arguments.segments)
+        .map(|segment| Source::generate(keys, &corpus, segment, arguments.segments))
+        .collect();
+    let to_words = |query: sealdex_bench::workload::Query| {
+        query.into_iter().map(|keyword| keyword.as_str()).collect()
+    };
+    let firm = (0..arguments.searches).map(|_| to_words(corpus.generate_firm_query(rng)));
+    let firm = Mix { name: "firm", queries: firm.collect(), id_limit: None };
+    let common = (0..arguments.searches / 20).map(|_| to_words(generate_common_query(rng)));
+    let common = Mix { name: "common", queries: common.collect(), id_limit: Some(COMMON_LIMIT) };
+    compare_budgets(&arguments, keys, &sources, &[firm, common])
+}
+
+fn compare_budgets(
+    arguments: &Arguments,
+    keys: &Keys,
+    sources: &[Source],
+    mixes: &[Mix],
+) -> anyhow::Result<()> {
+    let pair_count = sources.iter().map(Source::count_pairs).sum::<usize>() as f64;
+    for &pair_list_bytes_per_pair in &arguments.budgets {
+        let options = BuildOptions { pair_list_bytes_per_pair };
+        let (mut cpu_time, mut wall_time, mut file_bytes) = (Duration::ZERO, Duration::ZERO, 0);
+        let initial_memory = read_memory_mebibytes("VmRSS:");
+        let (mut searchers, mut peak_memory) = (Vec::new(), None);
+        for source in sources {
+            let segment_id = sealdex_scheme::keys::generate_random_bytes();
+            let (cpu_start, wall_start) = (ProcessTime::now(), Instant::now());
+            let file = build_segment(keys, segment_id, source, &options);
+            cpu_time += cpu_start.elapsed();
+            wall_time += wall_start.elapsed();
+            file_bytes += file.len();
+            peak_memory = peak_memory.or(Some(read_memory_mebibytes("VmHWM:") - initial_memory));
+// A mapping aligns blocks with cache lines, as on a server. A `Vec` does not.
+let mut mapping = memmap2::MmapMut::map_anon(file.len())?;
+mapping.copy_from_slice(&file);
+searchers.push(InProcessSearcher::open(keys, mapping)?);
+        }
+        println!(
+            "budget {pair_list_bytes_per_pair}: {:.1} bytes/pair, build {:.0} CPU ns/pair, \
+             {wall_time:.1?}, peak memory +{} MiB, {:?}",
+            file_bytes as f64 / pair_count,
+            cpu_time.as_nanos() as f64 / pair_count,
+            peak_memory.unwrap_or(0), searchers[0].reader(),
+        );
+        for mix in mixes {
+            search::check_answers(keys, &mut searchers, sources, mix)?;
+            for &batch_size in &arguments.batch_sizes {
+                measure_mix(keys, &searchers, mix, batch_size)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns a field of Linux's `/proc/self/status`, or 0 elsewhere.
+fn read_memory_mebibytes(field: &str) -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let value = status.split_whitespace().skip_while(|&word| word != field).nth(1);
+    value.and_then(|kibibytes| kibibytes.parse::<u64>().ok()).unwrap_or(0) / 1024
+}
