@@ -1,7 +1,13 @@
 //! The `sealdex` command: servers, gateways, local clusters and the HTTP client.
 
-pub mod client;
+mod client;
+mod demo;
+mod deployment;
+mod local;
+mod node;
 mod process;
+mod services;
+mod threads;
 
 use std::process::ExitCode;
 
@@ -15,15 +21,48 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "sealdex", version)]
 enum Command {
+    /// Start a temporary cluster with sample case files and run example searches
+    Demo(demo::DemoArguments),
+    /// Create or reopen a cluster on this machine and run it in the foreground
+    Local(local::LocalArguments),
     #[command(flatten)]
     Client(client::ClientCommand),
+    /// Create the keys of a cluster and one configuration bundle for each process
+    Init(deployment::commands::InitArguments),
+    /// Create the bundle of an additional server or gateway
+    Bundle(deployment::commands::BundleArguments),
+    /// Run a server, which stores and searches encrypted data without the master key
+    Server(services::ServiceArguments),
+    /// Run a gateway, which holds the master key and serves the HTTP API
+    Gateway(services::ServiceArguments),
+    /// Add a server to a running cluster, or remove one
+    #[command(subcommand)]
+    Node(node::NodeCommand),
+    /// Load a generated corpus and measure searches and updates, checking every answer
+    Bench {
+        #[command(flatten)]
+        connection: client::ConnectionArguments,
+        #[command(flatten)]
+        arguments: sealdex_bench::BenchArguments,
+    },
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    match process::run_main(None, run_command(command)) {
+    let (worker_threads, log_file) = match &command {
+        Command::Server(service) => {
+            (service.threads.unwrap_or(threads::choose_server_threads(1)), service.log_file.clone())
+        }
+        Command::Gateway(service) => (
+            service.threads.unwrap_or(threads::choose_gateway_threads(1)),
+            service.log_file.clone(),
+        ),
+        Command::Bench { .. } => (threads::get_core_count(), None),
+        _ => (threads::choose_client_threads(), None),
+    };
+    match process::run_main(worker_threads, log_file.as_deref(), run_command(command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -34,7 +73,21 @@ fn main() -> ExitCode {
 
 async fn run_command(command: Command) -> Result<()> {
     match command {
+        Command::Demo(arguments) => demo::run_demo(arguments).await,
+        Command::Local(arguments) => local::run_local(arguments).await,
         Command::Client(command) => client::run_client_command(command).await,
+        Command::Init(arguments) => deployment::commands::run_init(arguments),
+        Command::Bundle(arguments) => deployment::commands::run_bundle(arguments),
+        Command::Server(arguments) => services::run_server(arguments).await,
+        Command::Gateway(arguments) => services::run_gateway(arguments).await,
+        Command::Node(command) => node::run_node_command(command).await,
+        Command::Bench { connection, arguments } => {
+            let resolve_settings = || {
+                let client::ConnectionSettings { urls, api_key, ca_file } = connection.resolve()?;
+                Ok(sealdex_bench::GatewaySettings { urls, api_key, ca_file })
+            };
+            sealdex_bench::run_bench(arguments, resolve_settings).await
+        }
         Command::Completions { shell } => print_completions(shell),
     }
 }

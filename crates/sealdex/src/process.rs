@@ -1,39 +1,69 @@
-//! Setup that every command shares: logging, resource limits and the async runtime.
+//! Setup that every command shares: logging, signals, resource limits and the async runtime.
 
 use std::io::IsTerminal;
 use std::num::NonZeroUsize;
+use std::path::Path;
+use std::pin::pin;
 
 use anyhow::Result;
+use futures::future::select;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+
+use crate::deployment::files::open_for_append;
 
 const LOG_FILTER_VARIABLE: &str = "SEALDEX_LOG";
 /// Dependencies stay silent: parsers can log document text, and Raft logs each failed message.
 const DEFAULT_LOG_FILTER: &str = "sealdex=info";
 
-/// Runs `main` on `worker_threads` threads, or on one for each core if `None`.
+/// Runs `main` on `worker_threads` threads.
 pub fn run_main(
-    worker_threads: Option<NonZeroUsize>,
+    worker_threads: NonZeroUsize,
+    log_file: Option<&Path>,
     main: impl Future<Output = Result<()>>,
 ) -> Result<()> {
-    let filter = std::env::var(LOG_FILTER_VARIABLE).unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::new(filter))
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        // Reporting a failed write to standard error would panic on a full disk.
-        .log_internal_errors(false)
-        .init();
+    initialize_logging(log_file)?;
     // A leader of 100 servers has more sockets than the usual soft limit of 1,024.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    if let Some(count) = worker_threads {
-        builder.worker_threads(count.get());
-    }
-    let runtime = builder.enable_all().build()?;
+    let runtime = builder.worker_threads(worker_threads.get()).enable_all().build()?;
     let result = runtime.block_on(main);
     // A blocked read of standard input or a running segment build must not delay the exit.
     runtime.shutdown_background();
     result
+}
+
+/// Returns a token that SIGINT or SIGTERM cancels. A second signal ends the process at once.
+pub fn watch_termination_signals() -> Result<CancellationToken> {
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    let shutdown = CancellationToken::new();
+    let cancel_guard = shutdown.clone().drop_guard();
+    tokio::spawn(async move {
+        select(pin!(interrupts.recv()), pin!(terminations.recv())).await;
+        drop(cancel_guard);
+        select(pin!(interrupts.recv()), pin!(terminations.recv())).await;
+        std::process::exit(1);
+    });
+    Ok(shutdown)
+}
+
+fn initialize_logging(log_file: Option<&Path>) -> Result<()> {
+    let filter = std::env::var(LOG_FILTER_VARIABLE).unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    let writer = match log_file {
+        Some(path) => BoxMakeWriter::new(open_for_append(path)?),
+        None => BoxMakeWriter::new(std::io::stderr),
+    };
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::new(filter))
+        .with_writer(writer)
+        .with_ansi(log_file.is_none() && std::io::stderr().is_terminal())
+        // Reporting a failed write to standard error would panic on a full disk.
+        .log_internal_errors(false)
+        .init();
+    Ok(())
 }

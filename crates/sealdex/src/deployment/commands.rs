@@ -1,0 +1,144 @@
+//! `sealdex init` and `sealdex bundle`.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail, ensure};
+use sealdex_scheme::keys::MasterKey;
+
+use super::bundle::{API_KEY_FILE, MASTER_KEY_FILE};
+use super::key_file::request_new_passphrase;
+use super::{Address, CA_FILE, Deployment, KeyFile, get_server_bundle};
+
+#[derive(clap::Args)]
+pub struct InitArguments {
+    /// The deployment directory to create
+    directory: PathBuf,
+    /// Where the servers are reached, comma-separated
+    #[arg(long, value_name = "HOST:PORT", required = true, value_delimiter = ',')]
+    #[arg(value_parser = Address::parse_advertised)]
+    servers: Vec<Address>,
+    /// Where the gateways are reached, comma-separated. Off loopback they serve HTTPS
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7700", value_delimiter = ',')]
+    #[arg(value_parser = Address::parse_advertised)]
+    gateways: Vec<Address>,
+    #[command(flatten)]
+    key: KeyArguments,
+}
+
+/// Selects the master key of a new cluster.
+#[derive(clap::Args, Default)]
+pub struct KeyArguments {
+    /// Reuse this master key file, so that the new cluster can restore the old one's backups
+    #[arg(long, value_name = "FILE")]
+    pub master_key: Option<PathBuf>,
+    /// Encrypt the master key file. Reads SEALDEX_PASSPHRASE or SEALDEX_PASSPHRASE_FILE, or prompts
+    #[arg(long)]
+    pub passphrase: bool,
+}
+
+impl KeyArguments {
+    pub fn build_key_file(&self) -> Result<KeyFile> {
+        let key = match self.master_key.as_deref().map(KeyFile::read).transpose()? {
+            Some(file) if !self.passphrase => return Ok(file),
+            Some(file) => file.unlock_key()?,
+            None => MasterKey::generate(),
+        };
+        KeyFile::new(&key, self.passphrase.then(request_new_passphrase).transpose()?.as_ref())
+    }
+
+    /// Fails if these arguments ask for another key or protection than `existing` has.
+    pub fn check_existing_key(&self, existing: &KeyFile) -> Result<()> {
+        ensure!(
+            existing.is_protected() || !self.passphrase,
+            "--passphrase applies only to a new cluster, and this one was created without it"
+        );
+        if let Some(path) = &self.master_key {
+            ensure!(
+                KeyFile::read(path)?.unlock_key()?.as_bytes() == existing.unlock_key()?.as_bytes(),
+                "this cluster was created with another master key than {}",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct BundleArguments {
+    /// The kind of process
+    kind: ProcessKind,
+    /// The deployment directory that `init` wrote
+    directory: PathBuf,
+    /// Where the new process is reached
+    #[arg(value_name = "HOST:PORT", value_parser = Address::parse_advertised)]
+    address: Address,
+}
+
+#[derive(Clone, clap::ValueEnum)]
+enum ProcessKind {
+    Server,
+    Gateway,
+}
+
+pub fn run_init(arguments: InitArguments) -> Result<()> {
+    let InitArguments { directory, servers, gateways, key } = arguments;
+    check_distinct(&[servers.as_slice(), &gateways].concat())?;
+    let mut deployment = Deployment::create(&directory, &servers, &key.build_key_file()?)?;
+    let gateway_bundles: Vec<_> =
+        gateways.iter().map(|address| deployment.add_gateway(address)).collect::<Result<_>>()?;
+
+    println!("Move each bundle to its machine and start it there:\n");
+    for server in &deployment.inventory.servers {
+        let bundle = get_server_bundle(&directory, server.number);
+        println!("  sealdex server {}  # {}", bundle.display(), server.address);
+    }
+    for (bundle, address) in gateway_bundles.iter().zip(&gateways) {
+        println!("  sealdex gateway {}  # {address}, a trusted machine", bundle.display());
+    }
+    let urls: Vec<_> = gateways.iter().map(Address::to_gateway_url).collect();
+    let directory = std::path::absolute(directory)?;
+    println!("\nThen configure the client commands:\n");
+    println!("  export SEALDEX_URL={}", urls.join(","));
+    println!("  export SEALDEX_API_KEY=$(cat {})", quote_path(&directory.join(API_KEY_FILE)));
+    if !gateways.iter().all(Address::is_loopback) {
+        println!("  export SEALDEX_CA_FILE={}", quote_path(&directory.join(CA_FILE)));
+    }
+    print_custody_warning(&directory);
+    Ok(())
+}
+
+pub fn run_bundle(BundleArguments { kind, directory, address }: BundleArguments) -> Result<()> {
+    let mut deployment = Deployment::open(&directory)?;
+    match kind {
+        ProcessKind::Server => {
+            let number = deployment.add_server(&address)?.number;
+            println!("{}", get_server_bundle(&directory, number).display());
+            eprintln!("Start this server, then run: sealdex node add {number} {address}");
+        }
+        ProcessKind::Gateway => println!("{}", deployment.add_gateway(&address)?.display()),
+    }
+    Ok(())
+}
+
+pub fn print_custody_warning(directory: &Path) {
+    println!(
+        "\nBack up {} now, apart from the servers.\n\
+         If you lose the master key, or its passphrase if it has one, you lose every document\n\
+         and every backup. Nobody can recover them. Never copy it to a server's machine.\n",
+        directory.join(MASTER_KEY_FILE).display()
+    );
+}
+
+/// Quotes `path` for a command that the user pastes into a shell.
+pub fn quote_path(path: &Path) -> String {
+    shell_words::quote(&path.to_string_lossy()).into_owned()
+}
+
+fn check_distinct(addresses: &[Address]) -> Result<()> {
+    let mut seen = HashSet::new();
+    match addresses.iter().find(|&address| !seen.insert(address)) {
+        Some(address) => bail!("the address {address} is given for two processes"),
+        None => Ok(()),
+    }
+}

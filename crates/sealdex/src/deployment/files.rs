@@ -1,0 +1,82 @@
+//! Versioned configuration files that only their owner can read.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize)]
+struct VersionedFile<'a, T> {
+    version: u32,
+    #[serde(flatten)]
+    content: &'a T,
+}
+
+#[derive(Deserialize)]
+struct FileHeader {
+    version: u32,
+}
+
+/// Reads a file that [`write_json_file`] wrote.
+pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let parse_file = || {
+        let text = Zeroizing::new(fs::read_to_string(path)?);
+        let text = text.trim_start_matches('\u{feff}');
+        let FileHeader { version } = serde_json::from_str(text)?;
+        ensure!(version == FORMAT_VERSION, "its version is {version}, expected {FORMAT_VERSION}");
+        Ok(serde_json::from_str(text)?)
+    };
+    parse_file().with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn read_text_file(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Writes the fields of `content` and a `version` field with [`write_private_file`].
+pub fn write_json_file(path: &Path, content: &impl Serialize) -> Result<()> {
+    let file = VersionedFile { version: FORMAT_VERSION, content };
+    let mut bytes = Zeroizing::new(serde_json::to_vec_pretty(&file)?);
+    bytes.push(b'\n');
+    write_private_file(path, &bytes)
+}
+
+/// Replaces `path` atomically and durably with a file of mode 0600.
+pub fn write_private_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    let directory = path.parent().context("the path has no parent directory")?;
+    let write_file = || {
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Creates `directory` and its missing parents with mode 0700.
+pub fn create_private_directory(directory: &Path) -> Result<()> {
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(directory);
+    result.with_context(|| format!("cannot create the directory {}", directory.display()))
+}
+
+/// Opens or creates a log file or a lock file.
+pub fn open_for_append(path: &Path) -> Result<File> {
+    let result = File::options().create(true).append(true).open(path);
+    result.with_context(|| format!("cannot open {}", path.display()))
+}
+
+/// Removes `path`, which may be absent.
+pub fn remove_file_if_present(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}

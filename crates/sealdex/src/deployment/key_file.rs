@@ -1,0 +1,155 @@
+//! The master key file, optionally encrypted under a passphrase.
+
+use std::io::IsTerminal;
+use std::path::Path;
+use std::{env, fs};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use argon2::{Algorithm, Argon2, Params, Version};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use sealdex_scheme::keys::MasterKey;
+use serde::{Deserialize, Serialize};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use super::files::{read_json_file, write_json_file};
+
+/// Holds the passphrase of the master key file.
+pub const PASSPHRASE_VARIABLE: &str = "SEALDEX_PASSPHRASE";
+/// Names a file whose first line is the passphrase.
+const PASSPHRASE_FILE_VARIABLE: &str = "SEALDEX_PASSPHRASE_FILE";
+/// Each salt, and so each derived key, encrypts one message.
+const NONCE: [u8; NONCE_LEN] = [0; NONCE_LEN];
+
+pub type Passphrase = Zeroizing<String>;
+
+/// The contents of `master.key`.
+#[derive(Serialize, Deserialize, ZeroizeOnDrop)]
+#[serde(tag = "protection", rename_all = "snake_case")]
+pub enum KeyFile {
+    None {
+        #[serde(with = "hex")]
+        key: [u8; 32],
+    },
+    Passphrase {
+        #[zeroize(skip)]
+        argon2id: KeyDerivation,
+        #[serde(with = "hex")]
+        encrypted_key: Vec<u8>,
+    },
+}
+
+/// The inputs of Argon2id other than the passphrase.
+#[derive(Serialize, Deserialize)]
+pub struct KeyDerivation {
+    memory_kib: u32,
+    iterations: u32,
+    parallelism: u32,
+    #[serde(with = "hex")]
+    salt: [u8; 16],
+}
+
+impl KeyDerivation {
+    fn derive_key(&self, passphrase: &str) -> Result<LessSafeKey> {
+        let parameters = Params::new(self.memory_kib, self.iterations, self.parallelism, None)?;
+        let hasher = Argon2::new(Algorithm::Argon2id, Version::V0x13, parameters);
+        let mut key = Zeroizing::new([0; 32]);
+        hasher.hash_password_into(passphrase.as_bytes(), &self.salt, &mut *key)?;
+        Ok(LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &*key)?))
+    }
+}
+
+impl KeyFile {
+    pub fn new(master_key: &MasterKey, passphrase: Option<&Passphrase>) -> Result<Self> {
+        let Some(passphrase) = passphrase else {
+            return Ok(Self::None { key: *master_key.as_bytes() });
+        };
+        let salt = rand::random();
+        let argon2id = KeyDerivation { memory_kib: 64 << 10, iterations: 3, parallelism: 4, salt };
+        let mut encrypted_key = master_key.as_bytes().to_vec();
+        let (key, nonce) = (argon2id.derive_key(passphrase)?, Nonce::assume_unique_for_key(NONCE));
+        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut encrypted_key)?;
+        Ok(Self::Passphrase { argon2id, encrypted_key })
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        read_json_file(path)
+    }
+
+    pub fn write(&self, path: &Path) -> Result<()> {
+        write_json_file(path, self)
+    }
+
+    pub fn is_protected(&self) -> bool {
+        matches!(self, Self::Passphrase { .. })
+    }
+
+    /// Returns the master key, after requesting the passphrase if this file needs one.
+    pub fn unlock_key(&self) -> Result<MasterKey> {
+        self.decrypt_key(self.request_passphrase()?.as_ref())
+    }
+
+    /// Returns the passphrase from the environment or the terminal, if this file needs one.
+    pub fn request_passphrase(&self) -> Result<Option<Passphrase>> {
+        self.is_protected().then(|| read_passphrase("Master key passphrase: ")).transpose()
+    }
+
+    pub fn decrypt_key(&self, passphrase: Option<&Passphrase>) -> Result<MasterKey> {
+        match self {
+            Self::None { key } => Ok(MasterKey::from_bytes(*key)),
+            Self::Passphrase { argon2id, encrypted_key } => {
+                let passphrase = passphrase.context("the master key needs a passphrase")?;
+                let mut buffer = Zeroizing::new(encrypted_key.clone());
+                let key = argon2id
+                    .derive_key(passphrase)?
+                    .open_in_place(Nonce::assume_unique_for_key(NONCE), Aad::empty(), &mut buffer)
+                    .map_err(|_| anyhow!("wrong passphrase, or the master key file is corrupt"))?;
+                Ok(MasterKey::from_bytes(key.try_into()?))
+            }
+        }
+    }
+}
+
+/// Returns the passphrase for a new key file. A terminal user types it twice.
+pub fn request_new_passphrase() -> Result<Passphrase> {
+    let passphrase = read_passphrase("New master key passphrase: ")?;
+    ensure!(!passphrase.is_empty(), "the passphrase is empty");
+    ensure!(passphrase == read_passphrase("Repeat the passphrase: ")?, "the passphrases differ");
+    Ok(passphrase)
+}
+
+fn read_passphrase(prompt: &str) -> Result<Passphrase> {
+    if let Ok(passphrase) = env::var(PASSPHRASE_VARIABLE) {
+        return Ok(passphrase.into());
+    }
+    if let Some(path) = env::var_os(PASSPHRASE_FILE_VARIABLE) {
+        let text = fs::read_to_string(&path).map(Zeroizing::new).with_context(|| {
+            format!("cannot read {PASSPHRASE_FILE_VARIABLE}={}", path.display())
+        })?;
+        return Ok(text.lines().next().unwrap_or_default().to_owned().into());
+    }
+    ensure!(
+        std::io::stdin().is_terminal(),
+        "the master key needs a passphrase: set {PASSPHRASE_VARIABLE} or {PASSPHRASE_FILE_VARIABLE}"
+    );
+    Ok(rpassword::prompt_password(prompt)?.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn protected_key_needs_its_passphrase() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("master.key");
+        let (key, passphrase) = (MasterKey::generate(), Passphrase::new("correct".into()));
+        KeyFile::new(&key, Some(&passphrase))?.write(&path)?;
+
+        assert!(!fs::read_to_string(&path)?.contains(&hex::encode(key.as_bytes())));
+        let file = KeyFile::read(&path)?;
+        assert_eq!(file.decrypt_key(Some(&passphrase))?.as_bytes(), key.as_bytes());
+        assert!(file.decrypt_key(Some(&Passphrase::new("wrong".into()))).is_err());
+        assert!(file.decrypt_key(None).is_err());
+        Ok(())
+    }
+}

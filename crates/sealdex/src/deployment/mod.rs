@@ -1,0 +1,215 @@
+//! The deployment directory: a cluster's certificate authority, its keys, and one bundle for each
+//! process.
+
+mod address;
+pub mod bundle;
+pub mod commands;
+pub mod files;
+pub mod key_file;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use sealdex_protocol::tls::CertificateAuthority;
+use sealdex_protocol::{ClusterId, ServerAddress};
+use serde::{Deserialize, Serialize};
+
+pub use self::address::Address;
+use self::bundle::{API_KEY_FILE, GatewaySettings, MASTER_KEY_FILE, ServerSettings};
+use self::files::{create_private_directory, read_json_file, write_json_file, write_private_file};
+pub use self::key_file::KeyFile;
+
+/// The certificate that HTTPS clients trust through `SEALDEX_CA_FILE`.
+const CA_FILE: &str = "ca.pem";
+const INVENTORY_FILE: &str = "deployment.json";
+const LOCK_FILE: &str = "deployment.lock";
+
+/// The contents of `deployment.json`.
+#[derive(Serialize, Deserialize)]
+pub struct Inventory {
+    #[serde(with = "hex")]
+    cluster_id: [u8; 16],
+    pub servers: Vec<ServerAddress>,
+    /// Numbers are never reused, because a removed server keeps its certificate.
+    last_server_number: u16,
+    /// Gateway `n` is at index `n - 1`.
+    pub gateways: Vec<Address>,
+    authority: CertificateAuthority,
+}
+
+impl Inventory {
+    pub fn read(deployment_directory: &Path) -> Result<Self> {
+        read_json_file(&deployment_directory.join(INVENTORY_FILE))
+    }
+
+    pub fn contains_address(&self, address: &Address) -> bool {
+        let text = address.to_string();
+        self.gateways.contains(address) || self.servers.iter().any(|server| server.address == text)
+    }
+}
+
+/// A deployment directory that is locked for changes.
+pub struct Deployment {
+    directory: PathBuf,
+    pub inventory: Inventory,
+    _lock: File,
+}
+
+impl Deployment {
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(INVENTORY_FILE).exists()
+    }
+
+    /// Creates a deployment whose founding servers are at `servers`, numbered from 1.
+    pub fn create(directory: &Path, servers: &[Address], key_file: &KeyFile) -> Result<Self> {
+        create_private_directory(directory)?;
+        let lock = lock_directory(directory)?;
+        let key_path = directory.join(MASTER_KEY_FILE);
+        ensure!(
+            !Self::exists(directory) && !key_path.exists(),
+            "{} already holds a deployment or a master key: choose another directory",
+            directory.display()
+        );
+        let numbered_servers = (1..).zip(servers);
+        let inventory = Inventory {
+            cluster_id: ClusterId::generate().0,
+            last_server_number: servers.len().try_into().context("too many servers")?,
+            servers: numbered_servers
+                .map(|(number, address)| ServerAddress { number, address: address.to_string() })
+                .collect(),
+            gateways: Vec::new(),
+            authority: CertificateAuthority::generate()?,
+        };
+        let deployment = Self { directory: directory.into(), inventory, _lock: lock };
+        for (number, address) in (1..).zip(servers) {
+            let bundle = deployment.write_server_bundle(number, address)?;
+            write_private_file(&bundle.join(bundle::FOUNDER_FILE), b"")?;
+        }
+        let certificate = deployment.inventory.authority.certificate_pem();
+        write_private_file(&directory.join(CA_FILE), certificate.as_bytes())?;
+        let api_key = sealdex_gateway::generate_api_key();
+        write_private_file(&directory.join(API_KEY_FILE), api_key.as_bytes())?;
+        key_file.write(&key_path)?;
+        deployment.write_inventory()?;
+        Ok(deployment)
+    }
+
+    pub fn open(directory: &Path) -> Result<Self> {
+        ensure!(
+            Self::exists(directory),
+            "{} has no {INVENTORY_FILE}: expected a directory that `sealdex init` wrote",
+            directory.display()
+        );
+        let lock = lock_directory(directory)?;
+        Ok(Self {
+            directory: directory.into(),
+            inventory: Inventory::read(directory)?,
+            _lock: lock,
+        })
+    }
+
+    /// Writes the bundle of a server that joins a running cluster.
+    pub fn add_server(&mut self, address: &Address) -> Result<ServerAddress> {
+        let last_number = &mut self.inventory.last_server_number;
+        *last_number = last_number.checked_add(1).context("every server number is used")?;
+        let server = ServerAddress { number: *last_number, address: address.to_string() };
+        // An earlier server at this address is being replaced, so it is no longer a seed.
+        self.inventory.servers.retain(|other| other.address != server.address);
+        self.inventory.servers.push(server.clone());
+        self.write_server_bundle(server.number, address)?;
+        self.update_seeds()?;
+        Ok(server)
+    }
+
+    /// Removes server `number` from the seeds. Its bundle and its data stay.
+    pub fn remove_server(&mut self, number: u16) -> Result<()> {
+        self.inventory.servers.retain(|server| server.number != number);
+        self.update_seeds()
+    }
+
+    /// Writes the bundle of a new gateway and returns its path.
+    pub fn add_gateway(&mut self, address: &Address) -> Result<PathBuf> {
+        let Inventory { cluster_id, servers, gateways, authority, .. } = &self.inventory;
+        let bundle = get_gateway_bundle(&self.directory, gateways.len() + 1);
+        let key_file = KeyFile::read(&self.directory.join(MASTER_KEY_FILE))?;
+        create_private_directory(&bundle)?;
+        key_file.write(&bundle.join(MASTER_KEY_FILE))?;
+        write_private_file(&bundle.join(API_KEY_FILE), read_api_key(&self.directory)?.as_bytes())?;
+        if !address.is_loopback() {
+            let hosts = [address.host.as_str(), "localhost", "127.0.0.1"].map(String::from);
+            let https = authority.issue_https(&hosts)?;
+            let (certificate, key) = (https.certificate_pem, https.private_key_pem);
+            write_private_file(
+                &bundle.join(bundle::HTTPS_CERTIFICATE_FILE),
+                certificate.as_bytes(),
+            )?;
+            write_private_file(&bundle.join(bundle::HTTPS_KEY_FILE), key.as_bytes())?;
+        }
+        let settings = GatewaySettings {
+            cluster_id: *cluster_id,
+            listen_address: address.to_listen_address(),
+            indexer: Default::default(),
+            seeds: servers.clone(),
+            tls: authority.issue_gateway()?,
+        };
+        write_json_file(&bundle.join(bundle::GATEWAY_SETTINGS_FILE), &settings)?;
+        self.inventory.gateways.push(address.clone());
+        self.write_inventory()?;
+        Ok(bundle)
+    }
+
+    pub fn write_inventory(&self) -> Result<()> {
+        write_json_file(&self.directory.join(INVENTORY_FILE), &self.inventory)
+    }
+
+    /// Records the servers, also as the seeds of the gateway bundles in this directory.
+    fn update_seeds(&self) -> Result<()> {
+        for number in 1..=self.inventory.gateways.len() {
+            let bundle = get_gateway_bundle(&self.directory, number);
+            let path = bundle.join(bundle::GATEWAY_SETTINGS_FILE);
+            if path.exists() {
+                // Untyped, so that an operator's overrides stay as they were written.
+                let mut settings: serde_json::Map<_, _> = read_json_file(&path)?;
+                settings.remove("version");
+                settings.insert("seeds".into(), serde_json::to_value(&self.inventory.servers)?);
+                write_json_file(&path, &settings)?;
+            }
+        }
+        self.write_inventory()
+    }
+
+    fn write_server_bundle(&self, number: u16, address: &Address) -> Result<PathBuf> {
+        let bundle = get_server_bundle(&self.directory, number);
+        let settings = ServerSettings {
+            cluster_id: self.inventory.cluster_id,
+            number,
+            log: Default::default(),
+            listen_address: address.to_listen_address(),
+            seeds: self.inventory.servers.clone(),
+            tls: self.inventory.authority.issue_server(number)?,
+        };
+        create_private_directory(&bundle)?;
+        write_json_file(&bundle.join(bundle::SERVER_SETTINGS_FILE), &settings)?;
+        Ok(bundle)
+    }
+}
+
+pub fn get_server_bundle(deployment_directory: &Path, number: u16) -> PathBuf {
+    deployment_directory.join(format!("server-{number}"))
+}
+
+pub fn get_gateway_bundle(deployment_directory: &Path, number: usize) -> PathBuf {
+    deployment_directory.join(format!("gateway-{number}"))
+}
+
+/// Reads the admin API key from a deployment directory or a gateway's bundle.
+pub fn read_api_key(directory: &Path) -> Result<String> {
+    Ok(files::read_text_file(&directory.join(API_KEY_FILE))?.trim().into())
+}
+
+fn lock_directory(directory: &Path) -> Result<File> {
+    let lock = files::open_for_append(&directory.join(LOCK_FILE))?;
+    lock.lock()?;
+    Ok(lock)
+}

@@ -1,0 +1,167 @@
+//! `sealdex local`: a cluster of real processes on loopback.
+
+mod child;
+mod cluster;
+mod supervisor_lock;
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use sealdex_protocol::transport::bind_free_loopback_port;
+
+pub use self::cluster::LocalCluster;
+pub use self::supervisor_lock::watch_supervisor;
+use crate::client::{ConnectionSettings, get_default_local_directory};
+use crate::deployment::bundle::MASTER_KEY_FILE;
+use crate::deployment::commands::{KeyArguments, print_custody_warning, quote_path};
+use crate::deployment::{Address, Deployment, Inventory, KeyFile, read_api_key};
+use crate::process;
+
+/// The port of the first gateway.
+pub const DEFAULT_PORT: u16 = 7700;
+const DEFAULT_SERVER_COUNT: u16 = 5;
+const MAX_PROCESS_COUNT: i64 = 256;
+/// Exists while the cluster is ready.
+const MANIFEST_FILE: &str = "cluster.json";
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(clap::Args)]
+pub struct LocalArguments {
+    /// Holds the cluster's keys, configuration and data [default: ~/.local/share/sealdex/local]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+/// The layout of a local cluster. An omitted value keeps that of a reopened cluster.
+#[derive(clap::Args, Default)]
+pub struct ClusterArguments {
+    /// Number of servers in a new cluster [default: 5]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=MAX_PROCESS_COUNT))]
+    pub servers: Option<u16>,
+    /// Number of gateways [default: 1]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=MAX_PROCESS_COUNT))]
+    pub gateways: Option<u16>,
+    /// Port of the first gateway; the others use the next ports. 0 picks free ports [default: 7700]
+    #[arg(long)]
+    pub port: Option<u16>,
+    #[command(flatten)]
+    pub key: KeyArguments,
+}
+
+impl ClusterArguments {
+    /// Creates the deployment in `directory`, or adapts the gateways of an existing one.
+    fn prepare_deployment(&self, directory: &Path) -> Result<Inventory> {
+        let mut ports = PortReservations::default();
+        let mut deployment = if Deployment::exists(directory) {
+            self.reopen_deployment(directory)?
+        } else {
+            let server_count = self.servers.unwrap_or(DEFAULT_SERVER_COUNT);
+            let servers: Vec<_> =
+                (0..server_count).map(|_| ports.reserve_address(None)).collect::<Result<_>>()?;
+            Deployment::create(directory, &servers, &self.key.build_key_file()?)?
+        };
+        let recorded = deployment.inventory.gateways.clone();
+        let gateway_count = self.gateways.map_or(recorded.len().max(1), usize::from);
+        let first_port = self.port.or(recorded.is_empty().then_some(DEFAULT_PORT));
+        deployment.inventory.gateways.truncate(gateway_count);
+        for index in 0..gateway_count {
+            let address = match (first_port, recorded.get(index)) {
+                (None, Some(address)) => address.clone(),
+                (None | Some(0), preferred) => ports.reserve_address(preferred)?,
+                (Some(port), _) => {
+                    let port = u16::try_from(usize::from(port) + index).with_context(|| {
+                        format!("--port {port} leaves no ports for {gateway_count} gateways")
+                    })?;
+                    SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into()
+                }
+            };
+            match deployment.inventory.gateways.get_mut(index) {
+                Some(recorded_address) => *recorded_address = address,
+                None => drop(deployment.add_gateway(&address)?),
+            }
+        }
+        deployment.write_inventory()?;
+        Ok(deployment.inventory)
+    }
+
+    fn reopen_deployment(&self, directory: &Path) -> Result<Deployment> {
+        let deployment = Deployment::open(directory)?;
+        self.key.check_existing_key(&KeyFile::read(&directory.join(MASTER_KEY_FILE))?)?;
+        let server_count = deployment.inventory.servers.len();
+        if let Some(requested) = self.servers.filter(|&count| usize::from(count) != server_count) {
+            eprintln!(
+                "warning: --servers {requested} is ignored, because this cluster already has \
+                 {server_count} servers. Use `sealdex node add` or `sealdex node remove`."
+            );
+        }
+        Ok(deployment)
+    }
+}
+
+/// Keeps chosen ports bound, so that no port is chosen twice.
+#[derive(Default)]
+struct PortReservations(Vec<TcpListener>);
+
+impl PortReservations {
+    fn reserve_address(&mut self, preferred: Option<&Address>) -> Result<Address> {
+        let listener = preferred.and_then(|address| TcpListener::bind(address.to_string()).ok());
+        let listener = listener.map_or_else(bind_free_loopback_port, Ok)?;
+        let address = listener.local_addr()?.into();
+        self.0.push(listener);
+        Ok(address)
+    }
+}
+
+pub async fn run_local(arguments: LocalArguments) -> Result<()> {
+    let is_default_directory = arguments.data_dir.is_none();
+    let directory = resolve_directory(arguments.data_dir)?;
+    let is_new = !Deployment::exists(&directory);
+    let mut cluster = LocalCluster::start(&directory, &arguments.cluster).await?;
+    let shutdown = process::watch_termination_signals()?;
+    let supervise = async {
+        cluster.wait_until_ready().await?;
+        if is_new {
+            print_custody_warning(&cluster.directory);
+        }
+        let (server_count, directory) =
+            (cluster.manifest.servers.len(), cluster.directory.display());
+        println!("Sealdex is ready: {server_count} servers in {directory}. Ctrl-C stops it.");
+        println!("Web page: {}", cluster.manifest.gateways[0].url);
+        println!("API key file: {}", cluster.manifest.api_key_file.display());
+        if !is_default_directory {
+            print_client_environment(&cluster);
+        }
+        cluster.follow_inventory().await;
+        Ok(())
+    };
+    let result = shutdown.run_until_cancelled(supervise).await.unwrap_or(Ok(()));
+    result.and(cluster.stop().await)
+}
+
+/// Prints the shell commands that point the client commands at `cluster`.
+pub fn print_client_environment(cluster: &LocalCluster) {
+    let urls: Vec<_> = cluster.manifest.gateways.iter().map(|gateway| &*gateway.url).collect();
+    println!("To use it from another terminal:");
+    println!("  export SEALDEX_URL={}", urls.join(","));
+    println!("  export SEALDEX_API_KEY=$(cat {})", quote_path(&cluster.manifest.api_key_file));
+}
+
+/// Returns `data_dir`, or the directory of the default local cluster.
+pub fn resolve_directory(data_dir: Option<PathBuf>) -> Result<PathBuf> {
+    data_dir.map_or_else(get_default_local_directory, Ok)
+}
+
+/// Returns how to reach the local cluster that is running in `directory`.
+pub fn read_connection_settings(directory: &Path) -> Result<ConnectionSettings> {
+    ensure!(
+        directory.join(MANIFEST_FILE).exists(),
+        "no local cluster is running in {}: start `sealdex local`, or pass its --data-dir",
+        directory.display()
+    );
+    let urls = Inventory::read(directory)?.gateways.iter().map(Address::to_gateway_url).collect();
+    Ok(ConnectionSettings { urls, api_key: read_api_key(directory)?, ca_file: None })
+}

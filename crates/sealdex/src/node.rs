@@ -1,0 +1,157 @@
+//! `sealdex node add` and `sealdex node remove`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use reqwest::Method;
+use sealdex_protocol::ServerAddress;
+use sealdex_protocol::transport::bind_free_loopback_port;
+use serde::Deserialize;
+
+use crate::client::{ConnectionArguments, GatewayClient};
+use crate::deployment::{Address, Deployment};
+use crate::local;
+
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Consecutive failures of `GET /v1/status` after which waiting ends with an error.
+const MAX_STATUS_FAILURES: usize = 20;
+
+#[derive(clap::Subcommand)]
+pub enum NodeCommand {
+    /// Add a running server. Without NUMBER, start a new server in a local cluster and add it
+    Add {
+        /// The number that `sealdex bundle server` gave the server
+        #[arg(requires = "address")]
+        number: Option<u16>,
+        /// Where the server is reached
+        #[arg(value_name = "HOST:PORT", value_parser = Address::parse_advertised)]
+        address: Option<Address>,
+        #[command(flatten)]
+        options: NodeOptions,
+    },
+    /// Move a server's data to the other servers and remove it
+    Remove {
+        /// The server's number in `sealdex status`
+        number: u16,
+        #[command(flatten)]
+        options: NodeOptions,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct NodeOptions {
+    /// Change the cluster of `sealdex local --data-dir DIR`, and start or stop the process too
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Return when the change is recorded, before the data has moved
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+impl NodeOptions {
+    /// Returns a client of the cluster, and its directory if it is a known local cluster.
+    fn connect(&self) -> Result<(GatewayClient, Option<PathBuf>)> {
+        let settings = match &self.data_dir {
+            Some(directory) => local::read_connection_settings(directory)?,
+            None => self.connection.resolve()?,
+        };
+        let directory = local::resolve_directory(self.data_dir.clone()).ok().filter(|directory| {
+            local::read_connection_settings(directory)
+                .is_ok_and(|local| settings.urls.iter().all(|url| local.urls.contains(url)))
+        });
+        Ok((GatewayClient::new(&settings)?, directory))
+    }
+}
+
+/// The part of `GET /v1/status` that describes membership.
+#[derive(Deserialize)]
+struct MembershipStatus {
+    membership_change_pending: bool,
+    servers: Vec<ServerAddress>,
+}
+
+pub async fn run_node_command(command: NodeCommand) -> Result<()> {
+    match command {
+        NodeCommand::Add { number, address, options } => {
+            add_server(number.zip(address), &options).await
+        }
+        NodeCommand::Remove { number, options } => remove_server(number, &options).await,
+    }
+}
+
+async fn add_server(server: Option<(u16, Address)>, options: &NodeOptions) -> Result<()> {
+    let (gateway, local_directory) = options.connect()?;
+    let server = match server {
+        Some((number, address)) => ServerAddress { number, address: address.to_string() },
+        None => create_local_server(&local_directory.context(
+            "give the server's NUMBER and HOST:PORT, or the --data-dir of a local cluster",
+        )?)?,
+    };
+    let ServerAddress { number, address } = &server;
+    let body = serde_json::to_value(&server)?;
+    let result = gateway.request_json(Method::POST, "/v1/nodes", Some(&body)).await;
+    result.with_context(|| format!("cannot add server {number} at {address}"))?;
+    println!("Adding server {number} at {address}.");
+    if !options.no_wait {
+        wait_for_membership(&gateway, *number, true).await?;
+        println!("Server {number} is a member.");
+    }
+    Ok(())
+}
+
+async fn remove_server(number: u16, options: &NodeOptions) -> Result<()> {
+    let (gateway, local_directory) = options.connect()?;
+    gateway.request_json(Method::DELETE, &format!("/v1/nodes/{number}"), None).await?;
+    println!(
+        "Removing server {number}. Keep it running until `sealdex status` no longer lists it."
+    );
+    if options.no_wait {
+        return Ok(());
+    }
+    wait_for_membership(&gateway, number, false).await?;
+    match local_directory {
+        Some(directory) => {
+            Deployment::open(&directory)?.remove_server(number)?;
+            println!("Server {number} is removed, and `sealdex local` stops its process.");
+        }
+        None => println!("Server {number} is removed. Stop its process and delete its files."),
+    }
+    Ok(())
+}
+
+/// Records a new server in the local cluster in `directory`, whose supervisor then starts it.
+fn create_local_server(directory: &Path) -> Result<ServerAddress> {
+    let mut deployment = Deployment::open(directory)?;
+    loop {
+        let address = Address::from(bind_free_loopback_port()?.local_addr()?);
+        // The port of a stopped process is free, but that process will need it again.
+        if !deployment.inventory.contains_address(&address) {
+            return deployment.add_server(&address);
+        }
+    }
+}
+
+async fn wait_for_membership(gateway: &GatewayClient, number: u16, is_member: bool) -> Result<()> {
+    let mut failure_count = 0;
+    loop {
+        match gateway.request_json(Method::GET, "/v1/status", None).await {
+            Ok(status) => {
+                let status: MembershipStatus = serde_json::from_value(status)?;
+                let is_listed = status.servers.iter().any(|server| server.number == number);
+                if is_listed == is_member && !status.membership_change_pending {
+                    return Ok(());
+                }
+                failure_count = 0;
+            }
+            // Removing the leader causes an election, during which the status may be unavailable.
+            Err(_) if failure_count < MAX_STATUS_FAILURES => failure_count += 1,
+            Err(error) => {
+                return Err(error).context("the change is recorded, but its progress is unknown");
+            }
+        }
+        tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+    }
+}
