@@ -17,9 +17,10 @@ fi
 data_directory=$(mktemp -d)
 report_directory=${REPORT_DIRECTORY:-$data_directory/reports}
 mkdir -p "$report_directory"
-export SEALDEX_BIN SEALDEX_CLUSTER_FILE=$data_directory/cluster/cluster.json
+export SEALDEX_BIN SEALDEX_CLUSTER_DIR=$data_directory/cluster
+unset SEALDEX_URL SEALDEX_API_KEY SEALDEX_CA_FILE
 
-"$SEALDEX_BIN" local --data-dir "$data_directory/cluster" --port 0 \
+"$SEALDEX_BIN" local --data-dir "$SEALDEX_CLUSTER_DIR" --port 0 \
     --servers "${SERVERS:-5}" --gateways "${GATEWAYS:-1}" >"$data_directory/local.log" 2>&1 &
 cluster_pid=$!
 
@@ -46,16 +47,13 @@ get_figure() {
     query_json "$report_directory/$1.json" "round(data['steps'][0]$2, 2)"
 }
 
-until [[ -s $SEALDEX_CLUSTER_FILE ]]; do
+until [[ -s $SEALDEX_CLUSTER_DIR/cluster.json ]]; do
     if ! kill -0 "$cluster_pid" 2>/dev/null; then
         cat "$data_directory/local.log" >&2
         exit 1
     fi
     sleep 0.1
 done
-SEALDEX_URL=$(query_json "$SEALDEX_CLUSTER_FILE" "','.join(entry['url'] for entry in data['gateways'])")
-SEALDEX_API_KEY=$(<"$(query_json "$SEALDEX_CLUSTER_FILE" "data['api_key_file']")")
-export SEALDEX_URL SEALDEX_API_KEY
 
 "$SEALDEX_BIN" bench load --seed "${SEED:-1}" --documents "${DOCUMENTS:-1000000}" \
     --wait-for-merges --report "$report_directory/load.json"

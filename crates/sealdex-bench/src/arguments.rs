@@ -23,6 +23,8 @@ pub(crate) enum BenchCommand {
     Run(Box<RunArguments>),
     /// Combine the reports of the partitions of one run
     Merge(MergeArguments),
+    /// Time single operations over HTTP, the command line and the Rust API
+    Operations(OperationsArguments),
 }
 
 #[derive(Args, Debug)]
@@ -103,6 +105,16 @@ pub(crate) struct RunArguments {
     /// Write a JSON report with histograms and a timeline to this file
     #[arg(long)]
     pub report: Option<PathBuf>,
+}
+
+#[derive(Args, Debug)]
+pub(crate) struct OperationsArguments {
+    /// A gateway's bundle directory, to time the Rust API and the start of a gateway too
+    #[arg(long)]
+    pub bundle: Option<PathBuf>,
+    /// Seconds for each operation and interface, within 3 to 200 samples
+    #[arg(long, default_value = "1", value_parser = parse_seconds)]
+    pub duration: Duration,
 }
 
 #[derive(Args, Debug)]

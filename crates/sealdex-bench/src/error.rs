@@ -19,6 +19,12 @@ pub enum BenchError {
     /// A request outside the measured load failed.
     #[error(transparent)]
     Request(#[from] RequestError),
+    /// A `sealdex` child process failed, with this message.
+    #[error("a sealdex command failed: {0}")]
+    Command(String),
+    /// A call of the Rust API failed.
+    #[error(transparent)]
+    Client(#[from] sealdex_client::Error),
     /// This many answers differ from the plaintext model.
     #[error("{0} answers differ from the plaintext model")]
     WrongAnswers(u64),

@@ -4,11 +4,11 @@ use std::borrow::Cow;
 
 use hyper::Method;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::RequestError;
 use crate::check::{Answer, UNKNOWN_DOCUMENT};
-use crate::http::{Reply, Request};
+use crate::http::Request;
 
 const MULTIPART_DELIMITER: &str = "--sealdex-bench-6f1c0a9d42e7";
 const MULTIPART_TYPE: &str = "multipart/form-data; boundary=sealdex-bench-6f1c0a9d42e7";
@@ -18,6 +18,18 @@ struct SearchBody<'a> {
     keywords: &'a [&'a str],
     #[serde(skip_serializing_if = "Option::is_none")]
     limit: Option<usize>,
+}
+
+#[derive(Serialize)]
+struct BatchBody<'a> {
+    operations: Vec<BatchOperation<'a>>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "op", rename_all = "lowercase")]
+enum BatchOperation<'a> {
+    Put { id: &'a str, keywords: &'a [&'a str] },
+    Delete { id: &'a str },
 }
 
 #[derive(Deserialize)]
@@ -62,17 +74,24 @@ pub(crate) fn build_delete(id: &str) -> Request {
     Request::new(Method::DELETE, get_document_path(id), "")
 }
 
-pub(crate) fn build_batch(operations: Vec<Value>) -> Request {
-    Request::new(Method::POST, "/v1/batch", json!({ "operations": operations }).to_string())
+/// Builds a batch from IDs and their new keywords. `None` deletes the document.
+pub(crate) fn build_batch<'a>(
+    updates: impl Iterator<Item = (&'a str, Option<&'a [&'a str]>)>,
+) -> Request {
+    let operations = updates.map(|(id, keywords)| match keywords {
+        Some(keywords) => BatchOperation::Put { id, keywords },
+        None => BatchOperation::Delete { id },
+    });
+    let body = serde_json::to_vec(&BatchBody { operations: operations.collect() });
+    Request::new(Method::POST, "/v1/batch", body.expect("strings serialize"))
 }
 
 /// Parses a search reply, translating each ID to a document number with `find_number`.
 pub(crate) fn parse_answer(
-    reply: Reply,
+    body: &[u8],
     find_number: impl Fn(&str) -> Option<u32>,
 ) -> Result<Answer, RequestError> {
-    let body = reply.to_bytes();
-    let SearchReply { count, ids } = serde_json::from_slice(&body)?;
+    let SearchReply { count, ids } = serde_json::from_slice(body)?;
     let numbers = ids.iter().map(|id| find_number(&id.0).unwrap_or(UNKNOWN_DOCUMENT)).collect();
     Ok(Answer { count, numbers })
 }

@@ -102,16 +102,10 @@ fn format_at_first_start(bundle: &Path, config: &ServerConfig) -> Result<()> {
 pub async fn run_gateway(arguments: ServiceArguments) -> Result<()> {
     let bundle = &arguments.bundle;
     let settings: GatewaySettings = read_json_file(&bundle.join(bundle::GATEWAY_SETTINGS_FILE))?;
-    let master_key = KeyFile::read(&bundle.join(bundle::MASTER_KEY_FILE))?.unlock_key()?;
+    let client = read_client_config(bundle)?;
     let shutdown = arguments.watch_for_shutdown()?;
     let config = GatewayConfig {
-        client: ClientConfig {
-            cluster_id: ClusterId(settings.cluster_id),
-            seeds: settings.seeds,
-            tls: settings.tls,
-            master_key,
-            indexer: settings.indexer,
-        },
+        client,
         data_directory: arguments.create_data_directory()?,
         listen_address: arguments.listen.unwrap_or(settings.listen_address).to_string(),
         admin_api_key: read_api_key(bundle)?,
@@ -122,6 +116,14 @@ pub async fn run_gateway(arguments: ServiceArguments) -> Result<()> {
         },
     };
     Ok(sealdex_gateway::run_gateway(config, shutdown).await?)
+}
+
+/// Reads the connection settings and the master key in a gateway's `bundle`.
+pub fn read_client_config(bundle: &Path) -> Result<ClientConfig> {
+    let GatewaySettings { cluster_id, seeds, tls, indexer, .. } =
+        read_json_file(&bundle.join(bundle::GATEWAY_SETTINGS_FILE))?;
+    let master_key = KeyFile::read(&bundle.join(bundle::MASTER_KEY_FILE))?.unlock_key()?;
+    Ok(ClientConfig { cluster_id: ClusterId(cluster_id), seeds, tls, master_key, indexer })
 }
 
 fn read_https_config(bundle: &Path) -> Result<Option<HttpsConfig>> {

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::BenchError;
 use crate::workload::{Corpus, Keyword, Query};
 
 /// The document number recorded for an ID that is not in the corpus.
@@ -26,7 +27,7 @@ pub(crate) const UNKNOWN_DOCUMENT: u32 = u32::MAX;
 const EXAMPLE_LIMIT: usize = 10;
 
 /// A search reply, with IDs translated to document numbers.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Answer {
     pub count: u64,
     pub numbers: Box<[u32]>,
@@ -67,6 +68,8 @@ pub(crate) enum Violation {
     MissingStable,
     #[error("count is {actual}, expected {minimum} to {maximum}")]
     Count { actual: u64, minimum: u64, maximum: u64 },
+    #[error("the content differs from what was put")]
+    Content,
 }
 
 impl CheckSummary {
@@ -77,6 +80,17 @@ impl CheckSummary {
             if self.examples.len() < EXAMPLE_LIMIT {
                 self.examples.push(format!("{query:?}: {violation}"));
             }
+        }
+    }
+
+    /// Prints the summary. Fails unless there are checked answers and all of them are right.
+    pub fn report_result(&self) -> Result<(), BenchError> {
+        self.examples.iter().for_each(|example| println!("WRONG ANSWER {example}"));
+        println!("check: {} answers, {} wrong", self.checked_answers, self.wrong_answers);
+        match (self.checked_answers, self.wrong_answers) {
+            (0, _) => Err(BenchError::NoAnswers),
+            (_, 0) => Ok(()),
+            (_, wrong_answers) => Err(BenchError::WrongAnswers(wrong_answers)),
         }
     }
 

@@ -112,11 +112,7 @@ impl RunReport {
         if let Some(path) = path {
             write_json_file(path, self)?;
         }
-        match self.check {
-            CheckSummary { checked_answers: 0, .. } => Err(BenchError::NoAnswers),
-            CheckSummary { wrong_answers: 0, .. } => Ok(()),
-            CheckSummary { wrong_answers, .. } => Err(BenchError::WrongAnswers(wrong_answers)),
-        }
+        self.check.report_result()
     }
 
     fn merge_from(&mut self, other: Self) -> Result<(), &'static str> {

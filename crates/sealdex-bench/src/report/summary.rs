@@ -6,22 +6,16 @@ use super::{Load, RunReport, RunSettings, StepReport};
 use crate::status::ClusterUsage;
 
 pub(super) fn print_summary(report: &RunReport) {
-    let RunReport { settings, partitions, steps, check } = report;
+    let RunReport { settings, partitions, steps, .. } = report;
     if partitions.len() < settings.partition_count as usize {
         println!("partitions {partitions:?} of {}", settings.partition_count);
     }
     for step in steps {
         print_step(settings, step);
     }
-    for example in &check.examples {
-        println!("WRONG ANSWER {example}");
+    if settings.check_fraction < 1.0 {
+        println!("the check covers a random fraction of {}", settings.check_fraction);
     }
-    println!(
-        "check: {} answers ({}% of them), {} wrong",
-        check.checked_answers,
-        (settings.check_fraction * 100.0) as f32,
-        check.wrong_answers
-    );
 }
 
 /// Prints the CPU use over `seconds` and the size of the cluster.

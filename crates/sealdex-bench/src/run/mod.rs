@@ -14,7 +14,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
-use update::{UpdateTracker, UpdateWriter, complete_reserved_updates};
+pub(crate) use update::UpdateTracker;
+use update::{UpdateWriter, complete_reserved_updates};
 
 use crate::arguments::{Mix, RunArguments};
 use crate::http::GatewayPool;

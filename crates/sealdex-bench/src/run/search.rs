@@ -85,8 +85,9 @@ impl SearchModel for GeneratedModel {
             (RequestKind::Firm, self.tracker.corpus.generate_firm_query(rng), None)
         };
         let request = build_search(&get_keyword_names(&query), limit);
-        let handle_reply = Box::new(move |reply, Range { start, end }| {
-            let answer = parse_answer(reply, |id| DocumentId::parse_number(id.as_bytes()))?;
+        let handle_reply = Box::new(move |reply: Reply, Range { start, end }| {
+            let answer =
+                parse_answer(&reply.to_bytes(), |id| DocumentId::parse_number(id.as_bytes()))?;
             let id_count = answer.numbers.len();
             if is_checked {
                 self.searches.lock().push(RecordedSearch { query, limit, start, end, answer });
@@ -114,8 +115,8 @@ impl SearchModel for RealModel {
         let request = build_search(&query, None);
         let is_checked = rng.random_bool(self.check_fraction);
         let query: Vec<String> = query.into_iter().map(str::to_owned).collect();
-        let handle_reply = Box::new(move |reply, _period| {
-            let answer = parse_answer(reply, |id| self.corpus.find_number(id))?;
+        let handle_reply = Box::new(move |reply: Reply, _period| {
+            let answer = parse_answer(&reply.to_bytes(), |id| self.corpus.find_number(id))?;
             let id_count = answer.numbers.len();
             if is_checked {
                 let result = check_static_answer(answer, &self.corpus.find_matches(&query));

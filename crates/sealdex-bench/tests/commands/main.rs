@@ -26,7 +26,12 @@ async fn run_command(
 ) -> Result<(), BenchError> {
     let words = command.split(' ').chain(paths.iter().map(|path| path.to_str().unwrap()));
     let command_line = CommandLine::try_parse_from(["bench"].into_iter().chain(words)).unwrap();
-    run_bench(command_line.arguments, || Ok(gateway.settings.clone())).await
+    run_bench(
+        command_line.arguments,
+        || Ok(gateway.settings.clone()),
+        |_| unreachable!("no test passes --bundle"),
+    )
+    .await
 }
 
 async fn start_loaded_gateway() -> MockGateway {

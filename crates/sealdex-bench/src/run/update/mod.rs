@@ -9,7 +9,7 @@ mod writer;
 
 use std::time::Duration;
 
-pub(super) use tracker::UpdateTracker;
+pub(crate) use tracker::UpdateTracker;
 pub(super) use writer::{UpdateWriter, complete_reserved_updates};
 
 /// How often the model's state is written by the writer and read by the other partitions.

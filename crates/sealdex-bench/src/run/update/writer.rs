@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use rand::RngCore;
-use serde_json::json;
 use tokio::sync::watch;
 
 use super::{STATE_INTERVAL, UpdateTracker};
@@ -113,14 +112,13 @@ pub(crate) async fn complete_reserved_updates(
 ) -> Result<(), RequestError> {
     while state.acknowledged < state.reserved {
         let sequences = (state.acknowledged..state.reserved).take(RECOVERY_BATCH_LENGTH);
-        let operations = sequences.map(|sequence| match describe_update(&state.corpus, sequence) {
-            (id, None) => json!({ "op": "delete", "id": id.as_str() }),
-            (id, Some(keywords)) => json!({ "op": "put", "id": id.as_str(), "keywords": keywords }),
-        });
-        let operations: Vec<_> = operations.collect();
-        state.acknowledged += operations.len() as u64;
-        pool.send_control_request(&requests::build_batch(operations).with_idempotency_key())
-            .await?;
+        let updates: Vec<_> =
+            sequences.map(|sequence| describe_update(&state.corpus, sequence)).collect();
+        let batch = requests::build_batch(
+            updates.iter().map(|(id, keywords)| (id.as_str(), keywords.as_deref())),
+        );
+        pool.send_control_request(&batch.with_idempotency_key()).await?;
+        state.acknowledged += updates.len() as u64;
         pool.send_control_request(&state.build_put()).await?;
     }
     Ok(())
