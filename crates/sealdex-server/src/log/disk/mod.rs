@@ -2,6 +2,8 @@
 
 mod file;
 mod store;
+#[cfg(test)]
+mod tests;
 mod wal;
 
 use std::fs::{self, File, TryLockError};

@@ -1,0 +1,167 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::vote::leader_id_std::CommittedLeaderId;
+use openraft::{EntryPayload, StorageError};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+
+use super::*;
+use crate::log::machine::StateMachine;
+use crate::log::types::{Entry, LogId, Types, Vote};
+
+struct TemporaryStores;
+
+impl StoreBuilder<Types, Arc<LogStore>, Arc<StateMachine>, TempDir> for TemporaryStores {
+    async fn build(&self) -> Result<(TempDir, Arc<LogStore>, Arc<StateMachine>), StorageError<Types>> {
+        let (directory, store) = create_store();
+        let machine = StateMachine::open(directory.path().join("snapshot")).unwrap();
+        Ok((directory, store, machine))
+    }
+}
+
+fn create_store() -> (TempDir, Arc<LogStore>) {
+    let directory = TempDir::new().unwrap();
+    fs::create_dir(directory.path().join("wal")).unwrap();
+    let store = open_store(&directory).unwrap();
+    (directory, store)
+}
+
+fn open_store(directory: &TempDir) -> io::Result<Arc<LogStore>> {
+    LogStore::open(directory.path().join("wal"))
+}
+
+fn create_entry(term: u64, index: u64) -> Entry {
+    Entry { log_id: LogId::new(CommittedLeaderId::new(term), index), payload: EntryPayload::Blank }
+}
+
+fn list_log_ids(store: &LogStore) -> Vec<LogId> {
+    let mut log_ids = Vec::new();
+    store.visit_entries(|entry| log_ids.push(entry.log_id));
+    log_ids
+}
+
+#[tokio::test]
+async fn stores_pass_the_openraft_suite() {
+    Suite::test_all(TemporaryStores).await.unwrap();
+}
+
+#[tokio::test]
+async fn reopened_store_equals_the_model() {
+    let mut random = StdRng::seed_from_u64(1);
+    let (directory, mut store) = create_store();
+    let (mut expected, mut term, mut next_index) = (Vec::<LogId>::new(), 1, 0);
+    for _ in 0..400 {
+        match random.random_range(0..12) {
+            0 if expected.len() > 1 => {
+                expected.truncate(random.random_range(1..expected.len()));
+                store.truncate_after(expected.last().copied()).await.unwrap();
+                (term, next_index) = (term + 1, expected.last().unwrap().index + 1);
+            }
+            1 if !expected.is_empty() => {
+                let count = random.random_range(1..=expected.len());
+                store.purge(expected.drain(..count).next_back().unwrap()).await.unwrap();
+            }
+            // A snapshot from the leader that is ahead of the whole log.
+            2 => {
+                store.purge(create_entry(term, next_index + 5).log_id).await.unwrap();
+                (expected, next_index) = (Vec::new(), next_index + 6);
+            }
+            3 => {
+                store.save_vote(&Vote::new(term, 1)).await.unwrap();
+                store.close();
+                let describe_store = |store: &LogStore| {
+                    (store.get_vote(), store.get_last_log_id(), store.get_write_count())
+                };
+                let closed = std::mem::replace(&mut store, open_store(&directory).unwrap());
+                assert_eq!(list_log_ids(&store), expected);
+                assert_eq!(describe_store(&store), describe_store(&closed));
+            }
+            _ => {
+                let entry = create_entry(term, next_index);
+                expected.push(entry.log_id);
+                store.append([entry], openraft::storage::IOFlushed::noop()).await.unwrap();
+                next_index += 1;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn failed_write_is_retried_and_acknowledged_only_when_durable() {
+    let (directory, mut store) = create_store();
+    store.blocking_append([create_entry(1, 0)]).await.unwrap();
+
+    // Without its directory the store cannot create the next chunk.
+    let (path, moved_path) = (directory.path().join("wal"), directory.path().join("moved"));
+    fs::rename(&path, &moved_path).unwrap();
+    assert!(futures::poll!(Box::pin(store.rotate_chunk())).is_pending());
+    while store.check_writable().is_ok() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    let mut appender = store.clone();
+    let mut append = Box::pin(appender.blocking_append([create_entry(1, 1)]));
+    assert!(tokio::time::timeout(Duration::from_millis(600), &mut append).await.is_err());
+
+    fs::rename(&moved_path, &path).unwrap();
+    append.await.unwrap();
+    assert_eq!(store.check_writable(), Ok(()));
+    store.close();
+    assert_eq!(list_log_ids(&open_store(&directory).unwrap()).len(), 2);
+}
+
+#[tokio::test]
+async fn flipped_bit_in_the_log_is_corruption_and_never_a_shorter_log() {
+    let (directory, mut store) = create_store();
+    store.save_vote(&Vote::new(1, 1)).await.unwrap();
+    store.blocking_append([create_entry(1, 0), create_entry(1, 1)]).await.unwrap();
+    store.close();
+    let paths = fs::read_dir(directory.path().join("wal")).unwrap();
+    let mut paths = paths.map(|entry| entry.unwrap().path());
+    let chunk_path = paths.find(|path| path.extension() == Some("wal".as_ref())).unwrap();
+    let original = fs::read(&chunk_path).unwrap();
+    for bit_index in 0..original.len() * 8 {
+        let mut bytes = original.clone();
+        bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+        let copy = TempDir::new().unwrap();
+        fs::write(copy.path().join(chunk_path.file_name().unwrap()), bytes).unwrap();
+        match LogStore::open(copy.path().into()) {
+            Err(error) => assert!(is_corruption(&error), "bit {bit_index}: {error:?}"),
+            // Damage to the final write count can look like a torn write.
+            Ok(damaged) => {
+                damaged.close();
+                assert_eq!(list_log_ids(&damaged), list_log_ids(&store), "bit {bit_index}");
+                assert_eq!(damaged.get_vote(), store.get_vote(), "bit {bit_index}");
+            }
+        }
+    }
+}
+
+#[test]
+fn damaged_or_truncated_file_is_corruption() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("snapshot");
+    write_file(&path, b"payload").unwrap();
+    assert_eq!(read_file(&path).unwrap(), b"payload".as_slice());
+    let original = fs::read(&path).unwrap();
+    for index in 0..original.len() {
+        let mut flipped = original.clone();
+        flipped[index] ^= 1;
+        for bytes in [&flipped, &original[..index]] {
+            fs::write(&path, bytes).unwrap();
+            assert!(is_corruption(&read_file(&path).unwrap_err()));
+        }
+    }
+}
+
+#[test]
+fn formatting_refuses_an_existing_log() {
+    let directory = TempDir::new().unwrap();
+    let founders = [ServerAddress { number: 1, address: "127.0.0.1:1".into() }];
+    let format = || format_data_directory(directory.path(), ClusterId([1; 16]), 1, &founders);
+    format().unwrap();
+    assert!(format().unwrap_err().to_string().contains("already holds a log"));
+}

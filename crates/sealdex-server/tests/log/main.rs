@@ -1,0 +1,7 @@
+//! Tests of the replicated log on real servers.
+
+mod cluster;
+mod measurement;
+mod membership;
+mod rejoin;
+mod replication;

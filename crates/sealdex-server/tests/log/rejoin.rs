@@ -1,0 +1,121 @@
+//! Servers that return with an empty, old or corrupt disk.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use sealdex_protocol::message::{Request, ServerError};
+use sealdex_protocol::transport::CallError;
+
+use crate::cluster::{Cluster, read_files, wait_until};
+
+fn replace_files(directory: &Path, files: &[(PathBuf, Vec<u8>)]) {
+    fs::remove_dir_all(directory).unwrap();
+    for (path, bytes) in files {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+fn flip_byte(directory: &Path, name_suffix: &str) {
+    let mut files = read_files(directory).into_iter();
+    let (path, mut bytes) =
+        files.find(|(path, _)| path.to_str().unwrap().ends_with(name_suffix)).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 0x10;
+    fs::write(path, bytes).unwrap();
+}
+
+/// Waits until the server at `index` has given up its log and needs a leader.
+async fn wait_for_refusal(cluster: &Cluster, index: usize) {
+    wait_until(async || {
+        assert_eq!(cluster.get_witness(index).await, None);
+        let response = cluster.call_server(index, Request::Sync { after_index: None }).await;
+        matches!(response, Err(CallError::Server(ServerError::NotReady(reason))) if reason.contains("stale"))
+    })
+    .await;
+}
+
+/// Damages each server in turn, so that in the end no original disk is left.
+async fn check_rejoin(damage: impl Fn(&Path, &[(PathBuf, Vec<u8>)])) {
+    let mut cluster = Cluster::start(3).await;
+    for index in 0..3 {
+        let directory = cluster.get_log_directory(index);
+        let old_files = read_files(&directory);
+        for _ in 0..3 {
+            cluster.write_updates(2).await;
+            cluster.wait_for_catch_up(index).await;
+        }
+        cluster.servers.stop_server(index).await;
+        damage(&directory, &old_files);
+        cluster.servers.start_server(index).await;
+        assert_ne!(cluster.wait_for_catch_up(index).await.incarnation, 0);
+        cluster.wait_for_voters(0..3).await;
+    }
+    cluster.check_updates().await;
+}
+
+#[tokio::test]
+async fn empty_disk_rejoins() {
+    check_rejoin(|directory, _| replace_files(directory, &[])).await;
+}
+
+#[tokio::test]
+async fn copy_of_a_running_server_rejoins() {
+    check_rejoin(replace_files).await;
+}
+
+#[tokio::test]
+async fn corrupt_files_rejoin() {
+    for name_suffix in [".wal", "snapshot", "identity"] {
+        check_rejoin(|directory, _| flip_byte(directory, name_suffix)).await;
+    }
+}
+
+/// In plain Raft, servers 1 and 2 would elect a leader that lacks the last updates.
+#[tokio::test]
+async fn damaged_and_lagging_servers_do_not_form_a_quorum() {
+    for is_empty in [true, false] {
+        let mut cluster = Cluster::start(3).await;
+        let directory = cluster.get_log_directory(1);
+        let old_files = if is_empty { Vec::new() } else { read_files(&directory) };
+        // Server 2 must hold evidence on its disk, and the leader replicates that periodically.
+        for _ in 0..10 {
+            cluster.write_updates(1).await;
+            cluster.wait_for_voters(0..3).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        cluster.servers.stop_server(2).await;
+        cluster.write_updates(3).await;
+        cluster.servers.stop_server(0).await;
+        cluster.servers.stop_server(1).await;
+
+        replace_files(&directory, &old_files);
+        cluster.servers.start_server(1).await;
+        cluster.servers.start_server(2).await;
+        wait_for_refusal(&cluster, 1).await;
+        assert!(cluster.try_barrier(None).await.is_none());
+
+        cluster.servers.start_server(0).await;
+        cluster.wait_for_voters(0..3).await;
+        cluster.check_updates().await;
+    }
+}
+
+#[tokio::test]
+async fn corrupt_last_copy_is_left_unchanged() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.write_updates(5).await;
+    cluster.servers.stop_server(0).await;
+    let directory = cluster.get_log_directory(0);
+    flip_byte(&directory, ".wal");
+    let corrupt_files = read_files(&directory);
+    cluster.servers.start_server(0).await;
+    wait_for_refusal(&cluster, 0).await;
+    cluster.servers.stop_server(0).await;
+    assert!(read_files(&directory) == corrupt_files);
+
+    flip_byte(&directory, ".wal");
+    cluster.servers.start_server(0).await;
+    cluster.check_updates().await;
+}
