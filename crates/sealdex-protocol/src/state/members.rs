@@ -11,7 +11,7 @@ use crate::membership::{Member, MemberState, Membership};
 use crate::{ServerAddress, ServerId};
 
 /// A change to the servers.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MembershipCommand {
     /// Adds a [`MemberState::Learner`].
     AddServer(ServerAddress),

@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use sealdex_protocol::command::{Command, MembershipCommand, Proposal};
 use sealdex_protocol::message::{Role, ServerError};
 use sealdex_protocol::transport::Connections;
-use sealdex_protocol::{ServerId, codec};
+use sealdex_protocol::{ServerAddress, ServerId, codec};
 use tokio::time::sleep;
 use tokio_util::task::TaskTracker;
 
@@ -23,7 +23,7 @@ use super::leader::measure_latency;
 use super::replica::{Replica, ReplicaFiles};
 use super::rpc::{Message, forward_proposal};
 use super::types::to_server_id;
-use super::verification::{Report, Reports, Verdict};
+use super::verification::{Report, Reports, Verdict, list_addresses};
 use crate::{Error, ServerConfig};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,6 +38,8 @@ pub(crate) struct Log {
     /// Operations on `directory`, which outlive a cancelled caller.
     blocking_tasks: TaskTracker,
     replica: RwLock<Option<Arc<Replica>>>,
+    /// The configured seeds, and the servers that a stale log has named.
+    seeds: Mutex<Vec<ServerAddress>>,
     /// Why there is no active replica.
     wait_reason: Mutex<&'static str>,
 }
@@ -52,6 +54,7 @@ impl Log {
         let directory = Arc::new(LogDirectory::lock(&config.data_directory)?);
         let wait_reason = Mutex::new("it is starting");
         Ok(Self {
+            seeds: Mutex::new(config.seeds.clone()),
             config,
             connections,
             directory,
@@ -190,6 +193,7 @@ impl Log {
     async fn retire_replica(&self, replica: &Replica) -> Result<(), Error> {
         let server = to_server_id(replica.node);
         tracing::warn!(%server, "the log is older than its peers have seen; joining as a learner");
+        self.seeds.lock().extend(list_addresses(&replica.get_configuration()));
         self.stop_replica().await;
         let identity = self.create_identity(server, true);
         self.access_directory(move |directory| directory.write_identity(&identity)).await
@@ -202,7 +206,7 @@ impl Log {
             // A counter could repeat after the server is removed and added again.
             let incarnation = rand::random_range(1..=u32::MAX);
             let server = ServerId { number: self.config.number, incarnation };
-            let seeds = self.config.seeds.clone();
+            let seeds = self.seeds.lock().clone();
             let reports = Reports::collect(&self.connections, server, seeds, timeout).await;
             let reason = match reports.find_leader() {
                 Some((leader, Report { member: Some(previous), index, .. })) => {

@@ -129,12 +129,12 @@ impl Cluster {
     }
 
     /// Waits until exactly the servers at `indexes`, in ascending order, are members and voters.
-    pub async fn wait_for_voters(&self, indexes: impl IntoIterator<Item = usize>) {
-        let mut expected = Vec::new();
-        for index in indexes {
-            expected.push(self.wait_for_catch_up(index).await);
-        }
+    pub async fn wait_for_voters(&self, indexes: impl IntoIterator<Item = usize> + Clone) {
         wait_until(async || {
+            let mut expected = Vec::new();
+            for index in indexes.clone() {
+                expected.push(self.wait_for_catch_up(index).await);
+            }
             let membership = self.read_state().await.membership;
             !membership.is_changing()
                 && membership.members.iter().map(|member| &member.id).eq(&expected)

@@ -80,7 +80,8 @@ async fn sync_returns_the_accepted_commands_of_concurrent_proposals() {
     let mut state = cluster.read_state().await;
     let commands = (0..50).flat_map(|byte| [create_update(&[byte]), create_setting(0, &[byte])]);
     let proposals: Vec<_> = commands.map(|command| Proposal::new(command, 0)).collect();
-    let results = join_all(proposals.iter().map(|proposal| cluster.commit_proposal(proposal))).await;
+    let results =
+        join_all(proposals.iter().map(|proposal| cluster.commit_proposal(proposal))).await;
     assert_eq!(results.iter().flatten().count(), 51);
 
     let reply = cluster.run_barrier(Some(state.index)).await;
@@ -145,7 +146,14 @@ async fn stopped_server_is_marked_down_until_it_returns() {
     let options = LogOptions { liveness_timeout_milliseconds: 500, ..LogOptions::default() };
     let mut cluster = Cluster::start_with_options(3, options).await;
     let has_liveness = async |cluster: &Cluster, expected: [bool; 3]| {
-        cluster.read_state().await.membership.members.iter().map(|member| member.is_down).eq(expected)
+        cluster
+            .read_state()
+            .await
+            .membership
+            .members
+            .iter()
+            .map(|member| member.is_down)
+            .eq(expected)
     };
     cluster.servers.stop_server(1).await;
     wait_until(async || has_liveness(&cluster, [false, true, false]).await).await;

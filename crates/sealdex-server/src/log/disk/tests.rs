@@ -16,7 +16,9 @@ use crate::log::types::{Entry, LogId, Types, Vote};
 struct TemporaryStores;
 
 impl StoreBuilder<Types, Arc<LogStore>, Arc<StateMachine>, TempDir> for TemporaryStores {
-    async fn build(&self) -> Result<(TempDir, Arc<LogStore>, Arc<StateMachine>), StorageError<Types>> {
+    async fn build(
+        &self,
+    ) -> Result<(TempDir, Arc<LogStore>, Arc<StateMachine>), StorageError<Types>> {
         let (directory, store) = create_store();
         let machine = StateMachine::open(directory.path().join("snapshot")).unwrap();
         Ok((directory, store, machine))

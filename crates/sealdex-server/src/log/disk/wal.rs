@@ -1,11 +1,13 @@
 //! The write-ahead log: blocking access to the `raft-log` crate.
 
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 
+use openraft::LogIdOptionExt;
 use raft_log::RaftLog;
 use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::codeq::{Decode, Encode};
@@ -24,7 +26,7 @@ const MAX_CHUNK_RECORDS: usize = 8192;
 pub(super) struct Records {
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
-    pub entries: std::collections::VecDeque<Entry>,
+    pub entries: VecDeque<Entry>,
 }
 
 pub(super) struct Wal(RaftLog<WalTypes>);
@@ -40,7 +42,13 @@ impl Wal {
         // `LogStore` does the batching and the caching.
         config.wal.flush_batch_wait = Some(Duration::ZERO);
         config.log_cache_max_items = Some(0);
-        let mut wal = Self(RaftLog::open(Arc::new(config))?);
+        let mut wal = match RaftLog::open(Arc::new(config)) {
+            // The operating system never reports `Other`: the records contradict each other.
+            Err(error) if error.kind() == io::ErrorKind::Other => {
+                return Err(create_corruption_error(error));
+            }
+            result => Self(result?),
+        };
         // After a crash of the process, the last records may be in the page cache only.
         wal.sync_records()?;
         Ok(wal)
@@ -48,11 +56,14 @@ impl Wal {
 
     pub fn read_records(&self) -> io::Result<Records> {
         let entries = self.0.read(0, u64::MAX).map(|record| Ok(record?.1.0));
-        Ok(Records {
-            vote: self.get_vote(),
-            purged: self.get_purged(),
-            entries: entries.collect::<io::Result<_>>()?,
-        })
+        let entries: VecDeque<Entry> = entries.collect::<io::Result<_>>()?;
+        let purged = self.get_purged();
+        // `raft-log` cannot tell a missing first chunk from one that it has deleted.
+        let expected_indexes = purged.next_index()..self.get_last_entry().next_index();
+        if !entries.iter().map(|entry| entry.log_id.index).eq(expected_indexes) {
+            return Err(create_corruption_error("the first entries of the log are missing"));
+        }
+        Ok(Records { vote: self.get_vote(), purged, entries })
     }
 
     /// Returns the ID of the last entry that is not purged.

@@ -158,3 +158,33 @@ async fn wait_for_leadership_loss(replica: &Replica, term: u64) {
         sleep(LEADERSHIP_POLL_INTERVAL).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sealdex_protocol::catalog::Envelope;
+    use sealdex_protocol::command::{Task, Update};
+
+    use super::*;
+
+    fn create_update(length: usize) -> Proposal {
+        let records = Envelope { ciphertext: vec![0; length].into(), objects: Vec::new() };
+        let update = Update { records, record_bytes: 0, uploads: Vec::new(), read_index: None };
+        Proposal::new(Command::Update(update), 0)
+    }
+
+    #[test]
+    fn full_queue_refuses_updates_but_accepts_a_seal() {
+        let queue = ProposalQueue::default();
+        let update = create_update(MAX_QUEUED_UPDATE_BYTES / 4);
+        for _ in 0..4 {
+            queue.push_proposal(update.clone()).unwrap();
+        }
+        assert_eq!(queue.push_proposal(update.clone()).err(), Some(ServerError::Overloaded));
+        queue.push_proposal(Proposal::new(Command::OpenSession(Task::Seal), 0)).unwrap();
+
+        assert_eq!(queue.pop_proposals(1).len(), 1);
+        queue.push_proposal(update).unwrap();
+        let oversized = queue.push_proposal(create_update(MAX_PROPOSAL_BYTES));
+        assert!(matches!(oversized, Err(ServerError::InvalidRequest(_))));
+    }
+}

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use openraft::{ChangeMembers, LogIdOptionExt, Precondition};
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::command::{Command, MembershipCommand};
-use sealdex_protocol::membership::{MemberState, Membership};
+use sealdex_protocol::membership::{Member, MemberState, Membership};
 
 use super::transfer::{choose_successor, transfer_leadership};
 use super::{DUTY_INTERVAL, commit_command};
@@ -18,7 +18,7 @@ use crate::log::types::{Configuration, NodeId, has_majority, to_node_id, to_serv
 /// A learner has caught up when it lacks at most this many entries.
 const MAX_LEARNER_LAG: u64 = 256;
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 enum Step {
     Configure(ChangeMembers<NodeId, ServerAddress>),
     Commit(MembershipCommand),
@@ -39,6 +39,9 @@ async fn reconcile_membership(replica: &Replica) {
         let applied = replica.machine.applied.read();
         (applied.meta.clone(), applied.state.membership.clone())
     };
+    let has_change = |member: &Member| member.state.is_current() != member.state.is_target();
+    let is_finishing =
+        membership.members.iter().any(has_change) && can_finish_change(replica).await;
     let progress = replica.get_metrics().replication.unwrap_or_default();
     let is_caught_up = |node| {
         let matching = progress.get(&node).copied().flatten();
@@ -46,8 +49,7 @@ async fn reconcile_membership(replica: &Replica) {
             && matching >= *meta.last_membership.log_id()
             && matching.next_index() + MAX_LEARNER_LAG >= meta.last_log_id.next_index()
     };
-    let can_finish = || replica.machine.applied.read().state.can_finish_change();
-    match plan_step(replica.node, &meta.last_membership, &membership, is_caught_up, can_finish) {
+    match plan_step(replica.node, &meta.last_membership, &membership, is_caught_up, is_finishing) {
         Some(Step::Configure(change)) => {
             // The read barrier uses the applied configuration. That is safe because this
             // precondition keeps the log at most one configuration ahead of it.
@@ -72,12 +74,19 @@ async fn reconcile_membership(replica: &Replica) {
     }
 }
 
+/// Checks a copy of the state, because the check reads every object and must not hold the lock.
+async fn can_finish_change(replica: &Replica) -> bool {
+    let state = replica.machine.applied.read().state.clone();
+    tokio::task::spawn_blocking(move || state.can_finish_change()).await.unwrap_or(false)
+}
+
+/// `is_finishing` says that a change is pending and that its target set holds all data.
 fn plan_step(
     leader: NodeId,
     configuration: &Configuration,
     membership: &Membership,
     is_caught_up: impl Fn(NodeId) -> bool,
-    can_finish: impl FnOnce() -> bool,
+    is_finishing: bool,
 ) -> Option<Step> {
     let (voters, earlier_sets) = configuration.get_joint_config().split_last()?;
     if !earlier_sets.is_empty() {
@@ -104,9 +113,6 @@ fn plan_step(
         return Some(Step::Commit(MembershipCommand::PromoteLearner(learner.id)));
     }
 
-    let is_changing =
-        members().any(|(_, member)| member.state.is_current() != member.state.is_target());
-    let is_finishing = is_changing && can_finish();
     let target_voters: BTreeSet<_> = members()
         .filter(|(_, member)| {
             member.state.is_target() || member.state.is_current() && !is_finishing
@@ -132,5 +138,69 @@ fn plan_step(
     } else {
         let voters = target_voters.into_iter().chain([leader]).collect();
         Some(Step::Configure(ChangeMembers::ReplaceAllVoters(voters)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use MemberState::{Active, Joining, Leaving};
+
+    use super::*;
+
+    const LEADER: NodeId = 1 << 32;
+    const SECOND: NodeId = 2 << 32;
+    const THIRD: NodeId = 3 << 32;
+
+    fn plan_for_members(
+        voters: &[NodeId],
+        members: &[(NodeId, MemberState)],
+        caught_up: &[NodeId],
+        is_finishing: bool,
+    ) -> Option<Step> {
+        let nodes = members.iter().map(|&(node, _)| node);
+        let voter_sets = vec![voters.iter().copied().collect()];
+        let configuration =
+            Configuration::new(None, openraft::Membership::new_with_defaults(voter_sets, nodes));
+        let members = members.iter().map(|&(node, state)| {
+            let id = to_server_id(node);
+            Member { id, address: ServerAddress::default(), state, is_down: false }
+        });
+        let membership = Membership { epoch: 1, members: members.collect() };
+        let is_caught_up = |node| caught_up.contains(&node);
+        plan_step(LEADER, &configuration, &membership, is_caught_up, is_finishing)
+    }
+
+    fn replace_voters(voters: &[NodeId]) -> Option<Step> {
+        Some(Step::Configure(ChangeMembers::ReplaceAllVoters(voters.iter().copied().collect())))
+    }
+
+    #[test]
+    fn incarnations_are_swapped_in_one_change_after_catching_up() {
+        let voters = [LEADER, SECOND, THIRD];
+        let nodes = [LEADER, SECOND, THIRD + 7];
+        let members = nodes.map(|node| (node, Active));
+        assert_eq!(plan_for_members(&voters, &members, &nodes[..2], false), None);
+        assert_eq!(plan_for_members(&voters, &members, &nodes, false), replace_voters(&nodes));
+    }
+
+    #[test]
+    fn leaving_server_votes_until_it_is_drained_and_the_rest_has_a_quorum() {
+        let nodes = [LEADER, SECOND, THIRD];
+        let members = [(LEADER, Active), (SECOND, Active), (THIRD, Leaving)];
+        assert_eq!(plan_for_members(&nodes, &members, &nodes, false), None);
+        assert_eq!(plan_for_members(&nodes, &members, &[LEADER, THIRD], true), None);
+        assert_eq!(plan_for_members(&nodes, &members, &nodes, true), replace_voters(&nodes[..2]));
+        let expected = Some(Step::Commit(MembershipCommand::FinishChange));
+        assert_eq!(plan_for_members(&nodes[..2], &members, &nodes, true), expected);
+    }
+
+    #[test]
+    fn leaving_leader_makes_its_successor_a_voter_and_then_transfers() {
+        let (nodes, members) = ([LEADER, SECOND], [(LEADER, Leaving), (SECOND, Joining)]);
+        assert_eq!(plan_for_members(&[LEADER], &members, &nodes, true), replace_voters(&nodes));
+        assert_eq!(
+            plan_for_members(&nodes, &members, &nodes, true),
+            Some(Step::TransferLeadership)
+        );
     }
 }
