@@ -96,6 +96,13 @@ fn reads_docx_and_pdf_under_any_name() {
 }
 
 #[test]
+fn reads_pdf_text_in_any_layout() {
+    let extraction = extract_bytes("a.pdf", include_bytes!("fixtures/layout.pdf"));
+    // The `'` operator, a footnote mark, letter spacing, an OCR layer, rotation and a form field.
+    assert_has_words(&extraction, "quoted damages spaced title invisible rotated cell filled");
+}
+
+#[test]
 fn reports_pdf_pages_without_readable_text() {
     let extraction = extract_bytes("a.pdf", include_bytes!("fixtures/blank-page.pdf"));
     assert_has_words(&extraction, "cover letter");
