@@ -14,7 +14,7 @@ use sealdex_protocol::command::{Command, MembershipCommand, Proposal};
 use sealdex_protocol::message::{Role, ServerError};
 use sealdex_protocol::transport::Connections;
 use sealdex_protocol::{ServerAddress, ServerId, codec};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
 
 use super::disk::{Identity, LogDirectory, is_corruption, is_disk_full};
@@ -29,6 +29,9 @@ use crate::{Error, ServerConfig};
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A replica that hears from no leader asks this often whether it has been replaced.
 const REVERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
+/// The files are read only at the start. Without a periodic rewrite, damage could accumulate
+/// unnoticed on a majority of the servers.
+const REWRITE_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// A server's part of the log, across its incarnations.
 pub(crate) struct Log {
@@ -88,12 +91,19 @@ impl Log {
     }
 
     /// Returns when the active replica has turned out to be stale, and has been stopped.
-    pub async fn monitor_replica(&self, LogHandle(replica): &LogHandle) -> Result<(), Error> {
+    pub async fn monitor_replica(&self, handle: &LogHandle) -> Result<(), Error> {
+        let replica = &handle.0;
+        let mut rewrite_time =
+            Instant::now() + REWRITE_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
         while replica.stop.run_until_cancelled(sleep(REVERIFICATION_INTERVAL)).await.is_some() {
             if let Err(error) = replica.get_metrics().running_state
                 && replica.is_active()
             {
                 return Err(Error::Consensus(error.to_string()));
+            }
+            if Instant::now() >= rewrite_time {
+                self.rewrite_files(handle).await;
+                rewrite_time = Instant::now() + REWRITE_INTERVAL;
             }
             if replica.get_leader_term().is_none()
                 && replica.timer.get_time_without_leader() > REVERIFICATION_INTERVAL
@@ -187,6 +197,17 @@ impl Log {
                         .await;
                 }
             }
+        }
+    }
+
+    async fn rewrite_files(&self, handle: &LogHandle) {
+        let identity = self.create_identity(handle.server_id(), false);
+        let writing = self.access_directory(move |directory| directory.write_identity(&identity));
+        if let Err(error) = writing.await {
+            tracing::warn!(%error, "cannot rewrite the identity file");
+        }
+        if let Err(error) = handle.purge_history(0).await {
+            tracing::warn!(%error, "cannot rewrite the log");
         }
     }
 

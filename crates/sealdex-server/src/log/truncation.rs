@@ -31,13 +31,17 @@ pub(super) async fn run_truncation(replica: Arc<Replica>) {
     }
 }
 
-/// Deletes every file that holds an applied entry or an earlier state.
+/// Deletes every file that holds an applied entry or an earlier state. What remains is written from
+/// memory or compared with it, so this also repairs damaged files.
 pub(super) async fn purge_history(replica: &Replica) -> Result<(), ServerError> {
     let describe_error = |error: std::io::Error| ServerError::Internal(error.to_string());
     replica.store.check_writable()?;
     replica.store.rotate_chunk().await.map_err(describe_error)?;
     let last_log_id = replica.store.get_last_log_id();
     take_snapshot(replica, last_log_id).await;
+    let machine = replica.machine.clone();
+    let repair = tokio::task::spawn_blocking(move || machine.repair_snapshot());
+    repair.await.map_err(Into::into).flatten().map_err(describe_error)?;
     purge_entries(replica, last_log_id).await;
     replica.store.wait_for_writes().await.map_err(describe_error)
 }

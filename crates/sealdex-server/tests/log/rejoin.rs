@@ -119,3 +119,15 @@ async fn corrupt_last_copy_is_left_unchanged() {
     cluster.servers.start_server(0).await;
     cluster.check_updates().await;
 }
+
+#[tokio::test]
+async fn purge_repairs_files_that_were_damaged_while_the_server_ran() {
+    let mut cluster = Cluster::start(1).await;
+    for name_suffix in [".wal", "snapshot"] {
+        flip_byte(&cluster.get_log_directory(0), name_suffix);
+        cluster.call_server(0, Request::Purge { index: 0 }).await.unwrap();
+    }
+    cluster.servers.stop_server(0).await;
+    cluster.servers.start_server(0).await;
+    cluster.check_updates().await;
+}

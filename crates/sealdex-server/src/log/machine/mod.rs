@@ -73,6 +73,19 @@ impl StateMachine {
         self.snapshot.lock().as_ref().map_or(0, |snapshot| snapshot.snapshot.len() as u64)
     }
 
+    /// Writes the snapshot file again if it no longer equals the copy in memory. Blocks.
+    pub fn repair_snapshot(&self) -> io::Result<()> {
+        let path = self.snapshot_path.lock();
+        let expected = self.snapshot.lock().as_ref().map(|saved| saved.snapshot.clone());
+        match path.as_ref().zip(expected) {
+            Some((path, expected)) if !read_file(path).is_ok_and(|actual| actual == expected) => {
+                tracing::warn!("the snapshot file is corrupt; writing it again");
+                write_file(path, &expected)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn restore_image(&self, bytes: &[u8]) -> io::Result<SnapshotMeta> {
         let image: Image = codec::decode(bytes).map_err(create_corruption_error)?;
         self.evidence.record_counts(&image.write_counts);
