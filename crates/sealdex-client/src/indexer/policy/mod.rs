@@ -80,8 +80,12 @@ impl Trie {
     /// Returns the depth to which a shard at `depth` with `weight` splits.
     fn find_depth(&self, depth: u8, weight: u64) -> u8 {
         let mut target = depth;
-        while target < self.leaf_depth && weight >> (target - depth) > self.split_weight {
-            target = (target + SPLIT_BITS).min(self.leaf_depth);
+        // No split leads to a former leaf depth, so runs left there would never grow.
+        while target < self.leaf_depth
+            && (weight >> (target - depth) > self.split_weight
+                || !target.is_multiple_of(SPLIT_BITS))
+        {
+            target = (target + 1).next_multiple_of(SPLIT_BITS).min(self.leaf_depth);
         }
         target
     }
