@@ -13,7 +13,7 @@ use sealdex_protocol::storage::message::FileKey;
 use sealdex_protocol::transport::Lane;
 
 use super::segment_file::convert_index_error;
-use super::{BlockingPool, Storage};
+use super::{BlockingPool, MAX_QUEUED_READS, Storage};
 
 /// Evaluations that wait for the disk at once, which is the queue depth of their reads.
 const PAGING_THREADS: usize = 128;
@@ -36,8 +36,8 @@ impl EvaluationPools {
     pub fn new() -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
-            compute_pool: BlockingPool::new(core_count.div_ceil(2)),
-            paging_pool: BlockingPool::new(PAGING_THREADS),
+            compute_pool: BlockingPool::new(core_count.div_ceil(2), MAX_QUEUED_READS),
+            paging_pool: BlockingPool::new(PAGING_THREADS, MAX_QUEUED_READS),
             is_paging: AtomicBool::new(false),
         }
     }

@@ -64,7 +64,7 @@ impl Storage {
         self: &Arc<Self>,
         keys: Vec<FileKey>,
     ) -> Result<(), ServerError> {
-        self.run_blocking(&self.file_pool, |storage| {
+        self.run_blocking(&self.write_pool, |storage| {
             keys.into_iter().try_for_each(|key| match storage.get_garbage_session(key) {
                 Some(session) => storage.directory.delete_file(key, session),
                 None => Ok(()),

@@ -32,17 +32,22 @@ use tokio_util::task::TaskTracker;
 
 use crate::log::LogHandle;
 
-/// File operations that run at once. Concurrent fsyncs share a commit of the file system's journal.
+/// Reads that run at once, and likewise writes. Concurrent fsyncs share a file system commit.
 const FILE_THREADS: usize = 64;
-/// Operations that may wait for the threads of a [`BlockingPool`].
-const MAX_QUEUED_OPERATIONS: usize = 4096;
+/// Reads, or evaluations, that may wait for a thread.
+const MAX_QUEUED_READS: usize = 4096;
+/// Writes that may wait for a thread. Small fragments share a connection with searches, and this
+/// keeps those that wait for a slow disk from exhausting the connection's request budget.
+const MAX_QUEUED_WRITES: usize = 512;
 
 /// The file store of one server.
 pub struct Storage {
     directory: Directory,
     log: LogHandle,
     connections: Connections,
-    file_pool: BlockingPool,
+    read_pool: BlockingPool,
+    /// Also runs maintenance.
+    write_pool: BlockingPool,
     evaluation: evaluation::EvaluationPools,
     suspect_files: scrub::SuspectFiles,
     tasks: TaskTracker,
@@ -55,9 +60,9 @@ struct BlockingPool {
 }
 
 impl BlockingPool {
-    fn new(thread_count: usize) -> Self {
+    fn new(thread_count: usize, queue_length: usize) -> Self {
         let threads = Arc::new(Semaphore::new(thread_count));
-        Self { threads, queue: Semaphore::new(MAX_QUEUED_OPERATIONS) }
+        Self { threads, queue: Semaphore::new(queue_length) }
     }
 }
 
@@ -73,7 +78,8 @@ impl Storage {
             directory: Directory::open(directory.into())?,
             log,
             connections,
-            file_pool: BlockingPool::new(FILE_THREADS),
+            read_pool: BlockingPool::new(FILE_THREADS, MAX_QUEUED_READS),
+            write_pool: BlockingPool::new(FILE_THREADS, MAX_QUEUED_WRITES),
             evaluation: evaluation::EvaluationPools::new(),
             suspect_files: scrub::SuspectFiles::default(),
             tasks: TaskTracker::new(),
@@ -139,11 +145,12 @@ impl Storage {
             let reason = format!("range {range:?} is reversed or exceeds {MAX_OBJECT_BYTES} bytes");
             return Err(ServerError::InvalidRequest(reason));
         }
-        let read = move |directory: &Directory| match key.id {
+        let read = move |Self { directory, .. }: &Self| match key.id {
             FileId::Object(_) => fragment_file::read(directory, key, range),
             FileId::Segment(_) => segment_file::read(directory, key, range),
         };
-        self.access_files(read).await.inspect_err(|error| self.report_file_error(key, error))
+        let result = self.run_blocking(&self.read_pool, read).await;
+        result.inspect_err(|error| self.report_file_error(key, error))
     }
 
     async fn write_chunk(
@@ -184,12 +191,12 @@ impl Storage {
         Ok(())
     }
 
-    /// Runs a file operation on a blocking thread.
+    /// Runs a write or a maintenance operation on a blocking thread.
     async fn access_files<T: Send + 'static>(
         self: &Arc<Self>,
         operation: impl FnOnce(&Directory) -> Result<T, ServerError> + Send + 'static,
     ) -> Result<T, ServerError> {
-        self.run_blocking(&self.file_pool, |storage| operation(&storage.directory)).await
+        self.run_blocking(&self.write_pool, |storage| operation(&storage.directory)).await
     }
 
     async fn run_blocking<T: Send + 'static>(

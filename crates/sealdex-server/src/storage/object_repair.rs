@@ -26,6 +26,8 @@ const BATCH_OBJECT_COUNT: usize = 16;
 const BATCH_BYTES: u64 = 8 << 20;
 /// The rate at which one server repairs objects. It writes about three times as much.
 const REPAIR_BYTES_PER_SECOND: f64 = 24e6;
+/// The delay after servers refused fragments. Each such attempt leaves garbage on the others.
+const REFUSAL_BACKOFF: Duration = Duration::from_secs(3);
 /// Degraded objects are encoded again when the membership has not changed for this long.
 const STABLE_PERIOD: Duration = Duration::from_secs(30);
 
@@ -108,6 +110,9 @@ impl Storage {
             tracing::debug!(%error, "cannot repair an object");
             is_stored &=
                 !matches!(error, RepairError::Storage(StorageError::ObjectNotStored { .. }));
+        }
+        if !is_stored {
+            sleep(REFUSAL_BACKOFF).await;
         }
         is_stored
     }

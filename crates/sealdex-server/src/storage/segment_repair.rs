@@ -82,7 +82,7 @@ impl Storage {
                     // After a failure, the next plan decides again.
                     _ = self.log.propose(Command::Repair(command)).await;
                 }
-                None => tokio::task::consume_budget().await,
+                None => tokio::task::yield_now().await,
             }
         }
         let (run, sources) =
