@@ -1,8 +1,11 @@
 //! Put, get, delete, batch, upload and search.
 
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::harness::{ExpectResponse, TestSystem, generate_bytes, start_single_server};
+use crate::harness::{
+    ExpectResponse, TestSystem, generate_bytes, read_audit_records, start_single_server, wait_until,
+};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn updates_through_one_gateway_are_visible_through_another() {
@@ -102,4 +105,21 @@ async fn uploaded_files_are_indexed_and_returned_unchanged() {
     assert!(api.request("GET /v1/documents/b.bin/content").expect_bytes().await == binary);
     let spool_directory = system.directory.path().join("gateway/upload-spool");
     assert_eq!(std::fs::read_dir(spool_directory).unwrap().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn update_is_completed_and_audited_after_the_client_disconnects() {
+    let (system, api) = start_single_server().await;
+    let puts = ["a", "b"].map(|id| json!({"op": "put", "id": id, "keywords": ["x"]}));
+    let body = json!({ "operations": puts }).to_string();
+    let mut stream = api.send_raw("POST /v1/batch", body.len(), "").await;
+    let mut interim_response = [0; 25];
+    stream.read_exact(&mut interim_response).await.unwrap();
+    assert_eq!(&interim_response, b"HTTP/1.1 100 Continue\r\n\r\n");
+    stream.write_all(body.as_bytes()).await.unwrap();
+    drop(stream);
+
+    wait_until(async || !read_audit_records(&system).is_empty()).await;
+    assert_eq!(read_audit_records(&system)[0]["status"], 200);
+    assert_eq!(api.search_ids("x").await, ["a", "b"]);
 }

@@ -97,12 +97,14 @@ impl Api {
         self.http.request(method.parse::<Method>().unwrap(), url).bearer_auth(&self.key)
     }
 
-    /// Sends a request head that declares `content_length`, and then `body`.
+    /// Sends a request head that declares `content_length`, and then `body`. If `body` is empty,
+    /// the request asks for `100 Continue`.
     pub async fn send_raw(&self, route: &str, content_length: usize, body: &str) -> TcpStream {
         let mut stream = TcpStream::connect(self.address).await.unwrap();
+        let expect_header = if body.is_empty() { "Expect: 100-continue\r\n" } else { "" };
         let request = format!(
             "{route} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {}\r\n\
-             Connection: close\r\nContent-Length: {content_length}\r\n\r\n{body}",
+             {expect_header}Connection: close\r\nContent-Length: {content_length}\r\n\r\n{body}",
             self.key
         );
         stream.write_all(request.as_bytes()).await.unwrap();

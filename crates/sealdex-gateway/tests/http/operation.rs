@@ -94,3 +94,22 @@ async fn unreachable_cluster_is_an_error_and_never_an_empty_result() {
     wait_until(async || api.request("GET /health").send().await.unwrap().status() == 200).await;
     assert_eq!(api.search_ids("x").await, ["a"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn server_is_added_and_removed() {
+    let mut system = TestSystem::start(3).await;
+    let api = system.start_gateway("gateway").await;
+    let wait_for_server_count = async |expected: usize| {
+        wait_until(async || {
+            let status = api.request("GET /v1/status").expect_json().await;
+            status["membership_change_pending"] == false
+                && status["servers"].as_array().unwrap().len() == expected
+        })
+        .await;
+    };
+    let server = system.cluster.add_server().await;
+    api.request("POST /v1/nodes").json(&server).expect_json().await;
+    wait_for_server_count(4).await;
+    api.request(&format!("DELETE /v1/nodes/{}", server.number)).expect_json().await;
+    wait_for_server_count(3).await;
+}

@@ -3,7 +3,9 @@
 use sealdex_scheme::keys::MasterKey;
 use serde_json::json;
 
-use crate::harness::{Api, ExpectResponse, TestSystem, generate_bytes, start_single_server};
+use crate::harness::{
+    Api, ExpectResponse, TestSystem, generate_bytes, start_single_server, wait_until,
+};
 
 const BINARY_LENGTH: usize = (5 << 20) + 1;
 
@@ -111,7 +113,7 @@ async fn restore_with_another_master_key_is_refused() {
 async fn backup_is_one_snapshot_despite_deletes_and_compaction() {
     let (_system, api) = start_single_server().await;
     // More than socket buffers and read-ahead hold, so the scan is paused during the deletes.
-    let text = format!("all{}", " ".repeat(20_000));
+    let text = format!("all{}", " ".repeat(40_000));
     let lines = (0..2000).map(|number| json!({"id": number.to_string(), "text": text}));
     api.import_lines(lines).expect_json().await;
     let backup = api.request("GET /v1/backup").send().await.unwrap();
@@ -119,9 +121,17 @@ async fn backup_is_one_snapshot_despite_deletes_and_compaction() {
     let deletes = (0..2000).map(|number| json!({"op": "delete", "id": number.to_string()}));
     let batch = json!({ "operations": Vec::from_iter(deletes) });
     api.request("POST /v1/batch").json(&batch).expect_json().await;
-    api.request("POST /v1/compact").expect_json().await;
+    // A compaction returns only after the scans in progress, so the download resumes once the
+    // merge has dropped every segment.
+    let download = async {
+        let get_status = || api.request("GET /v1/status").expect_json();
+        wait_until(async || get_status().await["segment_count"] == 0).await;
+        assert!(get_status().await["active_tasks"].to_string().contains("scan"));
+        backup.bytes().await.unwrap()
+    };
+    let (backup, _) = tokio::join!(download, api.request("POST /v1/compact").expect_json());
     assert!(api.search_ids("all").await.is_empty());
 
-    api.request("POST /v1/restore").body(backup.bytes().await.unwrap()).expect_json().await;
+    api.request("POST /v1/restore").body(backup).expect_json().await;
     assert_eq!(api.search_ids("all").await.len(), 2000);
 }
