@@ -4,7 +4,7 @@
 //! heals them, and waits for progress. The minority changes only once the cluster is repaired.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -125,11 +125,12 @@ impl Campaign<'_> {
         let max_millis = if self.generator.random_bool(0.1) { LONG_FAULT_MILLIS } else { 3000 };
         self.sleep_up_to(max_millis).await;
         if are_gateways_intact && self.generator.random() {
+            let start_time = Instant::now();
             self.workload
                 .wait_for_progress(1)
                 .await
                 .context("a minority of the servers is faulty")?;
-            self.print_event("serving");
+            self.print_event(&format!("serving after a wait of {:.1?}", start_time.elapsed()));
         }
         if self.draw_cluster_fault(0.1) {
             self.count_fault("ResetConnections", "");

@@ -192,11 +192,8 @@ impl Cluster {
     fn start_server(&mut self, number: u16, listener: TcpListener) -> Result<()> {
         let port = ReservedPort::new()?;
         let upstream = port.address;
-        let acceptor = self
-            .start_node(NodeId::Server(number), port)?
-            .read_identity()?
-            .build_server_config()?
-            .into();
+        let acceptor =
+            self.start_node(NodeId::Server(number), port)?.identity.build_server_config()?.into();
         self.members.push(ServerAddress { number, address: listener.local_addr()?.to_string() });
         self.relays.spawn(self.network.clone().run_relay(listener, acceptor, number, upstream));
         Ok(())
@@ -225,7 +222,7 @@ impl Cluster {
                     self.tmpfs_error.take().or_else(|| node.disk.mount_tmpfs().err());
             }
         }
-        self.network.register_caller(id, &node.read_identity()?)?;
+        self.network.register_caller(id, &node.identity)?;
         node.start_process()?;
         Ok(self.nodes.entry(id).or_insert(node))
     }

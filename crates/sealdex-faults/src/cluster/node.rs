@@ -17,6 +17,8 @@ use super::Disk;
 /// Where Debian, Fedora and a build from source install libfaketime.
 const FAKETIME_DIRECTORIES: [&str; 4] =
     ["/usr/lib/x86_64-linux-gnu", "/usr/lib/aarch64-linux-gnu", "/usr/lib64", "/usr/local/lib"];
+/// Far below the default, so that short runs truncate the log and install snapshots.
+const SNAPSHOT_INTERVAL_BYTES: u64 = 1 << 20;
 const CLOCK_OFFSET_FILE: &str = "clock-offset";
 
 /// Names a process. Servers and gateways are each numbered from 1.
@@ -68,6 +70,8 @@ pub struct Node {
     pub bundle_directory: PathBuf,
     /// The data directory.
     pub disk: Disk,
+    /// The process's certificate and key.
+    pub identity: TlsIdentity,
     id: NodeId,
     command: Command,
     child: Option<Child>,
@@ -90,20 +94,20 @@ impl Node {
             .env("RAYON_NUM_THREADS", "2");
         command.args(["--threads", "2", "--listen", &port.address.to_string()]);
         let disk = Disk::create(bundle_directory.join("data"))?;
-        Ok(Self { bundle_directory, disk, id, command, child: None, _port: port })
+
+        let settings_file = bundle_directory.join(id.get_subcommand()).with_extension("json");
+        let mut settings: Value = serde_json::from_slice(&fs::read(&settings_file)?)?;
+        if id.is_server() {
+            settings["log"]["snapshot_interval_bytes"] = SNAPSHOT_INTERVAL_BYTES.into();
+            fs::write(settings_file, settings.to_string())?;
+        }
+        let identity = serde_json::from_value(settings["tls"].take())?;
+        Ok(Self { bundle_directory, disk, identity, id, command, child: None, _port: port })
     }
 
     /// Returns the file that receives the process's output.
     pub fn get_log_file(&self) -> PathBuf {
         self.bundle_directory.join("output.log")
-    }
-
-    /// Returns the process's certificate and key.
-    pub fn read_identity(&self) -> Result<TlsIdentity> {
-        let settings_file =
-            self.bundle_directory.join(self.id.get_subcommand()).with_extension("json");
-        let mut settings: Value = serde_json::from_slice(&fs::read(settings_file)?)?;
-        Ok(serde_json::from_value(settings["tls"].take())?)
     }
 
     /// Starts the process, unless it was started and not killed since.

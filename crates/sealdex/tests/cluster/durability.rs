@@ -1,0 +1,122 @@
+//! Nothing acknowledged is lost, and no answer is wrong, when machines fail or change.
+
+use anyhow::Result;
+use sealdex_faults::campaign::{CampaignOptions, run_campaign};
+use sealdex_faults::cluster::{Cluster, NodeId};
+use serde_json::json;
+
+use crate::support::*;
+
+/// Destroys `numbers` and the lowest other numbers, four servers in all.
+fn destroy_four_servers(cluster: &mut Cluster, numbers: &[u16]) -> Result<()> {
+    let others = (1..).filter(|number| !numbers.contains(number));
+    let numbers = Vec::from_iter(numbers.iter().copied().chain(others).take(4));
+    kill_servers(cluster, &numbers)?;
+    numbers
+        .into_iter()
+        .try_for_each(|number| cluster.get_node(NodeId::Server(number)).disk.erase_files())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn acknowledged_updates_survive_killing_every_process() -> Result<()> {
+    run_under_load(5, async |cluster, workload| {
+        for _ in 0..3 {
+            cluster
+                .list_nodes()
+                .into_iter()
+                .try_for_each(|node| cluster.get_node(node).kill_process())?;
+            start_all_nodes(cluster)?;
+            workload.wait_for_progress(20).await?;
+        }
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nine_servers_survive_destroying_four_with_the_leader_twice() -> Result<()> {
+    run_under_load(9, async |cluster, workload| {
+        for _ in 0..2 {
+            start_all_nodes(cluster)?;
+            cluster.wait_until_healthy().await?;
+            let leader = cluster.find_leader().await?;
+            destroy_four_servers(cluster, &[leader])?;
+            workload.wait_for_progress(20).await?;
+        }
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nine_servers_rebuild_a_segment_whose_replicas_are_all_destroyed() -> Result<()> {
+    run_under_load(9, async |cluster, workload| {
+        // These documents are never updated, so no merge replaces their segments meanwhile.
+        let gateway = cluster.gateways[0].clone();
+        import_documents(
+            &gateway,
+            (0..20_000).map(|index| json!({"id": index.to_string(), "text": "archive"})),
+        )
+        .await?;
+        let deletes =
+            Vec::from_iter((0..200).map(|index| json!({"op": "delete", "id": index.to_string()})));
+        gateway.post_json("/v1/batch", &json!({"operations": deletes})).await?;
+
+        let state = fetch_state(cluster).await?;
+        let segment = state
+            .catalog
+            .runs
+            .iter()
+            .map(|run| &run.segment)
+            .max_by_key(|segment| segment.length)
+            .unwrap();
+        assert!(segment.replicas.len() <= 4, "{segment:?}");
+        destroy_four_servers(
+            cluster,
+            &Vec::from_iter(segment.replicas.iter().map(|server| server.number)),
+        )?;
+
+        workload.wait_for_progress(3).await?;
+        assert_eq!(
+            search_ids(&gateway, &["archive"]).await?,
+            (200..20_000).map(|index| index.to_string()).collect()
+        );
+        assert!(fetch_state(cluster).await?.catalog.find_segment(segment.id).is_none());
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_grows_from_three_to_nine_and_shrinks_to_five() -> Result<()> {
+    run_under_load(3, async |cluster, workload| {
+        for _ in 3..9 {
+            cluster.add_server().await?;
+        }
+        cluster.wait_until_healthy().await?;
+        workload.wait_for_progress(20).await?;
+        for number in 1..=4 {
+            cluster.remove_server(number).await?;
+        }
+        cluster.wait_until_healthy().await?;
+        // Every founder is gone. The final reads show that the new set tolerates its own minority.
+        kill_servers(cluster, &[5, 6])
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn short_fault_campaign_breaks_no_promise() -> Result<()> {
+    let options =
+        CampaignOptions { fault_count: 20, selected_kinds: Vec::new(), workload: WORKLOAD_OPTIONS };
+    let report = run_campaign(build_options(5), &options).await?;
+    for reason in &report.skipped_faults {
+        // The test harness captures `eprintln!`, and a skipped fault must be visible.
+        std::io::Write::write_all(
+            &mut std::io::stderr(),
+            format!("SKIPPED {reason}\n").as_bytes(),
+        )?;
+    }
+    assert!(report.violations.is_empty(), "{report}");
+    Ok(())
+}

@@ -1,0 +1,7 @@
+//! Tests of the `sealdex` binary as a cluster of real processes. See `docs/testing.md`.
+
+mod availability;
+mod durability;
+mod privacy;
+mod resources;
+mod support;
