@@ -11,6 +11,7 @@ pub mod format;
 
 mod error;
 mod probe;
+mod request;
 mod scan;
 mod segment;
 

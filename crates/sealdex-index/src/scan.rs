@@ -1,5 +1,7 @@
 //! Round 1 on the server: filters the s-term's posting list through the pair lists that exist.
 
+use std::ops::Range;
+
 use crate::IndexError;
 use crate::format::bits::{BitWriter, get_packed_length, read_bits};
 use crate::format::blocks::PAYLOAD_BYTES;
@@ -8,15 +10,14 @@ use crate::format::list::{
 };
 use crate::format::positions::PositionCodec;
 use crate::format::table::select_bucket;
-use crate::format::wire::{
-    MAX_SCAN_CLAUSES, MalformedMessage, role, take_array, take_varint, write_varint,
-};
-use crate::segment::SegmentView;
+use crate::format::wire::{MalformedMessage, role, write_varint};
+use crate::request::ScanRequest;
+use crate::segment::{PREFETCH_DISTANCE, SegmentView};
 
 const INVALID_PAIR_LIST: IndexError =
     IndexError::MalformedRequest(MalformedMessage("a pair token belongs to another posting list"));
-/// The number of postings that are prefetched ahead of the one being copied.
-const PREFETCH_DISTANCE: usize = 16;
+/// The most blocks of a list that are prefetched. The processor detects longer sequential reads.
+const MAX_PREFETCHED_BLOCKS: usize = 8;
 
 /// A list in the heap.
 #[derive(Clone, Copy)]
@@ -37,8 +38,10 @@ struct Term {
 /// Evaluates scan requests. The fields are buffers that are reused between requests.
 #[derive(Default)]
 pub(crate) struct ScanEvaluator {
-    /// The s-term, then the x-terms.
+    /// The s-term and the x-terms of each request.
     terms: Vec<Term>,
+    /// The terms of the request whose reply is being written.
+    current_terms: Range<usize>,
     /// The label and the header mask of each term.
     masks: Vec<[u128; 2]>,
     /// The term index and the payload offset of each dictionary cell that may be the term's.
@@ -53,15 +56,15 @@ pub(crate) struct ScanEvaluator {
 }
 
 impl ScanEvaluator {
-    pub fn evaluate(
+    /// Appends the reply to `request`, the next of those that were passed to `find_lists`.
+    pub fn write_reply(
         &mut self,
         view: &mut SegmentView,
-        request: &mut &[u8],
+        request: &ScanRequest,
         reply: &mut Vec<u8>,
     ) -> Result<(), IndexError> {
-        self.parse_terms(request)?;
-        self.find_lists(view)?;
-        let Some(postings) = self.terms[0].list else {
+        self.current_terms = self.current_terms.end..self.current_terms.end + request.count_terms();
+        let Some(postings) = self.terms[self.current_terms.start].list else {
             write_varint(0, reply);
             return Ok(());
         };
@@ -76,29 +79,22 @@ impl ScanEvaluator {
         Ok(())
     }
 
-    fn parse_terms(&mut self, request: &mut &[u8]) -> Result<(), MalformedMessage> {
-        let create_term =
-            |role, token| Term { token: u128::from_le_bytes(token), role, list: None };
-        self.terms.clear();
-        self.terms.push(create_term(role::REQUIRED, take_array(request)?));
-        let mut clause_count = 0;
-        for _ in 0..take_varint(request)? {
-            let [role, token @ ..] = take_array::<17>(request)?;
-            match role {
-                role::REQUIRED | role::EXCLUDED if clause_count < MAX_SCAN_CLAUSES => {
-                    clause_count += 1;
-                }
-                role::ALTERNATIVE if clause_count > 0 => {}
-                _ => return Err(MalformedMessage("a scan has an invalid role or over 32 clauses")),
-            }
-            self.terms.push(create_term(role, token));
-        }
-        Ok(())
-    }
-
-    /// Looks up all tokens in lockstep, so that their cache misses overlap.
-    fn find_lists(&mut self, view: &mut SegmentView) -> Result<(), IndexError> {
+    /// Looks up the tokens of all `requests` in lockstep, so that their cache misses overlap.
+    pub fn find_lists(
+        &mut self,
+        view: &mut SegmentView,
+        requests: &[&ScanRequest],
+    ) -> Result<(), IndexError> {
+        self.current_terms = 0..0;
         let Self { terms, masks, cells, headers, .. } = self;
+        terms.clear();
+        for request in requests {
+            terms.extend(request.list_terms().map(|(role, token)| Term {
+                token,
+                role,
+                list: None,
+            }));
+        }
         let (file, dictionary) = (&mut view.file, &view.layout.dictionary);
         expand_tokens(view.hash, terms.len(), |index| terms[index].token, masks);
         let get_bucket = |label| select_bucket(label, dictionary.bucket_count);
@@ -115,7 +111,7 @@ impl ScanEvaluator {
             let offset = decode_dictionary_cell(label, &file.read_array(offset)?);
             // Another list's cell can have the same fingerprint. It unmasks to a random offset.
             if let Some(offset) = offset.filter(|&offset| offset < heap.len()) {
-                file.prefetch_bytes(heap.start + offset, PAYLOAD_BYTES + 1);
+                file.prefetch_bytes(heap.start + offset, PAYLOAD_BYTES);
                 headers.push((index, heap.start + offset));
             }
         }
@@ -125,6 +121,11 @@ impl ScanEvaluator {
             if let Some(entry_count) = decode_header(header, header_mask) {
                 let offset = offset + get_header_length(entry_count);
                 terms[index].list = Some(List { entry_count, offset });
+                // A posting takes 2 to 3 bytes, and a position fewer.
+                let end =
+                    offset + (2 * entry_count as usize).min(MAX_PREFETCHED_BLOCKS * PAYLOAD_BYTES);
+                (offset / PAYLOAD_BYTES + 1..=end / PAYLOAD_BYTES)
+                    .for_each(|block| file.prefetch_block(block));
             }
         }
         Ok(())
@@ -138,7 +139,8 @@ impl ScanEvaluator {
     ) -> Result<u32, IndexError> {
         let Self { terms, survivors, clause, pair_list, keystream, .. } = self;
         let mut applied_clauses = 0;
-        let clauses = terms[1..].chunk_by(|_, next| next.role == role::ALTERNATIVE);
+        let clauses = terms[self.current_terms.clone()][1..]
+            .chunk_by(|_, next| next.role == role::ALTERNATIVE);
         for (clause_index, alternatives) in clauses.enumerate() {
             if alternatives.iter().any(|term| term.list.is_none()) {
                 continue;

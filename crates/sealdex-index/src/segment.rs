@@ -1,20 +1,26 @@
 //! Opens a segment file and dispatches requests.
 
 use std::cell::RefCell;
+use std::ops::Range;
+
+use smallvec::SmallVec;
 
 use crate::IndexError;
-use crate::format::bits::{count_bits, get_packed_length, read_bits};
+
 use crate::format::blocks::{BlockReader, PAYLOAD_BYTES};
 use crate::format::cipher::PublicHash;
-use crate::format::layout::{CellArray, HEADER_BYTES, Header, Layout};
-use crate::format::wire::{MalformedMessage, opcode, take_bytes, take_varint, write_varint};
+use crate::format::layout::{HEADER_BYTES, Header, Layout};
+use crate::format::wire::{MalformedMessage, write_varint};
 use crate::probe::ProbeEvaluator;
+use crate::request::{CellRequest, Request};
 use crate::scan::ScanEvaluator;
 
 /// Bounds the memory that one call of [`Segment::evaluate`] can be made to allocate.
 const MAX_REPLY_BYTES: usize = 1 << 30;
-/// The number of cells that are prefetched ahead of the one being copied.
-const PREFETCH_DISTANCE: usize = 16;
+/// The number of requests that are evaluated in lockstep, so that their cache misses overlap.
+const BATCH_REQUESTS: usize = 16;
+/// The number of cells or postings that are prefetched ahead of the one being copied.
+pub(crate) const PREFETCH_DISTANCE: usize = 32;
 
 /// An immutable encrypted index over `B`, typically a memory-mapped file.
 pub struct Segment<B> {
@@ -89,28 +95,61 @@ impl<B: AsRef<[u8]>> Segment<B> {
         Ok(())
     }
 
-    fn dispatch_requests(
-        &self,
-        mut requests: &[u8],
+    fn dispatch_requests<'a>(
+        &'a self,
+        mut requests: &'a [u8],
         replies: &mut Vec<u8>,
         scratch: &mut Scratch,
     ) -> Result<(), IndexError> {
-        let (layout, request) = (&self.layout, &mut requests);
         let file = BlockReader::new(self.as_bytes(), &mut scratch.blocks);
-        let view = &mut SegmentView { file, layout, hash: &self.hash };
-        while let Some(&opcode) = request.split_off_first() {
-            match opcode {
-                opcode::SUMMARY => read_summary(view, replies)?,
-                opcode::SCAN => scratch.scan.evaluate(view, request, replies)?,
-                opcode::PROBE => scratch.probe.evaluate(view, request, replies)?,
-                opcode::READ_IDS => read_cells(view, &layout.ids, request, replies)?,
-                opcode::READ_LOOKUPS => read_cells(view, &layout.lookups, request, replies)?,
-                _ => return Err(MalformedMessage("the opcode is unknown").into()),
+        let view = &mut SegmentView { file, layout: &self.layout, hash: &self.hash };
+        let mut batch = SmallVec::<[Request; BATCH_REQUESTS]>::new();
+        while !requests.is_empty() {
+            batch.push(Request::parse(&mut requests, &self.layout)?);
+            if batch.len() == BATCH_REQUESTS || requests.is_empty() {
+                evaluate_batch(view, &batch, &mut scratch.scan, &mut scratch.probe, replies)?;
+                batch.clear();
             }
-            check_reply_length(replies.len())?;
         }
         Ok(())
     }
+}
+
+fn evaluate_batch(
+    view: &mut SegmentView,
+    requests: &[Request],
+    scan: &mut ScanEvaluator,
+    probe: &mut ProbeEvaluator,
+    replies: &mut Vec<u8>,
+) -> Result<(), IndexError> {
+    let mut scans = SmallVec::<[_; BATCH_REQUESTS]>::new();
+    let mut probes = SmallVec::<[_; BATCH_REQUESTS]>::new();
+    for request in requests {
+        match request {
+            Request::Scan(request) => scans.push(request),
+            Request::Probe(request) => probes.push(request),
+            Request::Cells(request) => prefetch_cells(view, request, 0..PREFETCH_DISTANCE),
+            Request::Summary => {}
+        }
+    }
+    if !scans.is_empty() {
+        scan.find_lists(view, &scans)?;
+    }
+    probe.find_hits(view, &probes)?;
+    let mut probe_index = 0;
+    for request in requests {
+        match request {
+            Request::Scan(request) => scan.write_reply(view, request, replies)?,
+            Request::Probe(_) => {
+                probe.write_reply(view, probe_index, replies)?;
+                probe_index += 1;
+            }
+            Request::Cells(request) => read_cells(view, request, replies)?,
+            Request::Summary => read_summary(view, replies)?,
+        }
+        check_reply_length(replies.len())?;
+    }
+    Ok(())
 }
 
 pub(crate) fn check_reply_length(length: usize) -> Result<(), MalformedMessage> {
@@ -127,33 +166,25 @@ fn read_summary(view: &mut SegmentView, reply: &mut Vec<u8>) -> Result<(), Index
     Ok(())
 }
 
+#[inline]
+fn prefetch_cells(view: &SegmentView, request: &CellRequest, indexes: Range<usize>) {
+    for offset in indexes.map_while(|index| request.get_offset(index)) {
+        view.file.prefetch_bytes(offset, request.array.cell_bytes);
+    }
+}
+
 fn read_cells(
     view: &mut SegmentView,
-    array: &CellArray,
-    request: &mut &[u8],
+    request: &CellRequest,
     reply: &mut Vec<u8>,
 ) -> Result<(), IndexError> {
-    let count = take_varint(request)? as usize;
-    let width = count_bits(array.cell_count);
-    let indexes = take_bytes(request, get_packed_length(count, width))?;
-    check_reply_length(count * array.cell_bytes)?;
-    reply.reserve(count * array.cell_bytes);
-    let get_offset = |index: usize| {
-        let cell = read_bits(indexes, index * width as usize, width) as usize;
-        array.range.start + cell * array.cell_bytes
-    };
-    for index in 0..count.min(PREFETCH_DISTANCE) {
-        view.file.prefetch_bytes(get_offset(index), array.cell_bytes);
-    }
-    for index in 0..count {
-        if index + PREFETCH_DISTANCE < count {
-            view.file.prefetch_bytes(get_offset(index + PREFETCH_DISTANCE), array.cell_bytes);
-        }
-        let offset = get_offset(index);
-        if offset >= array.range.end {
-            return Err(MalformedMessage("a cell index is out of range").into());
-        }
-        reply.extend_from_slice(view.file.read_bytes(offset, array.cell_bytes)?);
+    let cell_bytes = request.array.cell_bytes;
+    check_reply_length(request.cell_count * cell_bytes)?;
+    reply.reserve(request.cell_count * cell_bytes);
+    for index in 0..request.cell_count {
+        prefetch_cells(view, request, index + PREFETCH_DISTANCE..index + PREFETCH_DISTANCE + 1);
+        let offset = request.get_offset(index).ok_or(MalformedMessage("a cell does not exist"))?;
+        reply.extend_from_slice(view.file.read_bytes(offset, cell_bytes)?);
     }
     Ok(())
 }

@@ -64,35 +64,35 @@ fn compute_crc_sse(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
 pub struct BlockReader<'a> {
     blocks: &'a [[u8; BLOCK_BYTES]],
     buffer: &'a mut Vec<u8>,
-    /// The payload range that `buffer` holds.
-    buffered: Range<usize>,
+    /// The payload offset and the payload of the block that was read last, if it was read alone.
+    last_block: (usize, &'a [u8]),
 }
 
 impl<'a> BlockReader<'a> {
-    /// Creates a reader of `file` that copies blocks into `buffer`.
+    /// Creates a reader of `file` that assembles ranges of several blocks in `buffer`.
     #[inline]
     pub fn new(file: &'a [u8], buffer: &'a mut Vec<u8>) -> Self {
-        Self { blocks: file.as_chunks().0, buffer, buffered: 0..0 }
+        Self { blocks: file.as_chunks().0, buffer, last_block: (0, &[]) }
     }
 
     /// Returns `length` bytes at `offset` of the payload.
     #[inline]
     pub fn read_bytes(&mut self, offset: usize, length: usize) -> Result<&[u8], IndexError> {
-        if offset < self.buffered.start || offset + length > self.buffered.end {
-            self.load_blocks(offset / PAYLOAD_BYTES..(offset + length).div_ceil(PAYLOAD_BYTES))?;
+        let start = offset % PAYLOAD_BYTES;
+        if start + length > PAYLOAD_BYTES {
+            self.copy_blocks(offset / PAYLOAD_BYTES..(offset + length).div_ceil(PAYLOAD_BYTES))?;
+            return Ok(&self.buffer[start..][..length]);
         }
-        Ok(&self.buffer[offset - self.buffered.start..][..length])
+        if self.last_block.0 != offset - start || self.last_block.1.is_empty() {
+            self.last_block = (offset - start, self.read_block(offset / PAYLOAD_BYTES)?);
+        }
+        Ok(&self.last_block.1[start..][..length])
     }
 
     /// Returns `N` bytes at `offset` of the payload.
     #[inline]
     pub fn read_array<const N: usize>(&mut self, offset: usize) -> Result<[u8; N], IndexError> {
-        let start = offset % PAYLOAD_BYTES;
-        let bytes = match start + N <= PAYLOAD_BYTES {
-            true => &self.read_block(offset / PAYLOAD_BYTES)?[start..],
-            false => self.read_bytes(offset, N)?,
-        };
-        Ok(*bytes.first_chunk().expect("N bytes were read"))
+        Ok(*self.read_bytes(offset, N)?.first_chunk().expect("N bytes were read"))
     }
 
     /// Returns the payload of the block at `index`, without a copy.
@@ -119,17 +119,17 @@ impl<'a> BlockReader<'a> {
         self.prefetch_block((offset + length).saturating_sub(1) / PAYLOAD_BYTES);
     }
 
-    fn load_blocks(&mut self, indexes: Range<usize>) -> Result<(), IndexError> {
+    fn copy_blocks(&mut self, indexes: Range<usize>) -> Result<(), IndexError> {
         if indexes.end > self.blocks.len() {
             return Err(PAST_THE_END);
         } else if self.buffer.len() < indexes.len() * PAYLOAD_BYTES {
             self.buffer.resize(indexes.len() * PAYLOAD_BYTES, 0);
         }
-        self.buffered = 0..0;
+
         for (copy_index, index) in indexes.clone().enumerate() {
             self.buffer.as_chunks_mut().0[copy_index] = *self.read_block(index)?;
         }
-        self.buffered = indexes.start * PAYLOAD_BYTES..indexes.end * PAYLOAD_BYTES;
+
         Ok(())
     }
 }

@@ -87,6 +87,15 @@ pub struct CellArray {
     pub cell_bytes: usize,
 }
 
+impl CellArray {
+    /// Returns the payload offset of the cell at `index`, if it exists.
+    #[inline]
+    pub(crate) fn get_cell_offset(&self, index: u64) -> Option<usize> {
+        (index < self.cell_count.into())
+            .then(|| self.range.start + index as usize * self.cell_bytes)
+    }
+}
+
 /// The payload ranges of a segment's regions, in file order.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Layout {

@@ -54,12 +54,10 @@ pub fn count_prefix_bits(term_count: usize) -> u32 {
     }
 }
 
-/// Returns the part of a cross-tag that its table holds: `bucket`, above the lowest bytes of `tag`,
-/// which are the fingerprint and the cell.
+/// Adds the stored bits of `tag`, its fingerprint and its cell, to the `sum` of a candidate's tags.
 #[inline]
-pub fn join_cross_tag(bucket: usize, tag: u128) -> u128 {
-    const STORED_BITS: usize = 8 * (1 + CROSS_TAG_CELL_BYTES);
-    (bucket as u128) << STORED_BITS | tag & ((1 << STORED_BITS) - 1)
+pub fn add_cross_tag(sum: u128, tag: u128) -> u128 {
+    sum + tag % (1 << (8 * (1 + CROSS_TAG_CELL_BYTES)))
 }
 
 /// Appends a request for the cells at `indexes` of a table of `cell_count` cells.

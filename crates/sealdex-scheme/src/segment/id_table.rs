@@ -17,22 +17,31 @@ fn get_required_cell_bytes(id: &[u8]) -> usize {
     (id.len() + 1).next_multiple_of(TAG_BYTES) + TAG_BYTES
 }
 
-/// Returns the smallest cell size for which the longer IDs fit `allowance_bytes`, and those IDs.
+/// Returns the smallest cell size for which the longer IDs are few and fit `allowance_bytes`, and
+/// those IDs.
 pub(super) fn choose_cell_size(
     source: &impl SegmentSource,
     mut allowance_bytes: usize,
 ) -> (usize, LongIds) {
     let list_ids = || (0..source.document_count()).map(|ordinal| (ordinal, source.get_id(ordinal)));
     let minimum_class = get_required_cell_bytes(&[]) / TAG_BYTES;
-    let mut bytes_by_class = vec![0; minimum_class + 1];
+    // The number of IDs that need each cell size, and their size in the summary.
+    let mut classes = vec![(0, 0); minimum_class + 1];
     for (_, id) in list_ids() {
         let class = get_required_cell_bytes(id) / TAG_BYTES;
-        bytes_by_class.resize(bytes_by_class.len().max(class + 1), 0);
-        bytes_by_class[class] += id.len() + LONG_ID_OVERHEAD_BYTES;
+        classes.resize(classes.len().max(class + 1), (0, 0));
+        classes[class].0 += 1;
+        classes[class].1 += id.len() + LONG_ID_OVERHEAD_BYTES;
     }
-    let mut class = bytes_by_class.len() - 1;
-    while class > minimum_class && bytes_by_class[class] <= allowance_bytes {
-        allowance_bytes -= bytes_by_class[class];
+    let mut allowance_ids = source.document_count().div_ceil(8);
+    let mut class = classes.len() - 1;
+    while class > minimum_class {
+        let (id_count, bytes) = classes[class];
+        if id_count > allowance_ids || bytes > allowance_bytes {
+            break;
+        }
+        allowance_ids -= id_count;
+        allowance_bytes -= bytes;
         class -= 1;
     }
     let cell_bytes = class * TAG_BYTES;

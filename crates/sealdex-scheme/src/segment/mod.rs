@@ -10,6 +10,7 @@ mod ciphers;
 mod id_table;
 mod in_process;
 mod lookup_table;
+mod pair_rule;
 mod random;
 mod reader;
 mod summary;
@@ -23,9 +24,6 @@ use crate::envelope::AuthenticationError;
 
 /// The number of ordinals between two of [`SegmentReader::fences`].
 pub const FENCE_INTERVAL: u32 = 128;
-
-/// A shorter posting list has no pair lists, and a search of it sends no pair tokens.
-const MIN_PAIRED_LIST_LENGTH: u32 = 8;
 
 /// Where a document's record is stored. The segment does not interpret it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

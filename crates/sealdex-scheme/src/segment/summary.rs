@@ -5,9 +5,10 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+use super::FENCE_INTERVAL;
 use super::ciphers::Keyword;
 use super::id_table::LongIds;
-use super::{FENCE_INTERVAL, MIN_PAIRED_LIST_LENGTH};
+use super::pair_rule::PairRule;
 use crate::envelope::{AuthenticationError, decrypt_message, encrypt_message};
 use crate::keys::{Keys, Purpose};
 
@@ -29,8 +30,7 @@ pub(super) struct Metadata {
     pub pair_count: u32,
     pub id_cell_bytes: usize,
     pub lookup_seed: u32,
-    /// Two keywords have a pair list if the product of their counts is at least this value.
-    pub min_count_product: u64,
+    pub pair_rule: PairRule,
     pub fences: Vec<u64>,
     pub long_ids: LongIds,
 }
@@ -65,9 +65,9 @@ pub(super) fn encrypt_summary(
     keywords: impl Iterator<Item = (Keyword, u32)> + Clone,
 ) -> Vec<u8> {
     let shared_bytes = count_shared_bytes(metadata.pair_count);
-    let min_count = metadata.min_count_product.isqrt().max(MIN_PAIRED_LIST_LENGTH.into());
+    let min_count = metadata.pair_rule.get_min_x_count();
     let exact_counts: Vec<(u64, u32)> = (keywords.clone())
-        .take_while(|&(_, count)| u64::from(count) >= min_count)
+        .take_while(|&(_, count)| count >= min_count)
         .take(shared_bytes / 4 / EXACT_COUNT_BYTES)
         .map(|(keyword, count)| (get_exact_key(keyword), count))
         .collect();

@@ -15,8 +15,9 @@ pub fn create_keys() -> Keys {
     Keys::new(&MasterKey::from_bytes([5; 32]), [6; 16])
 }
 
+/// Keywords have 2 to 24 bytes, because the builder handles short and long ones separately.
 pub fn format_keyword(number: u32) -> String {
-    format!("keyword-{number}")
+    format!("k{number:0width$}", width = number as usize * 7 % 24)
 }
 
 pub fn format_id(number: usize) -> Vec<u8> {

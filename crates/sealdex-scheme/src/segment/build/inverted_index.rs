@@ -6,8 +6,8 @@ use super::SegmentSource;
 use super::partition::{Rows, split_slice};
 use super::vocabulary::rank_keywords;
 use crate::keys::Keys;
-use crate::segment::MIN_PAIRED_LIST_LENGTH;
 use crate::segment::ciphers::{Keyword, SegmentCiphers};
+use crate::segment::pair_rule::PairRule;
 use crate::segment::random::{Domain, RandomStream};
 
 pub(super) struct InvertedIndex {
@@ -34,13 +34,8 @@ impl InvertedIndex {
     }
 
     /// Returns the number of pair lists of the s-term `rank`. Their x-terms are the lowest ranks.
-    pub fn count_pair_lists(&self, rank: usize, min_count_product: u64) -> usize {
-        let count = self.counts[rank];
-        if count < MIN_PAIRED_LIST_LENGTH {
-            return 0;
-        }
-        self.counts[..rank]
-            .partition_point(|&other| u64::from(other) * u64::from(count) >= min_count_product)
+    pub fn count_pair_lists(&self, rank: usize, rule: PairRule) -> usize {
+        self.counts[..rank].partition_point(|&x_count| rule.has_list(self.counts[rank], x_count))
     }
 }
 

@@ -9,6 +9,7 @@ use sealdex_index::format::positions::PositionCodec;
 use super::inverted_index::InvertedIndex;
 use super::partition::split_slice;
 use crate::segment::ciphers::{PADS_PER_BLOCK, SegmentCiphers};
+use crate::segment::pair_rule::{PairRule, compute_score};
 
 /// The number of documents that are prefetched ahead of the one being read.
 const PREFETCH_DISTANCE: usize = 8;
@@ -48,12 +49,12 @@ pub(super) fn encode_lists(
     ciphers: &SegmentCiphers,
     index: &InvertedIndex,
     posting_bits: u32,
-    min_count_product: u64,
+    pair_rule: PairRule,
 ) -> EncodedLists {
     let pair_list_counts: Vec<usize> = (0..index.counts.len())
         .into_par_iter()
         .with_min_len(1 << 16)
-        .map(|rank| index.count_pair_lists(rank, min_count_product))
+        .map(|rank| index.count_pair_lists(rank, pair_rule))
         .collect();
     let count_lists = |counts: &[usize]| counts.len() + counts.iter().sum::<usize>();
     let tasks = index.postings.divide_rows(TASKS_PER_THREAD);
@@ -173,7 +174,7 @@ impl ListEncoder<'_> {
         for (x_term, positions) in self.positions[..list_count].iter().enumerate() {
             let codec = PositionCodec::new(positions.len() as u32, counts[rank])
                 .expect("a document holds a keyword at most once");
-            let priority = counts[rank] as f32 * counts[x_term] as f32;
+            let priority = compute_score(counts[rank], counts[x_term]);
             self.output.append_list(self.masks[x_term], positions.len(), priority, |buffer| {
                 let start = buffer.len();
                 codec.encode_positions(positions, buffer);

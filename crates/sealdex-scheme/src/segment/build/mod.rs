@@ -89,7 +89,7 @@ pub fn build_segment(
     let heap_bytes = (pair_count as usize * heap_bytes_per_pair).min(u32::MAX as usize);
     let posting_bytes = lists::count_posting_list_bytes(&index, slot_bits);
     let pair_list_bytes = (pair_count as usize * budget).min(heap_bytes - posting_bytes);
-    let min_count_product = threshold::choose_min_count_product(&index, pair_list_bytes);
+    let pair_rule = threshold::choose_pair_rule(&index, pair_list_bytes);
 
     let (id_cell_bytes, long_ids) =
         id_table::choose_cell_size(source, get_long_id_allowance(pair_count));
@@ -100,7 +100,7 @@ pub fn build_segment(
         pair_count,
         id_cell_bytes,
         lookup_seed: placement.seed,
-        min_count_product,
+        pair_rule,
         fences: fence_ordinals.map(|ordinal| (source.get_hash(ordinal).0 >> 64) as u64).collect(),
         long_ids,
     };
@@ -123,7 +123,7 @@ pub fn build_segment(
     let mut file = vec![0; layout.get_file_length()];
     file[..layout.summary.start].copy_from_slice(&header.encode());
     file[layout.summary.clone()].copy_from_slice(&summary);
-    let lists = lists::encode_lists(ciphers, &index, slot_bits, min_count_product);
+    let lists = lists::encode_lists(ciphers, &index, slot_bits, pair_rule);
     heap::write_lists(ciphers, lists, posting_bytes + pair_list_bytes, &layout, &mut file);
     write_cross_tags(ciphers, index, &layout, &mut file);
     let slots = generate_slots(&ciphers.randomness, slot_count);

@@ -7,9 +7,10 @@ use sealdex_index::format::list::get_header_length;
 use sealdex_index::format::positions::{LONG_LIST_LENGTH, is_bitmap_preferred};
 
 use super::inverted_index::InvertedIndex;
+use crate::segment::pair_rule::{PairRule, compute_score};
 
 const MAX_SAMPLES: usize = 8192;
-const SEARCH_STEPS: usize = 10;
+const SEARCH_STEPS: usize = 9;
 
 /// The encoded size of the pair lists of one x-term, which is linear in their dimensions.
 #[derive(Clone, Copy, Default)]
@@ -20,12 +21,11 @@ struct XTermCost {
     cumulative_bits_per_posting: f32,
 }
 
-/// Returns the smallest product of two keyword counts from which the pair lists are expected to
-/// fit `budget_bytes`. It is at least the document count: below it most lists would be empty.
-pub(super) fn choose_min_count_product(index: &InvertedIndex, budget_bytes: usize) -> u64 {
+/// Returns the widest rule whose pair lists are expected to fit `budget_bytes`.
+pub(super) fn choose_pair_rule(index: &InvertedIndex, budget_bytes: usize) -> PairRule {
     let pair_count = index.count_pairs();
     if budget_bytes == 0 || pair_count == 0 {
-        return u64::MAX;
+        return PairRule { min_score: f32::INFINITY };
     }
     let document_count = index.documents.offsets.len() as u32 - 1;
     let costs = [0, LONG_LIST_LENGTH].map(|length| compute_costs(index, document_count, length));
@@ -38,30 +38,32 @@ pub(super) fn choose_min_count_product(index: &InvertedIndex, budget_bytes: usiz
             (index.postings.find_row(pair), document)
         })
         .collect();
-    let fits_budget = |product: f64| {
+    let fits_budget = |min_score: f64| {
         let bits = samples.iter().map(|&(rank, document)| {
             let costs = &costs[usize::from(index.counts[rank] >= LONG_LIST_LENGTH)];
-            let list_count = index.count_pair_lists(rank, product as u64);
+            let list_count = index.count_pair_lists(rank, PairRule { min_score: min_score as f32 });
             f64::from(estimate_posting_bits(&costs[..list_count], index.counts[rank], document))
         });
         bits.sum::<f64>() / 8.0 / samples.len() as f64 * pair_count as f64 <= budget_bytes as f64
     };
 
-    let mut low = f64::from(document_count);
-    if fits_budget(low) {
-        return document_count.into();
-    }
-    let mut high = low * low + 1.0;
+    let [mut low, mut high] = [get_min_x_count(document_count), document_count + 1]
+        .map(|count| f64::from(compute_score(count, count)));
     for _ in 0..SEARCH_STEPS {
         let middle = (low * high).sqrt();
         *(if fits_budget(middle) { &mut high } else { &mut low }) = middle;
     }
-    high as u64
+    PairRule { min_score: high as f32 }
+}
+
+/// Two rarer keywords share less than one document on average, so their list is mostly header.
+fn get_min_x_count(document_count: u32) -> u32 {
+    document_count.isqrt()
 }
 
 /// Returns the cost of each possible x-term for an s-term of about `list_length` postings.
 fn compute_costs(index: &InvertedIndex, document_count: u32, list_length: u32) -> Vec<XTermCost> {
-    let min_count = document_count.isqrt();
+    let min_count = get_min_x_count(document_count);
     let counts = index.counts.iter().take_while(|&&count| count >= min_count);
     let mut cost = XTermCost::default();
     let costs = counts.map(|&count| {

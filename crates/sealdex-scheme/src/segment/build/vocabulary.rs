@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use rayon::prelude::*;
+use sealdex_index::format::bits::{decode_integer, read_word};
 
 use super::partition::{Rows, divide_range, split_slice};
 use super::{MAX_PAIR_COUNT, SegmentSource};
@@ -34,15 +35,20 @@ struct InternedKeyword {
 impl LocalVocabulary {
     fn new(keys: &Keys, source: &impl SegmentSource, ordinals: Range<usize>) -> Self {
         let mut local = Self::default();
-        let mut interned = HashMap::<&[u8], InternedKeyword>::default();
+        let mut short_keywords = HashMap::default();
+        let mut long_keywords = HashMap::default();
         for ordinal in ordinals.start as u32..ordinals.end as u32 {
             let start = local.numbers.len();
             for keyword in source.get_keywords(ordinal) {
-                let entry = interned.entry(keyword).or_insert_with(|| {
+                let create_entry = || {
                     let number = local.keywords.len() as u32;
                     local.keywords.push(keys.digest_keyword(keyword).into());
                     InternedKeyword { number, count: 0, last_ordinal: u32::MAX }
-                });
+                };
+                let entry = match pack_short_keyword(keyword) {
+                    Some(packed) => short_keywords.entry(packed).or_insert_with(create_entry),
+                    None => long_keywords.entry(keyword).or_insert_with(create_entry),
+                };
                 if std::mem::replace(&mut entry.last_ordinal, ordinal) != ordinal {
                     entry.count += 1;
                     local.numbers.push(entry.number);
@@ -50,10 +56,33 @@ impl LocalVocabulary {
             }
             local.document_lengths.push((local.numbers.len() - start) as u32);
         }
-        local.counts.resize(interned.len(), 0);
-        interned.values().for_each(|entry| local.counts[entry.number as usize] = entry.count);
+        local.counts.resize(local.keywords.len(), 0);
+        for entry in short_keywords.values().chain(long_keywords.values()) {
+            local.counts[entry.number as usize] = entry.count;
+        }
         local
     }
+}
+
+/// Encodes a keyword of at most 15 bytes as a distinct integer. Comparing such a key follows no
+/// pointer, which saves a cache miss for each pair.
+#[inline]
+fn pack_short_keyword(keyword: &[u8]) -> Option<u128> {
+    let length = keyword.len();
+    // The two reads overlap, with equal bytes.
+    let bytes = match length {
+        0..4 => read_word(keyword, 0).into(),
+        4..8 => {
+            decode_integer::<4>(*keyword.first_chunk()?)
+                | decode_integer::<4>(*keyword.last_chunk()?) << (8 * (length - 4))
+        }
+        8..16 => {
+            decode_integer::<8>(*keyword.first_chunk()?)
+                | decode_integer::<8>(*keyword.last_chunk()?) << (8 * (length - 8))
+        }
+        _ => return None,
+    };
+    Some(bytes | (length as u128) << 120)
 }
 
 /// Returns each keyword's count and digest in descending order, which defines the ranks, and the
@@ -109,4 +138,21 @@ fn merge_vocabularies(locals: &[LocalVocabulary]) -> (Vec<(u32, Keyword)>, Vec<V
         }
     }
     (groups.iter().map(|&(count, group)| (count, group[0].0)).collect(), ranks_by_task)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packed_keyword_holds_every_byte_and_the_length() {
+        let text = b"abcdefghijklmnop";
+        for length in 0..16 {
+            let mut expected = [0; 16];
+            expected[..length].copy_from_slice(&text[..length]);
+            expected[15] = length as u8;
+            assert_eq!(pack_short_keyword(&text[..length]), Some(u128::from_le_bytes(expected)));
+        }
+        assert_eq!(pack_short_keyword(text), None);
+    }
 }

@@ -78,7 +78,7 @@ impl std::fmt::Debug for SegmentReader {
         formatter
             .debug_struct("SegmentReader")
             .field("document_count", &self.document_count())
-            .field("min_count_product", &self.summary.metadata.min_count_product)
+            .field("max_probed_candidates", &self.summary.metadata.pair_rule.get_min_x_count())
             .finish_non_exhaustive()
     }
 }

@@ -50,19 +50,20 @@ impl SegmentReader {
         let metadata = &self.summary.metadata;
         let (s_terms, _, x_terms) = self.plan_query(query);
         let estimate_scan = |&s_term: &KeywordDigest| {
-            let list_length = f64::from(self.summary.estimate_count(s_term.into()));
-            let mut candidate_count = list_length;
+            let list_length = self.summary.estimate_count(s_term.into());
+            let mut candidate_count = f64::from(list_length);
             for clause in x_terms.chunk_by(|_, next| next.is_alternative) {
-                let counts =
-                    clause.iter().map(|term| f64::from(self.summary.estimate_count(term.keyword)));
-                let has_list = |count| count * list_length >= metadata.min_count_product as f64;
+                let counts = clause.iter().map(|term| self.summary.estimate_count(term.keyword));
+                let has_list =
+                    |count| count >= list_length && metadata.pair_rule.has_list(list_length, count);
                 if !clause[0].is_excluded && counts.clone().all(has_list) {
-                    let selectivity = counts.sum::<f64>() / f64::from(metadata.document_count);
+                    let selectivity =
+                        counts.map(f64::from).sum::<f64>() / f64::from(metadata.document_count);
                     candidate_count *= selectivity.min(1.0);
                 }
             }
             SCAN_NANOSECONDS
-                + POSTING_NANOSECONDS * list_length
+                + POSTING_NANOSECONDS * f64::from(list_length)
                 + CANDIDATE_NANOSECONDS * candidate_count
         };
         s_terms.iter().map(estimate_scan).sum::<f64>() as u64

@@ -11,8 +11,9 @@ use smallvec::SmallVec;
 
 use super::SegmentReader;
 use super::query::{Query, Terms};
+use crate::segment::SchemeError;
 use crate::segment::ciphers::{Keyword, PADS_PER_BLOCK, select_pad};
-use crate::segment::{MIN_PAIRED_LIST_LENGTH, SchemeError};
+use crate::segment::pair_rule::MIN_PAIRED_LIST_LENGTH;
 
 const INVALID_POSTINGS: MalformedMessage = MalformedMessage("a scan returned invalid postings");
 

@@ -7,7 +7,7 @@ use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::cipher::BATCH_BLOCKS;
 use sealdex_index::format::table::select_bucket;
 use sealdex_index::format::wire::{
-    MalformedMessage, count_prefix_bits, join_cross_tag, opcode, probe_flag, split_probe_hash,
+    MalformedMessage, add_cross_tag, count_prefix_bits, opcode, probe_flag, split_probe_hash,
     take_array, take_bytes, take_varint, write_varint,
 };
 use smallvec::SmallVec;
@@ -61,9 +61,7 @@ impl SegmentReader {
             }
             self.ciphers.cross_tag.encrypt_blocks(tags);
             for (sum, tags) in sums.iter_mut().zip(tags.chunks_exact(x_terms.len())) {
-                *sum = tags.iter().fold(0, |sum: u128, &tag| {
-                    sum.wrapping_add(join_cross_tag(select_bucket(tag, self.bucket_count), tag))
-                });
+                *sum = tags.iter().copied().fold(0, add_cross_tag);
             }
             self.ciphers.public_hash.hash_blocks(hashes, |index| sums[index] ^ nonce);
             for ((tags, &hash), ordinal) in

@@ -1,0 +1,150 @@
+//! Parses requests. `docs/scheme.md` gives the grammar.
+
+use crate::format::bits::{count_bits, get_packed_length, read_bits};
+use crate::format::layout::{CellArray, Layout};
+use crate::format::wire::{
+    MAX_SCAN_CLAUSES, MalformedMessage, count_prefix_bits, opcode, probe_flag, role, take_array,
+    take_bytes, take_varint,
+};
+
+const MAX_PROBE_TERMS: usize = 1 << 16;
+
+pub(crate) enum Request<'a> {
+    Summary,
+    Scan(ScanRequest<'a>),
+    Probe(ProbeRequest<'a>),
+    Cells(CellRequest<'a>),
+}
+
+impl<'a> Request<'a> {
+    /// Removes the first request from `input`.
+    #[inline]
+    pub fn parse(input: &mut &'a [u8], layout: &'a Layout) -> Result<Self, MalformedMessage> {
+        match take_array(input)? {
+            [opcode::SUMMARY] => Ok(Self::Summary),
+            [opcode::SCAN] => ScanRequest::parse(input).map(Self::Scan),
+            [opcode::PROBE] => ProbeRequest::parse(input, layout).map(Self::Probe),
+            [opcode::READ_IDS] => CellRequest::parse(input, &layout.ids).map(Self::Cells),
+            [opcode::READ_LOOKUPS] => CellRequest::parse(input, &layout.lookups).map(Self::Cells),
+            _ => Err(MalformedMessage("the opcode is unknown")),
+        }
+    }
+}
+
+pub(crate) struct ScanRequest<'a> {
+    list_token: u128,
+    /// The role and the token of each x-term.
+    x_terms: &'a [[u8; 17]],
+}
+
+impl<'a> ScanRequest<'a> {
+    fn parse(input: &mut &'a [u8]) -> Result<Self, MalformedMessage> {
+        let list_token = u128::from_le_bytes(take_array(input)?);
+        let term_count = take_varint(input)? as usize;
+        let x_terms = take_bytes(input, 17 * term_count)?.as_chunks::<17>().0;
+        let mut clause_count = 0;
+        for &[role, ..] in x_terms {
+            match role {
+                role::REQUIRED | role::EXCLUDED if clause_count < MAX_SCAN_CLAUSES => {
+                    clause_count += 1;
+                }
+                role::ALTERNATIVE if clause_count > 0 => {}
+                _ => return Err(MalformedMessage("a scan has an invalid role or over 32 clauses")),
+            }
+        }
+        Ok(Self { list_token, x_terms })
+    }
+
+    /// Returns the role and the token of the s-term, then of each x-term.
+    pub fn list_terms(&self) -> impl Iterator<Item = (u8, u128)> {
+        let x_terms = self.x_terms.iter();
+        std::iter::once((role::REQUIRED, self.list_token))
+            .chain(x_terms.map(|&[role, token @ ..]| (role, u128::from_le_bytes(token))))
+    }
+
+    pub fn count_terms(&self) -> usize {
+        1 + self.x_terms.len()
+    }
+}
+
+pub(crate) struct ProbeRequest<'a> {
+    pub term_count: usize,
+    pub candidate_count: u32,
+    pub nonce: u64,
+    pub prefix_bits: u32,
+    /// 0 if the client asks for no IDs.
+    pub slot_bits: u32,
+    address_bits: u32,
+    candidate_bits: usize,
+    candidates: &'a [u8],
+}
+
+impl<'a> ProbeRequest<'a> {
+    fn parse(input: &mut &'a [u8], layout: &Layout) -> Result<Self, MalformedMessage> {
+        let [flags] = take_array(input)?;
+        let term_count = take_varint(input)? as usize;
+        let candidate_count = take_varint(input)?;
+        if !(1..=MAX_PROBE_TERMS).contains(&term_count) || candidate_count > layout.ids.cell_count {
+            return Err(MalformedMessage("a probe's term count or candidate count is invalid"));
+        }
+        let has_nonce = flags & probe_flag::HAS_NONCE != 0;
+        let nonce = if has_nonce { u64::from_le_bytes(take_array(input)?) } else { 0 };
+        let prefix_bits = count_prefix_bits(term_count);
+        let address_bits = count_bits(layout.cross_tags.bucket_count) + prefix_bits;
+        let slot_bits = if flags & probe_flag::HAS_SLOTS != 0 { layout.slot_bits } else { 0 };
+        let candidate_bits = term_count * address_bits as usize + slot_bits as usize;
+        let candidates =
+            take_bytes(input, (candidate_count as usize * candidate_bits).div_ceil(8))?;
+        Ok(Self {
+            term_count,
+            candidate_count,
+            nonce,
+            prefix_bits,
+            slot_bits,
+            address_bits,
+            candidate_bits,
+            candidates,
+        })
+    }
+
+    /// Returns the bucket and the prefix of a candidate's cross-tag.
+    #[inline]
+    pub fn read_address(&self, candidate: u32, term_index: usize) -> (usize, u16) {
+        let address = self.read_field(candidate, term_index, self.address_bits);
+        ((address >> self.prefix_bits) as usize, (address % (1 << self.prefix_bits)) as u16)
+    }
+
+    #[inline]
+    pub fn read_masked_slot(&self, candidate: u32) -> u64 {
+        self.read_field(candidate, self.term_count, self.slot_bits)
+    }
+
+    #[inline]
+    fn read_field(&self, candidate: u32, field_index: usize, width: u32) -> u64 {
+        let start = candidate as usize * self.candidate_bits;
+        read_bits(self.candidates, start + field_index * self.address_bits as usize, width)
+    }
+}
+
+pub(crate) struct CellRequest<'a> {
+    pub array: &'a CellArray,
+    pub cell_count: usize,
+    indexes: &'a [u8],
+}
+
+impl<'a> CellRequest<'a> {
+    fn parse(input: &mut &'a [u8], array: &'a CellArray) -> Result<Self, MalformedMessage> {
+        let cell_count = take_varint(input)? as usize;
+        let length = get_packed_length(cell_count, count_bits(array.cell_count));
+        Ok(Self { array, cell_count, indexes: take_bytes(input, length)? })
+    }
+
+    /// Returns the payload offset of the requested cell at `index`, if both exist.
+    #[inline]
+    pub fn get_offset(&self, index: usize) -> Option<usize> {
+        let width = count_bits(self.array.cell_count);
+        let cell = (index < self.cell_count)
+            .then(|| read_bits(self.indexes, index * width as usize, width));
+        self.array.get_cell_offset(cell?)
+    }
+}
