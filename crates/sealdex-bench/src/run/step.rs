@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use hyper::Method;
 use rand::SeedableRng;
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout_at};
 use tokio_util::task::TaskTracker;
 
@@ -18,7 +18,7 @@ use super::search::PreparedSearch;
 use super::update::UpdateWriter;
 use crate::RequestError;
 use crate::arguments::{Background, Mix};
-use crate::http::Request;
+use crate::http::{Reply, Request};
 use crate::load::Importer;
 use crate::report::{Load, RequestKind, StepReport};
 use crate::status::StatusSample;
@@ -27,6 +27,8 @@ use crate::workload::{Corpus, WorkloadRng};
 const COMPACT_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The pause of a closed loop after a failed request.
 const ERROR_DELAY: Duration = Duration::from_millis(10);
+/// Replies of one stream of the commonest keyword that may be parsed at the same time.
+const PARSER_LIMIT: usize = 3;
 const BACKGROUND_CORPUS: Corpus = Corpus { seed: 0, document_count: 100_000 };
 
 struct Step {
@@ -34,6 +36,15 @@ struct Step {
     /// The time in which requests are scheduled, the warm-up included.
     period: Range<Instant>,
     recorder: Recorder,
+}
+
+/// A search whose last byte arrived at `end`, and whose reply is not yet parsed.
+struct SearchExchange {
+    search: PreparedSearch,
+    scheduled: Instant,
+    start: Instant,
+    end: Instant,
+    reply: Result<Reply, RequestError>,
 }
 
 pub(super) async fn run_step(
@@ -90,7 +101,7 @@ impl Step {
                     move |scheduled, rng| {
                         let (step, search) = (step.clone(), step.prepare_search(mix, rng));
                         async move {
-                            step.send_search(search, scheduled, true).await;
+                            step.record_search(step.send_search(search, scheduled).await, true);
                         }
                     },
                 );
@@ -137,43 +148,48 @@ impl Step {
     }
 
     async fn repeat_searches(self: Arc<Self>, mix: Mix, is_foreground: bool, mut rng: WorkloadRng) {
+        let mut parsers = JoinSet::new();
         while Instant::now() < self.period.end {
             let search = self.prepare_search(mix, &mut rng);
-            if !self.send_search(search, Instant::now(), is_foreground).await {
+            let exchange = self.send_search(search, Instant::now()).await;
+            if exchange.reply.is_err() {
                 sleep(ERROR_DELAY).await;
             }
+            if mix != Mix::Commonest {
+                self.record_search(exchange, is_foreground);
+                continue;
+            }
+            // Parsing millions of IDs must delay neither other searches nor the next stream.
+            if parsers.len() == PARSER_LIMIT {
+                parsers.join_next().await;
+            }
+            let step = self.clone();
+            parsers.spawn_blocking(move || step.record_search(exchange, is_foreground));
         }
+        parsers.join_all().await;
     }
 
-    /// Returns whether the search succeeded. Its latency ends with the last byte of the reply.
-    async fn send_search(
-        &self,
-        search: PreparedSearch,
-        scheduled: Instant,
-        is_foreground: bool,
-    ) -> bool {
-        let PreparedSearch { kind, request, handle_reply } = search;
-        let gateway = self.context.search_pool.select_gateway();
-        let start = Instant::now();
-        let reply =
-            gateway.send_request(&request, scheduled + self.context.arguments.timeout).await;
-        let end = Instant::now();
-        let count_ids = move || handle_reply(reply?, start..end);
-        let id_count = match kind {
-            // Parsing millions of IDs must not delay the other searches of this worker thread.
-            RequestKind::Commonest => {
-                spawn_blocking(count_ids).await.expect("parsing does not panic")
-            }
-            _ => count_ids(),
-        };
+    async fn send_search(&self, search: PreparedSearch, scheduled: Instant) -> SearchExchange {
+        let (gateway, start) = (self.context.search_pool.select_gateway(), Instant::now());
+        let deadline = scheduled + self.context.arguments.timeout;
+        let reply = gateway.send_request(&search.request, deadline).await;
+        SearchExchange { search, scheduled, start, end: Instant::now(), reply }
+    }
+
+    fn record_search(&self, exchange: SearchExchange, is_foreground: bool) {
+        let SearchExchange { search, scheduled, start, end, reply } = exchange;
+        let id_count = reply.and_then(|reply| (search.handle_reply)(reply, start..end));
         let error = id_count.as_ref().err();
         if is_foreground {
-            self.recorder.record_request(&[RequestKind::Search, kind], scheduled..end, error);
-            self.recorder.record_search_details(scheduled, start, *id_count.as_ref().unwrap_or(&0));
+            self.recorder.record_request(
+                &[RequestKind::Search, search.kind],
+                scheduled..end,
+                error,
+            );
+            self.recorder.record_search_details(scheduled, start, id_count.unwrap_or(0));
         } else {
-            self.recorder.record_request(&[kind], scheduled..end, error);
+            self.recorder.record_request(&[search.kind], scheduled..end, error);
         }
-        error.is_none()
     }
 
     async fn send_update(self: Arc<Self>, writer: Arc<UpdateWriter>, scheduled: Instant) {
