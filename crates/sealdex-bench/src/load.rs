@@ -65,7 +65,7 @@ pub(crate) async fn load_corpus(
         )));
     }
     let numbers = get_partition_range(corpus.document_count, arguments.partition);
-    let initial_sample = StatusSample::fetch_from_gateways(&pool).await?;
+    let initial_sample = fetch_status_with_retries(&pool).await?;
     let start = Instant::now();
     Importer::new(corpus, "").import_in_parallel(&pool, numbers.clone(), arguments).await?;
     let import_seconds = start.elapsed().as_secs_f64();
@@ -78,7 +78,7 @@ pub(crate) async fn load_corpus(
         imported_documents: numbers.len(),
         import_seconds,
         merge_wait_seconds: start.elapsed().as_secs_f64() - import_seconds,
-        usage: StatusSample::fetch_from_gateways(&pool).await?.compute_usage_since(&initial_sample),
+        usage: fetch_status_with_retries(&pool).await?.compute_usage_since(&initial_sample),
     };
     report.print_summary();
     arguments.report.as_ref().map_or(Ok(()), |path| write_json_file(path, &report))
@@ -193,10 +193,21 @@ async fn print_progress(sent_count: Arc<AtomicU64>, total_count: usize) {
     }
 }
 
+/// A long load must not fail because a busy gateway missed one status request.
+async fn fetch_status_with_retries(pool: &GatewayPool) -> Result<StatusSample, RequestError> {
+    for _ in 1..ATTEMPT_LIMIT {
+        match StatusSample::fetch_from_gateways(pool).await {
+            Err(error) if error.is_transient() => sleep(RETRY_DELAY).await,
+            result => return result,
+        }
+    }
+    StatusSample::fetch_from_gateways(pool).await
+}
+
 async fn wait_for_merges(pool: &GatewayPool) -> Result<(), RequestError> {
     let mut last_message = Instant::now();
     loop {
-        let sample = StatusSample::fetch_from_gateways(pool).await?;
+        let sample = fetch_status_with_retries(pool).await?;
         let size = sample.get_size();
         if size.pending_merges == 0 {
             return Ok(());
