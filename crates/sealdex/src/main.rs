@@ -86,7 +86,8 @@ async fn run_command(command: Command) -> Result<()> {
                 let client::ConnectionSettings { urls, api_key, ca_file } = connection.resolve()?;
                 Ok(sealdex_bench::GatewaySettings { urls, api_key, ca_file })
             };
-            sealdex_bench::run_bench(arguments, resolve_settings, services::read_client_config).await
+            sealdex_bench::run_bench(arguments, resolve_settings, services::read_client_config)
+                .await
         }
         Command::Completions { shell } => print_completions(shell),
     }

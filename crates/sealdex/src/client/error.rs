@@ -78,7 +78,9 @@ impl RequestError {
             }
             "overloaded" => "nothing was applied by this request; retry later or with less load",
             "unavailable" => "nothing was applied by this request; check `sealdex status`",
-            "outcome_unknown" => "an update may still apply; it is safe to run the command again",
+            "outcome_unknown" => {
+                "run the command again; if it was an update, it may have been applied"
+            }
             "corrupt" => "run `sealdex verify`",
             "" => "check that SEALDEX_URL names a Sealdex gateway",
             _ => "see the gateway's log",

@@ -1,0 +1,137 @@
+//! Starts `sealdex local` and runs commands against it.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The default local cluster of a temporary home directory, which is also the working directory.
+pub struct Cluster {
+    process: Child,
+    home: TempDir,
+    pub manifest: Value,
+}
+
+pub struct CommandOutput {
+    pub succeeded: bool,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+/// Builds a `sealdex` command. Whitespace separates `arguments`.
+pub fn build_command(home: &TempDir, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_sealdex"));
+    command.args(arguments.split_whitespace()).env_clear().env("HOME", home.path());
+    command.current_dir(home.path());
+    command
+}
+
+pub fn capture_output(command: &mut Command) -> CommandOutput {
+    let output = command.output().unwrap();
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    CommandOutput { succeeded: output.status.success(), stdout, stderr }
+}
+
+fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let start_time = Instant::now();
+    while !condition() {
+        assert!(start_time.elapsed() < WAIT_TIMEOUT, "timeout while waiting for {description}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+impl CommandOutput {
+    /// Returns standard output.
+    #[track_caller]
+    pub fn assert_success(self) -> String {
+        assert!(self.succeeded, "{}", self.stderr);
+        self.stdout
+    }
+
+    /// Checks for a hint and for each of `expected` on standard error.
+    #[track_caller]
+    pub fn assert_failure(&self, expected: &[&str]) {
+        assert!(!self.succeeded, "{}", self.stdout);
+        for text in expected.iter().chain(&["hint: "]) {
+            assert!(self.stderr.contains(text), "{text:?} is not in {}", self.stderr);
+        }
+    }
+}
+
+impl Cluster {
+    pub fn start(gateway_count: usize) -> Self {
+        let home = TempDir::new().unwrap();
+        let arguments = format!("local --servers 3 --gateways {gateway_count} --port 0");
+        let process = build_command(&home, &arguments).stdout(Stdio::null()).spawn().unwrap();
+        let mut cluster = Self { process, home, manifest: Value::Null };
+        let path = cluster.get_path(".local/share/sealdex/local/cluster.json");
+        wait_until("cluster.json", || {
+            assert_eq!(cluster.process.try_wait().unwrap(), None, "`sealdex local` exited");
+            path.exists()
+        });
+        cluster.manifest = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+        cluster
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.home.path().join(name)
+    }
+
+    pub fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
+        fs::create_dir_all(self.get_path(name).parent().unwrap()).unwrap();
+        fs::write(self.get_path(name), content).unwrap();
+    }
+
+    pub fn build_command(&self, arguments: &str) -> Command {
+        build_command(&self.home, arguments)
+    }
+
+    pub fn run_command(&self, arguments: &str) -> CommandOutput {
+        capture_output(&mut self.build_command(arguments))
+    }
+
+    /// Runs a command with the file `input_name` as its standard input.
+    pub fn run_with_input(&self, arguments: &str, input_name: &str) -> CommandOutput {
+        let input = fs::File::open(self.get_path(input_name)).unwrap();
+        capture_output(self.build_command(arguments).stdin(input))
+    }
+
+    #[track_caller]
+    pub fn get_json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run_command(arguments).assert_success()).unwrap()
+    }
+
+    /// Returns the sorted lines that `sealdex search` prints.
+    #[track_caller]
+    pub fn search_ids(&self, terms: &str) -> Vec<String> {
+        let output = self.run_command(&format!("search {terms}")).assert_success();
+        let mut ids: Vec<_> = output.lines().map(str::to_owned).collect();
+        ids.sort();
+        ids
+    }
+
+    pub fn kill_gateway(&self, index: usize) {
+        let pid = self.manifest["gateways"][index]["pid"].as_i64().unwrap();
+        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+        let url = self.manifest["gateways"][index]["url"].as_str().unwrap();
+        wait_until("the gateway's exit", || {
+            std::net::TcpStream::connect(url.trim_start_matches("http://")).is_err()
+        });
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if let Ok(None) = self.process.try_wait() {
+            let _ = kill_process(Pid::from_child(&self.process), Signal::TERM);
+            let _ = self.process.wait();
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! `import` through several gateways.
+
+use serde_json::json;
+
+use crate::harness::Cluster;
+
+/// Returns 1,000 documents with `keyword`, which take just over 1 MiB.
+fn generate_lines(keyword: &str) -> String {
+    let text = " ".repeat(1100);
+    let format_line = |id: u32| {
+        json!({ "id": id.to_string(), "keywords": [keyword], "text": text }).to_string() + "\n"
+    };
+    (0..1000).map(format_line).collect()
+}
+
+#[test]
+fn last_line_of_an_id_wins_across_batches_and_gateways() {
+    let cluster = Cluster::start(2);
+    cluster.write_file("a.jsonl", ["first", "second", "last"].map(generate_lines).concat());
+    let output = cluster.run_command("import a.jsonl --batch-mib 1").assert_success();
+    assert!(output.starts_with("Imported 3,000 documents"), "{output}");
+    assert_eq!(cluster.search_ids("last").len(), 1000);
+    assert!(cluster.search_ids("first|second").is_empty());
+
+    cluster.kill_gateway(0);
+    cluster.write_file("b.jsonl", generate_lines("failover"));
+    cluster.run_with_input("import -", "b.jsonl").assert_success();
+    assert_eq!(cluster.search_ids("failover").len(), 1000);
+}
+
+#[test]
+fn invalid_line_is_named_and_the_import_resumes() {
+    let cluster = Cluster::start(2);
+    let (head, tail) = (generate_lines("head").repeat(3), generate_lines("tail"));
+    cluster.write_file("a.jsonl", format!("{head}\n{{\"id\": 7}}\n{tail}"));
+    let output = cluster.run_command("import a.jsonl --batch-mib 1");
+    output.assert_failure(&["a.jsonl: line 3002:", "--start-line "]);
+
+    let start_line =
+        output.stderr.split("--start-line ").nth(1).unwrap().split('.').next().unwrap();
+    cluster.write_file("a.jsonl", format!("{head}\n{{\"id\": \"x\", \"text\": \"tail\"}}\n{tail}"));
+    cluster.run_command(&format!("import a.jsonl --start-line {start_line}")).assert_success();
+    assert_eq!(cluster.search_ids("tail").len(), 1001);
+}
+
+#[test]
+fn error_reply_arrives_while_a_large_body_is_being_sent() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("a.jsonl", "title\n".to_owned() + &generate_lines("any").repeat(60));
+    cluster.run_command("import a.jsonl").assert_failure(&["line 1:"]);
+    cluster.run_command("import a.jsonl --api-key wrong").assert_failure(&["SEALDEX_API_KEY"]);
+    cluster.run_command("restore a.jsonl").assert_failure(&["backup"]);
+}

@@ -1,0 +1,71 @@
+//! Backup, export, status, API keys, and connection failures.
+
+use std::io::Read;
+use std::net::{Shutdown, TcpListener, TcpStream};
+
+use crate::harness::{Cluster, build_command, capture_output};
+
+#[test]
+fn backup_and_export_restore_deleted_documents() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("memo.txt", "Confidential settlement");
+    for command in ["add memo.txt -k client:acme", "backup backup.bin", "export export.jsonl"] {
+        cluster.run_command(command).assert_success();
+    }
+    for command in ["restore backup.bin", "restore -", "import export.jsonl"] {
+        cluster.run_command("delete memo.txt").assert_success();
+        assert!(cluster.search_ids("settlement").is_empty());
+        cluster.run_with_input(command, "backup.bin").assert_success();
+        assert_eq!(cluster.search_ids("settlement client:acme"), ["memo.txt"]);
+        assert_eq!(cluster.run_command("get memo.txt").assert_success(), "Confidential settlement");
+    }
+    cluster.run_command("compact").assert_success();
+    assert!(cluster.run_command("verify").assert_success().starts_with("No problems"));
+    assert!(cluster.run_command("status").assert_success().contains("3 of 3 reachable"));
+    assert_eq!(cluster.get_json("status --json")["document_count"], 1);
+}
+
+#[test]
+fn api_key_is_limited_to_its_scope_until_revoked() {
+    let cluster = Cluster::start(1);
+    let key = cluster.run_command("api-key create intern --deny client:acme").assert_success();
+    assert!(cluster.run_command("api-key list").assert_success().contains("client:acme"));
+    cluster.run_command(&format!("search lease --api-key {key}")).assert_success();
+    cluster.run_command(&format!("delete memo --api-key {key}")).assert_failure(&["more access"]);
+    cluster.run_command("api-key revoke intern").assert_success();
+    cluster.run_command(&format!("search lease --api-key {key}")).assert_failure(&["revoked"]);
+}
+
+#[test]
+fn update_whose_reply_was_lost_applies_once() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("memo.txt", "lease");
+    let gateway_url = cluster.manifest["gateways"][0]["url"].as_str().unwrap();
+    let key = std::fs::read_to_string(cluster.manifest["api_key_file"].as_str().unwrap()).unwrap();
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let urls = format!("http://{},{gateway_url}", proxy.local_addr().unwrap());
+    cluster.run_command(&format!("status --url {urls}")).assert_failure(&["no API key"]);
+    let arguments = format!("delete memo.txt --url {urls} --api-key {key}");
+    let mut delete = cluster.build_command(&arguments).spawn().unwrap();
+
+    let (client, _) = proxy.accept().unwrap();
+    let gateway = TcpStream::connect(gateway_url.trim_start_matches("http://")).unwrap();
+    let (mut source, mut destination) = (client.try_clone().unwrap(), gateway.try_clone().unwrap());
+    std::thread::spawn(move || std::io::copy(&mut source, &mut destination));
+    let mut status_line = [0; 12];
+    (&gateway).read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 200");
+    cluster.run_command("add memo.txt").assert_success();
+    client.shutdown(Shutdown::Both).unwrap();
+
+    assert!(delete.wait().unwrap().success());
+    assert_eq!(cluster.search_ids("lease"), ["memo.txt"]);
+    cluster.kill_gateway(0);
+    cluster.run_command("search lease").assert_failure(&["cannot connect"]);
+}
+
+#[test]
+fn missing_cluster_is_explained() {
+    let home = tempfile::tempdir().unwrap();
+    capture_output(&mut build_command(&home, "status")).assert_failure(&["sealdex local"]);
+}
