@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// Bytes of a put or batch body, or of an import line. The largest content fits in base64.
 pub const MAX_DOCUMENT_JSON_BYTES: usize = 1536 << 20;
+/// Strings in such a body or line. A short string takes ten times its size once it is parsed.
+pub const MAX_JSON_STRINGS: usize = 20_000_000;
 /// Bytes of any other JSON body.
 pub const MAX_REQUEST_JSON_BYTES: usize = 1 << 20;
 /// Bytes of a multipart form outside its file.

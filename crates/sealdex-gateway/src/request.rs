@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::admission::{Admission, MemoryReservation};
 use crate::error::{ApiError, ErrorCode};
-use crate::limits::{BODY_IDLE_TIMEOUT, MAX_REQUEST_JSON_BYTES};
+use crate::limits::{BODY_IDLE_TIMEOUT, MAX_JSON_STRINGS, MAX_REQUEST_JSON_BYTES};
 
 pub(crate) const UTF8_BOM: &[u8] = b"\xEF\xBB\xBF";
 /// Larger bodies are parsed on a blocking thread, so that they do not delay searches.
@@ -89,6 +89,7 @@ pub(crate) fn parse_json_object<T: DeserializeOwned>(json: &[u8]) -> Result<T, A
     if !json.trim_ascii_start().starts_with('{') {
         return Err(ApiError::invalid_input("invalid JSON: expected an object, starting with `{`"));
     }
+    check_string_count(json.as_bytes())?;
     serde_json::from_str(json).map_err(|error| {
         let mut reason = error.to_string().replace(" at line 1 column ", " at column ");
         // Tracking the path slows parsing down, so only invalid input is parsed again with it.
@@ -102,4 +103,28 @@ pub(crate) fn parse_json_object<T: DeserializeOwned>(json: &[u8]) -> Result<T, A
         reason.truncate(reason.floor_char_boundary(MAX_PARSE_ERROR_BYTES));
         ApiError::invalid_input(format!("invalid JSON: {reason}"))
     })
+}
+
+/// Counts strings by their unescaped quotes, before the parser allocates any of them.
+fn check_string_count(json: &[u8]) -> Result<(), ApiError> {
+    const MAX_QUOTES: usize = 2 * MAX_JSON_STRINGS;
+    let is_delimiter = |pair: &&[u8]| pair[0] != b'\\' && pair[1] == b'"';
+    if json.len() > MAX_QUOTES && json.windows(2).filter(is_delimiter).count() > MAX_QUOTES {
+        let message = format!("the JSON exceeds the limit of {MAX_JSON_STRINGS} strings");
+        return Err(ApiError::new(ErrorCode::TooLarge, message));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn string_limit_is_exact_and_ignores_escaped_quotes() {
+        let mut json = br#","\"""#.repeat(MAX_JSON_STRINGS);
+        assert!(check_string_count(&json).is_ok());
+        json.extend_from_slice(br#","""#);
+        assert_eq!(check_string_count(&json).unwrap_err().code, ErrorCode::TooLarge);
+    }
 }

@@ -173,7 +173,13 @@ fn parse_block<T: Default>(
 }
 
 fn parse_document(line: &[u8]) -> Result<Document, ApiError> {
-    let DocumentLine { id, keywords, text, file } = parse_json_object(line)?;
+    let DocumentLine { id, keywords, text, file } =
+        parse_json_object(line).map_err(|mut error| {
+            if line.contains(&b'\r') {
+                error.message.push_str("; lines must end with LF or CRLF, not with CR alone");
+            }
+            error
+        })?;
     if text.is_some() && file.is_some() {
         return Err(ApiError::invalid_input("a document has text or file, not both"));
     }

@@ -47,6 +47,7 @@ async fn malformed_requests_change_nothing() {
         (SEARCH, r#"{"keywords":["x"],"limit":1,"cursor":"x"}"#, "cursor"),
         (IMPORT, "{\"id\":\"a\"}\n\n{\"id\":\"b\",}", "line 3: invalid JSON"),
         (IMPORT, "{\"id\":\"a\"}\n{\"id\":\"\"}", "line 2: "),
+        (IMPORT, "{\"id\":\"a\"}\r{\"id\":\"b\"}", "CR alone"),
         ("POST /v1/restore", "{\"id\":\"a\"}", "not a Sealdex backup"),
         ("POST /v1/nodes", r#"{"number":9,"address":""}"#, "host:port"),
         ("DELETE /v1/nodes/x", "", "number"),
