@@ -1,7 +1,7 @@
 //! Decides when a follower campaigns.
 //!
 //! Random timeouts that are short enough for a fast failover lie closer together than one fsync
-//! when there are 40 voters, which splits the vote. So followers campaign in a fixed order that
+//! when there are 40 voters, which can split the vote. So followers campaign in a fixed order that
 //! starts after the last leader, one step apart.
 
 use std::sync::Arc;

@@ -16,6 +16,9 @@ use crate::log::types::{Batch, measure_bytes};
 
 /// Rounds are this far apart for each follower, which caps the leader at 4,000 calls a second.
 const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(250);
+/// Rounds are at least this far apart while proposals are concurrent, because each round costs an
+/// fsync on every server. A single sequential writer does not wait for it.
+const MIN_SHARED_ROUND_INTERVAL: Duration = Duration::from_millis(5);
 /// Bytes that one round sends to all followers together, unless a single proposal is larger.
 const MAX_ROUND_BYTES: usize = 8 << 20;
 const MAX_PROPOSAL_BYTES: usize = 32 << 20;
@@ -104,7 +107,7 @@ pub(super) async fn run_rounds(replica: Arc<Replica>) {
             replica.proposals.has_proposals.notified().await;
             continue;
         }
-        let next_round = Instant::now() + ROUND_INTERVAL_PER_FOLLOWER * (node_count as u32 - 1);
+        let (start_time, proposal_count) = (Instant::now(), queued.len());
         let (proposals, replies): (Vec<_>, Vec<_>) =
             queued.into_iter().map(|queued| (queued.proposal, queued.reply)).unzip();
         let batch = Batch { proposals: proposals.into(), ..Batch::default() };
@@ -115,8 +118,12 @@ pub(super) async fn run_rounds(replica: Arc<Replica>) {
                 Err(error) => Err(error.clone()),
             });
         }
-        if Instant::now() < next_round {
-            sleep_until(next_round).await;
+        let mut interval = ROUND_INTERVAL_PER_FOLLOWER * (node_count as u32 - 1);
+        if proposal_count > 1 || replica.proposals.state.lock().bytes > 0 {
+            interval = interval.max(MIN_SHARED_ROUND_INTERVAL);
+        }
+        if start_time.elapsed() < interval {
+            sleep_until(start_time + interval).await;
         }
     }
 }
