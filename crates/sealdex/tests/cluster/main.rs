@@ -2,6 +2,7 @@
 
 mod availability;
 mod durability;
+mod leadership;
 mod privacy;
 mod resources;
 mod support;

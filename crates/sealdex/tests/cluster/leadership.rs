@@ -1,0 +1,89 @@
+//! A leader that is paused, cut off or slow is replaced while searches keep succeeding.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use sealdex_faults::cluster::{Cluster, Link, NodeId};
+use sealdex_faults::retry::RECOVERY_TIMEOUT;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::support::build_options;
+
+/// Returns the links from `leader` to the other servers.
+fn list_outbound_links(cluster: &Cluster, leader: u16) -> Vec<Link> {
+    let peers = cluster.members.iter().filter(|member| member.number != leader);
+    peers.map(|peer| (NodeId::Server(leader), NodeId::Server(peer.number))).collect()
+}
+
+/// Searches until `leader` has been replaced, and prints how long that took.
+async fn search_until_replaced(cluster: &Cluster, leader: u16, fault: &str) -> Result<()> {
+    let (start_time, mut slowest_search) = (Instant::now(), Duration::ZERO);
+    let searches = async {
+        loop {
+            let search_start = Instant::now();
+            cluster.gateways[1].post_json("/v1/search", &json!({"keywords": ["keyword"]})).await?;
+            slowest_search = slowest_search.max(search_start.elapsed());
+        }
+    };
+    let replacement = async {
+        while cluster.find_leader().await? == leader {
+            ensure!(
+                start_time.elapsed() < RECOVERY_TIMEOUT,
+                "{fault}: server {leader} still leads"
+            );
+            sleep(Duration::from_millis(20)).await;
+        }
+        let replacement_time = start_time.elapsed();
+        sleep(Duration::from_secs(1)).await;
+        Ok(replacement_time)
+    };
+    let replacement_time = tokio::select! {
+        result = searches => result,
+        result = replacement => result,
+    }?;
+    println!("{fault}: replaced in {replacement_time:.0?}, slowest search {slowest_search:.0?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unresponsive_leader_is_replaced_without_a_failed_search() -> Result<()> {
+    let mut cluster = Cluster::start(build_options(5)).await?;
+    let leader = cluster.find_leader().await?;
+    cluster.get_node(NodeId::Server(leader)).pause_process()?;
+    search_until_replaced(&cluster, leader, "paused").await?;
+    cluster.get_node(NodeId::Server(leader)).resume_process()?;
+
+    for (fault, is_inbound) in [("cannot send", false), ("cannot receive", true)] {
+        cluster.wait_until_healthy().await?;
+        let leader = cluster.find_leader().await?;
+        let mut links = list_outbound_links(&cluster, leader);
+        if is_inbound {
+            links.iter_mut().for_each(|(sender, receiver)| std::mem::swap(sender, receiver));
+        }
+        cluster.network.block_links(&links);
+        search_until_replaced(&cluster, leader, fault).await?;
+        cluster.network.unblock_links(&links);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_leader_transfers_leadership() -> Result<()> {
+    let cluster = Cluster::start(build_options(5)).await?;
+    let leader = cluster.find_leader().await?;
+    let links = list_outbound_links(&cluster, leader);
+    // The delay is below the election timeout, so no follower campaigns.
+    let delay_messages = async {
+        loop {
+            cluster.network.block_links(&links);
+            sleep(Duration::from_millis(80)).await;
+            cluster.network.unblock_links(&links);
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::select! {
+        result = search_until_replaced(&cluster, leader, "slow") => result,
+        result = delay_messages => result,
+    }
+}
