@@ -61,9 +61,7 @@ def read_steps(path: Path) -> list[Step]:
     except (OSError, ValueError) as error:
         raise SystemExit(f"{path}: {error}") from error
     if "steps" not in report or report["format_version"] != FORMAT_VERSION:
-        raise SystemExit(
-            f"{path}: expected a run report with format_version {FORMAT_VERSION}"
-        )
+        raise SystemExit(f"{path}: expected a run report with format_version {FORMAT_VERSION}")
     if report["check"]["wrong_answers"]:
         raise SystemExit(f"{path}: the run has wrong answers")
     steps: list[Step] = report["steps"]
@@ -75,9 +73,7 @@ def configure_latency_axis(axes: Axes) -> None:
     axes.set(yscale="log", ylabel="latency, ms")
     bottom, top = axes.get_ylim()
     axes.set_ylim(bottom / 1.5, top * 1.5)
-    axes.yaxis.set_major_locator(
-        LogLocator(subs=(1, 2, 5) if top / bottom < 1000 else (1,))
-    )
+    axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5) if top / bottom < 1000 else (1,)))
     axes.yaxis.set_major_formatter("{x:,g}")
     axes.yaxis.set_minor_formatter(NullFormatter())
     axes.legend()
@@ -90,9 +86,7 @@ def plot_latency(figure: Figure, paths: list[Path]) -> None:
         steps = read_steps(path)
         rates = [step["searches_per_second"] for step in steps]
         for key, style in PERCENTILE_STYLES.items():
-            values = [
-                step["measurements"]["latencies"]["search"][key] for step in steps
-            ]
+            values = [step["measurements"]["latencies"]["search"][key] for step in steps]
             label = f"{path.stem} {key.removesuffix('_ms')}"
             axes.plot(rates, values, f"C{index}o{style}", label=label)
     axes.set_xlim(left=0)
@@ -104,21 +98,14 @@ def plot_scaling(figure: Figure, steps: list[Step], p99_limit_ms: float) -> None
     """Plot the highest rate with a search p99 within `p99_limit_ms` against the server count."""
     best_rates: dict[int, float] = {}
     for step in steps:
-        if (
-            step["usage"]
-            and step["measurements"]["latencies"]["search"]["p99_ms"] <= p99_limit_ms
-        ):
+        if step["usage"] and step["measurements"]["latencies"]["search"]["p99_ms"] <= p99_limit_ms:
             count = step["usage"]["server_count"]
-            best_rates[count] = max(
-                best_rates.get(count, 0), step["searches_per_second"]
-            )
+            best_rates[count] = max(best_rates.get(count, 0), step["searches_per_second"])
     if not best_rates:
         raise SystemExit(f"no step has a search p99 within {p99_limit_ms:g} ms")
     counts = sorted(best_rates)
     rate_per_server = best_rates[counts[0]] / counts[0]
-    axes = figure.add_subplot(
-        xlabel="servers", ylabel="searches a second", xticks=counts
-    )
+    axes = figure.add_subplot(xlabel="servers", ylabel="searches a second", xticks=counts)
     rates = [best_rates[count] for count in counts]
     axes.plot(counts, rates, "o-", label=f"measured, p99 within {p99_limit_ms:g} ms")
     axes.plot(
@@ -132,9 +119,7 @@ def plot_scaling(figure: Figure, steps: list[Step], p99_limit_ms: float) -> None
     axes.legend()
 
 
-def plot_timeline(
-    figure: Figure, steps: list[Step], events: list[tuple[float, str]]
-) -> None:
+def plot_timeline(figure: Figure, steps: list[Step], events: list[tuple[float, str]]) -> None:
     """Plot latency and errors for each second, with a vertical line for each of `events`."""
     timeline = sorted(
         (
@@ -154,19 +139,13 @@ def plot_timeline(
             values = [point[key] for point in points.values()]
             label = f"{kind} {key.removesuffix('_ms')}"
             latency_axes.plot(list(points), values, f"C{index}{style}", label=label)
-        error_axes.plot(
-            list(points), [point["errors"] for point in points.values()], f"C{index}"
-        )
+        error_axes.plot(list(points), [point["errors"] for point in points.values()], f"C{index}")
     for unix_time, label in events:
         latency_axes.axvline(unix_time - origin, color="gray", linewidth=0.8)
         transform = latency_axes.get_xaxis_transform()
-        latency_axes.text(
-            unix_time - origin, 1.01, label, rotation=30, transform=transform
-        )
+        latency_axes.text(unix_time - origin, 1.01, label, rotation=30, transform=transform)
     error_limit = max(1, error_axes.get_ylim()[1])
-    error_axes.set(
-        xlabel="seconds", ylabel="errors", ylim=(-0.1 * error_limit, error_limit)
-    )
+    error_axes.set(xlabel="seconds", ylabel="errors", ylim=(-0.1 * error_limit, error_limit))
     configure_latency_axis(latency_axes)
 
 
@@ -181,9 +160,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("plot", choices=["latency", "scaling", "timeline"])
     parser.add_argument("reports", nargs="+", type=Path)
-    parser.add_argument(
-        "--output", required=True, type=Path, help="an .svg or .png file"
-    )
+    parser.add_argument("--output", required=True, type=Path, help="an .svg or .png file")
     parser.add_argument("--title", default="")
     parser.add_argument("--p99-limit-ms", type=float, default=100, help="for scaling")
     parser.add_argument(
@@ -196,9 +173,7 @@ def main() -> None:
     )
     arguments = parser.parse_args()
 
-    matplotlib.rcParams.update(
-        {"axes.grid": True, "grid.alpha": 0.3, "svg.fonttype": "none"}
-    )
+    matplotlib.rcParams.update({"axes.grid": True, "grid.alpha": 0.3, "svg.fonttype": "none"})
     figure = Figure(figsize=(8, 4.5), layout="constrained")
     figure.suptitle(arguments.title)
     steps = [step for path in arguments.reports for step in read_steps(path)]

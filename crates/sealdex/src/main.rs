@@ -9,6 +9,7 @@ mod process;
 mod services;
 mod threads;
 
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -51,17 +52,15 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    let (worker_threads, log_file) = match &command {
-        Command::Server(service) => {
-            (service.threads.unwrap_or(threads::choose_server_threads(1)), service.log_file.clone())
-        }
-        Command::Gateway(service) => (
-            service.threads.unwrap_or(threads::choose_gateway_threads(1)),
-            service.log_file.clone(),
-        ),
-        Command::Bench { .. } => (threads::get_core_count(), None),
-        _ => (threads::choose_client_threads(), None),
+    let (thread_limit, service) = match &command {
+        Command::Server(service) => (threads::MAX_SERVER_THREADS, Some(service)),
+        Command::Gateway(service) => (threads::MAX_GATEWAY_THREADS, Some(service)),
+        Command::Bench { .. } => (NonZeroUsize::MAX, None),
+        _ => (threads::MAX_CLIENT_THREADS, None),
     };
+    let requested_threads = service.and_then(|service| service.threads);
+    let worker_threads = threads::choose_thread_count(requested_threads, thread_limit);
+    let log_file = service.and_then(|service| service.log_file.clone());
     match process::run_main(worker_threads, log_file.as_deref(), run_command(command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -41,9 +41,6 @@ pub enum NodeCommand {
 
 #[derive(clap::Args)]
 pub struct NodeOptions {
-    /// Change the cluster of `sealdex local --data-dir DIR`, and start or stop the process too
-    #[arg(long, value_name = "DIR")]
-    data_dir: Option<PathBuf>,
     /// Return when the change is recorded, before the data has moved
     #[arg(long)]
     no_wait: bool,
@@ -54,15 +51,13 @@ pub struct NodeOptions {
 impl NodeOptions {
     /// Returns a client of the cluster, and its directory if it is a known local cluster.
     fn connect(&self) -> Result<(GatewayClient, Option<PathBuf>)> {
-        let settings = match &self.data_dir {
-            Some(directory) => local::read_connection_settings(directory)?,
-            None => self.connection.resolve()?,
-        };
-        let directory = local::resolve_directory(self.data_dir.clone()).ok().filter(|directory| {
+        let urls = self.connection.resolve()?.urls;
+        let directory = local::resolve_directory(self.connection.cluster_dir.clone()).ok();
+        let directory = directory.filter(|directory| {
             local::read_connection_settings(directory)
-                .is_ok_and(|local| settings.urls.iter().all(|url| local.urls.contains(url)))
+                .is_ok_and(|local| urls.iter().all(|url| local.urls.contains(url)))
         });
-        Ok((GatewayClient::new(&settings)?, directory))
+        Ok((self.connection.connect()?, directory))
     }
 }
 
@@ -87,7 +82,7 @@ async fn add_server(server: Option<(u16, Address)>, options: &NodeOptions) -> Re
     let server = match server {
         Some((number, address)) => ServerAddress { number, address: address.to_string() },
         None => create_local_server(&local_directory.context(
-            "give the server's NUMBER and HOST:PORT, or the --data-dir of a local cluster",
+            "give the server's NUMBER and HOST:PORT, or the --cluster-dir of a local cluster",
         )?)?,
     };
     let ServerAddress { number, address } = &server;

@@ -1,35 +1,23 @@
 //! Default sizes of the async runtime.
 //!
 //! Worker threads handle sockets and small requests; other pools do the heavy work. An idle worker
-//! is not free, because a busy one wakes it for each new task. `journal/transport.md` has the
-//! measurements behind these limits.
+//! costs CPU time, because a busy one wakes it for each new task. `journal/transport.md` has the
+//! measurements.
 
 use std::num::NonZeroUsize;
 
-const MAX_SERVER_THREADS: usize = 4;
-const MAX_GATEWAY_THREADS: usize = 8;
-const MAX_CLIENT_THREADS: usize = 4;
+pub const MAX_SERVER_THREADS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+pub const MAX_GATEWAY_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+/// For each process of a local cluster, which shares its cores with the others.
+pub const MAX_LOCAL_THREADS: NonZeroUsize = NonZeroUsize::new(2).unwrap();
+/// For a command that only sends requests.
+pub const MAX_CLIENT_THREADS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 
-/// Returns the worker threads of each of `process_count` servers on this machine.
-pub fn choose_server_threads(process_count: usize) -> NonZeroUsize {
-    divide_cores(process_count, MAX_SERVER_THREADS)
-}
-
-/// Returns the worker threads of each of `process_count` gateways on this machine.
-pub fn choose_gateway_threads(process_count: usize) -> NonZeroUsize {
-    divide_cores(process_count, MAX_GATEWAY_THREADS)
-}
-
-/// Returns the worker threads of a command that only sends requests.
-pub fn choose_client_threads() -> NonZeroUsize {
-    divide_cores(1, MAX_CLIENT_THREADS)
-}
-
-pub fn get_core_count() -> NonZeroUsize {
-    std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
-}
-
-fn divide_cores(process_count: usize, max_threads: usize) -> NonZeroUsize {
-    let thread_count = (get_core_count().get() / process_count).min(max_threads);
-    NonZeroUsize::new(thread_count).unwrap_or(NonZeroUsize::MIN)
+/// Returns `requested`, or else one thread for each core up to `default_limit`.
+pub fn choose_thread_count(
+    requested: Option<NonZeroUsize>,
+    default_limit: NonZeroUsize,
+) -> NonZeroUsize {
+    let core_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    requested.unwrap_or(core_count.min(default_limit))
 }

@@ -25,7 +25,7 @@ pub struct ConnectionArguments {
     ca_file: Option<PathBuf>,
     /// The --data-dir of a `sealdex local` cluster to use without --url
     #[arg(long, env = "SEALDEX_CLUSTER_DIR", global = true, help_heading = "Connection")]
-    cluster_dir: Option<PathBuf>,
+    pub cluster_dir: Option<PathBuf>,
     /// How long a failed request is retried
     #[arg(long, env = "SEALDEX_RETRY_SECONDS", global = true, help_heading = "Connection")]
     #[arg(default_value_t = DEFAULT_RETRY_SECONDS)]

@@ -14,7 +14,6 @@ use serde_json::json;
 use self::case_files::generate_case_files;
 use crate::client::GatewayClient;
 use crate::local::{self, ClusterArguments, LocalCluster};
-use crate::process;
 
 const EXAMPLE_QUERIES: [&str; 5] = [
     "client:acme year:2021 indemnity",
@@ -30,6 +29,9 @@ pub struct DemoArguments {
     #[arg(long, value_name = "COUNT", default_value_t = 50_000)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     documents: u32,
+    /// Port of the gateway. 0 picks a free port [default: 7700 if it is free]
+    #[arg(long)]
+    port: Option<u16>,
 }
 
 #[derive(Deserialize)]
@@ -39,11 +41,13 @@ struct SearchReply {
 }
 
 pub async fn run_demo(arguments: DemoArguments) -> Result<()> {
-    let shutdown = process::watch_termination_signals()?;
     let directory = tempfile::Builder::new().prefix("sealdex-demo-").tempdir()?;
-    let is_port_free = TcpListener::bind((Ipv4Addr::LOCALHOST, local::DEFAULT_PORT)).is_ok();
-    let layout = ClusterArguments { port: (!is_port_free).then_some(0), ..Default::default() };
+    let is_default_port_free =
+        || TcpListener::bind((Ipv4Addr::LOCALHOST, local::DEFAULT_PORT)).is_ok();
+    let port = arguments.port.or_else(|| (!is_default_port_free()).then_some(0));
+    let layout = ClusterArguments { port, ..Default::default() };
     let mut cluster = LocalCluster::start(directory.path(), &layout).await?;
+    let shutdown = cluster.shutdown.clone();
     let result =
         shutdown.run_until_cancelled(run_examples(&mut cluster, arguments.documents)).await;
     result.unwrap_or(Ok(())).and(cluster.stop().await)

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -69,7 +69,7 @@ pub fn create_private_directory(directory: &Path) -> Result<()> {
 
 /// Opens or creates a log file or a lock file.
 pub fn open_for_append(path: &Path) -> Result<File> {
-    let result = File::options().create(true).append(true).open(path);
+    let result = File::options().create(true).append(true).mode(0o600).open(path);
     result.with_context(|| format!("cannot open {}", path.display()))
 }
 

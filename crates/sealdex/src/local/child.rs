@@ -10,7 +10,8 @@ use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use tokio::net::TcpStream;
 use tokio::process::Command;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::task::JoinHandle;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::POLL_INTERVAL;
 use crate::deployment::Address;
@@ -39,7 +40,9 @@ pub struct Child {
     log_file: PathBuf,
     /// Reaps the process as soon as it exits, so that its ID does not look alive to others.
     #[serde(skip)]
-    exit: AbortOnDropHandle<()>,
+    exit: JoinHandle<()>,
+    #[serde(skip)]
+    kill_guard: DropGuard,
 }
 
 impl Child {
@@ -67,8 +70,14 @@ impl Child {
         };
         let mut child = builder.spawn().with_context(|| format!("cannot start a {subcommand}"))?;
         let pid = child.id().expect("the process has not been awaited");
-        let exit = AbortOnDropHandle::new(tokio::spawn(async move { drop(child.wait().await) }));
-        Ok(Self { address, pid, command, data_dir, log_file, exit })
+        let kill_request = CancellationToken::new();
+        let kill_guard = kill_request.clone().drop_guard();
+        let exit = tokio::spawn(async move {
+            if kill_request.run_until_cancelled(child.wait()).await.is_none() {
+                let _ = child.kill().await;
+            }
+        });
+        Ok(Self { address, pid, command, data_dir, log_file, exit, kill_guard })
     }
 
     /// Waits until the process accepts connections. A gateway does so only when it can serve.
@@ -87,7 +96,7 @@ impl Child {
     /// Waits up to `timeout` for the process to exit, and kills it otherwise.
     pub async fn wait_or_kill(mut self, timeout: Duration) {
         if tokio::time::timeout(timeout, &mut self.exit).await.is_err() {
-            self.exit.abort();
+            drop(self.kill_guard);
             let _ = self.exit.await;
         }
     }

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::net::TcpListener;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use futures::future::{join_all, try_join_all};
 use sealdex_protocol::ServerAddress;
 use serde::Serialize;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::child::{Child, ChildOptions};
 use super::supervisor_lock::acquire_lock;
@@ -19,7 +21,8 @@ use crate::deployment::files::{
     create_private_directory, open_for_append, remove_file_if_present, write_json_file,
 };
 use crate::deployment::{Inventory, KeyFile, get_gateway_bundle, get_server_bundle};
-use crate::threads;
+use crate::process::watch_termination_signals;
+use crate::threads::{MAX_LOCAL_THREADS, choose_thread_count};
 
 const LOCK_FILE: &str = "supervisor.lock";
 /// How long the processes of a supervisor that was just killed may take to exit.
@@ -56,6 +59,9 @@ pub struct LocalCluster {
     /// An absolute path.
     pub directory: PathBuf,
     pub manifest: Manifest,
+    /// Cancelled by SIGINT or SIGTERM.
+    pub shutdown: CancellationToken,
+    server_threads: NonZeroUsize,
     lock: File,
 }
 
@@ -78,14 +84,16 @@ impl LocalCluster {
 
         let api_key_file = directory.join(API_KEY_FILE);
         let manifest = Manifest { api_key_file, gateways: Vec::new(), servers: Vec::new() };
-        let mut cluster = Self { directory, manifest, lock };
+        let server_threads = choose_thread_count(arguments.server_threads, MAX_LOCAL_THREADS);
+        let shutdown = watch_termination_signals()?;
+        let mut cluster = Self { directory, manifest, shutdown, server_threads, lock };
         cluster.update_servers(&inventory.servers)?;
         for (number, address) in (1..).zip(&inventory.gateways) {
             let child = Child::spawn(ChildOptions {
                 subcommand: "gateway",
                 bundle: get_gateway_bundle(&cluster.directory, number),
                 address: address.clone(),
-                threads: threads::choose_gateway_threads(inventory.gateways.len()),
+                threads: choose_thread_count(arguments.gateway_threads, MAX_LOCAL_THREADS),
                 supervisor_lock: &lock_path,
                 passphrase: passphrase.as_ref(),
             })?;
@@ -158,7 +166,7 @@ impl LocalCluster {
                     subcommand: "server",
                     bundle: get_server_bundle(&self.directory, number),
                     address: address.parse()?,
-                    threads: threads::choose_server_threads(servers.len()),
+                    threads: self.server_threads,
                     supervisor_lock: &self.directory.join(LOCK_FILE),
                     passphrase: None,
                 })?;

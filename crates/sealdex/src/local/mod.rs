@@ -5,6 +5,7 @@ mod cluster;
 mod supervisor_lock;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,7 +18,6 @@ use crate::client::{ConnectionSettings, get_default_local_directory};
 use crate::deployment::bundle::MASTER_KEY_FILE;
 use crate::deployment::commands::{KeyArguments, print_custody_warning, quote_path};
 use crate::deployment::{Address, Deployment, Inventory, KeyFile, read_api_key};
-use crate::process;
 
 /// The port of the first gateway.
 pub const DEFAULT_PORT: u16 = 7700;
@@ -48,6 +48,12 @@ pub struct ClusterArguments {
     /// Port of the first gateway; the others use the next ports. 0 picks free ports [default: 7700]
     #[arg(long)]
     pub port: Option<u16>,
+    /// Threads that handle requests in each server [default: 2]
+    #[arg(long, value_name = "COUNT")]
+    pub server_threads: Option<NonZeroUsize>,
+    /// Threads that handle requests in each gateway [default: 2]
+    #[arg(long, value_name = "COUNT")]
+    pub gateway_threads: Option<NonZeroUsize>,
     #[command(flatten)]
     pub key: KeyArguments,
 }
@@ -121,7 +127,7 @@ pub async fn run_local(arguments: LocalArguments) -> Result<()> {
     let directory = resolve_directory(arguments.data_dir)?;
     let is_new = !Deployment::exists(&directory);
     let mut cluster = LocalCluster::start(&directory, &arguments.cluster).await?;
-    let shutdown = process::watch_termination_signals()?;
+    let shutdown = cluster.shutdown.clone();
     let supervise = async {
         cluster.wait_until_ready().await?;
         if is_new {
@@ -142,12 +148,10 @@ pub async fn run_local(arguments: LocalArguments) -> Result<()> {
     result.and(cluster.stop().await)
 }
 
-/// Prints the shell commands that point the client commands at `cluster`.
+/// Prints the shell command that points the client commands at `cluster`.
 pub fn print_client_environment(cluster: &LocalCluster) {
-    let urls: Vec<_> = cluster.manifest.gateways.iter().map(|gateway| &*gateway.url).collect();
     println!("To use it from another terminal:");
-    println!("  export SEALDEX_URL={}", urls.join(","));
-    println!("  export SEALDEX_API_KEY=$(cat {})", quote_path(&cluster.manifest.api_key_file));
+    println!("  export SEALDEX_CLUSTER_DIR={}", quote_path(&cluster.directory));
 }
 
 /// Returns `data_dir`, or the directory of the default local cluster.
@@ -159,7 +163,7 @@ pub fn resolve_directory(data_dir: Option<PathBuf>) -> Result<PathBuf> {
 pub fn read_connection_settings(directory: &Path) -> Result<ConnectionSettings> {
     ensure!(
         directory.join(MANIFEST_FILE).exists(),
-        "no local cluster is running in {}: start `sealdex local`, or pass its --data-dir",
+        "no local cluster is running in {}",
         directory.display()
     );
     let urls = Inventory::read(directory)?.gateways.iter().map(Address::to_gateway_url).collect();

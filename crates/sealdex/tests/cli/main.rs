@@ -1,6 +1,9 @@
 //! The client commands, run as a user runs them, against local clusters of real processes.
 
+mod deployment;
 mod files;
 mod harness;
 mod import;
+mod local;
 mod operation;
+mod process;
