@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use indicatif::{HumanBytes, ProgressBar};
-use reqwest::multipart::{Form, Part};
-use reqwest::{Body, Method, RequestBuilder, Response};
+use reqwest::{Method, Response};
 use sealdex_protocol::limits::{MAX_CONTENT_BYTES, MAX_KEYWORD_BYTES};
 use sealdex_text::normalize_keyword;
 use serde::Deserialize;
@@ -16,7 +15,7 @@ use walkdir::WalkDir;
 use super::error::RequestError;
 use super::gateway::build_item_path;
 use super::output::{escape_text, format_count, start_progress, write_output};
-use super::transfer::stream_input;
+use super::upload_form::UploadForm;
 use super::{ConnectionArguments, GatewayClient};
 
 /// Time between progress lines when standard error is not a terminal.
@@ -67,13 +66,10 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let mut report = Report::new();
     let files = list_files(&arguments.paths, &mut report);
     let file_count = files.len() as u64;
-    let keywords = &arguments.keywords;
-    let mut uploads =
-        futures::stream::iter(files.into_iter().enumerate())
-            .map(|(index, file)| async move {
-                (upload_file(gateway, index, &file, keywords).await, file)
-            })
-            .buffer_unordered(usize::from(arguments.jobs) * gateway.gateway_count());
+    let form = &UploadForm::new(&arguments.keywords);
+    let mut uploads = futures::stream::iter(files.into_iter().enumerate())
+        .map(|(index, file)| async move { (upload_file(gateway, index, &file, form).await, file) })
+        .buffer_unordered(usize::from(arguments.jobs) * gateway.gateway_count());
     while let Some((result, file)) = uploads.next().await {
         report.progress.inc(file.length);
         match result {
@@ -115,7 +111,7 @@ async fn upload_file(
     gateway: &GatewayClient,
     index: usize,
     file: &InputFile,
-    keywords: &[String],
+    form: &UploadForm,
 ) -> Result<UploadReply> {
     let id = file.path.to_str().context("the path is not valid UTF-8, so it cannot be an ID")?;
     ensure!(
@@ -124,15 +120,7 @@ async fn upload_file(
     );
     // Fails early: inside the request, a permission error would be retried like a network error.
     tokio::fs::File::open(&file.path).await?;
-    let file_name = file.path.file_name().unwrap_or_default().to_string_lossy();
-    let file_name =
-        file_name.replace(|character: char| character.is_control() || character == '\\', "_");
-    let attach_body = |request: RequestBuilder| {
-        let fields = keywords.iter().cloned();
-        let form = fields.fold(Form::new(), |form, keyword| form.text("keyword", keyword));
-        let content = Body::wrap_stream(stream_input(Some(file.path.clone())));
-        request.multipart(form.part("file", Part::stream(content).file_name(file_name.clone())))
-    };
+    let attach_body = |request| form.attach_file(request, &file.path);
     let path = build_item_path("documents", id)?;
     Ok(gateway.send_request(index, Method::PUT, &path, attach_body, Response::json).await?)
 }

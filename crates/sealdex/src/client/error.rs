@@ -62,6 +62,12 @@ impl RequestError {
             Self::Unreachable { .. } => {
                 return "start the gateway (`sealdex local` on this machine), or check SEALDEX_URL";
             }
+            Self::Rejected { message, .. }
+                if message.starts_with("line ") && message.contains("invalid JSON") =>
+            {
+                return "write one object with id, keywords and text on each line (LF or CRLF), \
+                        with no enclosing array and no comma between lines";
+            }
             Self::Interrupted { .. } => "outcome_unknown",
             Self::Rejected { code, .. } => code,
         };

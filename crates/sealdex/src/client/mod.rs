@@ -12,6 +12,7 @@ mod search;
 mod settings;
 mod status;
 mod transfer;
+mod upload_form;
 
 use anyhow::Result;
 
