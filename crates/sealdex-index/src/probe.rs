@@ -8,6 +8,7 @@
 use crate::IndexError;
 use crate::format::bits::{decode_integer, truncate_bits};
 use crate::format::layout::CROSS_TAG_CELL_BYTES;
+use crate::format::table::CellSet;
 use crate::format::wire::{MalformedMessage, add_cross_tag, split_probe_hash, write_varint};
 use crate::request::ProbeRequest;
 use crate::segment::{PREFETCH_DISTANCE, SegmentView, check_reply_length};
@@ -15,19 +16,27 @@ use crate::segment::{PREFETCH_DISTANCE, SegmentView, check_reply_length};
 /// The number of candidates that are probed in lockstep, so that their cache misses overlap.
 const BATCH_CANDIDATES: usize = 128;
 /// Bounds the work for a request that is crafted from ambiguous prefixes.
-const MAX_BATCH_PATHS: usize = 1 << 16;
+const MAX_CANDIDATE_SUMS: usize = 4096;
+const NO_TAG: u32 = u32::MAX;
 
-/// A candidate with one choice of a matching cell for each term so far.
+/// A candidate whose cross-tags have all matched a fingerprint so far.
 #[derive(Clone, Copy)]
-struct Path {
+struct Survivor {
     request_index: usize,
     candidate: u32,
-    /// The prefix of the term that is being probed.
-    prefix: u16,
-    tag_sum: u128,
+    /// The index in `tags` of the latest one.
+    last_tag: u32,
 }
 
-/// A path that matched every term.
+/// The cells that may hold one cross-tag of a survivor.
+struct Tag {
+    cells: CellSet,
+    prefix: u16,
+    /// The index in `tags` of the survivor's preceding cross-tag.
+    previous: u32,
+}
+
+/// A candidate with one choice of a matching cell for every term.
 struct Hit {
     request_index: usize,
     candidate: u32,
@@ -38,12 +47,14 @@ struct Hit {
 /// Evaluates probe requests. The fields are buffers that are reused between requests.
 #[derive(Default)]
 pub(crate) struct ProbeEvaluator {
-    paths: Vec<Path>,
-    /// The bucket of each of `paths`.
-    buckets: Vec<usize>,
-    /// A path, and the payload offset of a cell with its fingerprint.
-    cells: Vec<(Path, usize)>,
-    complete_paths: Vec<Path>,
+    survivors: Vec<Survivor>,
+    /// The bucket and the prefix that each of `survivors` probes next.
+    addresses: Vec<(usize, u16)>,
+    tags: Vec<Tag>,
+    /// The survivors of every term of their request.
+    finalists: Vec<Survivor>,
+    /// A finalist and the sum of its tags, for each hit of the batch.
+    sums: Vec<(Survivor, u128)>,
     hashes: Vec<u128>,
     /// By request, then by candidate.
     hits: Vec<Hit>,
@@ -58,13 +69,13 @@ impl ProbeEvaluator {
         view: &mut SegmentView,
         requests: &[&ProbeRequest],
     ) -> Result<(), IndexError> {
-        self.paths.clear();
+        self.survivors.clear();
         self.hits.clear();
         self.written_hits = 0;
         for (request_index, request) in requests.iter().enumerate() {
             for candidate in 0..request.candidate_count {
-                self.paths.push(Path { request_index, candidate, prefix: 0, tag_sum: 0 });
-                if self.paths.len() == BATCH_CANDIDATES {
+                self.survivors.push(Survivor { request_index, candidate, last_tag: NO_TAG });
+                if self.survivors.len() == BATCH_CANDIDATES {
                     self.probe_batch(view, requests)?;
                 }
             }
@@ -98,30 +109,118 @@ impl ProbeEvaluator {
         Ok(())
     }
 
-    /// Consumes `paths`, and appends those that match every term to `hits`.
+    /// Consumes `survivors`, and appends those that match every term to `hits`.
     fn probe_batch(
         &mut self,
         view: &mut SegmentView,
         requests: &[&ProbeRequest],
     ) -> Result<(), IndexError> {
-        self.complete_paths.clear();
+        self.tags.clear();
+        self.finalists.clear();
         let mut term_index = 0;
-        while !self.paths.is_empty() {
-            self.probe_term(view, requests, term_index)?;
+        while !self.survivors.is_empty() {
+            self.match_fingerprints(view, requests, term_index)?;
             term_index += 1;
         }
-        let Self { complete_paths: paths, hashes, hits, .. } = self;
-        if paths.is_empty() {
-            return Ok(());
+        if !self.finalists.is_empty() {
+            // Requests with fewer terms finished first.
+            self.finalists.sort_by_key(|finalist| finalist.request_index);
+            self.sum_cells(view, requests)?;
+            self.unmask_slots(view, requests);
         }
-        // Requests with fewer terms completed first.
-        paths.sort_by_key(|path| path.request_index);
-        hashes.resize(paths.len(), 0);
+        Ok(check_reply_length(self.hits.len() * view.layout.ids.cell_bytes)?)
+    }
+
+    /// Drops the survivors whose bucket for the term `term_index` lacks their fingerprint.
+    fn match_fingerprints(
+        &mut self,
+        view: &SegmentView,
+        requests: &[&ProbeRequest],
+        term_index: usize,
+    ) -> Result<(), IndexError> {
+        let Self { survivors, addresses, tags, finalists, .. } = self;
+        let table = &view.layout.cross_tags;
+        addresses.clear();
+        addresses.extend(survivors.iter().map(|survivor| {
+            requests[survivor.request_index].read_address(survivor.candidate, term_index)
+        }));
+        let mut upcoming = addresses.iter().map(|&(bucket, _)| bucket);
+        let prefetch_bucket = |bucket| table.prefetch_bucket(&view.file, bucket);
+        upcoming.by_ref().take(PREFETCH_DISTANCE).for_each(prefetch_bucket);
+        let mut kept_count = 0;
+        for (index, &(bucket, prefix)) in addresses.iter().enumerate() {
+            upcoming.next().into_iter().for_each(prefetch_bucket);
+            if bucket >= table.bucket_count as usize {
+                return Err(MalformedMessage("a cross-tag's bucket is out of range").into());
+            }
+            let cells = table.find_cells(&view.file, bucket, prefix as u8)?;
+            if cells.is_empty() {
+                continue;
+            }
+            let survivor = Survivor { last_tag: tags.len() as u32, ..survivors[index] };
+            tags.push(Tag { cells, prefix, previous: survivors[index].last_tag });
+            if term_index + 1 == requests[survivor.request_index].term_count {
+                list_tags(tags, &survivor)
+                    .for_each(|tag| table.prefetch_cells(&view.file, tag.cells));
+                finalists.push(survivor);
+            } else {
+                survivors[kept_count] = survivor;
+                kept_count += 1;
+            }
+        }
+        survivors.truncate(kept_count);
+        Ok(())
+    }
+
+    /// Computes `sums`: one for each way to choose a cell with the right prefix for every term.
+    fn sum_cells(
+        &mut self,
+        view: &mut SegmentView,
+        requests: &[&ProbeRequest],
+    ) -> Result<(), IndexError> {
+        let Self { tags, finalists, sums, .. } = self;
+        sums.clear();
+        for finalist in finalists.iter() {
+            let (start, prefix_bits) = (sums.len(), requests[finalist.request_index].prefix_bits);
+            sums.push((*finalist, 0));
+            for tag in list_tags(tags, finalist) {
+                let (end, mut first_match) = (sums.len(), None);
+                for offset in view.layout.cross_tags.list_offsets(tag.cells) {
+                    let cell =
+                        decode_integer(view.file.read_array::<CROSS_TAG_CELL_BYTES>(offset)?);
+                    let stored = cell << 8 | u128::from(tag.prefix as u8);
+                    if truncate_bits(stored as u64, prefix_bits) != u64::from(tag.prefix) {
+                        continue;
+                    } else if first_match.is_none() {
+                        first_match = Some(stored);
+                    } else if sums.len() - start > MAX_CANDIDATE_SUMS {
+                        return Err(MalformedMessage("a probe's prefixes are too ambiguous").into());
+                    } else {
+                        for index in start..end {
+                            sums.push((*finalist, add_cross_tag(sums[index].1, stored)));
+                        }
+                    }
+                }
+                let Some(stored) = first_match else {
+                    sums.truncate(start);
+                    break;
+                };
+                sums[start..end].iter_mut().for_each(|(_, sum)| *sum = add_cross_tag(*sum, stored));
+            }
+        }
+        Ok(())
+    }
+
+    /// Converts `sums` to `hits`.
+    fn unmask_slots(&mut self, view: &SegmentView, requests: &[&ProbeRequest]) {
+        let Self { sums, hashes, hits, .. } = self;
+        hashes.resize(sums.len(), 0);
         view.hash.hash_blocks(hashes, |index| {
-            paths[index].tag_sum ^ u128::from(requests[paths[index].request_index].nonce)
+            let (finalist, sum) = sums[index];
+            sum ^ u128::from(requests[finalist.request_index].nonce)
         });
         let ids = &view.layout.ids;
-        for (&Path { request_index, candidate, .. }, &hash) in paths.iter().zip(&*hashes) {
+        for (&(Survivor { request_index, candidate, .. }, _), &hash) in sums.iter().zip(&*hashes) {
             let (request, (confirmation, mask)) = (requests[request_index], split_probe_hash(hash));
             let slot = truncate_bits(request.read_masked_slot(candidate) ^ mask, request.slot_bits);
             let id_offset = ids.get_cell_offset(slot).filter(|_| request.slot_bits > 0);
@@ -130,47 +229,11 @@ impl ProbeEvaluator {
             }
             hits.push(Hit { request_index, candidate, confirmation, id_offset });
         }
-        Ok(check_reply_length(hits.len() * ids.cell_bytes)?)
     }
+}
 
-    /// Replaces each path by one path for each cell at the address of its term `term_index`.
-    fn probe_term(
-        &mut self,
-        view: &mut SegmentView,
-        requests: &[&ProbeRequest],
-        term_index: usize,
-    ) -> Result<(), IndexError> {
-        let Self { paths, buckets, cells, complete_paths, .. } = self;
-        let (file, table) = (&mut view.file, &view.layout.cross_tags);
-        buckets.clear();
-        buckets.extend(paths.iter_mut().map(|path| {
-            let bucket;
-            (bucket, path.prefix) =
-                requests[path.request_index].read_address(path.candidate, term_index);
-            bucket
-        }));
-        buckets.iter().for_each(|&bucket| table.prefetch_bucket(file, bucket));
-        cells.clear();
-        for (path, &bucket) in paths.drain(..).zip(&*buckets) {
-            if bucket >= table.bucket_count as usize {
-                return Err(MalformedMessage("a cross-tag's bucket is out of range").into());
-            }
-            table
-                .find_cells(file, bucket, path.prefix as u8, |offset| cells.push((path, offset)))?;
-        }
-        for &(mut path, offset) in cells.iter() {
-            let request = requests[path.request_index];
-            let cell = decode_integer(file.read_array::<CROSS_TAG_CELL_BYTES>(offset)?);
-            let tag = cell << 8 | u128::from(path.prefix as u8);
-            if truncate_bits(tag as u64, request.prefix_bits) == u64::from(path.prefix) {
-                path.tag_sum = add_cross_tag(path.tag_sum, tag);
-                let is_complete = term_index + 1 == request.term_count;
-                if is_complete { &mut *complete_paths } else { &mut *paths }.push(path);
-            }
-        }
-        if cells.len() > MAX_BATCH_PATHS {
-            return Err(MalformedMessage("a probe has too many ambiguous prefixes").into());
-        }
-        Ok(())
-    }
+fn list_tags<'a>(tags: &'a [Tag], survivor: &Survivor) -> impl Iterator<Item = &'a Tag> {
+    std::iter::successors(tags.get(survivor.last_tag as usize), |tag| {
+        tags.get(tag.previous as usize)
+    })
 }

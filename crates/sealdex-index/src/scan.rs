@@ -9,7 +9,7 @@ use crate::format::list::{
     decode_dictionary_cell, decode_header, expand_tokens, get_header_length, mask_positions,
 };
 use crate::format::positions::PositionCodec;
-use crate::format::table::select_bucket;
+use crate::format::table::{CellSet, select_bucket};
 use crate::format::wire::{MalformedMessage, role, write_varint};
 use crate::request::ScanRequest;
 use crate::segment::{PREFETCH_DISTANCE, SegmentView};
@@ -44,9 +44,9 @@ pub(crate) struct ScanEvaluator {
     current_terms: Range<usize>,
     /// The label and the header mask of each term.
     masks: Vec<[u128; 2]>,
-    /// The term index and the payload offset of each dictionary cell that may be the term's.
-    cells: Vec<(usize, usize)>,
-    /// The same for list headers.
+    /// The dictionary cells that may belong to each term.
+    cells: Vec<CellSet>,
+    /// The term index and the payload offset of each list header that may belong to the term.
     headers: Vec<(usize, usize)>,
     survivors: Vec<u64>,
     clause: Vec<u64>,
@@ -100,19 +100,21 @@ impl ScanEvaluator {
         let get_bucket = |label| select_bucket(label, dictionary.bucket_count);
         masks.iter().for_each(|&[label, _]| dictionary.prefetch_bucket(file, get_bucket(label)));
         cells.clear();
-        for (index, &[label, _]) in masks.iter().enumerate() {
-            let on_cell = |offset| cells.push((index, offset));
-            dictionary.find_cells(file, get_bucket(label), label as u8, on_cell)?;
+        for &[label, _] in masks.iter() {
+            let found = dictionary.find_cells(file, get_bucket(label), label as u8)?;
+            dictionary.prefetch_cells(file, found);
+            cells.push(found);
         }
         headers.clear();
         let heap = &view.layout.heap;
-        for &(index, offset) in cells.iter() {
-            let [label, _] = masks[index];
-            let offset = decode_dictionary_cell(label, &file.read_array(offset)?);
-            // Another list's cell can have the same fingerprint. It unmasks to a random offset.
-            if let Some(offset) = offset.filter(|&offset| offset < heap.len()) {
-                file.prefetch_bytes(heap.start + offset, PAYLOAD_BYTES);
-                headers.push((index, heap.start + offset));
+        for (index, (&found, &[label, _])) in cells.iter().zip(&*masks).enumerate() {
+            for offset in dictionary.list_offsets(found) {
+                let offset = decode_dictionary_cell(label, &file.read_array(offset)?);
+                // Another list's cell can have the same fingerprint. It unmasks to a random offset.
+                if let Some(offset) = offset.filter(|&offset| offset < heap.len()) {
+                    file.prefetch_bytes(heap.start + offset, PAYLOAD_BYTES);
+                    headers.push((index, heap.start + offset));
+                }
             }
         }
         for &(index, offset) in headers.iter() {

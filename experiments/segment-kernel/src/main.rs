@@ -19,6 +19,10 @@ use sealdex_scheme::segment::{BuildOptions, InProcessSearcher, build_segment};
 use crate::search::{Mix, measure_mix};
 use crate::source::Source;
 
+/// The allocator of the `sealdex` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     /// Number of generated documents.

@@ -32,32 +32,45 @@ pub fn insert_checksums(blocks: &mut [u8], first_index: usize) {
 }
 
 /// Includes `block_index`, so that a block at the wrong offset is detected too.
-#[inline]
+#[inline(always)]
 fn compute_checksum(payload: &[u8; PAYLOAD_BYTES], block_index: usize) -> [u8; 4] {
     (compute_crc(payload) ^ block_index as u32).to_le_bytes()
 }
 
 /// At this length the library's dispatch costs more than the CRC (`journal/search-kernels.md`).
-#[inline]
+#[inline(always)]
 fn compute_crc(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("sse4.2") {
         // SAFETY: the processor has SSE 4.2.
         return unsafe { compute_crc_sse(payload) };
     }
+    compute_crc_portable(payload)
+}
+
+#[inline(never)]
+fn compute_crc_portable(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
     crc_fast::crc32_iscsi(payload)
 }
 
+/// Uses assembly because a function with the equivalent intrinsics could not be inlined.
+///
+/// # Safety
+/// The processor must have SSE 4.2.
 #[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "sse4.2")]
-fn compute_crc_sse(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
-    use std::arch::x86_64::{_mm_crc32_u32, _mm_crc32_u64};
-    let (words, rest) = payload.as_chunks();
+#[inline(always)]
+unsafe fn compute_crc_sse(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
+    use std::arch::asm;
     let mut crc = u64::from(u32::MAX);
-    for word in words {
-        crc = _mm_crc32_u64(crc, u64::from_le_bytes(*word));
+    let last = u32::from_le_bytes(*payload.last_chunk().expect("4 bytes follow the words"));
+    // SAFETY: the instructions exist, and they access registers only.
+    unsafe {
+        for word in payload.as_chunks().0.iter().copied().map(u64::from_le_bytes) {
+            asm!("crc32 {}, {}", inout(reg) crc, in(reg) word, options(pure, nomem, nostack));
+        }
+        asm!("crc32 {:e}, {:e}", inout(reg) crc, in(reg) last, options(pure, nomem, nostack));
     }
-    !_mm_crc32_u32(crc as u32, u32::from_le_bytes(rest.try_into().expect("4 bytes remain")))
+    !(crc as u32)
 }
 
 /// Reads checked ranges of a file's payload.
@@ -76,7 +89,7 @@ impl<'a> BlockReader<'a> {
     }
 
     /// Returns `length` bytes at `offset` of the payload.
-    #[inline]
+    #[inline(always)]
     pub fn read_bytes(&mut self, offset: usize, length: usize) -> Result<&[u8], IndexError> {
         let start = offset % PAYLOAD_BYTES;
         if start + length > PAYLOAD_BYTES {
@@ -96,7 +109,7 @@ impl<'a> BlockReader<'a> {
     }
 
     /// Returns the payload of the block at `index`, without a copy.
-    #[inline]
+    #[inline(always)]
     pub fn read_block(&self, index: usize) -> Result<&'a [u8; PAYLOAD_BYTES], IndexError> {
         let block = self.blocks.get(index).ok_or(PAST_THE_END)?;
         let (payload, checksum) = block.split_first_chunk().expect("a block has a payload");
@@ -154,6 +167,6 @@ mod tests {
     #[test]
     fn crc_equals_that_of_the_portable_library() {
         let payload = std::array::from_fn(|index| (index * 37) as u8);
-        assert_eq!(compute_crc(&payload), crc_fast::crc32_iscsi(&payload));
+        assert_eq!(compute_crc(&payload), compute_crc_portable(&payload));
     }
 }

@@ -68,32 +68,59 @@ impl HashTable {
         file.prefetch_block(self.first_block + bucket);
     }
 
-    /// Prefetches each cell of `bucket` that may have `fingerprint`, and passes its payload offset
-    /// to `on_cell`.
+    /// Returns the cells of `bucket` that may have `fingerprint`.
     #[inline]
     pub(crate) fn find_cells(
         &self,
         file: &BlockReader,
         bucket: usize,
         fingerprint: u8,
-        mut on_cell: impl FnMut(usize),
-    ) -> Result<(), IndexError> {
+    ) -> Result<CellSet, IndexError> {
         let bucket = file.read_block(self.first_block + bucket)?;
         let cell_count = usize::from(bucket[MAX_FINGERPRINTS]);
-        let first_cell = u32::from_le_bytes(*bucket.last_chunk().expect("a bucket ends in a u32"));
-        let mut visit_cell = |index: usize| {
-            let offset = self.cells.start + (first_cell as usize + index) * self.cell_bytes;
-            file.prefetch_bytes(offset, self.cell_bytes);
-            on_cell(offset);
-        };
-        let mut matches = compare_bytes(bucket, fingerprint);
-        matches &= (1 << cell_count.min(MAX_FINGERPRINTS)) - 1;
-        while matches != 0 {
-            visit_cell(matches.trailing_zeros() as usize);
-            matches &= matches - 1;
-        }
-        (MAX_FINGERPRINTS..cell_count).for_each(visit_cell);
-        Ok(())
+        let fingerprint_count = cell_count.min(MAX_FINGERPRINTS);
+        Ok(CellSet {
+            first_cell: u32::from_le_bytes(*bucket.last_chunk().expect("a bucket ends in a u32")),
+            matches: compare_bytes(bucket, fingerprint) & ((1 << fingerprint_count) - 1),
+            overflow_count: (cell_count - fingerprint_count) as u8,
+        })
+    }
+
+    /// Returns the payload offset of each of `cells`.
+    #[inline]
+    pub(crate) fn list_offsets(&self, mut cells: CellSet) -> impl Iterator<Item = usize> {
+        std::iter::from_fn(move || {
+            let mut index = cells.matches.trailing_zeros() as usize;
+            if cells.matches != 0 {
+                cells.matches &= cells.matches - 1;
+            } else {
+                cells.overflow_count = cells.overflow_count.checked_sub(1)?;
+                index = MAX_FINGERPRINTS + usize::from(cells.overflow_count);
+            }
+            Some(self.cells.start + (cells.first_cell as usize + index) * self.cell_bytes)
+        })
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_cells(&self, file: &BlockReader, cells: CellSet) {
+        self.list_offsets(cells).for_each(|offset| file.prefetch_bytes(offset, self.cell_bytes));
+    }
+}
+
+/// A subset of the cells of one bucket.
+#[derive(Clone, Copy)]
+pub(crate) struct CellSet {
+    first_cell: u32,
+    /// A bit for each cell whose fingerprint matched.
+    matches: u64,
+    /// The number of cells without a fingerprint.
+    overflow_count: u8,
+}
+
+impl CellSet {
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.matches | u64::from(self.overflow_count) == 0
     }
 }
 
