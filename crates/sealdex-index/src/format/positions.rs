@@ -154,3 +154,32 @@ fn visit_set_bits(
     }
     index
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn decoding_reverses_encoding(
+            list_length in prop_oneof![1..200_u32, 200..20_000_u32, Just(1 << 23)],
+            values in prop::collection::vec(any::<u32>(), 0..1500),
+        ) {
+            let mut positions: Vec<_> = values.iter().map(|value| value % list_length).collect();
+            positions.sort_unstable();
+            positions.dedup();
+            let codec = PositionCodec::new(positions.len() as u32, list_length).unwrap();
+            let (mut encoded, mut decoded) = (Vec::new(), Vec::new());
+            codec.encode_positions(&positions, &mut encoded);
+            prop_assert_eq!(encoded.len(), codec.get_encoded_length());
+            encoded.extend([0xff; 8]);
+            prop_assert!(codec.decode_positions(&encoded, |position| decoded.push(position)));
+            prop_assert_eq!(decoded, positions);
+        }
+    }
+}

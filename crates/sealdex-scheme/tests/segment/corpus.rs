@@ -1,10 +1,11 @@
 //! Seeded corpora, and the plaintext model of a search.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use fixedbitset::FixedBitSet;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use sealdex_index::Segment;
 use sealdex_scheme::keys::{DocumentHash, Keys, MasterKey};
 use sealdex_scheme::segment::{
     BuildOptions, InProcessError, InProcessSearcher, Query, RecordLocation, SegmentSource,
@@ -159,4 +160,29 @@ pub fn search_ids(
     assert_eq!(count, ids.len() as u64);
     ids.sort();
     Ok(ids)
+}
+
+/// Evaluates what `begin` appends. Returns the result of `begin`, the request and the reply.
+pub fn exchange_messages<T>(
+    segment: &Segment<Vec<u8>>,
+    begin: impl FnOnce(&mut Vec<u8>) -> T,
+) -> (T, Vec<u8>, Vec<u8>) {
+    let (mut request, mut reply) = (Vec::new(), Vec::new());
+    let state = begin(&mut request);
+    segment.evaluate(&request, &mut reply).unwrap();
+    (state, request, reply)
+}
+
+/// Returns whether `bytes` holds a keyword, an ID, or the keyed hash of one, of `corpus`.
+pub fn contains_plaintext(corpus: &Corpus, bytes: &[u8]) -> bool {
+    let keys = create_keys();
+    let windows: HashSet<&[u8]> = bytes.windows(8).collect();
+    let contains = |secret: &[u8]| secret.windows(8).any(|window| windows.contains(window));
+    corpus.0.iter().any(|document| {
+        let hash = document.hash.0;
+        let mut keywords = document.keywords.iter().map(String::as_bytes);
+        [&document.id[..], &hash.to_le_bytes(), &hash.to_be_bytes()].into_iter().any(contains)
+            || keywords
+                .any(|keyword| contains(keyword) || contains(&keys.digest_keyword(keyword).0))
+    })
 }

@@ -1,4 +1,7 @@
 //! Tests of the segment builder, the reader and the server-side evaluation together.
 
 mod corpus;
+mod corruption;
 mod model;
+mod privacy_at_rest;
+mod privacy_of_requests;

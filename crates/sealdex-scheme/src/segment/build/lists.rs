@@ -129,17 +129,20 @@ impl ListEncoder<'_> {
     fn encode_posting_list(&mut self, rank: usize, posting_bits: u32) {
         let (keyword, ordinals) = (self.index.keywords[rank], self.index.postings.get_row(rank));
         let token = self.ciphers.token.encrypt_block(keyword.get_list_input());
-        let positions = (0..ordinals.len() as u32).step_by(PADS_PER_BLOCK as usize);
+        let positions = (0..=ordinals.len() as u32).step_by(PADS_PER_BLOCK as usize);
         self.blocks.clear();
         self.blocks.extend(positions.map(|position| keyword.get_pad_input(position)));
         self.ciphers.posting.encrypt_blocks(&mut self.blocks);
         expand_tokens(&self.ciphers.public_hash, 1, |_| token, &mut self.masks);
         self.output.append_list(self.masks[0], ordinals.len(), f32::INFINITY, |buffer| {
             let mut writer = BitWriter::new(buffer);
-            for (ordinal, pad) in ordinals.iter().zip(bytemuck::cast_slice::<_, u32>(&self.blocks))
-            {
+            let pads: &[u32] = bytemuck::cast_slice(&self.blocks);
+            for (ordinal, pad) in ordinals.iter().zip(pads) {
                 writer.write_bits((ordinal ^ pad).into(), posting_bits);
             }
+            // Zeros in the rest of the last byte would reveal the number of lists.
+            let unused_bits = (ordinals.len() as u32 * posting_bits).wrapping_neg() % 8;
+            writer.write_bits(pads[ordinals.len()].into(), unused_bits);
         });
     }
 

@@ -1,0 +1,116 @@
+//! A stored segment reveals its padded sizes only. Each check is also run on a planted leak.
+
+use std::collections::HashSet;
+
+use sealdex_index::Segment;
+use sealdex_index::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES};
+use sealdex_index::format::layout::{Header, Layout};
+use sealdex_index::format::table::encode_bucket;
+
+use crate::corpus::{Corpus, contains_plaintext, create_keys, format_keyword};
+
+/// Returns the header without its random ID, and the payload.
+fn build_payload(corpus: &Corpus, segment_number: u64) -> (Header, Vec<u8>) {
+    let file = corpus.build_file(segment_number, 10);
+    let payload = file.chunks(BLOCK_BYTES).flat_map(|block| &block[..PAYLOAD_BYTES]).copied();
+    (Header { segment_id: [0; 16], ..*Segment::open(&file).unwrap().header() }, payload.collect())
+}
+
+/// Corpora whose counts pad to 2,048 documents and 32,768 pairs.
+fn create_corpora() -> [Corpus; 5] {
+    [
+        Corpus::from_fn(2048, |_| (0..16).collect()),
+        Corpus::from_fn(2048, |number| (16 * number..16 * number + 16).collect()),
+        Corpus::from_fn(2000, |number| {
+            (0..16).map(|bit| (1 << bit) + number % (1 << bit)).collect()
+        }),
+        Corpus::from_fn(2010, |number| {
+            (0..16).map(|index| (number + index * index) % 211).collect()
+        }),
+        Corpus::from_fn(1990, |number| (0..if number < 8 { 4000 } else { 0 }).collect()),
+    ]
+}
+
+/// Returns the first way in which `payload` differs from random data in the layout of `header`.
+fn find_structure(header: &Header, payload: &[u8]) -> Option<&'static str> {
+    let Layout { summary, dictionary, heap, cross_tags, ids, lookups, .. } = Layout::new(header);
+    for table in [&dictionary, &cross_tags] {
+        let buckets = payload[table.buckets.clone()].chunks(PAYLOAD_BYTES);
+        let buckets = buckets.map(|bucket| bucket[..PAYLOAD_BYTES - 4].split_last().unwrap());
+        if !is_uniform(&buckets.clone().map(|(&count, _)| count.into()).collect::<Vec<_>>()) {
+            return Some("uneven buckets");
+        } else if !buckets
+            .clone()
+            .all(|(&count, bytes)| bytes.iter().take(count.into()).is_sorted())
+        {
+            return Some("insertion order");
+        }
+    }
+    let mut words = HashSet::new();
+    for region in [summary, dictionary.cells, heap, cross_tags.cells, ids.range, lookups.range] {
+        for window in payload[region.clone()].chunks_exact(2048) {
+            let mut counts = [0; 256];
+            window.iter().for_each(|&byte| counts[usize::from(byte)] += 1);
+            if !is_uniform(&counts) {
+                return Some("biased bytes");
+            }
+        }
+        if !payload[region].windows(7).all(|word| words.insert(word)) {
+            return Some("repeated bytes");
+        }
+    }
+    None
+}
+
+/// A chi-squared test at 7 standard deviations.
+fn is_uniform(counts: &[u32]) -> bool {
+    let length = counts.len() as f64;
+    let mean = f64::from(counts.iter().sum::<u32>()) / length;
+    let statistic: f64 = counts.iter().map(|&count| (f64::from(count) - mean).powi(2) / mean).sum();
+    (statistic - length).abs() < 7.0 * (2.0 * length).sqrt()
+}
+
+#[test]
+fn equal_padded_sizes_give_indistinguishable_files() {
+    let files: Vec<_> = (1..)
+        .zip(&create_corpora())
+        .map(|(number, corpus)| build_payload(corpus, number))
+        .collect();
+    for (header, payload) in &files {
+        assert_eq!((header, payload.len()), (&files[0].0, files[0].1.len()));
+        assert_eq!(find_structure(header, payload), None);
+    }
+}
+
+#[test]
+fn planted_structure_is_detected() {
+    let (header, payload) = build_payload(&create_corpora()[2], 1);
+    let Layout { dictionary, heap, cross_tags, .. } = Layout::new(&header);
+    let plant_leak = |offset: usize, bytes: &[u8]| {
+        let mut leaky = payload.clone();
+        leaky[offset..][..bytes.len()].copy_from_slice(bytes);
+        find_structure(&header, &leaky)
+    };
+    // Heap without filler, two lists under one mask, dictionary without filler, unsorted bucket.
+    assert_eq!(plant_leak(heap.start + 5000, &[0; 100]), Some("biased bytes"));
+    assert_eq!(plant_leak(heap.start + 5000, &payload[heap.start..][..7]), Some("repeated bytes"));
+    assert_eq!(
+        plant_leak(dictionary.buckets.start, &[0; 20 * PAYLOAD_BYTES]),
+        Some("uneven buckets")
+    );
+    let unsorted = encode_bucket(0, (0..36).rev());
+    assert_eq!(plant_leak(cross_tags.buckets.start, &unsorted), Some("insertion order"));
+}
+
+#[test]
+fn file_holds_no_keyword_id_or_keyed_hash() {
+    let corpus = Corpus::generate(1, 300, 100, 20);
+    let (_, payload) = build_payload(&corpus, 1);
+    assert!(!contains_plaintext(&corpus, &payload));
+
+    let keyword = format_keyword(2).into_bytes();
+    let (digest, document) = (create_keys().digest_keyword(&keyword), &corpus.0[7]);
+    for leak in [&keyword[..], &digest.0, &document.id, &document.hash.0.to_le_bytes()] {
+        assert!(contains_plaintext(&corpus, &[&payload, leak].concat()));
+    }
+}
