@@ -1,6 +1,7 @@
 //! Starts `sealdex local` and runs commands against it.
 
 use std::fs;
+use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -117,12 +118,23 @@ impl Cluster {
         ids
     }
 
+    /// Returns a listener, and options with which a command tries it before the first gateway.
+    pub fn bind_proxy(&self) -> (TcpListener, String) {
+        let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+        let key = fs::read_to_string(self.manifest["api_key_file"].as_str().unwrap()).unwrap();
+        let (first, second) = (proxy.local_addr().unwrap(), self.get_gateway_address(0));
+        (proxy, format!("--url http://{first},http://{second} --api-key {key}"))
+    }
+
+    pub fn get_gateway_address(&self, index: usize) -> &str {
+        self.manifest["gateways"][index]["url"].as_str().unwrap().trim_start_matches("http://")
+    }
+
     pub fn kill_gateway(&self, index: usize) {
         let pid = self.manifest["gateways"][index]["pid"].as_i64().unwrap();
         kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
-        let url = self.manifest["gateways"][index]["url"].as_str().unwrap();
         wait_until("the gateway's exit", || {
-            std::net::TcpStream::connect(url.trim_start_matches("http://")).is_err()
+            TcpStream::connect(self.get_gateway_address(index)).is_err()
         });
     }
 }

@@ -1,5 +1,7 @@
 //! `import` through several gateways.
 
+use std::io::Read;
+
 use serde_json::json;
 
 use crate::harness::Cluster;
@@ -26,6 +28,27 @@ fn last_line_of_an_id_wins_across_batches_and_gateways() {
     cluster.write_file("b.jsonl", generate_lines("failover"));
     cluster.run_with_input("import -", "b.jsonl").assert_success();
     assert_eq!(cluster.search_ids("failover").len(), 1000);
+}
+
+#[test]
+fn interrupted_batch_fails_over_only_if_its_gateway_has_exited() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("a.jsonl", r#"{"id": "memo", "text": "lease"}"#);
+    for has_exited in [false, true] {
+        let (proxy, options) = cluster.bind_proxy();
+        let mut import =
+            cluster.build_command(&format!("import a.jsonl {options}")).spawn().unwrap();
+        let (mut connection, _) = proxy.accept().unwrap();
+        connection.read_exact(&mut [0; 4]).unwrap();
+        if has_exited {
+            drop(proxy);
+        } else {
+            std::thread::spawn(move || proxy.incoming().for_each(drop));
+        }
+        drop(connection);
+        assert_eq!(import.wait().unwrap().success(), has_exited);
+        assert_eq!(cluster.search_ids("lease").len(), usize::from(has_exited));
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Backup, export, status, API keys, and connection failures.
 
 use std::io::Read;
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, TcpStream};
 
 use crate::harness::{Cluster, build_command, capture_output};
 
@@ -40,16 +40,14 @@ fn api_key_is_limited_to_its_scope_until_revoked() {
 fn update_whose_reply_was_lost_applies_once() {
     let cluster = Cluster::start(1);
     cluster.write_file("memo.txt", "lease");
-    let gateway_url = cluster.manifest["gateways"][0]["url"].as_str().unwrap();
-    let key = std::fs::read_to_string(cluster.manifest["api_key_file"].as_str().unwrap()).unwrap();
-    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
-    let urls = format!("http://{},{gateway_url}", proxy.local_addr().unwrap());
-    cluster.run_command(&format!("status --url {urls}")).assert_failure(&["no API key"]);
-    let arguments = format!("delete memo.txt --url {urls} --api-key {key}");
+    let (proxy, options) = cluster.bind_proxy();
+    let arguments = format!("status --url http://{}", proxy.local_addr().unwrap());
+    cluster.run_command(&arguments).assert_failure(&["no API key"]);
+    let arguments = format!("delete memo.txt {options}");
     let mut delete = cluster.build_command(&arguments).spawn().unwrap();
 
     let (client, _) = proxy.accept().unwrap();
-    let gateway = TcpStream::connect(gateway_url.trim_start_matches("http://")).unwrap();
+    let gateway = TcpStream::connect(cluster.get_gateway_address(0)).unwrap();
     let (mut source, mut destination) = (client.try_clone().unwrap(), gateway.try_clone().unwrap());
     std::thread::spawn(move || std::io::copy(&mut source, &mut destination));
     let mut status_line = [0; 12];
