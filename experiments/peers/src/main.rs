@@ -32,7 +32,7 @@ struct Arguments {
     /// The engines to compare; ratios are relative to the first [default: all]
     #[arg(long, value_enum, value_delimiter = ',')]
     engines: Vec<EngineKind>,
-    /// Passes over the queries, alternating between the engines; the median pass is reported
+    /// Passes over the queries, alternating between the engines; each query's median time is used
     #[arg(long, default_value = "3")]
     passes: NonZeroUsize,
     /// An engine runs the longest prefix of the queries that its first pass starts in this time

@@ -34,15 +34,16 @@ pub fn print_comparison(
         .iter_mut()
         .for_each(|passes| passes.sort_by_key(|pass| pass.iter().sum::<Duration>()));
 
-    let reference = &passes_by_engine[0][pass_count / 2];
+    let reference = compute_median_latencies(&passes_by_engine[0]);
     println!(
         "| Engine | Queries | Searches/s | Range of passes | p50, µs | p99, µs | Time ratio | Bytes a pair |"
     );
     println!("|---|--:|--:|--:|--:|--:|--:|--:|");
     for ((kind, engine), passes) in engines.iter().zip(&passes_by_engine) {
-        let [slowest_rate, median_rate, fastest_rate] =
-            [pass_count - 1, pass_count / 2, 0].map(|index| compute_rate(&passes[index]));
-        let mut latencies = passes[pass_count / 2].clone();
+        let [slowest_rate, fastest_rate] =
+            [pass_count - 1, 0].map(|index| compute_rate(&passes[index]));
+        let mut latencies = compute_median_latencies(passes);
+        let median_rate = compute_rate(&latencies);
         let (query_count, shared_count) = (latencies.len(), latencies.len().min(reference.len()));
         let ratio =
             compute_rate(&reference[..shared_count]) / compute_rate(&latencies[..shared_count]);
@@ -89,6 +90,15 @@ fn run_pass(
         }
     }
     Ok(latencies)
+}
+
+/// The median of each query over `passes`, so that one preemption cannot dominate a short prefix.
+fn compute_median_latencies(passes: &[Vec<Duration>]) -> Vec<Duration> {
+    let medians = (0..passes[0].len()).map(|index| {
+        let mut latencies: Vec<_> = passes.iter().map(|pass| pass[index]).collect();
+        *latencies.select_nth_unstable(passes.len() / 2).1
+    });
+    medians.collect()
 }
 
 fn compute_rate(latencies: &[Duration]) -> f64 {
