@@ -32,6 +32,13 @@ slow fsync. The price is about 40 MiB of memory, partly shared with the tail, an
 handoff for each write: the writer thread takes 8% of the CPU in the 5-voter measurement of
 [group-commit.md](group-commit.md).
 
+Three server processes were tried with a file size limit of zero. With only the leader limited, it
+transferred leadership and no update failed. With all three limited, the first version also failed
+searches, with "no leader is known": the leader tried to transfer, and nobody could store a vote.
+It now transfers only if a majority can write, and counts a "disk full" reply as proof that the
+peer is reachable. Searches then succeed, updates name the full disk, and an update sent 1 s after
+the limit was lifted succeeded.
+
 ## Found in the source of `raft-log` 0.4.6
 
 - A record that ends beyond the file is taken for a torn write, and the file is truncated there. A

@@ -153,7 +153,9 @@ impl Log {
             }
             Message::Ping => codec::encode(&()),
             Message::MeasureLatency => {
-                codec::encode(&Box::pin(measure_latency(&self.get_handle()?.0)).await)
+                let LogHandle(replica) = self.get_handle()?;
+                replica.store.check_writable()?;
+                codec::encode(&Box::pin(measure_latency(&replica)).await)
             }
         };
         Ok(reply.into())

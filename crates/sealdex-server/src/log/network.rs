@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -14,7 +14,8 @@ use openraft::raft::{
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use sealdex_protocol::ServerAddress;
-use sealdex_protocol::transport::Connections;
+use sealdex_protocol::message::ServerError;
+use sealdex_protocol::transport::{CallError, Connections};
 use serde::de::DeserializeOwned;
 
 use super::disk::LogStore;
@@ -36,6 +37,8 @@ pub(super) struct Network {
     pub call_timeout: Duration,
     /// When each node last answered a call.
     pub reply_times: Mutex<HashMap<NodeId, Instant>>,
+    /// The nodes whose last answer was that their disk is full.
+    pub full_nodes: Mutex<HashSet<NodeId>>,
     /// When each server number last sent a proposal.
     pub proposal_times: Mutex<HashMap<u16, Instant>>,
 }
@@ -49,8 +52,17 @@ impl Network {
     }
 
     /// Whether `node` has answered within half a call timeout.
-    pub fn is_responsive(&self, node: NodeId) -> bool {
+    pub fn is_reachable(&self, node: NodeId) -> bool {
         self.get_reply_time(node).is_some_and(|time| time.elapsed() < self.call_timeout / 2)
+    }
+
+    /// Whether `node` is reachable and accepts entries.
+    pub fn is_responsive(&self, node: NodeId) -> bool {
+        self.is_reachable(node) && !self.has_full_disk(node)
+    }
+
+    pub fn has_full_disk(&self, node: NodeId) -> bool {
+        self.full_nodes.lock().contains(&node)
     }
 }
 
@@ -79,10 +91,15 @@ impl PeerClient {
         let Self { network, node, address, .. } = self;
         let sender = Stamp { node: network.node, write_count: network.store.get_write_count() };
         let receiver = Stamp { node: *node, write_count: network.evidence.get_count(*node) };
-        let (write_count, response) = Message::Raft { sender, receiver, call }
+        let result = Message::Raft { sender, receiver, call }
             .send_to(&network.connections, address, network.call_timeout)
-            .await
-            .map_err(|error| Unreachable::new(&error))?;
+            .await;
+        if let Err(CallError::Server(ServerError::DiskFull)) = result {
+            network.full_nodes.lock().insert(*node);
+            network.reply_times.lock().insert(*node, Instant::now());
+        }
+        let (write_count, response) = result.map_err(|error| Unreachable::new(&error))?;
+        network.full_nodes.lock().remove(node);
         network.evidence.record_count(*node, write_count);
         network.reply_times.lock().insert(*node, Instant::now());
         Ok(response)

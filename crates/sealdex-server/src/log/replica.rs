@@ -64,6 +64,8 @@ pub(super) struct Replica {
     pub timer: ElectionTimer,
     /// Set on a leader to which no quorum has replied for a call timeout.
     pub is_isolated: AtomicBool,
+    /// Set on a leader that cannot commit because the disks of too many voters are full.
+    pub is_quorum_full: AtomicBool,
     /// Cancelled when the replica must stop: at shutdown, or on proof that it has lost writes.
     pub stop: CancellationToken,
     is_verified: AtomicBool,
@@ -89,6 +91,7 @@ impl Replica {
             evidence: machine.evidence.clone(),
             call_timeout: options.get_call_timeout(),
             reply_times: Default::default(),
+            full_nodes: Default::default(),
             proposal_times: Default::default(),
         });
         let initial_term = store.get_term();
@@ -108,6 +111,7 @@ impl Replica {
             proposals: ProposalQueue::default(),
             timer: ElectionTimer::new(),
             is_isolated: AtomicBool::new(false),
+            is_quorum_full: AtomicBool::new(false),
             stop,
             is_verified: AtomicBool::new(false),
             initial_term,

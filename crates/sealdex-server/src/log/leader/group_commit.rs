@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
@@ -157,6 +158,9 @@ async fn commit_batch(
 fn check_leadership(replica: &Replica) -> Result<u64, ServerError> {
     let term = replica.get_leader_term().ok_or_else(|| replica.create_redirect())?;
     replica.store.check_writable()?;
+    if replica.is_quorum_full.load(Ordering::Relaxed) {
+        return Err(ServerError::DiskFull);
+    }
     Ok(term)
 }
 

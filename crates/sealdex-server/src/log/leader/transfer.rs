@@ -29,8 +29,11 @@ pub(super) async fn run_quorum_checks(replica: Arc<Replica>) {
     let mut quorum_time = Instant::now();
     loop {
         sleep(DUTY_INTERVAL).await;
+        let (configuration, network) = (replica.get_configuration(), &replica.network);
+        let is_quorum_full = !has_quorum(&configuration, |node| !network.has_full_disk(node));
+        replica.is_quorum_full.store(is_quorum_full, Ordering::Relaxed);
         if !replica.raft.is_leader()
-            || has_quorum(&replica.get_configuration(), |node| replica.network.is_responsive(node))
+            || has_quorum(&configuration, |node| network.is_reachable(node))
         {
             quorum_time = Instant::now();
         }
@@ -53,7 +56,14 @@ pub(super) async fn run_health_checks(replica: Arc<Replica>) {
         }
         let Some(successor) = choose_successor(&replica) else { continue };
         if replica.store.check_writable().is_err() {
-            transfer_leadership(&replica, &successor, "the log is not writable").await;
+            // If no server can write, none can be elected, and this leader still serves reads.
+            if has_latency_below(&replica, &successor.address, Duration::MAX).await
+                && has_quorum(&replica.get_configuration(), |node| {
+                    node != replica.node && replica.network.is_responsive(node)
+                })
+            {
+                transfer_leadership(&replica, &successor, "the log is not writable").await;
+            }
         } else if !is_slower_than(&replica, &successor.address).await {
             slow_count = 0;
         } else if slow_count + 1 < SLOW_CHECK_COUNT {
@@ -113,11 +123,13 @@ pub(in crate::log) async fn measure_latency(replica: &Replica) -> Duration {
 
 async fn is_slower_than(replica: &Replica, peer: &ServerAddress) -> bool {
     let latency = measure_latency(replica).await;
-    if latency <= MAX_HEALTHY_LATENCY {
-        return false;
-    }
+    latency > MAX_HEALTHY_LATENCY
+        && has_latency_below(replica, peer, latency / SLOWDOWN_FACTOR).await
+}
+
+/// Also `false` if `peer` cannot write its log.
+async fn has_latency_below(replica: &Replica, peer: &ServerAddress, limit: Duration) -> bool {
     let (connections, timeout) = (&replica.network.connections, replica.network.call_timeout);
-    let peer_latency =
-        Message::MeasureLatency.send_to::<Duration>(connections, peer, timeout).await;
-    peer_latency.is_ok_and(|peer_latency| peer_latency < latency / SLOWDOWN_FACTOR)
+    let latency = Message::MeasureLatency.send_to::<Duration>(connections, peer, timeout).await;
+    latency.is_ok_and(|latency| latency < limit)
 }
