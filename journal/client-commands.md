@@ -26,7 +26,8 @@ connection, bulk updates now fail over only from a gateway that refuses connecti
 ## Many keywords
 
 `add` with 10,000 `--keyword` options took about a second. reqwest's `Form` chains one boxed stream for
-each field, so polling is quadratic. The fields are now encoded once into one buffer.
+each field, so polling is quadratic. The fields are now encoded once into one buffer, which takes 118 ms
+instead of 1,155 ms (medians of five; the new figure is from a debug build).
 
 ## Timings
 

@@ -1,4 +1,4 @@
-"""The web page in headless Chromium. The `cluster` and `client` fixtures are the Python client's."""
+"""The web page in headless Chromium, with the fixtures of the Python client's tests."""
 
 import os
 import shutil
@@ -74,7 +74,7 @@ def test_paging_lists_every_result_once(page, cluster):
     submit_search(page, "LITIGATION")
     expect(page.locator("#result-count")).to_have_text("30 documents")
     expect(page.locator("#search-time")).to_contain_text("ms")
-    ids = []
+    ids: list[str] = []
     for last in [12, 24, 30]:
         if ids:
             page.click("#next-page")
