@@ -3,18 +3,17 @@
 use std::fs;
 use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+use crate::process::{Process, wait_until};
 
 /// The default local cluster of a temporary home directory, which is also the working directory.
 pub struct Cluster {
-    process: Child,
+    process: Process,
     home: TempDir,
     pub manifest: Value,
 }
@@ -40,14 +39,6 @@ pub fn capture_output(command: &mut Command) -> CommandOutput {
     CommandOutput { succeeded: output.status.success(), stdout, stderr }
 }
 
-fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let start_time = Instant::now();
-    while !condition() {
-        assert!(start_time.elapsed() < WAIT_TIMEOUT, "timeout while waiting for {description}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
-}
-
 impl CommandOutput {
     /// Returns standard output.
     #[track_caller]
@@ -70,11 +61,11 @@ impl Cluster {
     pub fn start(gateway_count: usize) -> Self {
         let home = TempDir::new().unwrap();
         let arguments = format!("local --servers 3 --gateways {gateway_count} --port 0");
-        let process = build_command(&home, &arguments).stdout(Stdio::null()).spawn().unwrap();
+        let process = Process::spawn(&mut build_command(&home, &arguments));
         let mut cluster = Self { process, home, manifest: Value::Null };
         let path = cluster.get_path(".local/share/sealdex/local/cluster.json");
-        wait_until("cluster.json", || {
-            assert_eq!(cluster.process.try_wait().unwrap(), None, "`sealdex local` exited");
+        wait_until("cluster.json exists", || {
+            assert!(cluster.process.is_running(), "`sealdex local` exited");
             path.exists()
         });
         cluster.manifest = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
@@ -133,7 +124,7 @@ impl Cluster {
     pub fn kill_gateway(&self, index: usize) {
         let pid = self.manifest["gateways"][index]["pid"].as_i64().unwrap();
         kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
-        wait_until("the gateway's exit", || {
+        wait_until("the gateway exits", || {
             TcpStream::connect(self.get_gateway_address(index)).is_err()
         });
     }
@@ -141,9 +132,8 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        if let Ok(None) = self.process.try_wait() {
-            let _ = kill_process(Pid::from_child(&self.process), Signal::TERM);
-            let _ = self.process.wait();
+        if self.process.is_running() {
+            self.process.stop_with(Signal::TERM);
         }
     }
 }

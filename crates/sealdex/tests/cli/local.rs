@@ -64,7 +64,7 @@ fn run_command(home: &TempDir, arguments: &str) -> String {
 
 fn start_with_document() -> (TempDir, Process, Manifest) {
     let home = TempDir::new().unwrap();
-    let (mut supervisor, manifest) = start_local(&home, "--servers 3 --port 0");
+    let (supervisor, manifest) = start_local(&home, "--servers 3 --port 0");
     fs::write(home.path().join("memo.txt"), "indemnity").unwrap();
     run_command(&home, "add memo.txt");
     (home, supervisor, manifest)
