@@ -1,17 +1,22 @@
 //! Reads documents and their contents.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use parking_lot::Mutex;
 use sealdex_protocol::command::Task;
 use sealdex_scheme::keys::DocumentHash;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{Cluster, Layouts, Session, retry_operation, run_concurrently};
 use crate::document::validate_id;
 use crate::record::{ContentLocation, Record};
 use crate::{BodyKind, Client, Error, Result};
 
-const CONTENT_CHUNK_BYTES: u64 = 8 << 20;
+const CONTENT_CHUNK_BYTES: u64 = 4 << 20;
+const READ_AHEAD_CHUNKS: usize = 6;
 
 /// One version of a stored document, without its content.
 #[derive(Clone)]
@@ -29,7 +34,7 @@ pub struct StoredDocument {
     pub(crate) record: Record,
     layouts: Layouts,
     /// Keeps the content readable if the document came from a scan.
-    _scan: Option<std::sync::Arc<Session>>,
+    _scan: Option<Arc<Session>>,
 }
 
 impl StoredDocument {
@@ -74,16 +79,19 @@ impl Client {
     /// Streams the content of this version of `document`. The stream fails if the version is
     /// replaced or deleted, and then purged, before the end.
     pub fn read_content(&self, document: &StoredDocument) -> BoxStream<'static, Result<Bytes>> {
-        let start = (self.clone(), document.clone(), 0);
-        let chunks = stream::try_unfold(start, |(client, mut document, offset)| async move {
-            if offset >= document.content_length {
-                return Ok(None);
-            }
-            let chunk = client.read_chunk(&mut document, offset).await?;
-            let next_offset = offset + chunk.len() as u64;
-            Ok(Some((chunk, (client, document, next_offset))))
+        let offsets = (0..document.content_length).step_by(match document.record.get_content() {
+            ContentLocation::Inline(_) => usize::MAX,
+            ContentLocation::Stored { .. } => CONTENT_CHUNK_BYTES as usize,
         });
-        chunks.boxed()
+        let (client, document) = (self.clone(), Arc::new(Mutex::new(Arc::new(document.clone()))));
+        let chunks = stream::iter(offsets).map(move |offset| {
+            let (client, document) = (client.clone(), document.clone());
+            let task = AbortOnDropHandle::new(tokio::spawn(async move {
+                client.read_chunk(&document, offset).await
+            }));
+            async { task.await? }
+        });
+        chunks.buffered(READ_AHEAD_CHUNKS).boxed()
     }
 
     /// Streams every document of one snapshot. The servers keep its contents until the stream and
@@ -92,7 +100,7 @@ impl Client {
         let client = self.clone();
         let open_scan = async move {
             let cluster = client.0.cluster.clone();
-            let session = std::sync::Arc::new(cluster.open_session(Task::Scan).await?);
+            let session = Arc::new(cluster.open_session(Task::Scan).await?);
             let snapshot = retry_operation(|| async {
                 cluster.run_barrier().await?;
                 client.0.snapshots.lock_snapshot().await
@@ -142,10 +150,11 @@ impl Client {
         Ok((index, records))
     }
 
-    /// Reads from `offset`, and updates `document` if a merge has moved its content.
-    async fn read_chunk(&self, document: &mut StoredDocument, offset: u64) -> Result<Bytes> {
+    /// Reads from `offset`, and updates `shared` if a merge has moved its content.
+    async fn read_chunk(&self, shared: &Mutex<Arc<StoredDocument>>, offset: u64) -> Result<Bytes> {
         let mut remaining_attempts = 3;
         loop {
+            let document = shared.lock().clone();
             let (content_id, extents) = match document.record.get_content() {
                 ContentLocation::Inline(bytes) => return Ok(bytes),
                 ContentLocation::Stored { content_id, extents } => (content_id, extents),
@@ -161,7 +170,7 @@ impl Client {
                     current.record.get_content()
                 && current_id == content_id
             {
-                *document = current;
+                *shared.lock() = Arc::new(current);
             }
         }
     }

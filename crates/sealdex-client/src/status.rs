@@ -8,7 +8,7 @@ use sealdex_protocol::membership::{Member, MemberState};
 use sealdex_protocol::message::{Request, Response, ServerStatus};
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::transport::Lane;
-use sealdex_protocol::{ServerAddress, placement, process};
+use sealdex_protocol::{ServerAddress, ServerId, placement, process};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -107,6 +107,7 @@ impl Client {
         let servers = join_all(servers).await;
         let pending_merges = self.0.indexer.plan_merges(&catalog, 0).len();
         let state = cluster.read_state(ClusterState::clone);
+        let voter_sets = cluster.get_voter_sets();
         let leader = cluster.get_leader_number().filter(|_| has_leader);
         Ok(tokio::task::spawn_blocking(move || {
             let (segments, objects) = placement::count_pending_repairs(&state);
@@ -120,7 +121,7 @@ impl Client {
                 index_bytes: catalog.runs.iter().map(|run| run.run.segment.length).sum(),
                 object_count: state.objects.count_objects(),
                 object_bytes: state.objects.iter_range(..).map(|(_, layout)| layout.length).sum(),
-                tolerated_server_losses: count_tolerated_losses(&state, &servers),
+                tolerated_server_losses: count_tolerated_losses(&state, &voter_sets, &servers),
                 membership_change_pending: state.membership.is_changing(),
                 pending_merges,
                 active_tasks: state.sessions.values().map(|open| name_task(&open.task)).collect(),
@@ -172,21 +173,25 @@ impl Client {
     }
 }
 
-fn count_tolerated_losses(state: &ClusterState, servers: &[ServerSummary]) -> usize {
+fn count_tolerated_losses(
+    state: &ClusterState,
+    voter_sets: &[Vec<ServerId>],
+    servers: &[ServerSummary],
+) -> usize {
     let reachable = servers.iter().filter(|server| server.reachable).map(|server| server.number);
     let reachable = foldhash::HashSet::from_iter(reachable);
     let is_reachable = |member: &Member| reachable.contains(&member.id.number);
-    let voters = state.membership.members.iter().filter(|member| member.state.is_current());
-    let majority = voters.clone().count() / 2 + 1;
-    let spare_voters =
-        voters.filter(|member| is_reachable(member)).count().saturating_sub(majority);
+    let spare_voters = voter_sets.iter().map(|voters| {
+        let members = voters.iter().filter_map(|&id| state.membership.get_member(id));
+        members.filter(|member| is_reachable(member)).count().saturating_sub(voters.len() / 2 + 1)
+    });
     let spare_holders = state.objects.iter_range(..).map(|(_, layout)| {
         state
             .membership
             .count_holders(layout, is_reachable)
             .saturating_sub(layout.data_fragments.into())
     });
-    spare_holders.fold(spare_voters, usize::min)
+    spare_voters.chain(spare_holders).min().unwrap_or(0)
 }
 
 fn name_task(task: &Task) -> &'static str {

@@ -67,6 +67,11 @@ impl<B: AsRef<[u8]>> Segment<B> {
         &self.header
     }
 
+    /// Returns the bytes that the segment was opened from.
+    pub fn get_ref(&self) -> &B {
+        &self.bytes
+    }
+
     /// Returns the whole file, unchecked.
     pub fn as_bytes(&self) -> &[u8] {
         self.bytes.as_ref()

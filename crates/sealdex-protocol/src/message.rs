@@ -93,7 +93,7 @@ pub struct Witness {
 pub struct SyncReply {
     /// The server, and the term in which it leads.
     pub leader: Witness,
-    /// The voters of the latest configuration in its log: two sets during a change. If a majority
+    /// The voters of the last applied configuration: two sets during a change. If a majority
     /// of each set witnesses no later term, `index` includes every acknowledged command.
     pub voter_sets: Arc<Vec<Vec<ServerId>>>,
     /// [`ClusterState::index`].

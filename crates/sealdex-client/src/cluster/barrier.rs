@@ -97,9 +97,15 @@ impl Cluster {
                         .divergence
                         .set(Error::LogDiverged { seen_index, server_index: reply.index });
                 }
+                *self.voter_sets.lock() = reply.voter_sets.clone();
                 return self.check_divergence();
             }
         }
+    }
+
+    /// Returns the voters that confirmed the last barrier: two sets during a change.
+    pub fn get_voter_sets(&self) -> std::sync::Arc<Vec<Vec<ServerId>>> {
+        self.voter_sets.lock().clone()
     }
 
     /// Returns the number of the server that last answered as the leader.

@@ -16,13 +16,14 @@ pub(crate) use envelopes::Payload;
 pub(crate) use extents::{Extent, Extents};
 pub(crate) use fanout::{Fanout, SegmentReply};
 pub(crate) use objects::{Layouts, OBJECT_BYTES, ObjectWriter};
-use parking_lot::RwLock;
-use sealdex_protocol::ServerAddress;
+use parking_lot::{Mutex, RwLock};
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::transport::Connections;
+use sealdex_protocol::{ServerAddress, ServerId};
 use sealdex_scheme::keys::Keys;
 pub(crate) use sessions::Session;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -41,6 +42,10 @@ pub(crate) struct Cluster {
     state: RwLock<ClusterState>,
     /// Set when `state` no longer matches the servers' log.
     divergence: OnceLock<Error>,
+    /// The voters that confirmed the last barrier.
+    voter_sets: Mutex<Arc<Vec<Vec<ServerId>>>>,
+    /// Bytes of large objects that may be in transfer.
+    transfer_bytes: Semaphore,
     leader: leader::LeaderLocator,
     health: health::ServerHealth,
     shutdown: CancellationToken,
@@ -59,6 +64,8 @@ impl Cluster {
             seeds: config.seeds.clone(),
             state: RwLock::default(),
             divergence: OnceLock::new(),
+            voter_sets: Mutex::default(),
+            transfer_bytes: Semaphore::new(objects::MAX_TRANSFER_BYTES),
             leader: leader::LeaderLocator::default(),
             health: health::ServerHealth::default(),
             shutdown: CancellationToken::new(),

@@ -8,6 +8,7 @@ use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::{Rejection, Upload};
 use sealdex_protocol::{ObjectId, SessionId, storage};
 use sealdex_scheme::envelope::ObjectCipher;
+use tokio::sync::SemaphorePermit;
 use tokio::task::JoinSet;
 
 use super::{Cluster, Extent, Extents, run_blocking, run_concurrently};
@@ -16,6 +17,10 @@ use crate::Result;
 /// Plaintext bytes in a full object.
 pub(crate) const OBJECT_BYTES: usize = 32 << 20;
 const MAX_CONCURRENT_TRANSFERS: usize = 3;
+/// All servers answer a read at once. More bytes in flight than this overflow the network's queues.
+pub(super) const MAX_TRANSFER_BYTES: usize = 2 * OBJECT_BYTES;
+/// Smaller transfers, such as those of updates, never wait for larger ones.
+const MAX_UNCOUNTED_BYTES: usize = 5 << 20;
 
 /// Layouts remembered from an earlier state. Servers keep a removed object for a grace period.
 pub(crate) type Layouts = HashMap<ObjectId, Arc<ObjectLayout>>;
@@ -97,6 +102,7 @@ async fn upload_object(
 ) -> Result<Upload> {
     let cipher = ObjectCipher::new(&cluster.keys, object.0);
     let bytes = run_blocking(plaintext.len(), move || cipher.encrypt_object(&plaintext)).await?;
+    let _permit = cluster.reserve_transfer(bytes.len()).await?;
     let membership = cluster.get_membership();
     let write =
         storage::write_object(&cluster.connections, &membership, session, object, bytes.into());
@@ -104,6 +110,13 @@ async fn upload_object(
 }
 
 impl Cluster {
+    async fn reserve_transfer(&self, byte_count: usize) -> Result<Option<SemaphorePermit<'_>>> {
+        if byte_count <= MAX_UNCOUNTED_BYTES {
+            return Ok(None);
+        }
+        Ok(Some(self.transfer_bytes.acquire_many(byte_count.min(OBJECT_BYTES) as u32).await?))
+    }
+
     /// Returns the current layouts of those `objects` that are in the catalog.
     pub fn get_layouts(&self, objects: impl Iterator<Item = ObjectId>) -> Layouts {
         self.read_state(|state| {
@@ -135,14 +148,29 @@ impl Cluster {
 
     async fn read_extent(&self, extent: &Extent, earlier: &Layouts) -> Result<Vec<u8>> {
         let Extent { object, range } = extent.clone();
-        let layout = self.read_state(|state| {
-            state.objects.get_layout(object).or_else(|| earlier.get(&object)).cloned()
-        });
-        let layout = layout.ok_or(Rejection::ObjectMissing(object))?;
+        let _permit = self.reserve_transfer(extent.get_length() as usize).await?;
+        let get_layout = || self.read_state(|state| state.objects.get_layout(object).cloned());
+        let layout = get_layout().or_else(|| earlier.get(&object).cloned());
+        let mut layout = layout.ok_or(Rejection::ObjectMissing(object))?;
         let stored = ObjectCipher::get_ciphertext_range(&range, layout.length);
-        let membership = self.get_membership();
-        let bytes =
-            storage::read_object(&self.connections, &membership, object, &layout, stored).await?;
+        let bytes = loop {
+            let membership = self.get_membership();
+            match storage::read_object(
+                &self.connections,
+                &membership,
+                object,
+                &layout,
+                stored.clone(),
+            )
+            .await
+            {
+                Ok(bytes) => break bytes,
+                // Repair may have re-encoded the object in the meantime.
+                Err(error) => {
+                    layout = get_layout().filter(|current| *current != layout).ok_or(error)?
+                }
+            }
+        };
         let cipher = ObjectCipher::new(&self.keys, object.0);
         Ok(run_blocking(bytes.len(), move || cipher.decrypt_range(&range, &bytes)).await??)
     }

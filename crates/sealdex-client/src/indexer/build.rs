@@ -139,6 +139,7 @@ impl Indexer {
         let (id, keys) = (SegmentId::generate(), self.cluster.keys.clone());
         let build = move || build_segment(&keys, id.0, &records, &BuildOptions::default());
         let bytes = self.workers.run_build(weight, build).await?;
+        let _upload = self.workers.reserve_upload(weight).await?;
         let (length, membership) = (bytes.len() as u64, self.cluster.get_membership());
         let connections = &self.cluster.connections;
         let write =

@@ -17,8 +17,8 @@ use crate::cluster::POLL_INTERVAL;
 const SEAL_BYTES: u64 = 4 << 20;
 /// The tail is sealed when its oldest update has this age.
 const SEAL_AGE: Duration = Duration::from_secs(10);
-/// During an import, a large merge waits until it has this many inputs.
-const MIN_INPUTS_DURING_IMPORT: usize = 48;
+/// During an import or an outage, a large merge waits until it has this many inputs.
+const MIN_INPUTS_WHILE_BUSY: usize = 48;
 const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 
 impl Indexer {
@@ -65,11 +65,15 @@ impl Indexer {
         let is_rebuilding = !lost.is_empty();
         let mut plans = self.plan_merges(&catalog, 0);
         self.cluster.read_state(|state| {
-            let is_busy = is_rebuilding || state.has_task(&Task::Import);
+            // With many servers down, a new object costs up to one copy on each survivor.
+            let members = &state.membership.members;
+            let is_degraded = members.len() > 9
+                && members.iter().filter(|member| member.is_down).count() * 4 > members.len();
+            let is_busy = is_rebuilding || is_degraded || state.has_task(&Task::Import);
             lost.retain(|run| !state.is_run_claimed(run.run.id));
             plans.retain(|plan| {
                 let can_wait = plan.weight > MAX_SMALL_WEIGHT
-                    && plan.inputs.len() < MIN_INPUTS_DURING_IMPORT
+                    && plan.inputs.len() < MIN_INPUTS_WHILE_BUSY
                     && !plan.is_purge;
                 let is_claimed = plan.inputs.iter().any(|&run| state.is_run_claimed(run));
                 !(is_claimed || (is_busy && can_wait))

@@ -10,10 +10,13 @@ pub(super) const MAX_SMALL_WEIGHT: u64 = 2_000_000;
 /// The total weight of the large segments that are in memory at once.
 const MAX_WEIGHT_IN_MEMORY: u32 = 128_000_000;
 
+const MAX_LARGE_UPLOADS: usize = 2;
+
 pub(super) struct BuildWorkers {
     small_pool: ThreadPool,
     large_pool: ThreadPool,
     memory: Semaphore,
+    uploads: Semaphore,
 }
 
 impl BuildWorkers {
@@ -33,6 +36,7 @@ impl BuildWorkers {
         Ok(Self {
             small_pool: create_pool((core_count / 2).clamp(1, 4))?,
             large_pool: create_pool((core_count * 3 / 4).clamp(1, 12))?,
+            uploads: Semaphore::new(MAX_LARGE_UPLOADS),
             memory: Semaphore::new(MAX_WEIGHT_IN_MEMORY as usize),
         })
     }
@@ -43,6 +47,11 @@ impl BuildWorkers {
             return Ok(None);
         }
         Ok(Some(self.memory.acquire_many(weight.min(MAX_WEIGHT_IN_MEMORY.into()) as u32).await?))
+    }
+
+    /// Waits until a segment of `weight` may be uploaded.
+    pub async fn reserve_upload(&self, weight: u64) -> Result<SemaphorePermit<'_>> {
+        Ok(self.uploads.acquire_many((weight > MAX_SMALL_WEIGHT).into()).await?)
     }
 
     pub async fn run_build<T: Send + 'static>(

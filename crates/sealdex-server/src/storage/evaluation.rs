@@ -67,7 +67,7 @@ impl Storage {
         let entry = self.directory.get_entry(key).filter(|entry| !entry.is_partial);
         let state = entry.and_then(|entry| entry.segment).ok_or(ServerError::NotFound)?;
         let pools = &self.evaluation;
-        let is_paging = pools.is_paging.load(Ordering::Relaxed);
+        let is_paging = !state.is_locked() && pools.is_paging.load(Ordering::Relaxed);
         let pool = match state.mapping.get().filter(|_| !is_paging) {
             // This takes less time than waking another thread.
             Some(segment) if lane == Lane::Interactive => return compute_reply(segment, &body),

@@ -8,6 +8,7 @@ mod fragment_file;
 mod garbage;
 mod object_repair;
 mod repair_session;
+mod residency;
 mod scrub;
 mod segment_file;
 mod segment_repair;
@@ -87,6 +88,7 @@ impl Storage {
         let maintained = storage.clone();
         storage.tasks.spawn(shutdown.run_until_cancelled_owned(async move {
             tokio::join!(
+                maintained.keep_segments_resident(),
                 maintained.monitor_page_faults(),
                 maintained.run_garbage_collector(),
                 maintained.run_scrubber(),

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -16,17 +17,31 @@ use sealdex_protocol::storage::message::{FileKey, NewFile};
 
 use super::convert_io_error;
 use super::directory::Directory;
+use super::residency::try_lock_mapping;
 
 /// The in-memory state of a segment file.
 #[derive(Default)]
 pub struct SegmentState {
     /// Set when the complete file is first mapped.
     pub mapping: OnceLock<Segment<Mmap>>,
+    is_locked: AtomicBool,
     /// The chunks of a partial file that have been written.
     written_chunks: Mutex<BTreeSet<u64>>,
 }
 
 impl SegmentState {
+    /// Whether the whole file is in memory and stays there.
+    pub fn is_locked(&self) -> bool {
+        self.is_locked.load(Ordering::Relaxed)
+    }
+
+    /// Maps the complete file of `key`, and locks it in memory if it fits.
+    pub fn lock_mapping(&self, directory: &Directory, key: FileKey) -> Result<(), ServerError> {
+        let is_locked = try_lock_mapping(self.load_mapping(directory, key)?.get_ref());
+        self.is_locked.fetch_or(is_locked, Ordering::Relaxed);
+        Ok(())
+    }
+
     /// Returns the mapping of the complete file of `key`, and creates it if necessary.
     pub fn load_mapping(
         &self,
@@ -84,7 +99,7 @@ pub fn finish(directory: &Directory, file: &NewFile) -> Result<(), ServerError> 
     verify(directory, file.key)?;
     directory.rename_file(file.key, file.session, file.session)?;
     directory.sync_file(&directory.open_file(file.key, false)?)?;
-    state.load_mapping(directory, file.key).map(drop)
+    state.lock_mapping(directory, file.key)
 }
 
 /// Reads `range` without checking it. The recipient verifies its complete copy.
