@@ -42,7 +42,8 @@ were checked and none was wrong.
 ## Gaps found
 
 - `sealdex add` with 10,000 `--keyword` options took 56 times as long as the JSON put. The first guess
-  was argument parsing, but that takes under 0.1 s. The multipart form is the remaining suspect.
+  was argument parsing, but that takes under 0.1 s. The cause was reqwest's multipart form, which is
+  quadratic in its parts. Fixing that took the command from 1,155 to 118 ms.
 - The first page of the commonest keyword took 6.6 times as long as a `firm` search.
 - The CLI adds about 9 ms to everything. 100 runs of `sealdex --version` took 1.00 s, and 0.59 s with the
   allocator's huge pages off; `/bin/true` took 0.23 s.
