@@ -94,13 +94,12 @@ impl Campaign<'_> {
             while self.generator.random_bool(0.3) {
                 self.run_round(&servers).await?;
             }
+            if self.draw_cluster_fault(0.15) {
+                self.disrupt_all_nodes().await?;
+            }
             self.workload.wait_for_progress(1).await?;
             self.cluster.wait_until_healthy().await?;
             self.print_event("healthy");
-            if self.draw_cluster_fault(0.2) {
-                self.disrupt_all_nodes().await?;
-                self.cluster.wait_until_healthy().await?;
-            }
         }
         Ok(())
     }
@@ -135,6 +134,9 @@ impl Campaign<'_> {
         if self.draw_cluster_fault(0.1) {
             self.count_fault("ResetConnections", "");
             self.cluster.network.reset_connections();
+        }
+        if self.draw_cluster_fault(0.1) {
+            self.disrupt_all_nodes().await?;
         }
         faults.shuffle(&mut self.generator);
         for fault in faults {

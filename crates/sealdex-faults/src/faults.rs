@@ -1,5 +1,7 @@
 //! The faults that can be injected into one process, and how each ends.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -21,6 +23,8 @@ pub enum FaultKind {
     BlockOutbound,
     /// A random half of the process's links is blocked, each direction separately
     PartialPartition,
+    /// What the process sends is delayed by 4 to 512 ms
+    SlowNetwork,
     /// A restart with an empty data directory
     EmptyDisk,
     /// A restart with the data directory as it was when the fault began
@@ -77,6 +81,10 @@ impl Fault {
         match kind {
             FaultKind::Kill | FaultKind::EmptyDisk => node.kill_process()?,
             FaultKind::Pause => node.pause_process()?,
+            FaultKind::SlowNetwork => {
+                let delay = Duration::from_millis(4 << generator.random_range(0..8));
+                cluster.network.set_delay(target, delay);
+            }
             FaultKind::OldDisk => {
                 node.pause_process()?;
                 node.disk.save_copy()?;
@@ -103,10 +111,14 @@ impl Fault {
     /// Ends the fault. The process runs afterwards, and any damage is the cluster's to repair.
     pub fn heal(self, cluster: &mut Cluster) -> Result<()> {
         cluster.network.unblock_links(&self.blocked_links);
+        cluster.network.set_delay(self.target, Duration::ZERO);
         let node = cluster.get_node(self.target);
         match self.kind {
             FaultKind::Pause => node.resume_process()?,
-            FaultKind::EmptyDisk => node.disk.erase_files()?,
+            FaultKind::EmptyDisk => {
+                node.kill_process()?;
+                node.disk.erase_files()?;
+            }
             FaultKind::OldDisk => {
                 node.kill_process()?;
                 node.disk.restore_copy()?;

@@ -36,6 +36,9 @@ struct RunArguments {
     /// Gateways
     #[arg(long = "gateways", default_value_t = 3)]
     gateway_count: u16,
+    /// Mark a server as down after this many milliseconds. A low value makes more faults start repairs
+    #[arg(long = "liveness-timeout")]
+    liveness_timeout_millis: Option<u64>,
     #[command(flatten)]
     campaign: CampaignOptions,
 }
@@ -62,9 +65,14 @@ struct ClientsArguments {
 }
 
 async fn run_local_campaign(arguments: RunArguments) -> Result<Report> {
-    let RunArguments { binary, server_count, gateway_count, campaign } = arguments;
+    let RunArguments { binary, server_count, gateway_count, liveness_timeout_millis, campaign } =
+        arguments;
     let binary = binary.unwrap_or(std::env::current_exe()?.with_file_name("sealdex"));
-    let options = ClusterOptions { gateway_count, ..ClusterOptions::new(binary, server_count) };
+    let options = ClusterOptions {
+        gateway_count,
+        liveness_timeout_millis,
+        ..ClusterOptions::new(binary, server_count)
+    };
     let mut terminations = signal(SignalKind::terminate())?;
     // Dropping the campaign kills its processes and unmounts their disks.
     tokio::select! {

@@ -8,7 +8,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::run_command;
 
@@ -69,19 +69,16 @@ impl Disk {
         Ok(fs::remove_dir_all(copy)?)
     }
 
-    /// Flips a byte at up to `count` random offsets, with equal chances for each subdirectory.
+    /// Flips up to `count` random bytes. They are all in one subdirectory, because a server that
+    /// finds a damaged identity file reads no further.
     pub fn flip_bytes(&self, count: usize, generator: &mut impl Rng) -> Result<()> {
         let mut files = list_files(&self.directory);
         files.retain(|(_, length)| *length > 0);
-        let subdirectories = Vec::from_iter(
-            files.chunk_by(|(first, _), (second, _)| first.parent() == second.parent()),
-        );
+        let subdirectories =
+            files.chunk_by(|(first, _), (second, _)| first.parent() == second.parent());
+        let files = subdirectories.choose(generator).unwrap_or_default();
         for _ in 0..count {
-            let Some((path, length)) =
-                subdirectories.choose(generator).and_then(|files| files.choose(generator))
-            else {
-                break;
-            };
+            let Some((path, length)) = files.choose(generator) else { break };
             match flip_byte(path, generator.random_range(0..*length)) {
                 // The running process has removed or truncated the file.
                 Err(error)

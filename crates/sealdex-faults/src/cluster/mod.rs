@@ -38,6 +38,8 @@ pub struct ClusterOptions {
     pub server_count: u16,
     /// The number of gateways.
     pub gateway_count: u16,
+    /// How long a server is silent before its files are repaired elsewhere, if not the default.
+    pub liveness_timeout_millis: Option<u64>,
     /// Whether the relays keep everything that servers receive.
     pub is_recording: bool,
     /// Whether to try tmpfs and libfaketime, which full disks and clock jumps need.
@@ -51,6 +53,7 @@ impl ClusterOptions {
             binary: binary.into(),
             server_count,
             gateway_count: 2,
+            liveness_timeout_millis: None,
             is_recording: false,
             has_host_faults: false,
         }
@@ -211,7 +214,7 @@ impl Cluster {
     }
 
     fn start_node(&mut self, id: NodeId, port: ReservedPort) -> Result<&Node> {
-        let mut node = Node::new(&self.options.binary, self.directory.path(), id, port)?;
+        let mut node = Node::new(&self.options, self.directory.path(), id, port)?;
         if self.options.has_host_faults {
             self.faketime_error = node.preload_faketime().err();
             // The other processes keep the timing of real fsyncs.

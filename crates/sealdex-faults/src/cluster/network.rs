@@ -30,6 +30,7 @@ pub struct Network {
     callers: Mutex<Vec<(CertificateDer<'static>, NodeId, TlsConnector)>>,
     /// A link occurs once for each fault that blocks it.
     blocked_links: watch::Sender<Vec<Link>>,
+    delays: Mutex<BTreeMap<NodeId, Duration>>,
     reset: Notify,
     pub(super) scanner: SecretScanner,
     pub(super) leaks: Mutex<BTreeSet<String>>,
@@ -39,10 +40,11 @@ pub struct Network {
 
 impl Network {
     pub(super) fn new(scanner: SecretScanner, is_recording: bool) -> Arc<Self> {
-        let (callers, blocked_links, reset, leaks) = Default::default();
+        let (callers, blocked_links, delays, reset, leaks) = Default::default();
         Arc::new(Self {
             callers,
             blocked_links,
+            delays,
             reset,
             scanner,
             leaks,
@@ -64,6 +66,11 @@ impl Network {
                 );
             }
         });
+    }
+
+    /// Delays everything that `sender` sends by `delay`, for each TLS record.
+    pub fn set_delay(&self, sender: NodeId, delay: Duration) {
+        self.delays.lock().insert(sender, delay);
     }
 
     /// Ends every connection, and drops the bytes that are held back.
@@ -154,6 +161,10 @@ impl Network {
         let mut buffer = vec![0; BUFFER_BYTES];
         loop {
             let result = reader.read(&mut buffer).await;
+            let delay = self.delays.lock().get(&link.0).copied().unwrap_or_default();
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
             blocked_links.wait_for(|blocked| !blocked.contains(&link)).await?;
             let bytes = &buffer[..result?];
             if bytes.is_empty() {

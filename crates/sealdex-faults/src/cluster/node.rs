@@ -12,7 +12,7 @@ use sealdex_protocol::tls::TlsIdentity;
 use serde_json::Value;
 use tokio::net::TcpSocket;
 
-use super::Disk;
+use super::{ClusterOptions, Disk};
 
 /// Where Debian, Fedora and a build from source install libfaketime.
 const FAKETIME_DIRECTORIES: [&str; 4] =
@@ -80,13 +80,13 @@ pub struct Node {
 
 impl Node {
     pub(super) fn new(
-        binary: &Path,
+        options: &ClusterOptions,
         deployment_directory: &Path,
         id: NodeId,
         port: ReservedPort,
     ) -> Result<Self> {
         let bundle_directory = deployment_directory.join(id.to_string());
-        let mut command = Command::new(binary);
+        let mut command = Command::new(&options.binary);
         command
             .arg(id.get_subcommand())
             .arg(&bundle_directory)
@@ -99,6 +99,9 @@ impl Node {
         let mut settings: Value = serde_json::from_slice(&fs::read(&settings_file)?)?;
         if id.is_server() {
             settings["log"]["snapshot_interval_bytes"] = SNAPSHOT_INTERVAL_BYTES.into();
+            if let Some(timeout) = options.liveness_timeout_millis {
+                settings["log"]["liveness_timeout_milliseconds"] = timeout.into();
+            }
             fs::write(settings_file, settings.to_string())?;
         }
         let identity = serde_json::from_value(settings["tls"].take())?;
