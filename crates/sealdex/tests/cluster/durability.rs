@@ -1,8 +1,11 @@
 //! Nothing acknowledged is lost, and no answer is wrong, when machines fail or change.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
 use sealdex_faults::campaign::{CampaignOptions, run_campaign};
 use sealdex_faults::cluster::{Cluster, NodeId};
+use sealdex_faults::retry::retry_until_success;
 use serde_json::json;
 
 use crate::support::*;
@@ -103,6 +106,28 @@ async fn cluster_grows_from_three_to_nine_and_shrinks_to_five() -> Result<()> {
         kill_servers(cluster, &[5, 6])
     })
     .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn server_can_be_lost_as_soon_as_the_status_says_so() -> Result<()> {
+    let mut cluster = Cluster::start(build_options(3)).await?;
+    let (gateway, leader) = (cluster.gateways[0].clone(), cluster.find_leader().await?);
+    // The delay prolongs the time in which the rejoining server answers but does not vote.
+    let follower = NodeId::Server(leader % 3 + 1);
+    cluster.network.set_delay(follower, Duration::from_millis(300));
+    let node = cluster.get_node(follower);
+    node.kill_process()?;
+    node.disk.erase_files()?;
+    node.start_process()?;
+    retry_until_success("a tolerated loss", || async {
+        ensure!(gateway.get_status().await?["tolerated_server_losses"] == 1);
+        Ok(())
+    })
+    .await?;
+
+    kill_servers(&mut cluster, &[leader])?;
+    cluster.network.set_delay(follower, Duration::ZERO);
+    retry_until_success("a search", || search_ids(&gateway, &["keyword"])).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
