@@ -24,6 +24,9 @@ use crate::retry::retry_until_success;
 
 /// Updates of one group that are in flight or of unknown outcome. The checker tries their orders.
 const MAX_UNRESOLVED_UPDATES: usize = 4;
+/// Every fourth client only reads, and abandons a read after this long. It keeps probing an
+/// isolated gateway for stale replies while the other clients are blocked.
+const READER_TIMEOUT: Duration = Duration::from_millis(50);
 /// Keeps a client of a dead gateway from filling the history with errors.
 const ERROR_BACKOFF: Duration = Duration::from_millis(100);
 
@@ -95,13 +98,19 @@ impl Context {
     }
 
     /// Each client has one gateway, so that a stalled gateway does not take the load off the others.
-    async fn run_client(&self, gateway: usize, mut generator: SmallRng, stop: CancellationToken) {
+    async fn run_client(&self, index: usize, mut generator: SmallRng, stop: CancellationToken) {
+        let gateway = index % self.gateways.len();
+        let is_reader = index / self.gateways.len() % 4 == 3;
         let period = Duration::from_secs(self.options.client_count as u64) / self.options.max_rate;
         let mut ticker = tokio::time::interval(period);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut replay_candidate = None;
         while stop.run_until_cancelled(ticker.tick()).await.is_some() {
             let result = match generator.random_range(0..10_000) {
+                _ if is_reader => {
+                    let read = self.send_random_read(gateway, &mut generator);
+                    tokio::time::timeout(READER_TIMEOUT, read).await.unwrap_or(Ok(()))
+                }
                 0 => self.compact_index(gateway).await,
                 1..8 => self.import_random_documents(gateway, &mut generator).await,
                 8..3500 => {
@@ -159,9 +168,7 @@ impl Workload {
         for index in 0..options.client_count {
             let (context, generator, stop) =
                 (context.clone(), SmallRng::from_rng(&mut generator), stop.clone());
-            clients.spawn(async move {
-                context.run_client(index % context.gateways.len(), generator, stop).await
-            });
+            clients.spawn(async move { context.run_client(index, generator, stop).await });
         }
         Ok(Self { context, clients: clients.into(), stop })
     }

@@ -3,6 +3,8 @@
 //! Each round injects overlapping faults into a minority of the servers and into any gateways,
 //! heals them, and waits for progress. The minority changes only once the cluster is repaired.
 
+mod scenarios;
+
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -48,6 +50,7 @@ pub async fn run_campaign(
         workload: &workload,
         options,
         founder_count,
+        scenario_count: 0,
         generator: SmallRng::seed_from_u64(!options.workload.seed),
         fault_counts: BTreeMap::new(),
     };
@@ -69,6 +72,7 @@ struct Campaign<'a> {
     workload: &'a Workload,
     options: &'a CampaignOptions,
     founder_count: usize,
+    scenario_count: usize,
     generator: SmallRng,
     fault_counts: BTreeMap<String, usize>,
 }
@@ -76,12 +80,9 @@ struct Campaign<'a> {
 impl Campaign<'_> {
     async fn run_rounds(&mut self) -> Result<()> {
         while self.fault_counts.values().sum::<usize>() < self.options.fault_count {
-            let mut servers =
-                Vec::from_iter(self.cluster.members.iter().map(|member| member.number));
-            servers.shuffle(&mut self.generator);
+            let mut servers = self.list_servers_from_leader().await?;
             if self.generator.random() {
-                let leader = self.cluster.find_leader().await?;
-                servers.sort_by_key(|number| *number != leader);
+                servers.shuffle(&mut self.generator);
             }
             if self.draw_cluster_fault(0.15) {
                 let removal_candidate =
@@ -100,6 +101,10 @@ impl Campaign<'_> {
             self.workload.wait_for_progress(1).await?;
             self.cluster.wait_until_healthy().await?;
             self.print_event("healthy");
+            if self.draw_cluster_fault(0.3) {
+                self.run_directed_scenario().await?;
+                self.cluster.wait_until_healthy().await?;
+            }
         }
         Ok(())
     }
@@ -180,30 +185,13 @@ impl Campaign<'_> {
         Ok(())
     }
 
-    /// Kills every process, or splits them all into two sides. Neither damages a disk.
-    async fn disrupt_all_nodes(&mut self) -> Result<()> {
-        let (nodes, mut generator) = (self.cluster.list_nodes(), self.fork_generator());
-        nodes.iter().try_for_each(|node| self.check_no_exit(*node))?;
-        if generator.random() {
-            self.count_fault("KillAll", "");
-            nodes.iter().try_for_each(|node| self.cluster.get_node(*node).kill_process())?;
-            for node in nodes {
-                self.cluster.get_node(node).start_process()?;
-                self.sleep_up_to(300).await;
-            }
-        } else {
-            let (left, right): (Vec<_>, Vec<_>) =
-                nodes.into_iter().partition(|_| generator.random());
-            self.count_fault("SplitNetwork", &format!("{left:?} from {right:?}"));
-            let links = left.iter().flat_map(|&first| {
-                right.iter().flat_map(move |&second| [(first, second), (second, first)])
-            });
-            let links = Vec::from_iter(links);
-            self.cluster.network.block_links(&links);
-            self.sleep_up_to(6000).await;
-            self.cluster.network.unblock_links(&links);
-        }
-        Ok(())
+    /// Returns the leader's number, then the other members' in random order.
+    async fn list_servers_from_leader(&mut self) -> Result<Vec<u16>> {
+        let leader = self.cluster.find_leader().await?;
+        let mut servers = Vec::from_iter(self.cluster.members.iter().map(|member| member.number));
+        servers.shuffle(&mut self.generator);
+        servers.sort_by_key(|number| *number != leader);
+        Ok(servers)
     }
 
     /// A restart must not hide a crash.

@@ -1,0 +1,110 @@
+//! Faults that involve the whole cluster. None damages more than one disk.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::Rng;
+use tokio::time::sleep;
+
+use super::Campaign;
+use crate::cluster::{Link, NodeId};
+use crate::faults::{Fault, FaultKind};
+
+/// Longer than a gateway's timeout for an operation, and than an election after a restart.
+const STALL_DURATION: Duration = Duration::from_secs(6);
+/// Long enough for every server to learn the others' write counts.
+const EVIDENCE_DURATION: Duration = Duration::from_secs(2);
+
+impl Campaign<'_> {
+    /// Kills every process, or splits them all into two sides.
+    pub(super) async fn disrupt_all_nodes(&mut self) -> Result<()> {
+        let (mut nodes, mut generator) = (self.cluster.list_nodes(), self.fork_generator());
+        nodes.iter().try_for_each(|node| self.check_no_exit(*node))?;
+        if generator.random() {
+            self.count_fault("KillAll", "");
+            nodes.iter().try_for_each(|node| self.cluster.get_node(*node).kill_process())?;
+            for node in nodes {
+                self.cluster.get_node(node).start_process()?;
+                self.sleep_up_to(300).await;
+            }
+        } else {
+            nodes.retain(|_| generator.random());
+            self.count_fault("SplitNetwork", &format!("{nodes:?}"));
+            let links = self.partition_nodes(&nodes);
+            self.sleep_up_to(6000).await;
+            self.cluster.network.unblock_links(&links);
+        }
+        Ok(())
+    }
+
+    /// Runs a schedule that independent faults seldom produce. The cluster must be healthy.
+    pub(super) async fn run_directed_scenario(&mut self) -> Result<()> {
+        let servers =
+            Vec::from_iter(self.list_servers_from_leader().await?.into_iter().map(NodeId::Server));
+        let (majority, minority) = servers.split_at(servers.len() / 2 + 1);
+        let gateway =
+            NodeId::Gateway(self.generator.random_range(1..=self.cluster.gateways.len() as u16));
+        self.scenario_count += 1;
+        match self.scenario_count % 3 {
+            1 => {
+                let side = [&servers[..minority.len()], &[gateway]].concat();
+                self.count_fault("IsolateLeaderWithGateway", &format!("{side:?}"));
+                let links = self.partition_nodes(&side);
+                sleep(Duration::from_secs(2)).await;
+                self.cluster.network.unblock_links(&links);
+            }
+            2 if !minority.is_empty() => {
+                self.roll_back_committed_writes(majority, minority).await?
+            }
+            _ => {
+                self.count_fault("WithholdReplies", "");
+                let gateways =
+                    self.cluster.list_nodes().into_iter().filter(|node| !node.is_server());
+                let links = Vec::from_iter(
+                    gateways
+                        .flat_map(|gateway| servers.iter().map(move |server| (*server, gateway))),
+                );
+                self.cluster.network.block_links(&links);
+                sleep(STALL_DURATION).await;
+                self.cluster.network.unblock_links(&links);
+            }
+        }
+        Ok(())
+    }
+
+    /// `majority` commits alone and is killed. One of its servers returns with an old disk, and
+    /// must not form a quorum with `minority`.
+    async fn roll_back_committed_writes(
+        &mut self,
+        majority: &[NodeId],
+        minority: &[NodeId],
+    ) -> Result<()> {
+        let target = majority[self.generator.random_range(0..majority.len())];
+        self.count_fault(
+            "RollBackCommittedWrites",
+            &format!("{target}, with {minority:?} lagging"),
+        );
+        let fault = Fault::inject(self.cluster, FaultKind::OldDisk, target, &mut self.generator)?;
+        self.workload.wait_for_progress(1).await?;
+        sleep(EVIDENCE_DURATION).await;
+        let links = self.partition_nodes(minority);
+        self.sleep_up_to(2000).await;
+        majority.iter().try_for_each(|node| self.cluster.get_node(*node).kill_process())?;
+        self.cluster.network.reset_connections();
+        fault.heal(self.cluster)?;
+        self.cluster.network.unblock_links(&links);
+        sleep(STALL_DURATION).await;
+        majority.iter().try_for_each(|node| self.cluster.get_node(*node).start_process())
+    }
+
+    /// Blocks the links between `side` and all other processes, and returns them.
+    fn partition_nodes(&self, side: &[NodeId]) -> Vec<Link> {
+        let others = self.cluster.list_nodes().into_iter().filter(|node| !side.contains(node));
+        let links =
+            Vec::from_iter(others.flat_map(|other| {
+                side.iter().flat_map(move |&node| [(node, other), (other, node)])
+            }));
+        self.cluster.network.block_links(&links);
+        links
+    }
+}
