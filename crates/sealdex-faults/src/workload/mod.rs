@@ -53,6 +53,8 @@ struct Context {
     namespace: Namespace,
     gateways: Vec<GatewayClient>,
     update_permits: Vec<Semaphore>,
+    /// One for each group, because each unresolved import multiplies the checker's states by up to 34.
+    import_permits: Vec<Semaphore>,
     next_sequence: AtomicU32,
     start_time: Instant,
     history: Mutex<Vec<Operation>>,
@@ -157,6 +159,7 @@ impl Workload {
             update_permits: (0..options.group_count)
                 .map(|_| Semaphore::new(MAX_UNRESOLVED_UPDATES))
                 .collect(),
+            import_permits: (0..options.group_count).map(|_| Semaphore::new(1)).collect(),
             next_sequence: AtomicU32::new(1),
             start_time: Instant::now(),
             history: Mutex::default(),

@@ -73,13 +73,17 @@ impl Context {
         gateway: usize,
         generator: &mut SmallRng,
     ) -> Result<(), RequestError> {
-        let mut reserved = Vec::from_iter((0..2).filter_map(|_| self.reserve_group(generator)));
-        reserved.dedup_by_key(|(group, _)| *group);
-        let groups = Vec::from_iter(
-            reserved.iter().map(|(group, _)| (*group, generator.random::<DocumentSet>() | 1)),
-        );
+        let (mut groups, mut permits) = (Vec::new(), Vec::new());
+        for _ in 0..2 {
+            if let Some((group, update_permit)) = self.reserve_group(generator)
+                && let Ok(import_permit) = self.import_permits[group].try_acquire()
+            {
+                groups.push((group, generator.random::<DocumentSet>() | 1));
+                permits.extend([update_permit, import_permit]);
+            }
+        }
         let result = self.import_documents(gateway, choose_text_kind(generator), &groups).await;
-        release_permits(reserved.into_iter().map(|(_, permit)| permit), &result);
+        release_permits(permits, &result);
         result
     }
 
