@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use sealdex_faults::campaign::{CampaignOptions, run_campaign};
 use sealdex_faults::cluster::{Cluster, NodeId};
+use sealdex_faults::faults::{Fault, FaultKind};
 use sealdex_faults::retry::retry_until_success;
 use serde_json::json;
 
@@ -104,6 +107,25 @@ async fn cluster_grows_from_three_to_nine_and_shrinks_to_five() -> Result<()> {
         cluster.wait_until_healthy().await?;
         // Every founder is gone. The final reads show that the new set tolerates its own minority.
         kill_servers(cluster, &[5, 6])
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_founder_rejoins_after_all_its_seeds_were_removed() -> Result<()> {
+    run_under_load(2, async |cluster, workload| {
+        cluster.add_server().await?;
+        cluster.add_server().await?;
+        cluster.remove_server(2).await?;
+        cluster.wait_until_healthy().await?;
+        for kind in [FaultKind::OldDisk, FaultKind::EmptyDisk] {
+            let fault =
+                Fault::inject(cluster, kind, NodeId::Server(1), &mut SmallRng::seed_from_u64(1))?;
+            workload.wait_for_progress(3).await?;
+            fault.heal(cluster)?;
+            cluster.wait_until_healthy().await?;
+        }
+        Ok(())
     })
     .await
 }
