@@ -14,6 +14,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
+use self::scenarios::SCENARIO_COUNT;
 use crate::cluster::{Cluster, ClusterOptions, NodeId};
 use crate::faults::{Fault, FaultKind};
 use crate::report::{Report, check_cluster};
@@ -101,7 +102,9 @@ impl Campaign<'_> {
             self.workload.wait_for_progress(1).await?;
             self.cluster.wait_until_healthy().await?;
             self.print_event("healthy");
-            if self.draw_cluster_fault(0.3) {
+            // The first rounds each end with a scenario, so that a short campaign covers them all.
+            let probability = if self.scenario_count < SCENARIO_COUNT { 1.0 } else { 0.25 };
+            if self.draw_cluster_fault(probability) {
                 self.run_directed_scenario().await?;
                 self.cluster.wait_until_healthy().await?;
             }

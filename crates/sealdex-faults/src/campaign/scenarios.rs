@@ -10,6 +10,7 @@ use super::Campaign;
 use crate::cluster::{Link, NodeId};
 use crate::faults::{Fault, FaultKind};
 
+pub(super) const SCENARIO_COUNT: usize = 3;
 /// Longer than a gateway's timeout for an operation, and than an election after a restart.
 const STALL_DURATION: Duration = Duration::from_secs(6);
 /// Long enough for every server to learn the others' write counts.
@@ -45,7 +46,7 @@ impl Campaign<'_> {
         let gateway =
             NodeId::Gateway(self.generator.random_range(1..=self.cluster.gateways.len() as u16));
         self.scenario_count += 1;
-        match self.scenario_count % 3 {
+        match self.scenario_count % SCENARIO_COUNT {
             1 => {
                 let side = [&servers[..minority.len()], &[gateway]].concat();
                 self.count_fault("IsolateLeaderWithGateway", &format!("{side:?}"));
