@@ -23,7 +23,7 @@ use super::leader::measure_latency;
 use super::replica::{Replica, ReplicaFiles};
 use super::rpc::{Message, forward_proposal};
 use super::types::to_server_id;
-use super::verification::{Report, Reports, Verdict, list_addresses};
+use super::verification::{Report, Reports, Verdict};
 use crate::{Error, ServerConfig};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -41,8 +41,8 @@ pub(crate) struct Log {
     /// Operations on `directory`, which outlive a cancelled caller.
     blocking_tasks: TaskTracker,
     replica: RwLock<Option<Arc<Replica>>>,
-    /// The configured seeds, and the servers that a stale log has named.
-    seeds: Mutex<Vec<ServerAddress>>,
+    /// One more seed, because all configured ones may have left the cluster.
+    announced_leader: Mutex<Option<ServerAddress>>,
     /// Why there is no active replica.
     wait_reason: Mutex<&'static str>,
 }
@@ -57,7 +57,7 @@ impl Log {
         let directory = Arc::new(LogDirectory::lock(&config.data_directory)?);
         let wait_reason = Mutex::new("it is starting");
         Ok(Self {
-            seeds: Mutex::new(config.seeds.clone()),
+            announced_leader: Mutex::default(),
             config,
             connections,
             directory,
@@ -108,7 +108,7 @@ impl Log {
             if replica.get_leader_term().is_none()
                 && replica.timer.get_time_without_leader() > REVERIFICATION_INTERVAL
             {
-                let reports = Reports::collect_for_replica(replica, &self.config.seeds).await;
+                let reports = Reports::collect_for_replica(replica, &self.list_seeds()).await;
                 if reports.verify_replica(replica) == Verdict::Stale {
                     break;
                 }
@@ -151,6 +151,13 @@ impl Log {
             Message::GetReport(subject) => {
                 codec::encode(&Report::new(&*self.get_replica()?, subject))
             }
+            Message::AnnounceLeader(leader) => {
+                if peer != Role::Server(leader.number) {
+                    return Err(ServerError::Forbidden);
+                }
+                *self.announced_leader.lock() = Some(leader);
+                codec::encode(&())
+            }
             Message::Ping => codec::encode(&()),
             Message::MeasureLatency => {
                 let LogHandle(replica) = self.get_handle()?;
@@ -159,6 +166,10 @@ impl Log {
             }
         };
         Ok(reply.into())
+    }
+
+    fn list_seeds(&self) -> Vec<ServerAddress> {
+        self.config.seeds.iter().cloned().chain(self.announced_leader.lock().clone()).collect()
     }
 
     fn get_replica(&self) -> Result<Arc<Replica>, ServerError> {
@@ -187,7 +198,7 @@ impl Log {
     /// Activates `replica` and returns `true`, unless it is stale.
     async fn verify_replica(&self, replica: &Arc<Replica>) -> bool {
         loop {
-            let reports = Reports::collect_for_replica(replica, &self.config.seeds).await;
+            let reports = Reports::collect_for_replica(replica, &self.list_seeds()).await;
             match reports.verify_replica(replica) {
                 Verdict::Intact => {
                     replica.activate(reports.find_longest_log());
@@ -216,7 +227,6 @@ impl Log {
     async fn retire_replica(&self, replica: &Replica) -> Result<(), Error> {
         let server = to_server_id(replica.node);
         tracing::warn!(%server, "the log is older than its peers have seen; joining as a learner");
-        self.seeds.lock().extend(list_addresses(&replica.get_configuration()));
         self.stop_replica().await;
         let identity = self.create_identity(server, true);
         self.access_directory(move |directory| directory.write_identity(&identity)).await
@@ -229,7 +239,7 @@ impl Log {
             // A counter could repeat after the server is removed and added again.
             let incarnation = rand::random_range(1..=u32::MAX);
             let server = ServerId { number: self.config.number, incarnation };
-            let seeds = self.seeds.lock().clone();
+            let seeds = self.list_seeds();
             let reports = Reports::collect(&self.connections, server, seeds, timeout).await;
             let reason = match reports.find_leader() {
                 Some((leader, Report { member: Some(previous), index, .. })) => {

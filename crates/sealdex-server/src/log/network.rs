@@ -1,6 +1,7 @@
 //! Sends openraft's calls.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -35,6 +36,8 @@ pub(super) struct Network {
     /// Several election timeouts. A follower has one heartbeat in flight, so a leader that can
     /// send but not receive is silent for this long, and is replaced.
     pub call_timeout: Duration,
+    /// Set on a leader to which no quorum has replied for a call timeout.
+    pub is_isolated: AtomicBool,
     /// When each node last answered a call.
     pub reply_times: Mutex<HashMap<NodeId, Instant>>,
     /// The nodes whose last answer was that their disk is full.
@@ -119,6 +122,11 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        // A follower that hears from a leader supports no candidate, and the majority may need it.
+        if self.network.is_isolated.load(Ordering::Relaxed) {
+            self.send_call::<()>(RaftCall::Probe).await?;
+            return Err(Unreachable::from_string("no quorum answers this leader").into());
+        }
         // openraft follows each round with a call that carries only the commit index. The next
         // round or heartbeat carries that too, so repeat the acknowledgment instead of calling.
         // This prolongs the leader's lease by one round, and no read relies on that lease.

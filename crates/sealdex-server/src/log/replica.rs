@@ -62,8 +62,6 @@ pub(super) struct Replica {
     pub network: Arc<Network>,
     pub proposals: ProposalQueue,
     pub timer: ElectionTimer,
-    /// Set on a leader to which no quorum has replied for a call timeout.
-    pub is_isolated: AtomicBool,
     /// Set on a leader that cannot commit because the disks of too many voters are full.
     pub is_quorum_full: AtomicBool,
     /// Cancelled when the replica must stop: at shutdown, or on proof that it has lost writes.
@@ -90,6 +88,7 @@ impl Replica {
             store: store.clone(),
             evidence: machine.evidence.clone(),
             call_timeout: options.get_call_timeout(),
+            is_isolated: AtomicBool::new(false),
             reply_times: Default::default(),
             full_nodes: Default::default(),
             proposal_times: Default::default(),
@@ -110,7 +109,6 @@ impl Replica {
             network,
             proposals: ProposalQueue::default(),
             timer: ElectionTimer::new(),
-            is_isolated: AtomicBool::new(false),
             is_quorum_full: AtomicBool::new(false),
             stop,
             is_verified: AtomicBool::new(false),
@@ -153,7 +151,7 @@ impl Replica {
         let is_leader = vote.committed
             && vote.leader_id.voted_for == self.node
             && term > self.initial_term
-            && !self.is_isolated.load(Ordering::Relaxed)
+            && !self.network.is_isolated.load(Ordering::Relaxed)
             && self.machine.applied.read().meta.last_log_id?.leader_id.term == term;
         is_leader.then_some(term)
     }
@@ -205,6 +203,7 @@ impl Replica {
                 record_contact();
                 self.encode_reply(result.map(|result| result.map_err(AppendRefusal::from)))
             }
+            RaftCall::Probe => self.encode_reply(Ok::<_, ServerError>(())),
             RaftCall::PreVote(request) => {
                 self.timer.check_candidate(request.last_log_id)?;
                 let result = self.raft.pre_vote(request).await;

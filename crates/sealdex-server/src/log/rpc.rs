@@ -32,6 +32,8 @@ pub(super) enum Message {
     Ping,
     /// The reply is the `Duration` of a round of replication if the receiver were the leader.
     MeasureLatency,
+    /// Gives the leader's address to a member that may have no seed left. The reply is `()`.
+    AnnounceLeader(ServerAddress),
 }
 
 /// A node, and the highest write count of that node which the sender knows.
@@ -47,7 +49,13 @@ pub(super) enum RaftCall {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),
-    InstallSnapshot { vote: Vote, meta: SnapshotMeta, snapshot: Bytes },
+    InstallSnapshot {
+        vote: Vote,
+        meta: SnapshotMeta,
+        snapshot: Bytes,
+    },
+    /// Replaces the `Append` of an isolated leader. It does not postpone the receiver's election.
+    Probe,
 }
 
 /// The encoding of [`AppendError`].

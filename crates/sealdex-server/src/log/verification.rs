@@ -138,6 +138,6 @@ impl Reports {
     }
 }
 
-pub(super) fn list_addresses(configuration: &Configuration) -> impl Iterator<Item = ServerAddress> {
+fn list_addresses(configuration: &Configuration) -> impl Iterator<Item = ServerAddress> {
     configuration.nodes().map(|(_, address)| address.clone())
 }

@@ -56,6 +56,21 @@ async fn requests_fail_clearly_with_three_of_five_servers_killed() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn majority_replaces_a_leader_that_reaches_only_one_of_its_servers() -> Result<()> {
+    run_under_load(5, async |cluster, workload| {
+        let leader = cluster.find_leader().await?;
+        let followers = Vec::from_iter((1..=5).filter(|number| *number != leader));
+        kill_servers(cluster, &followers[..1])?;
+        for &number in &followers[2..] {
+            let [leader, follower] = [leader, number].map(NodeId::Server);
+            cluster.network.block_links(&[(leader, follower), (follower, leader)]);
+        }
+        workload.wait_for_progress(3).await
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fresh_gateway_sees_imported_sealed_and_recent_updates() -> Result<()> {
     let mut cluster = Cluster::start(build_options(3)).await?;
     let gateway = cluster.gateways[0].clone();

@@ -8,12 +8,15 @@ mod transfer;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use sealdex_protocol::command::{Command, Proposal};
 
 pub(super) use self::group_commit::{ProposalQueue, commit_proposal};
 pub(super) use self::transfer::measure_latency;
 use super::evidence::WriteCounts;
+use super::network::Network;
 use super::replica::Replica;
+use super::rpc::Message;
 use super::types::Batch;
 
 const DUTY_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,6 +29,25 @@ pub(super) fn spawn_duties(replica: &Arc<Replica>) {
     replica.spawn_task(transfer::run_quorum_checks(replica.clone()));
     replica.spawn_task(transfer::run_health_checks(replica.clone()));
     replica.spawn_task(replicate_evidence(replica.clone()));
+    replica.spawn_task(announce_leadership(replica.clone()));
+}
+
+/// Tells silent members where the leader is. One without a log knows only its configured seeds.
+async fn announce_leadership(replica: Arc<Replica>) {
+    let Network { connections, call_timeout, .. } = &*replica.network;
+    loop {
+        tokio::time::sleep(*call_timeout).await;
+        let configuration = replica.get_configuration();
+        let Some(address) = replica.get_leader_term().and(configuration.get_node(&replica.node))
+        else {
+            continue;
+        };
+        let message = Message::AnnounceLeader(address.clone());
+        let silent =
+            configuration.nodes().filter(|(node, _)| !replica.network.is_reachable(**node));
+        join_all(silent.map(|(_, peer)| message.send_to::<()>(connections, peer, *call_timeout)))
+            .await;
+    }
 }
 
 /// Writes the leader's evidence to the log, so that it outlives this process.

@@ -38,7 +38,7 @@ pub(super) async fn run_quorum_checks(replica: Arc<Replica>) {
             quorum_time = Instant::now();
         }
         let is_isolated = quorum_time.elapsed() > replica.network.call_timeout / 2;
-        if !replica.is_isolated.swap(is_isolated, Ordering::Relaxed) && is_isolated {
+        if !network.is_isolated.swap(is_isolated, Ordering::Relaxed) && is_isolated {
             tracing::warn!("no majority answers this leader; refusing requests");
         }
     }
