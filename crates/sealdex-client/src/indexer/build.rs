@@ -74,7 +74,9 @@ impl Indexer {
                 has_foreign_content: false,
             }))
         });
-        let runs = pack_contents(&self.cluster, session, runs.await?, repacking).await?;
+        let mut runs = pack_contents(&self.cluster, session, runs.await?, repacking).await?;
+        // In shard order, concurrent imports would all upload to the same servers at once.
+        runs.shuffle(&mut rand::rng());
         let builds = runs
             .into_iter()
             .map(|run| self.build_run(session, get_shard(&run.records[0]), run, purged));

@@ -11,7 +11,7 @@ use crate::{ObjectId, SegmentId, ServerId, SessionId};
 /// Bytes in each chunk of a segment transfer, except the last.
 pub const CHUNK_BYTES: u64 = 4 << 20;
 /// Chunks that one segment transfer has in flight.
-pub const CHUNKS_IN_FLIGHT: usize = 4;
+pub const CHUNKS_IN_FLIGHT: usize = 6;
 
 /// A request to a server's file store.
 #[derive(Clone, Serialize, Deserialize)]

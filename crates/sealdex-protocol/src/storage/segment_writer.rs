@@ -1,7 +1,7 @@
 //! Uploads a segment to its replicas.
 //!
-//! The writer sends each chunk of a large segment once, to the first replica that is ready for it.
-//! The other replicas fetch the chunk from that one.
+//! The writer sends each chunk of a large segment once, to the replicas in turn, so that it uses
+//! all of their connections. The other replicas fetch the chunk from its first recipient.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,7 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, SetOnce};
+use tokio_util::sync::CancellationToken;
 
 use super::message::{
     CHUNK_BYTES, CHUNKS_IN_FLIGHT, ChunkSource, FileKey, NewFile, StorageRequest,
@@ -24,7 +25,7 @@ use crate::{SegmentId, ServerId, SessionId, Shard, placement};
 /// The least time after which a substitute is started for an unfinished replica.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// How long a replica waits for a chunk from another replica before the writer sends it directly.
-const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+const PEER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Stores `data` on [`SEGMENT_REPLICAS`] servers and returns them. It substitutes servers that
 /// fail or stall, and returns fewer, but at least one, only when no substitute is left.
@@ -37,11 +38,12 @@ pub async fn write_segment(
     data: Bytes,
 ) -> Result<Vec<ServerId>, StorageError> {
     let length = data.len() as u64;
-    let chunk_holders = vec![OnceCell::new(); length.div_ceil(CHUNK_BYTES) as usize];
-    let writer = &SegmentWriter { connections, session, segment, data, chunk_holders };
+    let chunks = vec![Chunk::default(); length.div_ceil(CHUNK_BYTES) as usize];
+    let stripes = Default::default();
+    let writer = &SegmentWriter { connections, session, segment, data, chunks, stripes };
     let mut ranking = placement::rank_servers(membership, shard);
     ranking.sort_by_cached_key(|member| !health::is_writable(connections, member));
-    let mut candidates = ranking.into_iter();
+    let mut candidates = ranking.into_iter().enumerate();
 
     // A replica that waits for a stalled peer is not stalled itself.
     let peer_delay = if length > CHUNK_BYTES { PEER_TIMEOUT } else { Duration::ZERO };
@@ -52,10 +54,10 @@ pub async fn write_segment(
     let (mut replicas, mut cause) = (Vec::new(), Failures::default());
     while replicas.len() < SEGMENT_REPLICAS {
         while replicas.len() + awaited.len() < SEGMENT_REPLICAS
-            && let Some(member) = candidates.next()
+            && let Some((stripe, member)) = candidates.next()
         {
             awaited.insert(member.id, member);
-            uploads.push(async move { (member, writer.upload_replica(member).await) });
+            uploads.push(async move { (member, writer.upload_replica(member, stripe).await) });
         }
         if !replicas.is_empty() && awaited.values().all(|member| member.is_down) {
             break;
@@ -85,12 +87,22 @@ struct SegmentWriter<'a> {
     session: SessionId,
     segment: SegmentId,
     data: Bytes,
-    /// For each chunk, the number of the server that received it first.
-    chunk_holders: Vec<OnceCell<u16>>,
+    chunks: Vec<Chunk>,
+    /// Replica `i` is the first recipient of stripe `i`, until it stalls or ends and that is cancelled.
+    stripes: [CancellationToken; SEGMENT_REPLICAS],
+}
+
+#[derive(Clone, Default)]
+struct Chunk {
+    /// The number of the server that received it first.
+    holder: OnceCell<u16>,
+    /// Set after `holder`, which cannot be awaited without offering to initialize it.
+    stored: SetOnce<()>,
 }
 
 impl SegmentWriter<'_> {
-    async fn upload_replica(&self, member: &Member) -> Result<(), CallError> {
+    async fn upload_replica(&self, member: &Member, stripe: usize) -> Result<(), CallError> {
+        let _release_stripe = self.stripes.get(stripe).map(CancellationToken::drop_guard_ref);
         let file = NewFile {
             key: FileKey::for_segment(self.segment),
             length: self.data.len() as u64,
@@ -100,14 +112,33 @@ impl SegmentWriter<'_> {
         };
         // A server that is likely to stall must not make other replicas wait for its chunks.
         let uses_peers = file.count_chunks() > 1 && health::is_writable(self.connections, member);
-        let uses_peers = AtomicBool::new(uses_peers);
+        if !uses_peers {
+            self.stripes.get(stripe).inspect(|stripe| stripe.cancel());
+        }
+        let uses_peers = &AtomicBool::new(uses_peers);
         futures::stream::iter(0..file.count_chunks())
-            .map(|chunk_index| self.upload_chunk(member, file, chunk_index, &uses_peers))
+            .map(|chunk_index| async move {
+                if chunk_index as usize % SEGMENT_REPLICAS != stripe
+                    && uses_peers.load(Ordering::Relaxed)
+                {
+                    self.wait_for_recipient(chunk_index as usize).await;
+                }
+                self.upload_chunk(member, file, chunk_index, uses_peers).await
+            })
             .buffer_unordered(CHUNKS_IN_FLIGHT)
             .try_collect::<()>()
             .await?;
         let request = StorageRequest::FinishSegment(file);
         call_storage(self.connections, &member.address, request, file.length).await.map(drop)
+    }
+
+    /// Waits until the chunk's first recipient has stored it, or has given up its stripe.
+    async fn wait_for_recipient(&self, chunk_index: usize) {
+        let stripe = &self.stripes[chunk_index % SEGMENT_REPLICAS];
+        let stored = stripe.run_until_cancelled(self.chunks[chunk_index].stored.wait());
+        if tokio::time::timeout(PEER_TIMEOUT / 2, stored).await.is_err() {
+            stripe.cancel();
+        }
     }
 
     /// Gets one chunk to `member`. Clears `uses_peers` if another replica fails to provide it.
@@ -128,8 +159,10 @@ impl SegmentWriter<'_> {
         let send_inline = || send_request(ChunkSource::Inline(chunk.clone()));
         if uses_peers.load(Ordering::Relaxed) {
             let share_chunk = async {
-                let holder = &self.chunk_holders[chunk_index as usize];
-                match *holder.get_or_try_init(send_inline).await? {
+                let Chunk { holder, stored } = &self.chunks[chunk_index as usize];
+                let holder = *holder.get_or_try_init(send_inline).await?;
+                _ = stored.set(());
+                match holder {
                     number if number == member.id.number => Ok(number),
                     number => send_request(ChunkSource::Peer(number)).await,
                 }

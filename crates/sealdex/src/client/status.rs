@@ -78,7 +78,12 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
     .into_iter()
     .map(|(label, values)| [label.to_owned(), values.join(", ")])
     .collect::<Vec<_>>();
-    rows.push(["Tasks".to_owned(), format_value(&status["active_tasks"])]);
+    let mut task_counts = std::collections::BTreeMap::<_, usize>::new();
+    for task in status["active_tasks"].as_array().into_iter().flatten() {
+        *task_counts.entry(format_value(task)).or_default() += 1;
+    }
+    let tasks = task_counts.iter().map(|(task, count)| format!("{count} {task}"));
+    rows.push(["Tasks".to_owned(), format_value(&tasks.collect())]);
     if status["membership_change_pending"] == true {
         rows.push(["Membership", "a change is in progress"].map(str::to_owned));
     }

@@ -100,7 +100,7 @@ mod tests {
         for (text, expected_listen_address, expected_url) in [
             ("127.0.0.1:80", "127.0.0.1:80", "http://127.0.0.1:80"),
             ("[::1]:80", "[::1]:80", "http://[::1]:80"),
-            (" Node1.Example:80", "0.0.0.0:80", "https://node1.example:80"),
+            (" Host1.Example:80", "0.0.0.0:80", "https://host1.example:80"),
             ("[2001:db8::1]:80", "[::]:80", "https://[2001:db8::1]:80"),
         ] {
             let address = Address::parse_advertised(text)?;
@@ -112,7 +112,7 @@ mod tests {
 
     #[test]
     fn malformed_addresses_are_rejected() {
-        for text in ["node1", "node1:0", "node1:70000", ":80", "http://node1:80", "0.0.0.0:80"] {
+        for text in ["host1", "host1:0", "host1:70000", ":80", "http://host1:80", "0.0.0.0:80"] {
             assert!(Address::parse_advertised(text).is_err(), "{text} was accepted");
         }
     }
