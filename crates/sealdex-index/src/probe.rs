@@ -15,6 +15,7 @@ use crate::segment::{PREFETCH_DISTANCE, SegmentView, check_reply_length};
 
 /// The number of candidates that are probed in lockstep, so that their cache misses overlap.
 const BATCH_CANDIDATES: usize = 128;
+const SMALL_BATCH_CANDIDATES: usize = 12;
 /// Bounds the work for a request that is crafted from ambiguous prefixes.
 const MAX_CANDIDATE_SUMS: usize = 4096;
 const NO_TAG: u32 = u32::MAX;
@@ -101,7 +102,7 @@ impl ProbeEvaluator {
             write_varint(1 + (gap << 1 | u32::from(hit.id_offset.is_some())), reply);
             reply.extend_from_slice(&hit.confirmation.to_le_bytes());
             if let Some(offset) = hit.id_offset {
-                reply.extend_from_slice(view.file.read_bytes(offset, cell_bytes)?);
+                view.file.append_cell(offset, cell_bytes, reply)?;
             }
             self.written_hits += 1;
         }
@@ -117,6 +118,7 @@ impl ProbeEvaluator {
     ) -> Result<(), IndexError> {
         self.tags.clear();
         self.finalists.clear();
+        self.prefetch_small_batch(view, requests);
         let mut term_index = 0;
         while !self.survivors.is_empty() {
             self.match_fingerprints(view, requests, term_index)?;
@@ -129,6 +131,21 @@ impl ProbeEvaluator {
             self.unmask_slots(view, requests);
         }
         Ok(check_reply_length(self.hits.len() * view.layout.ids.cell_bytes)?)
+    }
+
+    /// A small batch is bound by latency, so it prefetches the buckets of all terms at once,
+    /// although most candidates fail on the first.
+    fn prefetch_small_batch(&self, view: &SegmentView, requests: &[&ProbeRequest]) {
+        if self.survivors.len() > SMALL_BATCH_CANDIDATES {
+            return;
+        }
+        for survivor in &self.survivors {
+            let request = requests[survivor.request_index];
+            for term_index in 0..request.term_count {
+                let (bucket, _) = request.read_address(survivor.candidate, term_index);
+                view.layout.cross_tags.prefetch_bucket(&view.file, bucket);
+            }
+        }
     }
 
     /// Drops the survivors whose bucket for the term `term_index` lacks their fingerprint.

@@ -189,7 +189,7 @@ fn read_cells(
     for index in 0..request.cell_count {
         prefetch_cells(view, request, index + PREFETCH_DISTANCE..index + PREFETCH_DISTANCE + 1);
         let offset = request.get_offset(index).ok_or(MalformedMessage("a cell does not exist"))?;
-        reply.extend_from_slice(view.file.read_bytes(offset, cell_bytes)?);
+        view.file.append_cell(offset, cell_bytes, reply)?;
     }
     Ok(())
 }

@@ -102,6 +102,26 @@ impl<'a> BlockReader<'a> {
         Ok(&self.last_block.1[start..][..length])
     }
 
+    /// Appends a table cell of `length` bytes at `offset` of the payload to `output`.
+    #[inline(always)]
+    pub fn append_cell(
+        &mut self,
+        offset: usize,
+        length: usize,
+        output: &mut Vec<u8>,
+    ) -> Result<(), IndexError> {
+        if !(1..=PAYLOAD_BYTES).contains(&length) {
+            output.extend_from_slice(self.read_bytes(offset, length)?);
+            return Ok(());
+        }
+        // Half of all cells span two blocks. Reading one twice is cheaper than that branch.
+        let first = self.read_block(offset / PAYLOAD_BYTES)?;
+        let last = self.read_block((offset + length - 1) / PAYLOAD_BYTES)?;
+        output
+            .extend_from_slice(&[*first, *last].as_flattened()[offset % PAYLOAD_BYTES..][..length]);
+        Ok(())
+    }
+
     /// Returns `N` bytes at `offset` of the payload.
     #[inline]
     pub fn read_array<const N: usize>(&mut self, offset: usize) -> Result<[u8; N], IndexError> {

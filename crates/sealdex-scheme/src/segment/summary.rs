@@ -3,6 +3,7 @@
 //! Its keyword counts only select the s-term. A wrong count costs time, never a right answer.
 
 use foldhash::HashMap;
+use sealdex_index::format::blocks::prefetch_value;
 use serde::{Deserialize, Serialize};
 
 use super::FENCE_INTERVAL;
@@ -101,6 +102,12 @@ impl Summary {
             exact_counts: exact_counts.into_iter().collect(),
             sketch: sketch.as_chunks().0.to_vec(),
         })
+    }
+
+    /// Prefetches what `estimate_count` reads first.
+    #[inline]
+    pub fn prefetch_count(&self, keyword: Keyword) {
+        prefetch_value(&self.sketch[locate_counters(keyword, self.sketch.len()).0]);
     }
 
     /// Returns the exact document count of a frequent `keyword`, or else an estimate.

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use rayon::prelude::*;
+use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::layout::Layout;
 use sealdex_index::format::list::{DICTIONARY_CELL_BYTES, encode_dictionary_entry};
 
@@ -12,6 +13,8 @@ use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::random::{Domain, RandomStream, fill_bytes};
 
 const TASK_LISTS: usize = 8192;
+/// The number of lists that are prefetched ahead of the one being copied.
+const PREFETCH_DISTANCE: usize = 16;
 
 /// Writes the heap and the dictionary, with as many lists as fit `budget_bytes`.
 pub(super) fn write_lists(
@@ -76,9 +79,14 @@ fn copy_lists(buffers: &[Vec<u8>], lists: &[EncodedList], mut heap: &mut [u8]) {
         (lists, heap.split_off_mut(lists[0].sort_key as usize..).expect("offsets ascend"))
     });
     tasks.collect::<Vec<_>>().into_par_iter().for_each(|(lists, part)| {
-        for list in lists {
-            let length = list.length as usize;
-            let bytes = &buffers[usize::from(list.buffer_index)][list.start as usize..][..length];
+        let get_bytes = |list: &EncodedList| {
+            &buffers[usize::from(list.buffer_index)][list.start as usize..][..list.length as usize]
+        };
+        for (index, list) in lists.iter().enumerate() {
+            if let Some(later) = lists.get(index + PREFETCH_DISTANCE) {
+                get_bytes(later).iter().step_by(32).take(4).for_each(prefetch_value);
+            }
+            let (bytes, length) = (get_bytes(list), list.length as usize);
             part[(list.sort_key - lists[0].sort_key) as usize..][..length].copy_from_slice(bytes);
         }
     });

@@ -15,7 +15,8 @@ use sealdex_index::format::layout::{CROSS_TAG_CELL_BYTES, Header, Layout};
 
 use self::hash_table::{TableEntries, write_hash_table};
 use self::inverted_index::InvertedIndex;
-use super::ciphers::SegmentCiphers;
+use self::partition::Rows;
+use super::ciphers::{Keyword, SegmentCiphers};
 use super::lookup_table::{LOOKUP_CELL_BYTES, LookupPlacement, count_lookup_cells};
 use super::random::{Domain, generate_slots};
 use super::summary::{Metadata, encrypt_summary, get_long_id_allowance};
@@ -56,7 +57,7 @@ pub struct BuildOptions {
 
 impl Default for BuildOptions {
     fn default() -> Self {
-        Self { pair_list_bytes_per_pair: 10 }
+        Self { pair_list_bytes_per_pair: 14 }
     }
 }
 
@@ -124,8 +125,10 @@ pub fn build_segment(
     file[..layout.summary.start].copy_from_slice(&header.encode());
     file[layout.summary.clone()].copy_from_slice(&summary);
     let lists = lists::encode_lists(ciphers, &index, slot_bits, pair_rule);
+    let InvertedIndex { keywords, postings, documents, .. } = index;
+    drop(documents);
     heap::write_lists(ciphers, lists, posting_bytes + pair_list_bytes, &layout, &mut file);
-    write_cross_tags(ciphers, index, &layout, &mut file);
+    write_cross_tags(ciphers, &keywords, postings, &layout, &mut file);
     let slots = generate_slots(&ciphers.randomness, slot_count);
     id_table::write_id_table(&ciphers.cell, source, &slots, &mut file[layout.ids.range]);
     placement.write_table(ciphers, source, &mut file[layout.lookups.range]);
@@ -140,12 +143,11 @@ fn pad_count(count: u32, min_step: u32) -> u32 {
 
 fn write_cross_tags(
     ciphers: &SegmentCiphers,
-    index: InvertedIndex,
+    keywords: &[Keyword],
+    postings: Rows,
     layout: &Layout,
     payload: &mut [u8],
 ) {
-    let InvertedIndex { keywords, postings, documents, .. } = index;
-    drop(documents);
     let generate = |start: usize, tags: &mut [u128]| {
         let mut rank = postings.find_row(start);
         for (pair, tag) in (start..).zip(&mut *tags) {

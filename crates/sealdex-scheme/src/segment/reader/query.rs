@@ -7,9 +7,9 @@ use crate::keys::KeywordDigest;
 use crate::segment::ciphers::Keyword;
 
 /// Rough costs in nanoseconds, client and server together (`journal/search-kernels.md`).
-const SCAN_NANOSECONDS: f64 = 1500.0;
+const SCAN_NANOSECONDS: f64 = 2000.0;
 const POSTING_NANOSECONDS: f64 = 0.5;
-const CANDIDATE_NANOSECONDS: f64 = 70.0;
+const CANDIDATE_NANOSECONDS: f64 = 100.0;
 
 /// Matches the documents that have a keyword of every group and no excluded keyword.
 ///
@@ -72,6 +72,9 @@ impl SegmentReader {
     /// Returns the group with the fewest postings, their estimated number, and all other terms.
     #[inline]
     pub(super) fn plan_query<'a>(&self, query: &'a Query) -> (&'a [KeywordDigest], u64, Terms) {
+        for &digest in query.groups.iter().flatten() {
+            self.summary.prefetch_count(digest.into());
+        }
         let mut x_terms = Terms::new();
         // The digest breaks ties as it does in the builder's ranking.
         let costs = query.groups.iter().map(|group| {
