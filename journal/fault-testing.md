@@ -1,0 +1,85 @@
+# Fault testing
+
+## Problem
+
+The promises concern what clients see while processes fail, so the test has to be a recorded history
+of real processes, with millions of operations. A general linearizability check of one history is
+exponential, and an update with an unknown outcome stays concurrent with everything after it.
+
+## The checker
+
+| Option | Outcome |
+|---|---|
+| One register for each document | Not built: it cannot see a half-applied batch, or a search that mixes two instants. |
+| One writer for each document, compared with a model | Not built: it never races two gateways on one document. |
+| Linearizability of groups of 32 documents | Chosen. 216,167 operations are parsed and checked in 2.3 s (development build). |
+
+A batch stays in one group, and a search of all groups is projected onto each. A document's keywords
+and content are functions of its version, so a state is 32 integers. One pass keeps the set of possible
+states. Clients allow 4 unresolved updates in a group, which bounds that set.
+
+An import is not one atomic write: it is ordered at one time and becomes visible later, and updates
+in between win. The checker gives it two transitions. I assumed that the limit of 4 covered that too.
+But the check of seed 13 (9 servers, 300 faults) was still in one group after 5 CPU-minutes, and I
+stopped it, so that run has no verdict and is not counted. The likely cause is several unknown imports
+in one group, each multiplying the states by up to 34. With one unresolved import for each group, it
+has not recurred.
+
+## Partitions
+
+All peers dial the same address for a server, so a plain TCP proxy cannot tell callers apart. The
+relays terminate TLS with the test cluster's certificates. That identifies the caller without
+privileges, and lets every test scan all requests for plaintext.
+
+## Does the harness find bugs?
+
+The first 937 faults found nothing, which could also mean a weak harness. So I planted six bugs in
+the product, and ran about 50 faults at 300 operations a second against each, once.
+
+| Planted bug | Random faults | With directed scenarios |
+|---|---|---|
+| Request IDs are not deduplicated | 38 violations | not run |
+| A merge drops concurrent deletes | 70 violations | not run |
+| The read barrier needs no witnesses | missed | 1 stale read |
+| A timeout is reported as 503 | missed | 1 refused put that applied |
+| Old disks are not detected | missed | missed in 53 faults, where its scenario was not drawn; then a diverged log after 94 |
+| An object counts as durable without spare fragments | missed | not run |
+
+The misses had plain causes. Clients of an isolated gateway all blocked on updates within milliseconds,
+so nobody read during the 750 ms in which a deposed leader still answers. Few faults outlasted the 5 s
+operation timeout. And an old disk is harmless unless the server was part of a bare majority. So every
+fourth client now only reads, with a 50 ms timeout, and three directed scenarios build those schedules.
+The first rounds of a campaign run all three.
+
+The last miss remains. The harness waits up to 120 s for `status` to report full redundancy before it
+damages other servers. With that bug one such wait took 65 s, but none timed out.
+
+## Bugs found
+
+13 completed campaigns checked 1,927,269 operations across 2,190 faults. None had a wrong answer, a
+lost update or a leak. Two failed to recover. Each bug below has a test that fails without its fix.
+
+1. **`status` overstated the tolerated losses** (found by reading, then reproduced). A rejoining server
+   counted as a voter once its incarnation was committed, before Raft had swapped it in. With 3
+   servers, `status` allowed one loss, and killing the leader then left no quorum. It now counts voters.
+2. **A founder could not rejoin after its seeds were removed** (seed 22). Servers 1 and 2 had been
+   replaced, and server 3 got an old disk. It cleared its log, which held the only current addresses,
+   and waited forever. Remembering the old log's addresses would not help an empty disk, so the leader
+   now announces itself to silent members.
+3. **An isolated leader blocked the election** (seed 31). Of 6 servers one was killed, and the leader
+   had lost some of its links. It refused requests but kept sending heartbeats, so the followers that
+   it still reached supported no candidate. Four connected servers had no leader for the whole 120 s.
+   An isolated leader now sends probes that do not count as leader contact.
+
+In 174 checks for service during faults in a minority, 171 waited at most 0.41 s. The other three
+waited 3.7, 6.2 and 10.0 s, all with 9 servers. That fits a segment whose three replicas were all
+faulty: it is rebuilt only after the 10 s liveness timeout.
+
+## Mistakes in the tests
+
+- The churn test's bound of 32 MiB for each server was below the 40 MiB that the log may keep by
+  default; the server used 38.7 MiB. The bound stayed, and test clusters take a snapshot every 1 MiB.
+- The control of the file size test assumed that 8,000 distinct keywords give a larger file than 800.
+  Both gave 359,872 bytes. The control now adds unpadded entries for frequent keywords.
+- One gateway died of SIGHUP. The test's shell had exited while the gateway was paused, and the kernel
+  signals an orphaned process group that has a stopped member. Start background campaigns with `setsid`.
