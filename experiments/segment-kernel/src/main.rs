@@ -91,17 +91,18 @@ fn compare_budgets(
             wall_time += wall_start.elapsed();
             file_bytes += file.len();
             peak_memory = peak_memory.or(Some(read_memory_mebibytes("VmHWM:") - initial_memory));
-// A mapping aligns blocks with cache lines, as on a server. A `Vec` does not.
-let mut mapping = memmap2::MmapMut::map_anon(file.len())?;
-mapping.copy_from_slice(&file);
-searchers.push(InProcessSearcher::open(keys, mapping)?);
+            // A mapping aligns blocks with cache lines, as on a server. A `Vec` does not.
+            let mut mapping = memmap2::MmapMut::map_anon(file.len())?;
+            mapping.copy_from_slice(&file);
+            searchers.push(InProcessSearcher::open(keys, mapping)?);
         }
         println!(
             "budget {pair_list_bytes_per_pair}: {:.1} bytes/pair, build {:.0} CPU ns/pair, \
              {wall_time:.1?}, peak memory +{} MiB, {:?}",
             file_bytes as f64 / pair_count,
             cpu_time.as_nanos() as f64 / pair_count,
-            peak_memory.unwrap_or(0), searchers[0].reader(),
+            peak_memory.unwrap_or(0),
+            searchers[0].reader(),
         );
         for mix in mixes {
             search::check_answers(keys, &mut searchers, sources, mix)?;

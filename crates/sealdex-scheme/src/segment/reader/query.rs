@@ -13,7 +13,8 @@ const CANDIDATE_NANOSECONDS: f64 = 100.0;
 
 /// Matches the documents that have a keyword of every group and no excluded keyword.
 ///
-/// A query without groups, or with an empty group, matches nothing.
+/// A query without groups, or with an empty group, matches nothing. Servers see the order of the
+/// groups and keywords, so it must not depend on the plaintext: sort by digest.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Query {
     /// A conjunction of disjunctions.
