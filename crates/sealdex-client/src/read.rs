@@ -10,10 +10,10 @@ use sealdex_protocol::command::Task;
 use sealdex_scheme::keys::DocumentHash;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::cluster::{Cluster, Layouts, Session, retry_operation, run_concurrently};
+use crate::cluster::{Cluster, Layouts, Session, retry_operation, run_blocking, run_concurrently};
 use crate::document::validate_id;
 use crate::record::{ContentLocation, Record};
-use crate::{BodyKind, Client, Error, Result};
+use crate::{BodyKind, Client, Result};
 
 const CONTENT_CHUNK_BYTES: u64 = 4 << 20;
 const READ_AHEAD_CHUNKS: usize = 6;
@@ -117,7 +117,19 @@ impl Client {
                     let records = retry_operation(|| run.read_records(&cluster)).await?;
                     let live =
                         (0..).zip(records).filter(move |(ordinal, _)| !hidden.contains(*ordinal));
-                    Ok::<_, Error>(stream::iter(live.map(|(_, (hashed, _))| Ok(hashed.record))))
+                    let mut live = Vec::from_iter(live.map(|(_, (hashed, _))| hashed.record));
+                    // Reading contents by ordinal would show the servers the order of their hashes.
+                    let sort_by_content = move || {
+                        live.sort_by_cached_key(|record| {
+                            record
+                                .get_content_extents()
+                                .0
+                                .first()
+                                .map(|first| (first.object, first.range.start))
+                        });
+                        stream::iter(live).map(Ok)
+                    };
+                    run_blocking(usize::MAX, sort_by_content).await
                 }
             });
             Ok(stream::iter(tail).chain(sealed.try_flatten()).map_ok(move |record| {

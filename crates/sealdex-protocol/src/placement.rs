@@ -61,7 +61,7 @@ fn get_group_index(shard: Shard, group_count: u64) -> u64 {
     let shard_count = 1u64 << shard.depth;
     if shard_count < group_count {
         // The last groups have the fewest deep shards, so they take the shallow ones.
-        return group_count - 1 - (shard_count - 1 + u64::from(shard.prefix)) % group_count;
+        return group_count - 1 - u64::from(shard.prefix);
     }
     let count_shards_before = |group: u64, group_count: u64| {
         group * (shard_count / group_count) + group.min(shard_count % group_count)

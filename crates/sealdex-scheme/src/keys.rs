@@ -71,10 +71,12 @@ pub enum Purpose {
     Deletions = 8,
     /// Encrypts cluster settings.
     Setting = 9,
-    /// Encrypts paging cursors.
+    /// Authenticates paging cursors.
     Cursor = 10,
     /// Encrypts backups.
     Backup = 11,
+    /// Derives the keys of a run's segments.
+    Run = 12,
     /// Derives the tokens of a segment's posting lists and pair lists.
     ListToken = 32,
     /// Encrypts a segment's postings.
@@ -124,6 +126,12 @@ impl Keys {
     /// Derives the key for `purpose` within `scope`: a segment ID, an object ID or a salt.
     pub fn derive_key(&self, purpose: Purpose, scope: &[u8]) -> SecretKey {
         derive_key(&self.master_key, &self.cluster_id, purpose, scope)
+    }
+
+    /// Returns the keys for the segments of one run, so that no other run's segment passes for one.
+    /// Document hashes and keyword digests are the same under them.
+    pub fn derive_run_keys(&self, run_id: [u8; 16]) -> Self {
+        Self { master_key: MasterKey(self.derive_key(Purpose::Run, &run_id)), ..self.clone() }
     }
 
     /// Hashes a document ID.

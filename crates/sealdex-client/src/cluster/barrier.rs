@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use sealdex_protocol::ServerId;
 use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::{Changes, Request, Response, SyncReply, Witness};
+use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::transport::Lane;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -149,11 +150,13 @@ impl Cluster {
                     commands.iter().skip(commands.len().saturating_sub(missing_count));
                 missing.all(|command| state.apply(command).is_ok())
             }
+            Changes::State(_) if missing_count == 0 && !state.membership.members.is_empty() => true,
             Changes::State(newer) => {
-                if missing_count > 0 || state.membership.members.is_empty() {
+                let is_successor = newer.index == reply.index && may_follow(&state, newer);
+                if is_successor {
                     std::mem::swap(&mut *state, newer);
                 }
-                true
+                is_successor
             }
         };
         if !is_applied || (state.index <= reply.index && state.digest != reply.digest) {
@@ -183,6 +186,14 @@ impl Cluster {
     async fn probe_term(&self, member: Member) -> Option<Witness> {
         self.call_evaluate(&member, Lane::Interactive, Vec::new(), PROBE_TIMEOUT).await.ok()?.0
     }
+}
+
+/// Whether no version in `newer` is below that in `seen`. A whole state has no hash chain to check.
+fn may_follow(seen: &ClusterState, newer: &ClusterState) -> bool {
+    newer.catalog.version >= seen.catalog.version
+        && seen.settings.iter().all(|(name, old)| {
+            newer.settings.get(name).is_some_and(|new| new.version >= old.version)
+        })
 }
 
 #[cfg(test)]

@@ -91,7 +91,7 @@ impl Indexer {
         purged: PurgePoint,
     ) -> Result<BuiltRun> {
         let RunRecords { records, mut uploads, has_foreign_content } = run;
-        let document_count = records.len() as u32;
+        let (id, document_count) = (RunId::generate(), records.len() as u32);
         let (manifest, pair_count, mut objects, (data, located)) =
             run_blocking(usize::MAX, move || {
                 let extents =
@@ -111,34 +111,29 @@ impl Indexer {
             let mut writer = ObjectWriter::new(&self.cluster, session);
             Ok((writer.append_bytes(&data).await?, writer.finish_uploads().await?))
         };
-        let ((data, data_uploads), segment) =
-            tokio::try_join!(write_data, self.write_segment(session, shard, located, pair_count))?;
+        let ((data, data_uploads), segment) = tokio::try_join!(
+            write_data,
+            self.write_segment(session, id, shard, located, pair_count)
+        )?;
         objects.extend(data.iter_objects());
         uploads.extend(data_uploads);
         let descriptor =
             RunDescriptor { document_count, pair_count, data, has_foreign_content, purged };
-        Ok(BuiltRun {
-            id: RunId::generate(),
-            shard,
-            descriptor,
-            segment,
-            manifest,
-            objects,
-            uploads,
-        })
+        Ok(BuiltRun { id, shard, descriptor, segment, manifest, objects, uploads })
     }
 
     /// Builds the segment of `records` under a new ID and stores its replicas.
     pub(super) async fn write_segment(
         &self,
         session: SessionId,
+        run: RunId,
         shard: Shard,
         records: LocatedRecords,
         pair_count: u64,
     ) -> Result<SegmentLayout> {
         let weight = policy::get_weight(records.0.len() as u64, pair_count);
         let _memory = self.workers.reserve_memory(weight).await?;
-        let (id, keys) = (SegmentId::generate(), self.cluster.keys.clone());
+        let (id, keys) = (SegmentId::generate(), self.cluster.keys.derive_run_keys(run.0));
         let build = move || build_segment(&keys, id.0, &records, &BuildOptions::default());
         let bytes = self.workers.run_build(weight, build).await?;
         let _upload = self.workers.reserve_upload(weight).await?;

@@ -100,7 +100,7 @@ impl Importer {
         let (indexer, chunk) = (self.client.0.indexer.clone(), std::mem::take(&mut self.pending));
         // A failure passes from chunk to chunk, so that `finish` cannot succeed after it.
         self.publishing = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-            match import_chunk(indexer, chunk, previous?).await {
+            match import_chunk(indexer, chunk, previous?, !is_first).await {
                 Err(Error::Unavailable(reason) | Error::Overloaded(reason)) if !is_first => {
                     Err(Error::OutcomeUnknown(format!("a part was imported, then: {reason}")))
                 }
@@ -115,6 +115,7 @@ async fn import_chunk(
     indexer: Arc<Indexer>,
     chunk: EncodedDocuments,
     mut manifests: ManifestCache,
+    is_bulk: bool,
 ) -> Result<ManifestCache> {
     let keys = indexer.cluster.keys.clone();
     let records = Arc::new(
@@ -139,7 +140,8 @@ async fn import_chunk(
             })
             .await?;
             let session = indexer.cluster.open_session(Task::Import).await?;
-            let mut pending = indexer.prepare_new_versions(session, hashes, records).await?;
+            let mut pending =
+                indexer.prepare_new_versions(session, hashes, records, is_bulk).await?;
             pending
                 .other_uploads
                 .extend(chunk.streamed.iter().flat_map(|stored| stored.uploads.clone()));

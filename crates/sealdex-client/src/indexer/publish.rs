@@ -12,12 +12,13 @@ use sealdex_scheme::keys::{DocumentHash, Purpose};
 use super::Indexer;
 use super::build::BuiltRun;
 use crate::Result;
-use crate::cluster::{ObjectWriter, Payload, Session, run_blocking};
+use crate::cluster::{ObjectWriter, POLL_INTERVAL, Payload, Session, run_blocking};
 use crate::snapshot::{CatalogView, DeletionDelta, ManifestCache, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{encode_run_identity, find_ordinals};
 
 /// After this many deltas, the next one is a checkpoint that replaces them.
 const MAX_DELTAS: usize = 64;
+const MAX_LOOKUP_FAILURES: usize = 5;
 const MAX_INLINE_DELTA_BYTES: usize = 32 << 10;
 
 /// A seal, merge or import whose files are stored.
@@ -43,7 +44,7 @@ impl Indexer {
         pending: PendingPublication,
         manifests: &mut ManifestCache,
     ) -> Result<()> {
-        let mut superseded = HashMap::default();
+        let (mut superseded, mut failure_count) = (HashMap::default(), 0);
         loop {
             let catalog = self.load_latest_catalog().await?;
             manifests.retain(|&run, _| catalog.get_run(run).is_some());
@@ -53,9 +54,10 @@ impl Indexer {
                     let mut runs = Vec::from_iter(&catalog.runs);
                     runs.retain(|run| !superseded.contains_key(&run.run.id));
                     let ordinals = find_ordinals(&self.cluster, &runs, hashes, manifests).await;
-                    if ordinals.is_err()
-                        && self.load_latest_catalog().await?.source.version > catalog.source.version
-                    {
+                    // A merge may have removed a run. A retry is cheaper than another build.
+                    if ordinals.is_err() && failure_count < MAX_LOOKUP_FAILURES {
+                        failure_count += 1;
+                        tokio::time::sleep(POLL_INTERVAL).await;
                         continue;
                     }
                     superseded.extend(runs.iter().map(|run| run.run.id).zip(ordinals?));

@@ -40,15 +40,17 @@ impl Indexer {
             (hashes, puts.collect())
         })
         .await?;
-        self.prepare_new_versions(session, hashes, records).await.map(Some)
+        self.prepare_new_versions(session, hashes, records, false).await.map(Some)
     }
 
     /// Builds runs from the ascending `records`, which replace the documents with `hashes`.
+    /// With `is_bulk` they go straight to the leaves, where the rest of a large import is.
     pub(super) async fn prepare_new_versions(
         &self,
         session: Session,
         hashes: Vec<DocumentHash>,
         records: Vec<HashedRecord>,
+        is_bulk: bool,
     ) -> Result<PendingPublication> {
         let catalog = self.load_latest_catalog().await?;
         let (weight, records) = run_blocking(records.len() * 64, move || {
@@ -56,7 +58,10 @@ impl Indexer {
         })
         .await?;
         let existing_weight = policy::sum_weights(&self.summarize_runs(&catalog, 0));
-        let depth = policy::choose_initial_depth(weight, existing_weight, self.count_servers());
+        let depth = match is_bulk {
+            true => policy::get_leaf_depth(weight + existing_weight, self.count_servers()),
+            false => policy::choose_initial_depth(weight, existing_weight, self.count_servers()),
+        };
         let purged = get_purge_point(&catalog);
         let runs = self.build_runs(session.id, records, depth, Repacking::Never, purged).await?;
         let replaces = Replaced::Documents(Arc::new(hashes));
@@ -123,7 +128,7 @@ impl Indexer {
         };
         let records = LocatedRecords(run.read_records(&self.cluster).await?);
         let segment = self
-            .write_segment(session.id, run.run.shard, records, run.descriptor.pair_count)
+            .write_segment(session.id, id, run.run.shard, records, run.descriptor.pair_count)
             .await?;
         let command =
             Command::ReplaceSegment { session: session.id, previous: run.run.segment.id, segment };

@@ -57,13 +57,19 @@ impl PreparedSearch {
             ));
         }
         let excluded = validate_keywords("exclude", &request.exclude)?;
+        // Servers see the order of the tokens, so it must not be the keywords' alphabetical order.
         let digest_all = |keywords: &Vec<String>| {
-            keywords.iter().map(|keyword| keys.digest_keyword(keyword.as_bytes())).collect()
+            let mut digests = Vec::from_iter(
+                keywords.iter().map(|keyword| keys.digest_keyword(keyword.as_bytes())),
+            );
+            digests.sort_unstable();
+            digests
         };
-        let query = Query {
+        let mut query = Query {
             groups: groups.iter().map(digest_all).collect(),
             excluded: digest_all(&excluded),
         };
+        query.groups.sort_unstable();
         let page = Page::parse(keys, request.limit, request.cursor.as_deref())?;
         Ok(Self { groups, excluded, query, page, is_traced: request.trace })
     }
@@ -75,5 +81,26 @@ impl PreparedSearch {
         let cost = largest.get_reader().map_or(0, |reader| reader.estimate_cost(&self.query));
         cost.saturating_mul(catalog.stored_document_count)
             / u64::from(largest.descriptor.document_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn query_is_ordered_by_digest_and_not_by_keyword() {
+        let list_years = |years: std::ops::Range<u32>| years.map(|year| year.to_string()).collect();
+        let request = SearchRequest {
+            keywords: list_years(1990..2000),
+            any_of: vec![list_years(2000..2010)],
+            exclude: list_years(2010..2020),
+            ..SearchRequest::default()
+        };
+        let keys = Keys::new(&crate::MasterKey::from_bytes([1; 32]), [0; 16]);
+        let Query { groups, excluded } = PreparedSearch::new(&keys, &request).unwrap().query;
+        assert_eq!(groups.len(), 11);
+        assert!(groups.is_sorted() && excluded.is_sorted());
+        assert!(groups.iter().all(|group| group.is_sorted()));
     }
 }

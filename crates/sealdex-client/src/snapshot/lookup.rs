@@ -58,9 +58,8 @@ pub(crate) async fn find_ordinals(
         return Ok(hits.iter().map(|hits| hits.iter().map(|hit| hit.ordinal).collect()).collect());
     }
     let missing = runs.iter().filter(|run| !manifests.contains_key(&run.run.id));
-    let reads =
-        missing.map(|run| async { Ok((run.run.id, Arc::new(run.read_manifest(cluster).await?))) });
-    let loaded = run_concurrently(16, reads.collect()).await?;
+    let reads = missing.map(|run| async { Ok((run.run.id, run.load_manifest(cluster).await?)) });
+    let loaded = run_concurrently(8, reads.collect()).await?;
     manifests.extend(loaded);
     let inputs: Vec<_> =
         runs.iter().map(|run| (run.run.shard, manifests[&run.run.id].clone())).collect();

@@ -1,6 +1,6 @@
 //! A run as a client sees it: its descriptor, its records and its segment's reader.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
@@ -10,7 +10,7 @@ use sealdex_protocol::{RunId, Shard, codec};
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 use sealdex_scheme::segment::{RecordLocation, SegmentReader};
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
 
 use crate::Result;
 use crate::cluster::{Cluster, Extents, Fanout, run_blocking};
@@ -47,6 +47,8 @@ pub(crate) struct RunView {
     pub deleted: Arc<FixedBitSet>,
     pub deleted_count: u32,
     reader: Arc<OnceCell<SegmentReader>>,
+    /// Shared by concurrent imports, and freed after the last one.
+    manifest: Arc<Mutex<Weak<Vec<DocumentHash>>>>,
 }
 
 /// A record with the hash of its ID.
@@ -73,7 +75,14 @@ impl RunView {
         let descriptor: Arc<RunDescriptor> =
             cluster.decrypt_envelope(Purpose::RunDescriptor, &identity, &run.descriptor)?;
         let deleted = Arc::new(FixedBitSet::with_capacity(descriptor.document_count as usize));
-        Ok(Self { run: run.clone(), descriptor, deleted, deleted_count: 0, reader: Arc::default() })
+        Ok(Self {
+            run: run.clone(),
+            descriptor,
+            deleted,
+            deleted_count: 0,
+            reader: Arc::default(),
+            manifest: Arc::default(),
+        })
     }
 
     /// Returns the segment's reader if its summary has been fetched.
@@ -89,7 +98,7 @@ impl RunView {
             let mut fanout = Fanout::new(cluster, Lane::Large);
             fanout.add_request(&self.run.segment, request.into());
             let summary = fanout.collect_replies().await?.remove(0).body;
-            let (keys, id) = (cluster.keys.clone(), self.run.segment.id.0);
+            let (keys, id) = (cluster.keys.derive_run_keys(self.run.id.0), self.run.segment.id.0);
             Ok(run_blocking(summary.len(), move || SegmentReader::open(&keys, id, &summary))
                 .await??)
         };
@@ -97,18 +106,20 @@ impl RunView {
     }
 
     /// Reads the document hashes, by ordinal.
-    pub async fn read_manifest(&self, cluster: &Cluster) -> Result<Vec<DocumentHash>> {
+    pub async fn load_manifest(&self, cluster: &Cluster) -> Result<Arc<Vec<DocumentHash>>> {
+        let mut shared = self.manifest.lock().await;
+        if let Some(manifest) = shared.upgrade() {
+            return Ok(manifest);
+        }
         let extents = self.descriptor.data.slice(0, self.get_manifest_length());
         let bytes = cluster.read_extents(&extents).await?;
-        run_blocking(bytes.len(), move || {
-            bytes
-                .as_chunks()
-                .0
-                .iter()
-                .map(|&hash| DocumentHash(u128::from_le_bytes(hash)))
-                .collect()
+        let manifest = run_blocking(bytes.len(), move || {
+            let hashes = bytes.as_chunks().0.iter().copied().map(u128::from_le_bytes);
+            Arc::new(hashes.map(DocumentHash).collect())
         })
-        .await
+        .await?;
+        *shared = Arc::downgrade(&manifest);
+        Ok(manifest)
     }
 
     /// Reads all records with their locations, by ordinal.

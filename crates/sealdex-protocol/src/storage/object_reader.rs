@@ -97,7 +97,10 @@ impl ObjectReader<'_> {
 
         let (mut received_parts, mut received_columns) = (BTreeMap::new(), BTreeMap::new());
         let mut cause = Failures::default();
-        let hedge_delay = HEDGE_DELAY + estimate_transfer_time(range.end - range.start);
+        // A hedge reads `data_count` times the columns. If congestion caused the delay, an early or
+        // repeated hedge would feed it.
+        let hedge_bytes = (columns.end - columns.start) * self.data_count as u64;
+        let mut hedge_delay = HEDGE_DELAY + 2 * estimate_transfer_time(hedge_bytes);
         while received_parts.len() < parts.len() {
             if received_columns.len() >= self.data_count {
                 return self.decode_parts(received_columns, &columns, &parts).await;
@@ -112,6 +115,7 @@ impl ObjectReader<'_> {
             let Ok(response) = tokio::time::timeout(hedge_delay, calls.next()).await else {
                 is_decoding = true;
                 awaited.clear();
+                hedge_delay *= 4;
                 continue;
             };
             let Some((index, range, result)) = response else {
