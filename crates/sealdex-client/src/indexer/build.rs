@@ -1,5 +1,6 @@
 //! Builds runs: uploads their records, then builds and uploads their segments.
 
+use futures::{StreamExt, TryStreamExt};
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::command::Upload;
@@ -10,8 +11,10 @@ use sealdex_scheme::segment::{BuildOptions, RecordLocation, SegmentSource, build
 use super::contents::{Repacking, RunRecords, pack_contents};
 use super::{Indexer, policy};
 use crate::Result;
-use crate::cluster::{ObjectWriter, run_blocking, run_concurrently};
+use crate::cluster::{ObjectWriter, run_blocking};
 use crate::snapshot::{HashedRecord, PurgePoint, RunDescriptor};
+
+const MAX_CONCURRENT_RUNS: usize = 10;
 
 /// A run whose files are stored, but which is not in the catalog yet.
 pub(super) struct BuiltRun {
@@ -80,7 +83,11 @@ impl Indexer {
         let builds = runs
             .into_iter()
             .map(|run| self.build_run(session, get_shard(&run.records[0]), run, purged));
-        run_concurrently(6, builds.collect()).await
+        // Unordered, so that one slow replica group does not hold up the builds behind it.
+        futures::stream::iter(Vec::from_iter(builds))
+            .buffer_unordered(MAX_CONCURRENT_RUNS)
+            .try_collect()
+            .await
     }
 
     async fn build_run(

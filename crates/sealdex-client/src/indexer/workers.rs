@@ -10,7 +10,7 @@ pub(super) const MAX_SMALL_WEIGHT: u64 = 2_000_000;
 /// The total weight of the large segments that are in memory at once.
 const MAX_WEIGHT_IN_MEMORY: u32 = 128_000_000;
 
-const MAX_LARGE_UPLOADS: usize = 5;
+const MAX_LARGE_UPLOADS: usize = 8;
 
 pub(super) struct BuildWorkers {
     small_pool: ThreadPool,

@@ -18,7 +18,7 @@ const MAX_MERGE_WEIGHT: u64 = 2 * MAX_LEAF_WEIGHT;
 const SPLIT_BITS: u8 = 3;
 /// A run merges with the smaller runs of its shard once it is at most this many times their sum.
 const INNER_MERGE_RATIO: u64 = 3;
-const LEAF_MERGE_RATIO: u64 = 8;
+const LEAF_MERGE_RATIO: u64 = 16;
 
 /// What the policy knows about a run.
 #[derive(Clone, Copy, Debug)]

@@ -22,8 +22,13 @@ impl Simulation {
             server_count,
             written_weight: 0,
         };
-        (0..chunk_count)
-            .for_each(|_| simulation.add_documents(document_count * DOCUMENT_WEIGHT / chunk_count));
+        let chunk_weight = document_count * DOCUMENT_WEIGHT / chunk_count;
+        simulation.add_documents(chunk_weight);
+        // An import's later chunks go straight to the leaves.
+        for count in 2..=chunk_count {
+            let depth = get_leaf_depth(count * chunk_weight, server_count);
+            simulation.write_runs(&[(Shard::ROOT, chunk_weight)], depth);
+        }
         simulation.run_merges();
         simulation
     }
@@ -97,7 +102,7 @@ impl Simulation {
 #[test]
 fn a_day_of_churn_keeps_segments_and_write_amplification_bounded() {
     for (document_count, server_count, max_segments) in
-        [(1_000_000, 5, 9.0), (50_000_000, 40, 120.0)]
+        [(1_000_000, 5, 9.0), (50_000_000, 40, 80.0)]
     {
         let (segments, amplification) =
             Simulation::new(document_count, 1, server_count).run_churn(8640);
