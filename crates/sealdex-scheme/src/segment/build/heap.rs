@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use memmap2::MmapMut;
 use rayon::prelude::*;
 use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::layout::Layout;
@@ -74,7 +75,7 @@ fn assign_offsets(ciphers: &SegmentCiphers, lists: &mut [EncodedList], free_byte
     }
 }
 
-fn copy_lists(buffers: &[Vec<u8>], lists: &[EncodedList], mut heap: &mut [u8]) {
+fn copy_lists(buffers: &[MmapMut], lists: &[EncodedList], mut heap: &mut [u8]) {
     let tasks = lists.chunks(TASK_LISTS).rev().map(|lists| {
         (lists, heap.split_off_mut(lists[0].sort_key as usize..).expect("offsets ascend"))
     });

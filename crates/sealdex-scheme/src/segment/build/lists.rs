@@ -1,5 +1,6 @@
 //! Encodes and encrypts the posting lists and the pair lists.
 
+use memmap2::MmapMut;
 use rayon::prelude::*;
 use sealdex_index::format::bits::{BitWriter, decode_integer, get_packed_length};
 use sealdex_index::format::blocks::prefetch_value;
@@ -13,11 +14,12 @@ use crate::segment::pair_rule::{PairRule, compute_score};
 
 /// The number of documents that are prefetched ahead of the one being read.
 const PREFETCH_DISTANCE: usize = 8;
-const TASKS_PER_THREAD: usize = 8;
+const TASKS_PER_THREAD: usize = 32;
 
 /// Encrypted lists that have no heap offset yet.
 pub(super) struct EncodedLists {
-    pub buffers: Vec<Vec<u8>>,
+    /// Anonymous mappings return their memory when dropped, whereas an allocator keeps it a while.
+    pub buffers: Vec<MmapMut>,
     pub lists: Vec<EncodedList>,
 }
 
@@ -66,7 +68,11 @@ pub(super) fn encode_lists(
         let mut encoder = ListEncoder {
             ciphers,
             index,
-            output: ListOutput { buffer_index: task as u16, buffer: Vec::new(), lists },
+            output: ListOutput {
+                buffer_index: task.try_into().expect("a pool has at most 2,048 threads"),
+                buffer: Vec::new(),
+                lists,
+            },
             blocks: Vec::new(),
             masks: Vec::new(),
             keystream: Vec::new(),
@@ -79,7 +85,11 @@ pub(super) fn encode_lists(
                 encoder.encode_pair_lists(rank, pair_list_counts[rank]);
             }
         }
-        encoder.output.buffer
+        let encoded = encoder.output.buffer;
+        let mut mapping =
+            MmapMut::map_anon(encoded.len()).expect("memory is available for the lists");
+        mapping.copy_from_slice(&encoded);
+        mapping
     });
     EncodedLists { buffers: buffers.collect(), lists }
 }
