@@ -1,6 +1,8 @@
 //! Tests of the client against in-process servers with real sockets and disks.
 
+mod commits;
 mod contents;
+mod lost_replies;
 mod model;
 mod races;
 mod searches;

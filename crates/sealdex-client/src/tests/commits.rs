@@ -1,0 +1,114 @@
+//! Commands that were prepared against one state and arrive after it has changed.
+
+use std::sync::Arc;
+
+use sealdex_protocol::catalog::{Envelope, ObjectLayout};
+use sealdex_protocol::command::{Command, Publication, Rejection, RepairCommand};
+use sealdex_protocol::command::{Task, Update, Upload};
+use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::storage::{read_object, rewrite_object};
+use sealdex_protocol::{ObjectId, ServerAddress, ServerId, SessionId};
+
+use super::*;
+
+const OBJECT: ObjectId = ObjectId([1; 16]);
+
+fn create_state() -> ClusterState {
+    ClusterState::new(&[1, 2, 3].map(|number| ServerAddress { number, address: String::new() }))
+}
+
+fn open_session(state: &mut ClusterState, task: Task) -> SessionId {
+    state.apply(&Command::OpenSession(task)).unwrap();
+    SessionId(state.index)
+}
+
+fn create_layout(generation: u64, holder_count: u16) -> Arc<ObjectLayout> {
+    let holders = (1..=holder_count).map(|number| Some(ServerId { number, incarnation: 0 }));
+    Arc::new(ObjectLayout { length: 1, generation, data_fragments: 1, holders: holders.collect() })
+}
+
+fn create_update(session: SessionId, read_index: Option<u64>) -> Command {
+    let records = Envelope { objects: vec![OBJECT], ..Envelope::default() };
+    let uploads = vec![Upload { session, object: OBJECT, layout: create_layout(1, 3) }];
+    Command::Update(Update { records, record_bytes: 1, uploads, read_index })
+}
+
+fn create_publication(session: SessionId, version: u64) -> Command {
+    let (runs, deletions, is_checkpoint, uploads) = Default::default();
+    Command::Publish(Publication { session, version, runs, deletions, is_checkpoint, uploads })
+}
+
+#[test]
+fn update_cannot_reference_an_upload_of_an_expired_session() {
+    let mut state = create_state();
+    let session = open_session(&mut state, Task::Upload);
+    let update = create_update(session, None);
+    assert!(state.clone().apply(&update).is_ok());
+    state.apply(&Command::CloseSession(session)).unwrap();
+    assert_eq!(state.apply(&update), Err(Rejection::SessionClosed(session)));
+}
+
+#[test]
+fn second_publication_for_one_catalog_version_is_rejected() {
+    let mut state = create_state();
+    let [seal, import] = [Task::Seal, Task::Import].map(|task| open_session(&mut state, task));
+    state.apply(&create_publication(import, 1)).unwrap();
+    assert_eq!(state.apply(&create_publication(seal, 1)), Err(Rejection::Conflict));
+    assert!(state.apply(&create_publication(seal, 2)).is_ok());
+}
+
+#[test]
+fn access_check_is_invalid_after_a_seal_begins_or_an_import_commits() {
+    let mut state = create_state();
+    let [upload, import] = [Task::Upload, Task::Import].map(|task| open_session(&mut state, task));
+    for command in [Command::OpenSession(Task::Seal), create_publication(import, 1)] {
+        let outdated = create_update(upload, Some(state.index));
+        state.apply(&command).unwrap();
+        assert_eq!(state.apply(&outdated), Err(Rejection::Conflict));
+        assert!(state.apply(&create_update(upload, Some(state.index))).is_ok());
+    }
+}
+
+#[test]
+fn catalog_switches_only_to_a_durable_and_current_encoding_of_an_open_session() {
+    let mut state = create_state();
+    let [upload, session] = [Task::Upload, Task::Repair].map(|task| open_session(&mut state, task));
+    state.apply(&create_update(upload, None)).unwrap();
+    let create_switch = |expected_generation, layout| {
+        let (object, expected) = (OBJECT, create_layout(expected_generation, 3));
+        Command::Repair(RepairCommand::SetObjectLayout { session, object, expected, layout })
+    };
+    let not_durable = create_switch(1, create_layout(2, 1));
+    assert_eq!(state.apply(&not_durable), Err(Rejection::NotDurable(OBJECT)));
+    state.apply(&create_switch(1, create_layout(2, 3))).unwrap();
+    assert_eq!(state.apply(&create_switch(1, create_layout(3, 3))), Err(Rejection::Conflict));
+    // A late update that shares the object must not restore the deleted generation.
+    state.apply(&create_update(upload, None)).unwrap();
+    state.apply(&Command::CloseSession(session)).unwrap();
+    let expired = create_switch(2, create_layout(3, 3));
+    assert_eq!(state.apply(&expired), Err(Rejection::SessionClosed(session)));
+    assert_eq!(state.objects.get_layout(OBJECT), Some(&create_layout(2, 3)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn object_survives_an_uncommitted_encoding_and_the_loss_of_a_minority() {
+    let (mut servers, client) = start_cluster(5).await;
+    import_documents(&client, create_corpus(50)).await;
+    let cluster = &client.0.cluster;
+    let (connections, membership) = (&cluster.connections, cluster.get_membership());
+    let (object, layout) = cluster.read_state(|state| {
+        let (object, layout) = state.objects.iter_range(..).next().unwrap();
+        (object, layout.clone())
+    });
+    let read_data = || read_object(connections, &membership, object, &layout, 0..layout.length);
+    let expected = read_data().await.unwrap();
+    let session = cluster.open_session(Task::Upload).await.unwrap();
+    let rewrite = rewrite_object(connections, &membership, session.id, object, expected.clone(), 1);
+    assert_ne!(rewrite.await.unwrap().generation, layout.generation);
+    cluster.propose_command(Command::CloseSession(session.id)).await.unwrap().unwrap();
+    client.synchronize().await.unwrap();
+    client.0.indexer.purge_servers().await.unwrap();
+    servers.stop_server(0).await;
+    servers.stop_server(1).await;
+    assert_eq!(read_data().await.unwrap(), expected);
+}
