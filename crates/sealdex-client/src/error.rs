@@ -19,8 +19,9 @@ pub enum Error {
     #[error("{field} has size {actual}, above the limit of {limit}")]
     TooLarge { field: String, limit: u64, actual: u64 },
     /// The old or the new version of a document is outside the caller's restriction.
-    #[error("document {id:?} is outside the keywords that the caller may access")]
-    Forbidden { id: String },
+    /// `id` is `None` if a concurrent put moved it there.
+    #[error("{} is outside the keywords that the caller may access", id.as_ref().map_or("a document".into(), |id| format!("document {id:?}")))]
+    Forbidden { id: Option<String> },
     /// The idempotency key was used before, for different operations.
     #[error("the idempotency key was already used for different operations")]
     IdempotencyKeyReused,

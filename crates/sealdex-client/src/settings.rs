@@ -53,7 +53,7 @@ pub(crate) async fn check_master_key(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-fn get_setting(cluster: &Cluster, name: &str) -> Result<Option<Setting>> {
+pub(crate) fn get_setting(cluster: &Cluster, name: &str) -> Result<Option<Setting>> {
     let Some(stored) = cluster.read_state(|state| state.settings.get(name).cloned()) else {
         return Ok(None);
     };
@@ -62,7 +62,7 @@ fn get_setting(cluster: &Cluster, name: &str) -> Result<Option<Setting>> {
     Ok(Some(Setting { version: stored.version, value }))
 }
 
-async fn put_setting(
+pub(crate) async fn put_setting(
     cluster: &Cluster,
     name: &str,
     expected_version: u64,

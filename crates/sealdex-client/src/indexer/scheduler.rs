@@ -19,6 +19,8 @@ const SEAL_BYTES: u64 = 4 << 20;
 const SEAL_AGE: Duration = Duration::from_secs(10);
 /// During an import or an outage, a large merge waits until it has this many inputs.
 const MIN_INPUTS_WHILE_BUSY: usize = 48;
+/// A client that restarts more often than it purges must still purge.
+const FIRST_PURGE_DELAY: Duration = Duration::from_secs(5);
 const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 
 impl Indexer {
@@ -26,7 +28,7 @@ impl Indexer {
         let (seal_permit, purge_permit) =
             (Arc::new(Semaphore::new(1)), Arc::new(Semaphore::new(1)));
         let purge_interval = Duration::from_secs(self.config.purge_deadline_seconds) / 8;
-        let mut last_purge = Instant::now();
+        let mut next_purge = Instant::now() + purge_interval.min(FIRST_PURGE_DELAY);
         // The index of the oldest update in the tail, and when it was first seen there.
         let mut oldest = (None, Instant::now());
         loop {
@@ -48,8 +50,8 @@ impl Indexer {
                     indexer.seal_tail().await
                 });
             }
-            if last_purge.elapsed() >= purge_interval {
-                last_purge = Instant::now();
+            if Instant::now() >= next_purge {
+                next_purge = Instant::now() + purge_interval;
                 self.start_task("purge", &purge_permit, |indexer| async move {
                     indexer.purge_servers().await.map(|()| true)
                 });

@@ -13,7 +13,8 @@ use super::publish::{PendingPublication, Replaced};
 use super::{Indexer, get_purge_point};
 use crate::Result;
 use crate::cluster::{Session, run_blocking, run_concurrently};
-use crate::snapshot::{HashedRecord, LatestVersions, ManifestCache, load_updates};
+use crate::snapshot::{HashedRecord, LatestVersions, ManifestCache};
+use crate::snapshot::{clear_refused_updates, load_updates, record_refusals};
 
 impl Indexer {
     /// Builds runs from the updates that precede the seal's session.
@@ -25,12 +26,12 @@ impl Indexer {
                 state.tail.iter().take_while(|entry| entry.index < session.id.0).cloned(),
             )
         });
-        let updates = load_updates(&self.cluster, &entries).await?;
+        let mut updates = load_updates(&self.cluster, &entries).await?;
+        clear_refused_updates(&LatestVersions::default(), &mut updates);
+        record_refusals(&self.cluster, &updates).await?;
         let (hashes, records) = run_blocking(usize::MAX, move || {
             let mut versions = LatestVersions::default();
-            updates
-                .iter()
-                .for_each(|(index, update)| versions.apply_update(*index, update, |_| ()));
+            updates.iter().for_each(|(index, update)| versions.apply_update(*index, update));
             let mut versions = Vec::from_iter(versions.0);
             versions.sort_unstable_by_key(|(hash, _)| *hash);
             let hashes = versions.iter().map(|(hash, _)| *hash).collect();

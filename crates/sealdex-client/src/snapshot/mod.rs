@@ -3,6 +3,7 @@
 mod catalog;
 mod deletions;
 mod lookup;
+mod refusals;
 mod run;
 mod tail;
 mod updates;
@@ -13,6 +14,7 @@ pub(crate) use catalog::{CatalogView, load_readers};
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 use fixedbitset::FixedBitSet;
 pub(crate) use lookup::{ManifestCache, find_ordinals};
+pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use run::{HashedRecord, PurgePoint, RunDescriptor, RunView, encode_run_identity};
 use sealdex_protocol::RunId;
 use tail::Tail;
@@ -123,6 +125,7 @@ impl Snapshot {
     ) -> Result<()> {
         let sealed_count =
             self.tail.updates.partition_point(|(index, _)| *index <= catalog.source.sealed_index);
+        clear_refused_updates(&self.tail.versions, &mut updates);
         let superseded = self.find_superseded(cluster, &catalog, sealed_count, &updates).await?;
 
         if catalog.source.version != self.catalog.source.version {

@@ -29,11 +29,12 @@ impl Tail {
     }
 
     pub(super) fn append_update(&mut self, index: u64, update: LoggedUpdate) {
-        self.versions.apply_update(index, &update, |operation| {
+        self.versions.apply_update(index, &update);
+        for operation in &update.operations {
             if let Some(earlier) = self.record_indexes.remove(&operation.get_hash()) {
                 self.records[earlier as usize] = None;
             }
-            let Some(record) = &operation.record else { return };
+            let Some(record) = &operation.record else { continue };
             let record_index = self.records.len() as u32;
             self.records.push(Some(record.clone()));
             self.record_indexes.insert(operation.get_hash(), record_index);
@@ -46,7 +47,7 @@ impl Tail {
                     }
                 }
             }
-        });
+        }
         self.updates.push((index, update));
     }
 

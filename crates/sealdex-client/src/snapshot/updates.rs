@@ -15,6 +15,7 @@ use crate::{Restriction, Result};
 /// The operations of one batch.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LoggedUpdate {
+    /// Empty once a reader has refused the update.
     pub operations: Vec<LoggedOperation>,
     /// The catalog version at which the writer looked for earlier versions, or 0 if it could not.
     pub resolved_version: u64,
@@ -68,26 +69,9 @@ pub(crate) async fn load_updates(
 pub(crate) struct LatestVersions(pub HashMap<DocumentHash, (u64, Option<Record>)>);
 
 impl LatestVersions {
-    /// Applies `update` and calls `on_applied` for each operation that takes effect.
-    ///
-    /// An operation takes none if a concurrent put moved its document outside the writer's
-    /// restriction after the writer's check. The result is as if that put had come second.
-    pub fn apply_update(
-        &mut self,
-        index: u64,
-        update: &LoggedUpdate,
-        mut on_applied: impl FnMut(&LoggedOperation),
-    ) {
+    pub fn apply_update(&mut self, index: u64, update: &LoggedUpdate) {
         for operation in &update.operations {
-            if let Some((read_index, restriction)) = &update.guard
-                && let Some((written_index, Some(record))) = self.0.get(&operation.get_hash())
-                && written_index > read_index
-                && !restriction.allows_record(record)
-            {
-                continue;
-            }
             self.0.insert(operation.get_hash(), (index, operation.record.clone()));
-            on_applied(operation);
         }
     }
 }

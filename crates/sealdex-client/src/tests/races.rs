@@ -6,9 +6,8 @@ use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::{Command, Rejection, Task, Update};
 
 use super::*;
-use crate::cluster::{Cluster, ObjectWriter};
-use crate::record::Record;
-use crate::snapshot::{LatestVersions, LoggedOperation, LoggedUpdate, Snapshots};
+use crate::cluster::{Cluster, ObjectWriter, Payload};
+use crate::snapshot::{LoggedOperation, LoggedUpdate, Snapshots};
 
 /// Stops every server that holds the only segment. A majority of the 7 servers keeps running.
 async fn stop_replicas(servers: &mut InProcessCluster, client: &Client) {
@@ -185,23 +184,36 @@ async fn merges_between_pages_neither_repeat_nor_skip_documents() {
     assert_eq!((ids.len(), request.cursor), (3000, None));
 }
 
-#[test]
-fn restricted_delete_spares_a_document_that_was_concurrently_walled_off() {
-    let hash = sealdex_scheme::keys::DocumentHash(1);
-    let create_update = |keywords: Option<&str>, guard| {
-        let record =
-            keywords.map(|keywords| Record::encode(&create_document("x", keywords)).unwrap());
-        LoggedUpdate {
-            operations: vec![LoggedOperation::new(hash, record)],
-            resolved_version: 0,
-            guard,
+#[tokio::test(flavor = "multi_thread")]
+async fn restricted_batch_is_refused_whole_if_a_document_was_concurrently_walled_off() {
+    for (keywords, is_refused) in [("all walled", true), ("all open", false)] {
+        let (servers, client) = start_cluster(3).await;
+        let cluster = &client.0.cluster;
+        import_documents(&client, create_corpus(2)).await;
+        let read_index = cluster.get_index();
+        client.put_document(create_document("d0", keywords)).await.unwrap();
+
+        let deletes = ["d0", "d1"]
+            .map(|id| LoggedOperation::new(cluster.keys.hash_document_id(id.as_bytes()), None));
+        let guard = Some((read_index, Restriction::new(&[], &["walled".into()]).unwrap()));
+        let update = LoggedUpdate { operations: deletes.into(), resolved_version: 0, guard };
+        let payload = Payload::Inline(sealdex_protocol::codec::encode(&update).into());
+        let records =
+            cluster.encrypt_envelope(sealdex_scheme::keys::Purpose::Update, &[], &payload, []);
+        let update =
+            Update { records, record_bytes: 0, uploads: Vec::new(), read_index: Some(read_index) };
+        let index = cluster.propose_command(Command::Update(update)).await.unwrap().unwrap();
+
+        for _ in ["in the tail", "after a seal"] {
+            for reader in [&client, &connect_client(&servers).await] {
+                assert_eq!(search_ids(reader, "all").await.len(), if is_refused { 2 } else { 0 });
+                let snapshot = reader.0.snapshots.lock_snapshot().await.unwrap();
+                assert_eq!(
+                    snapshot.is_update_refused(&reader.0.cluster, index).unwrap(),
+                    is_refused
+                );
+            }
+            client.seal().await.unwrap();
         }
-    };
-    let restriction = Restriction::new(&[], &["walled".into()]).unwrap();
-    for (keywords, is_spared) in [("walled", true), ("open", false)] {
-        let mut versions = LatestVersions::default();
-        versions.apply_update(11, &create_update(Some(keywords), None), |_| ());
-        versions.apply_update(12, &create_update(None, Some((10, restriction.clone()))), |_| ());
-        assert_eq!(versions.0[&hash].1.is_some(), is_spared);
     }
 }

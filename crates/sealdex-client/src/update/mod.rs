@@ -19,7 +19,7 @@ use crate::cluster::{Payload, retry_operation};
 use crate::error::check_limit;
 use crate::record::ContentLocation;
 use crate::snapshot::{LoggedOperation, LoggedUpdate};
-use crate::{Client, Document, Operation, Restriction, Result};
+use crate::{Client, Document, Error, Operation, Restriction, Result};
 
 /// An update goes into an object if the leader would send more than this to all servers together.
 const MAX_REPLICATED_BYTES: usize = 160 << 10;
@@ -47,7 +47,7 @@ impl Client {
         self.apply_restricted_batch(operations, idempotency_key, &Restriction::default()).await
     }
 
-    /// Like [`Client::apply_batch`], but fails with [`Error::Forbidden`](crate::Error) if the old or the new
+    /// Like [`Client::apply_batch`], but fails with [`Error::Forbidden`] if the old or the new
     /// version of a document is outside `restriction`.
     pub async fn apply_restricted_batch(
         &self,
@@ -115,8 +115,25 @@ impl Client {
             first_index: cluster.get_index(),
             command: Arc::new(Command::Update(update)),
         };
-        cluster.submit_proposal(proposal).await??;
+        let index = cluster.submit_proposal(proposal).await??;
+        if read_index.is_some() {
+            self.check_refusal(index).await?;
+        }
         Ok(())
+    }
+
+    /// Fails if a concurrent put made the restricted update at `index` take no effect.
+    async fn check_refusal(&self, index: u64) -> Result<()> {
+        let cluster = &self.0.cluster;
+        let is_refused = retry_operation(|| async {
+            cluster.run_barrier().await?;
+            self.0.snapshots.lock_snapshot().await?.is_update_refused(cluster, index)
+        });
+        match is_refused.await {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(Error::Forbidden { id: None }),
+            Err(error) => Err(Error::OutcomeUnknown(error.to_string())),
+        }
     }
 
     /// Moves the contents into objects, unless the whole update fits in the log.

@@ -1,0 +1,74 @@
+//! Updates that are in the log but take no effect.
+//!
+//! A restricted writer checks its documents before it commits. If another put moves one of them
+//! outside the restriction in between, servers cannot tell, so every reader refuses the whole
+//! update. A seal records the refused indexes, so that the writer and its retries learn the outcome.
+
+use std::collections::BTreeSet;
+
+use foldhash::HashMap;
+use sealdex_protocol::codec;
+use sealdex_protocol::limits::DEDUPLICATION_WINDOW;
+
+use super::{LatestVersions, LoggedUpdate, Snapshot};
+use crate::Result;
+use crate::cluster::Cluster;
+use crate::settings::{get_setting, put_setting};
+
+const REFUSALS_SETTING: &str = "refused-updates";
+
+/// Removes the operations of each refused update in `updates`, which follow those in `earlier`.
+pub(crate) fn clear_refused_updates(earlier: &LatestVersions, updates: &mut [(u64, LoggedUpdate)]) {
+    if updates.iter().all(|(_, update)| update.guard.is_none()) {
+        return;
+    }
+    let mut recent = LatestVersions(HashMap::default());
+    for (index, update) in updates {
+        if let Some((read_index, restriction)) = &update.guard {
+            let hashes = update.operations.iter().map(|operation| operation.get_hash());
+            let mut versions =
+                hashes.filter_map(|hash| recent.0.get(&hash).or(earlier.0.get(&hash)));
+            if versions.any(|(written_index, record)| {
+                written_index > read_index && restriction.check_records(record).is_err()
+            }) {
+                update.operations.clear();
+            }
+        }
+        recent.apply_update(*index, update);
+    }
+}
+
+/// Stores the indexes of the refused `updates`. A seal calls this before it publishes.
+pub(crate) async fn record_refusals(
+    cluster: &Cluster,
+    updates: &[(u64, LoggedUpdate)],
+) -> Result<()> {
+    let refused = updates.iter().filter(|(_, update)| update.operations.is_empty());
+    let refused = BTreeSet::from_iter(refused.map(|(index, _)| *index));
+    loop {
+        let (version, mut recorded) = get_refusals(cluster)?;
+        if recorded.is_superset(&refused) {
+            return Ok(());
+        }
+        recorded.retain(|index| index + 2 * DEDUPLICATION_WINDOW > cluster.get_index());
+        recorded.extend(&refused);
+        put_setting(cluster, REFUSALS_SETTING, version, &codec::encode(&recorded)).await?;
+    }
+}
+
+impl Snapshot {
+    /// Whether the update at `index`, which this snapshot includes, was refused.
+    pub fn is_update_refused(&self, cluster: &Cluster, index: u64) -> Result<bool> {
+        match self.tail.updates.binary_search_by_key(&index, |(index, _)| *index) {
+            Ok(offset) => Ok(self.tail.updates[offset].1.operations.is_empty()),
+            Err(_) => Ok(get_refusals(cluster)?.1.contains(&index)),
+        }
+    }
+}
+
+fn get_refusals(cluster: &Cluster) -> Result<(u64, BTreeSet<u64>)> {
+    let Some(setting) = get_setting(cluster, REFUSALS_SETTING)? else {
+        return Ok(Default::default());
+    };
+    Ok((setting.version, codec::decode(&setting.value)?))
+}
