@@ -54,7 +54,7 @@ impl Cluster {
     ) -> Result<()> {
         let seen_index = self.get_index();
         let deadline = Instant::now() + OPERATION_TIMEOUT;
-        let mut retry_delay = self.health.get_hedge_delay(Lane::Interactive);
+        let mut retry_delay = 2 * self.health.get_hedge_delay(Lane::Interactive);
         let mut retry_timer = std::pin::pin!(sleep_until(Instant::now() + retry_delay));
         let mut witnesses = Witnesses::default();
         let mut latest: Option<SyncReply> = None;
@@ -170,7 +170,7 @@ impl Cluster {
     fn choose_witnesses(&self, contacted: &[u16]) -> Vec<Member> {
         let membership = self.get_membership();
         let leader = self.get_leader_number();
-        let ranks = self.health.rank_members(&membership);
+        let ranks = self.health.rank_members(&membership, Lane::Interactive);
         let mut others: Vec<_> = std::iter::zip(ranks, &membership.members)
             .filter(|(_, Member { id, .. })| {
                 Some(id.number) != leader && !contacted.contains(&id.number)

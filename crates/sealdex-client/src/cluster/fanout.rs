@@ -77,7 +77,7 @@ impl<'a> Fanout<'a> {
 
     /// Gives each unanswered item an untried replica, preferring servers that are already chosen.
     fn assign_replicas(&mut self, indexes: impl IntoIterator<Item = usize>) -> Assignment {
-        let ranks = self.cluster.health.rank_members(&self.membership);
+        let ranks = self.cluster.health.rank_members(&self.membership, self.lane);
         let mut assignment = vec![Vec::new(); ranks.len()];
         for index in indexes {
             let item = &mut self.items[index];

@@ -8,34 +8,49 @@ use sealdex_protocol::membership::Membership;
 use sealdex_protocol::transport::Lane;
 use tokio::time::Instant;
 
-/// How long a server is used only as a last resort after it failed or was too slow.
+/// How long a server is used only as a last resort after it failed.
 const AVOIDANCE_PERIOD: Duration = Duration::from_millis(500);
+/// A server that has not been used for this long counts as twice as fast, so it is tried again.
+const EXPLORATION_SECONDS: f32 = 2.0;
+/// The fraction of calls that take longer than the hedge delay.
+const HEDGED_FRACTION: f32 = 0.05;
+/// The relative step by which one call moves the estimate of that quantile.
+const QUANTILE_STEP: f32 = 0.04;
 
 #[derive(Default)]
 pub(super) struct ServerHealth(Mutex<Measurements>);
 
-#[derive(Default)]
 struct Measurements {
     servers: HashMap<u16, ServerLoad>,
-    /// Moving averages of the latency on the interactive lane, and on the others.
-    mean_latencies: [Duration; 2],
+    /// Estimates of the hedged quantile of latency on the interactive lane, and on the others.
+    hedge_delays: [Duration; 2],
 }
 
-#[derive(Clone, Copy, Default)]
+const MIN_HEDGE_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(20)];
+
+impl Default for Measurements {
+    fn default() -> Self {
+        Self { servers: HashMap::default(), hedge_delays: MIN_HEDGE_DELAYS.map(|delay| 5 * delay) }
+    }
+}
+
+#[derive(Clone, Copy)]
 struct ServerLoad {
-    pending_calls: u32,
-    avoided_until: Option<Instant>,
+    pending_calls: u16,
+    /// A moving average of the latency on the interactive lane.
+    mean_seconds: f32,
+    last_call: Instant,
+    avoided_until: Instant,
 }
 
 /// Orders servers from the most to the least suitable.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     pub is_avoided: bool,
-    pending_calls: u32,
-    tie_breaker: u32,
+    cost: u64,
 }
 
-/// One call in flight. If it is dropped after the hedge delay, its server counts as slow.
+/// One call in flight. If it is dropped unanswered, its age is a lower bound of its latency.
 pub(super) struct PendingCall<'a> {
     health: &'a ServerHealth,
     number: u16,
@@ -44,56 +59,76 @@ pub(super) struct PendingCall<'a> {
     pub succeeded: Option<bool>,
 }
 
-impl Measurements {
-    fn get_hedge_delay(&self, lane: Lane) -> Duration {
-        let is_large = lane != Lane::Interactive;
-        let minimum = Duration::from_millis(if is_large { 50 } else { 2 });
-        minimum + 3 * self.mean_latencies[usize::from(is_large)]
+impl ServerLoad {
+    fn get_rank(&self, lane: Lane, now: Instant) -> Rank {
+        let queue_length = f32::from(self.pending_calls);
+        let seconds = if lane == Lane::Interactive {
+            let idle_seconds = (now - self.last_call).as_secs_f32();
+            self.mean_seconds * (1.0 + queue_length / 4.0)
+                / (1.0 + idle_seconds / EXPLORATION_SECONDS)
+        } else {
+            // Large replies are limited by bandwidth, so they spread over all replicas.
+            1.0 + queue_length
+        };
+        let cost = seconds * 1e9 * rand::random_range(1.0..1.1);
+        Rank { is_avoided: now < self.avoided_until, cost: cost as u64 }
     }
 }
 
 impl ServerHealth {
     /// Returns one rank for each member.
-    pub fn rank_members(&self, membership: &Membership) -> Vec<Rank> {
+    pub fn rank_members(&self, membership: &Membership, lane: Lane) -> Vec<Rank> {
         let now = Instant::now();
         let measurements = self.0.lock();
         let ranks = membership.members.iter().map(|member| {
-            let load = measurements.servers.get(&member.id.number).copied().unwrap_or_default();
-            Rank {
-                is_avoided: member.is_down || load.avoided_until.is_some_and(|until| now < until),
-                pending_calls: load.pending_calls,
-                tie_breaker: rand::random(),
-            }
+            let load = measurements.servers.get(&member.id.number);
+            let rank = load.map_or(Rank::default(), |load| load.get_rank(lane, now));
+            Rank { is_avoided: rank.is_avoided || member.is_down, ..rank }
         });
         ranks.collect()
     }
 
     /// Returns how long to wait for a reply before asking another server.
     pub fn get_hedge_delay(&self, lane: Lane) -> Duration {
-        self.0.lock().get_hedge_delay(lane)
+        self.0.lock().hedge_delays[usize::from(lane != Lane::Interactive)]
     }
 
     pub fn begin_call(&self, number: u16, lane: Lane) -> PendingCall<'_> {
-        self.0.lock().servers.entry(number).or_default().pending_calls += 1;
-        PendingCall { health: self, number, lane, started: Instant::now(), succeeded: None }
+        let started = Instant::now();
+        let unused = ServerLoad {
+            pending_calls: 0,
+            mean_seconds: 0.0,
+            last_call: started,
+            avoided_until: started,
+        };
+        let mut measurements = self.0.lock();
+        let load = measurements.servers.entry(number).or_insert(unused);
+        (load.pending_calls, load.last_call) = (load.pending_calls.saturating_add(1), started);
+        PendingCall { health: self, number, lane, started, succeeded: None }
     }
 }
 
 impl Drop for PendingCall<'_> {
     fn drop(&mut self) {
         let now = Instant::now();
-        let latency = now - self.started;
-        let mut measurements = self.health.0.lock();
-        let hedge_delay = measurements.get_hedge_delay(self.lane);
-        if self.succeeded == Some(true) {
-            let mean =
-                &mut measurements.mean_latencies[usize::from(self.lane != Lane::Interactive)];
-            *mean = (*mean * 63 + latency.min(4 * hedge_delay)) / 64;
+        let (latency, lane_index) =
+            (now - self.started, usize::from(self.lane != Lane::Interactive));
+        let Measurements { servers, hedge_delays } = &mut *self.health.0.lock();
+        let load = servers.get_mut(&self.number).expect("the call has begun");
+        load.pending_calls = load.pending_calls.saturating_sub(1);
+        let is_late = latency > hedge_delays[lane_index];
+        let estimated_latency = match self.succeeded {
+            Some(false) => return load.avoided_until = now + AVOIDANCE_PERIOD,
+            Some(true) => latency,
+            None if is_late => 2 * latency,
+            None => latency.max(Duration::from_secs_f32(load.mean_seconds)),
+        };
+        if self.lane == Lane::Interactive {
+            load.mean_seconds += (estimated_latency.as_secs_f32() - load.mean_seconds) / 8.0;
         }
-        let load = measurements.servers.entry(self.number).or_default();
-        load.pending_calls -= 1;
-        if !self.succeeded.unwrap_or(latency < hedge_delay) {
-            load.avoided_until = Some(now + AVOIDANCE_PERIOD);
-        }
+        let factor = 1.0 + QUANTILE_STEP * (f32::from(is_late) - HEDGED_FRACTION);
+        hedge_delays[lane_index] = hedge_delays[lane_index]
+            .mul_f32(factor)
+            .clamp(MIN_HEDGE_DELAYS[lane_index], 50 * MIN_HEDGE_DELAYS[lane_index]);
     }
 }

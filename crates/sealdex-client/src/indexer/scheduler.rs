@@ -20,7 +20,7 @@ const SEAL_AGE: Duration = Duration::from_secs(10);
 /// During an import or an outage, a large merge waits until it has this many inputs.
 const MIN_INPUTS_WHILE_BUSY: usize = 48;
 /// A client that restarts more often than it purges must still purge.
-const FIRST_PURGE_DELAY: Duration = Duration::from_secs(5);
+const FIRST_PURGE_DELAY: Duration = Duration::from_secs(60);
 const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 
 impl Indexer {
