@@ -25,10 +25,11 @@ const MAX_QUEUED_SEARCHES: usize = 4096;
 const MAX_BATCH_SEARCHES: usize = 256;
 const MAX_CONCURRENT_BATCHES: usize = 128;
 const MAX_CONCURRENT_LARGE_SEARCHES: usize = 32;
-/// A search whose estimated cost in nanoseconds is higher runs by itself, on its own connections.
-const MAX_BATCHED_COST: u64 = 500_000;
-/// A batch takes no more searches above this estimated cost in nanoseconds.
-const MAX_BATCH_COST: u64 = 4_000_000;
+/// A search whose estimated cost in nanoseconds is higher, for each server in the cluster, runs by
+/// itself on its own connections. The messages that this adds grow with the cluster.
+const MAX_BATCHED_COST_PER_SERVER: u64 = 100_000;
+/// A batch takes no more searches above this estimated cost in nanoseconds for each server.
+const MAX_BATCH_COST_PER_SERVER: u64 = 800_000;
 /// A batch starts when the previous one ends, or after this long for each server in the cluster.
 /// That bounds the message rate of a gateway at any cluster size.
 const BATCH_INTERVAL_PER_SERVER: Duration = Duration::from_micros(100);
@@ -62,7 +63,9 @@ impl Client {
         let (searcher, snapshots) = (&self.0.searcher, &self.0.snapshots);
         let search = PreparedSearch::new(&self.0.cluster.keys, &request)?;
         let cost = search.estimate_cost(&snapshots.get_cached_catalog());
-        if cost <= MAX_BATCHED_COST && !search.is_traced {
+        if cost <= MAX_BATCHED_COST_PER_SERVER * u64::from(count_servers(snapshots))
+            && !search.is_traced
+        {
             let (reply, receiver) = oneshot::channel();
             let queued = searcher.queue.try_send(QueuedSearch { search, cost, reply });
             queued.map_err(|_| {
@@ -89,16 +92,18 @@ async fn dispatch_batches(snapshots: Arc<Snapshots>, mut queue: mpsc::Receiver<Q
     {
         let (mut searches, mut replies, mut cost) =
             (vec![first.search], vec![first.reply], first.cost);
+        let server_count = count_servers(&snapshots);
+        let max_cost = MAX_BATCH_COST_PER_SERVER * u64::from(server_count);
         while searches.len() < MAX_BATCH_SEARCHES
-            && cost < MAX_BATCH_COST
+            && cost < max_cost
             && let Ok(next) = queue.try_recv()
         {
             searches.push(next.search);
             replies.push(next.reply);
             cost += next.cost;
         }
-        let is_full = searches.len() == MAX_BATCH_SEARCHES || cost >= MAX_BATCH_COST;
-        let server_count = snapshots.cluster.get_membership().members.len() as u32;
+        let is_full = searches.len() == MAX_BATCH_SEARCHES || cost >= max_cost;
+
         let snapshots = snapshots.clone();
         let batch = tokio::spawn(async move {
             let run_batch = || batch::run_batch(&snapshots, &searches, Lane::Interactive);
@@ -116,4 +121,9 @@ async fn dispatch_batches(snapshots: Arc<Snapshots>, mut queue: mpsc::Receiver<Q
             _ = timeout(BATCH_INTERVAL_PER_SERVER * server_count, batch).await;
         }
     }
+}
+
+/// Returns the server count by which batches scale. Smaller clusters count as 5.
+fn count_servers(snapshots: &Snapshots) -> u32 {
+    snapshots.cluster.read_state(|state| state.membership.members.len().max(5) as u32)
 }
