@@ -13,8 +13,9 @@ use super::*;
 
 const OBJECT: ObjectId = ObjectId([1; 16]);
 
-fn create_state() -> ClusterState {
-    ClusterState::new(&[1, 2, 3].map(|number| ServerAddress { number, address: String::new() }))
+fn create_state(server_count: u16) -> ClusterState {
+    let create_address = |number| ServerAddress { number, address: String::new() };
+    ClusterState::new(&Vec::from_iter((1..=server_count).map(create_address)))
 }
 
 fn open_session(state: &mut ClusterState, task: Task) -> SessionId {
@@ -39,8 +40,23 @@ fn create_publication(session: SessionId, version: u64) -> Command {
 }
 
 #[test]
+fn object_is_durable_only_with_a_spare_fragment_for_each_server_of_a_minority() {
+    for (server_count, data_fragments, required_count) in [(4, 2, 3), (5, 2, 4), (40, 14, 33)] {
+        let membership = create_state(server_count).membership;
+        let mut layout = Arc::unwrap_or_clone(create_layout(1, required_count));
+        layout.data_fragments = data_fragments;
+        assert!(membership.is_durable(&layout));
+        let (duplicate, replaced) = (layout.holders[1], ServerId { number: 1, incarnation: 1 });
+        for holder in [None, duplicate, Some(replaced)] {
+            layout.holders[0] = holder;
+            assert!(!membership.is_durable(&layout), "{server_count} servers, {layout:?}");
+        }
+    }
+}
+
+#[test]
 fn update_cannot_reference_an_upload_of_an_expired_session() {
-    let mut state = create_state();
+    let mut state = create_state(3);
     let session = open_session(&mut state, Task::Upload);
     let update = create_update(session, None);
     assert!(state.clone().apply(&update).is_ok());
@@ -50,7 +66,7 @@ fn update_cannot_reference_an_upload_of_an_expired_session() {
 
 #[test]
 fn second_publication_for_one_catalog_version_is_rejected() {
-    let mut state = create_state();
+    let mut state = create_state(3);
     let [seal, import] = [Task::Seal, Task::Import].map(|task| open_session(&mut state, task));
     state.apply(&create_publication(import, 1)).unwrap();
     assert_eq!(state.apply(&create_publication(seal, 1)), Err(Rejection::Conflict));
@@ -59,7 +75,7 @@ fn second_publication_for_one_catalog_version_is_rejected() {
 
 #[test]
 fn access_check_is_invalid_after_a_seal_begins_or_an_import_commits() {
-    let mut state = create_state();
+    let mut state = create_state(3);
     let [upload, import] = [Task::Upload, Task::Import].map(|task| open_session(&mut state, task));
     for command in [Command::OpenSession(Task::Seal), create_publication(import, 1)] {
         let outdated = create_update(upload, Some(state.index));
@@ -71,7 +87,7 @@ fn access_check_is_invalid_after_a_seal_begins_or_an_import_commits() {
 
 #[test]
 fn catalog_switches_only_to_a_durable_and_current_encoding_of_an_open_session() {
-    let mut state = create_state();
+    let mut state = create_state(3);
     let [upload, session] = [Task::Upload, Task::Repair].map(|task| open_session(&mut state, task));
     state.apply(&create_update(upload, None)).unwrap();
     let create_switch = |expected_generation, layout| {
