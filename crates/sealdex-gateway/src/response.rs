@@ -7,6 +7,7 @@ use axum::http::{HeaderValue, header};
 use axum::response::Response;
 use bytes::Bytes;
 use futures::StreamExt;
+use sealdex_protocol::runtimes::get_large_runtime;
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_util::task::AbortOnDropHandle;
@@ -80,7 +81,7 @@ where
 {
     let (sender, mut events) = mpsc::channel(MAX_QUEUED_CHUNKS);
     let production = produce(BodyWriter { buffer: Vec::new(), events: sender.clone() });
-    let producer = AbortOnDropHandle::new(tokio::spawn(async move {
+    let producer = AbortOnDropHandle::new(get_large_runtime().spawn(async move {
         let last_event = match production.await {
             Ok(writer) => BodyEvent::LastChunk(writer.buffer.into()),
             Err(error) => BodyEvent::Failure(error),

@@ -9,6 +9,7 @@ use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, on};
 use axum::{Extension, Router};
+use sealdex_protocol::runtimes::get_bulk_runtime;
 use tower_service::Service;
 
 use crate::admission::RequestClass;
@@ -53,7 +54,13 @@ fn build_router(state: &Arc<GatewayState>) -> Router {
             }
             // A disconnect drops this future. In its own task, the update and its audit record
             // are completed regardless.
-            tokio::spawn(response).await.map_err(ApiError::from)
+            let task = match endpoint.class {
+                RequestClass::Transfer | RequestClass::Administration => {
+                    get_bulk_runtime().spawn(response)
+                }
+                _ => tokio::spawn(response),
+            };
+            task.await.map_err(ApiError::from)
         };
         router = router.route(endpoint.path, on(endpoint.method, handler));
     }

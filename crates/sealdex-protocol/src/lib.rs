@@ -10,6 +10,7 @@ pub mod membership;
 pub mod message;
 pub mod placement;
 pub mod process;
+pub mod runtimes;
 pub mod state;
 pub mod storage;
 pub mod tls;

@@ -23,9 +23,11 @@ use sealdex_protocol::transport::Connections;
 use sealdex_protocol::{ServerAddress, ServerId};
 use sealdex_scheme::keys::Keys;
 pub(crate) use sessions::Session;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{ClientConfig, Error, Result};
 
@@ -48,6 +50,8 @@ pub(crate) struct Cluster {
     transfer_bytes: Semaphore,
     leader: leader::LeaderLocator,
     health: health::ServerHealth,
+    /// The runtime on which the client was created.
+    runtime: Handle,
     shutdown: CancellationToken,
 }
 
@@ -68,6 +72,7 @@ impl Cluster {
             transfer_bytes: Semaphore::new(objects::MAX_TRANSFER_BYTES),
             leader: leader::LeaderLocator::default(),
             health: health::ServerHealth::default(),
+            runtime: Handle::current(),
             shutdown: CancellationToken::new(),
         });
         cluster.spawn_task(cluster.clone().locate_leaders());
@@ -77,7 +82,21 @@ impl Cluster {
 
     /// Runs `task` until it ends or the client is dropped.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+        self.spawn_task_on(&self.runtime, task);
+    }
+
+    /// Like [`Self::spawn_task`], on `runtime`.
+    pub fn spawn_task_on(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) {
+        runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Runs `task` on the runtime of small searches. A task that takes one of their locks must not
+    /// wait for a busy or low-priority thread while it holds that lock.
+    pub async fn run_in_foreground<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        AbortOnDropHandle::new(self.runtime.spawn(task)).await?
     }
 
     pub fn read_state<T>(&self, read: impl FnOnce(&ClusterState) -> T) -> T {

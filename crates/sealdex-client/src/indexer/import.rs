@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use sealdex_protocol::command::Task;
+use sealdex_protocol::runtimes::get_bulk_runtime;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Indexer;
@@ -99,7 +100,7 @@ impl Importer {
         let status = previous.as_ref().map(|_| ()).map_err(Error::clone);
         let (indexer, chunk) = (self.client.0.indexer.clone(), std::mem::take(&mut self.pending));
         // A failure passes from chunk to chunk, so that `finish` cannot succeed after it.
-        self.publishing = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+        self.publishing = Some(AbortOnDropHandle::new(get_bulk_runtime().spawn(async move {
             match import_chunk(indexer, chunk, previous?, !is_first).await {
                 Err(Error::Unavailable(reason) | Error::Overloaded(reason)) if !is_first => {
                     Err(Error::OutcomeUnknown(format!("a part was imported, then: {reason}")))

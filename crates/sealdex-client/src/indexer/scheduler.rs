@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use sealdex_protocol::command::Task;
+use sealdex_protocol::runtimes::get_bulk_runtime;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -108,7 +109,7 @@ impl Indexer {
     ) {
         let Ok(permit) = permits.clone().try_acquire_owned() else { return };
         let (task, started) = (create_task(self.clone()), Instant::now());
-        self.cluster.spawn_task(async move {
+        self.cluster.spawn_task_on(get_bulk_runtime(), async move {
             match task.await {
                 Ok(true) => tracing::info!(task = name, elapsed = ?started.elapsed(), "finished"),
                 Ok(false) => {}

@@ -1,6 +1,7 @@
 //! The threads and the memory that segment builds may use.
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use sealdex_protocol::runtimes::lower_thread_priority;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use crate::{Error, Result};
@@ -63,13 +64,5 @@ impl BuildWorkers {
         let (sender, receiver) = oneshot::channel();
         pool.spawn(move || _ = sender.send(build()));
         Ok(receiver.await?)
-    }
-}
-
-/// Lets searches preempt the calling thread. Only Linux has a priority for each thread.
-fn lower_thread_priority() {
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::setpriority_process(None, 10) {
-        tracing::debug!(%error, "failed to lower the priority of a build thread");
     }
 }

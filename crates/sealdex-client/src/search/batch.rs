@@ -1,5 +1,8 @@
 //! Runs a batch of searches against one snapshot.
 
+use std::sync::Arc;
+
+use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use sealdex_protocol::SegmentId;
 use sealdex_protocol::transport::Lane;
@@ -10,15 +13,15 @@ use super::request::PreparedSearch;
 use super::results::{IdBatch, SearchResults, stream_ids};
 use super::rounds::{Matches, Rounds, ScannedSegment, Segment};
 use crate::Result;
-use crate::snapshot::{Snapshots, load_readers};
+use crate::snapshot::{CatalogView, Snapshots, load_readers};
 
 /// A search without a page streams its IDs if it has more candidates than this.
 const MAX_BUFFERED_CANDIDATES: usize = 65_536;
 
 /// Returns the results of each search. All searches must have started before the call.
 pub(super) async fn run_batch(
-    snapshots: &Snapshots,
-    searches: &[PreparedSearch],
+    snapshots: &Arc<Snapshots>,
+    searches: &Arc<Vec<PreparedSearch>>,
     lane: Lane,
 ) -> Result<Vec<SearchResults>> {
     let cluster = &snapshots.cluster;
@@ -31,14 +34,13 @@ pub(super) async fn run_batch(
     let early = rounds.scan_segments(&guessed, searches, true).await?.unwrap_or_default();
     let mut scanned: HashMap<_, _> = index_by_segment(&guessed, early).collect();
 
-    let snapshot = snapshots.lock_snapshot().await?;
-    let (catalog, hidden) = (snapshot.catalog.clone(), snapshot.hidden.clone());
-    let mut matches = Vec::from_iter(searches.iter().map(|search| {
-        let mut matches = Matches::default();
-        snapshot.tail.find_matches(&search.groups, &search.excluded, |id| matches.add_id(id));
-        Matches { count: matches.id_ends.len() as u64, ..matches }
-    }));
-    drop(snapshot);
+    let (catalog, hidden, mut matches) = {
+        let reading = read_snapshot(snapshots.clone(), searches.clone());
+        match lane {
+            Lane::Interactive => reading.await?,
+            _ => cluster.run_in_foreground(reading).await?,
+        }
+    };
 
     let runs = Vec::from_iter(&catalog.runs);
     let segments: Vec<Segment> =
@@ -91,6 +93,20 @@ pub(super) async fn run_batch(
             Ok(SearchResults { count, cursor, trace, first_ids: Some(ids), remaining_ids })
         });
     results.collect()
+}
+
+/// Returns the catalog of one snapshot, its hidden ordinals, and each search's matches in its tail.
+async fn read_snapshot(
+    snapshots: Arc<Snapshots>,
+    searches: Arc<Vec<PreparedSearch>>,
+) -> Result<(Arc<CatalogView>, Arc<Vec<Arc<FixedBitSet>>>, Vec<Matches>)> {
+    let snapshot = snapshots.lock_snapshot().await?;
+    let matches = searches.iter().map(|search| {
+        let mut matches = Matches::default();
+        snapshot.tail.find_matches(&search.groups, &search.excluded, |id| matches.add_id(id));
+        Matches { count: matches.id_ends.len() as u64, ..matches }
+    });
+    Ok((snapshot.catalog.clone(), snapshot.hidden.clone(), matches.collect()))
 }
 
 fn index_by_segment(

@@ -13,9 +13,11 @@ use request::PreparedSearch;
 pub use request::SearchRequest;
 pub use results::{IdBatch, SearchResults};
 pub use rounds::TraceMessage;
+use sealdex_protocol::runtimes::get_large_runtime;
 use sealdex_protocol::transport::Lane;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{OPERATION_TIMEOUT, retry_operation};
 use crate::snapshot::Snapshots;
@@ -78,10 +80,11 @@ impl Client {
         let permit = permit.await.map_err(|_| {
             Error::Overloaded(format!("{MAX_CONCURRENT_LARGE_SEARCHES} large searches are running"))
         })??;
-        let searches = [search];
-        let results =
-            retry_operation(|| Box::pin(batch::run_batch(snapshots, &searches, Lane::Large)));
-        Ok(results.await?.remove(0).hold_permit(permit))
+        let (snapshots, searches) = (snapshots.clone(), Arc::new(vec![search]));
+        let results = AbortOnDropHandle::new(get_large_runtime().spawn(async move {
+            retry_operation(|| batch::run_batch(&snapshots, &searches, Lane::Large)).await
+        }));
+        Ok(results.await??.remove(0).hold_permit(permit))
     }
 }
 
@@ -103,8 +106,7 @@ async fn dispatch_batches(snapshots: Arc<Snapshots>, mut queue: mpsc::Receiver<Q
             cost += next.cost;
         }
         let is_full = searches.len() == MAX_BATCH_SEARCHES || cost >= max_cost;
-
-        let snapshots = snapshots.clone();
+        let (snapshots, searches) = (snapshots.clone(), Arc::new(searches));
         let batch = tokio::spawn(async move {
             let run_batch = || batch::run_batch(&snapshots, &searches, Lane::Interactive);
             match retry_operation(run_batch).await {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
+use sealdex_protocol::runtimes::get_large_runtime;
 use sealdex_protocol::transport::Lane;
 use sealdex_scheme::segment::Candidates;
 use tokio::sync::OwnedSemaphorePermit;
@@ -17,6 +18,7 @@ use crate::{Error, Result};
 
 /// Candidates in one request of a streamed search.
 const STREAM_CHUNK_CANDIDATES: usize = 8192;
+const MIN_CONCURRENT_CHUNKS: usize = 8;
 const MAX_CONCURRENT_CHUNKS: usize = 48;
 
 /// Some of the matching IDs.
@@ -131,14 +133,16 @@ pub(super) fn stream_ids(
 ) -> BoxStream<'static, Result<IdBatch>> {
     let mut queue = std::collections::VecDeque::from_iter(candidates);
     queue.retain(|(_, candidates)| !candidates.ordinals().is_empty());
-    let concurrency = cluster.get_membership().members.len().clamp(2, MAX_CONCURRENT_CHUNKS);
+    let concurrency =
+        cluster.get_membership().members.len().clamp(MIN_CONCURRENT_CHUNKS, MAX_CONCURRENT_CHUNKS);
     let chunks = std::iter::from_fn(move || {
         let (run, mut rest) = queue.pop_front()?;
         let chunk = rest.split_off(STREAM_CHUNK_CANDIDATES);
         if !rest.ordinals().is_empty() {
             queue.push_back((run.clone(), rest));
         }
-        let task = AbortOnDropHandle::new(tokio::spawn(fetch_chunk(cluster.clone(), run, chunk)));
+        let task = get_large_runtime().spawn(fetch_chunk(cluster.clone(), run, chunk));
+        let task = AbortOnDropHandle::new(task);
         Some(async { task.await? })
     });
     futures::stream::iter(chunks).buffer_unordered(concurrency).boxed()

@@ -68,7 +68,12 @@ impl Snapshots {
     }
 
     /// Returns the view of the replica's catalog.
-    pub async fn load_catalog(&self) -> Result<Arc<CatalogView>> {
+    pub async fn load_catalog(self: &Arc<Self>) -> Result<Arc<CatalogView>> {
+        let snapshots = self.clone();
+        self.cluster.run_in_foreground(async move { snapshots.advance_catalog().await }).await
+    }
+
+    async fn advance_catalog(&self) -> Result<Arc<CatalogView>> {
         let _loading = self.catalog_loading.lock().await;
         let cached = self.get_cached_catalog();
         let source = self.cluster.read_state(|state| state.catalog.clone());
@@ -85,7 +90,7 @@ impl Snapshots {
         let required_index = self.cluster.get_index();
         let mut snapshot = self.current.write().await;
         while snapshot.index < required_index {
-            let catalog = self.load_catalog().await?;
+            let catalog = self.advance_catalog().await?;
             let changes = self.cluster.read_state(|state| {
                 let entries = state.get_tail_after(snapshot.index).cloned();
                 Arc::ptr_eq(&state.catalog, &catalog.source)

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::RwLock;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsConnector;
@@ -47,14 +48,23 @@ pub struct Connections(Arc<Pool>);
 
 struct Pool {
     connector: TlsConnector,
+    /// Runs the connections of the lanes that have no runtime of their own.
+    runtime: Handle,
     endpoints: RwLock<HashMap<ServerAddress, [Arc<Endpoint>; LANE_COUNT]>>,
 }
 
 impl Connections {
     /// Creates an empty pool that authenticates with `identity`.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
     pub fn new(identity: &TlsIdentity) -> Result<Self, TlsError> {
         let connector = identity.build_client_config()?.into();
-        Ok(Self(Arc::new(Pool { connector, endpoints: RwLock::default() })))
+        Ok(Self(Arc::new(Pool {
+            connector,
+            runtime: Handle::current(),
+            endpoints: RwLock::default(),
+        })))
     }
 
     /// Sends `request` at most once and waits up to `timeout`, connecting included, for a response.
@@ -111,7 +121,8 @@ impl Connections {
             self.0.endpoints.write().entry(server.clone()).or_default()[lane as usize].clone();
         if endpoint.send_if_modified(begin_attempt) {
             let (connector, endpoint) = (self.0.connector.clone(), Arc::downgrade(&endpoint));
-            tokio::spawn(run_connection(connector, server.clone(), lane, endpoint));
+            let runtime = lane.get_runtime().unwrap_or(&self.0.runtime);
+            runtime.spawn(run_connection(connector, server.clone(), lane, endpoint));
         }
         let mut states = endpoint.subscribe();
         let reason = loop {

@@ -1,13 +1,16 @@
 //! The answering end of connections.
 
 use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -27,6 +30,8 @@ const MAX_RUNNING_BYTES: usize = 128 << 20;
 const MIN_REQUEST_BYTES: usize = 8 << 10;
 /// A connection is not read while this many bytes of responses are unwritten.
 const MAX_UNWRITTEN_BYTES: usize = 8 << 20;
+
+type AcceptedStream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
 
 /// Executes the requests that a server receives.
 pub trait Handler: Send + Sync + 'static {
@@ -58,11 +63,8 @@ pub async fn serve(
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
         match accepted {
             Ok((socket, address)) => {
-                let connection =
-                    serve_connection(socket, acceptor.clone(), handler.clone(), tasks.clone());
-                tasks.spawn(connection.map(move |Err(error)| {
-                    tracing::debug!(%address, %error, "connection closed");
-                }));
+                let (acceptor, handler) = (acceptor.clone(), handler.clone());
+                tasks.spawn(start_connection(socket, address, acceptor, handler, tasks.clone()));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -92,24 +94,49 @@ impl TaskGroup {
 async fn accept_peer(
     socket: TcpStream,
     acceptor: TlsAcceptor,
-) -> io::Result<(Channel, Role, Lane)> {
+) -> io::Result<(AcceptedStream, Role, Lane)> {
     let mut stream = acceptor.accept(configure_socket(socket)?).await?;
     let certificates = stream.get_ref().1.peer_certificates();
     let role = certificates.and_then(|chain| parse_role(chain.first()?));
     let role = role.ok_or_else(|| io::Error::other("the peer's certificate has no role"))?;
     let code = stream.read_u8().await?;
     let lane = Lane::from_code(code).ok_or_else(|| io::Error::other(format!("no lane {code}")))?;
-    Ok((Channel::new(stream), role, lane))
+    Ok((stream, role, lane))
 }
 
-async fn serve_connection(
+/// Completes the handshake, and serves the connection on the runtime of its lane.
+async fn start_connection(
     socket: TcpStream,
+    address: SocketAddr,
     acceptor: TlsAcceptor,
     handler: Arc<impl Handler>,
     tasks: TaskGroup,
+) {
+    let log_error = move |error: io::Error| tracing::debug!(%address, %error, "connection closed");
+    let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept_peer(socket, acceptor)).await;
+    match accepted.map_err(io::Error::from).flatten() {
+        Ok((stream, peer, lane)) => {
+            let _runtime_guard = lane.get_runtime().map(Handle::enter);
+            let connection = serve_connection(stream, peer, lane, handler, tasks.clone());
+            tasks.spawn(connection.map(move |Err(error)| log_error(error)));
+        }
+        Err(error) => log_error(error),
+    }
+}
+
+async fn serve_connection(
+    mut stream: AcceptedStream,
+    peer: Role,
+    lane: Lane,
+    handler: Arc<impl Handler>,
+    tasks: TaskGroup,
 ) -> io::Result<std::convert::Infallible> {
-    let (mut channel, peer, lane) =
-        tokio::time::timeout(HANDSHAKE_TIMEOUT, accept_peer(socket, acceptor)).await??;
+    if lane.get_runtime().is_some() {
+        // Registers the socket with this runtime, so that its events wake no thread of another.
+        let socket = stream.get_mut().0.get_mut();
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    }
+    let mut channel = Channel::new(stream);
     // Bounded by `running_bytes`.
     let (response_sender, mut responses) = mpsc::unbounded_channel();
     let mut running_bytes = 0;

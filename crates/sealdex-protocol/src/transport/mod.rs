@@ -14,8 +14,10 @@ use std::time::Duration;
 pub use connections::Connections;
 pub use listener::{Handler, serve};
 pub use ports::bind_free_loopback_port;
+use tokio::runtime::Handle;
 
 use crate::message::ServerError;
+use crate::runtimes::{get_bulk_runtime, get_large_runtime};
 
 /// A class of traffic. Each has its own connection, so that it never queues behind another class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -34,6 +36,15 @@ impl Lane {
     fn from_code(code: u8) -> Option<Self> {
         let lanes = [Self::Consensus, Self::Interactive, Self::Large, Self::Bulk];
         lanes.into_iter().find(|&lane| lane as u8 == code)
+    }
+
+    /// Returns the runtime of the lane's connections, unless it is their owner's own.
+    fn get_runtime(self) -> Option<&'static Handle> {
+        match self {
+            Self::Consensus | Self::Interactive => None,
+            Self::Large => Some(get_large_runtime()),
+            Self::Bulk => Some(get_bulk_runtime()),
+        }
     }
 
     /// How long a server may send neither a response nor a heartbeat while a call is unanswered.
