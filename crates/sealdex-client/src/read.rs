@@ -139,7 +139,8 @@ impl Client {
                 }
             }))
         };
-        open_scan.try_flatten_stream().boxed()
+        let cluster = self.0.cluster.clone();
+        async move { cluster.run_in_foreground(open_scan).await }.try_flatten_stream().boxed()
     }
 
     /// Returns the index of a new snapshot, and the records that `hashes` have in it.

@@ -15,6 +15,7 @@ mod error;
 pub mod limits;
 mod line_blocks;
 mod metrics;
+mod migration;
 mod request;
 mod response;
 mod router;

@@ -27,6 +27,7 @@ use crate::context::GatewayState;
 use crate::limits::{
     MAX_CONNECTIONS, MIN_API_KEY_BYTES, REQUEST_HEAD_TIMEOUT, TLS_HANDSHAKE_TIMEOUT,
 };
+use crate::migration::Migration;
 use crate::router::Dispatcher;
 
 const LISTEN_BACKLOG: u32 = 8192;
@@ -100,14 +101,20 @@ impl Gateway {
                 Ok((stream, peer)) => {
                     // A child token has its own lock, so polling it contends with no other task.
                     let shutdown = shutdown.child_token();
-                    let connection = Connection { dispatcher: dispatcher.clone(), peer, shutdown };
+                    let migration = Migration::default();
+                    let connection = Connection {
+                        dispatcher: dispatcher.clone(),
+                        peer,
+                        shutdown,
+                        migration: migration.clone(),
+                    };
                     let tls = self.tls.clone();
-                    tokio::spawn(async move {
+                    tokio::spawn(migration.run_connection(Box::pin(async move {
                         if let Err(error) = connection.serve_tcp(stream, tls).await {
                             tracing::debug!(%peer, %error, "HTTP connection failed");
                         }
                         drop(slot);
-                    });
+                    })));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -122,6 +129,7 @@ struct Connection {
     dispatcher: Arc<Dispatcher>,
     peer: SocketAddr,
     shutdown: CancellationToken,
+    migration: Migration,
 }
 
 impl Connection {
@@ -136,9 +144,12 @@ impl Connection {
     }
 
     async fn serve_http(self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
-        let (dispatcher, peer) = (&*self.dispatcher, self.peer);
+        let (dispatcher, peer, migration) = (&*self.dispatcher, self.peer, &self.migration);
         let service = service_fn(move |request: hyper::Request<Incoming>| async move {
-            Ok::<_, Infallible>(dispatcher.dispatch_request(peer, request.map(Body::new)).await)
+            migration.record_body(request.body());
+            let response = dispatcher.dispatch_request(peer, request.map(Body::new)).await;
+            migration.record_body(response.body());
+            Ok::<_, Infallible>(response)
         });
         {
             let mut connection = pin!(
