@@ -21,7 +21,7 @@ const MAX_BUFFERED_CANDIDATES: usize = 65_536;
 /// Returns the results of each search. All searches must have started before the call.
 pub(super) async fn run_batch(
     snapshots: &Arc<Snapshots>,
-    searches: &Arc<Vec<PreparedSearch>>,
+    searches: &Arc<Vec<Arc<PreparedSearch>>>,
     lane: Lane,
 ) -> Result<Vec<SearchResults>> {
     let cluster = &snapshots.cluster;
@@ -98,12 +98,12 @@ pub(super) async fn run_batch(
 /// Returns the catalog of one snapshot, its hidden ordinals, and each search's matches in its tail.
 async fn read_snapshot(
     snapshots: Arc<Snapshots>,
-    searches: Arc<Vec<PreparedSearch>>,
+    searches: Arc<Vec<Arc<PreparedSearch>>>,
 ) -> Result<(Arc<CatalogView>, Arc<Vec<Arc<FixedBitSet>>>, Vec<Matches>)> {
     let snapshot = snapshots.lock_snapshot().await?;
     let matches = searches.iter().map(|search| {
         let mut matches = Matches::default();
-        snapshot.tail.find_matches(&search.groups, &search.excluded, |id| matches.add_id(id));
+        snapshot.tail.find_matches(search.list_groups(), &search.exclude, |id| matches.add_id(id));
         Matches { count: matches.id_ends.len() as u64, ..matches }
     });
     Ok((snapshot.catalog.clone(), snapshot.hidden.clone(), matches.collect()))

@@ -42,7 +42,7 @@ pub(crate) struct Searcher {
 }
 
 struct QueuedSearch {
-    search: PreparedSearch,
+    search: Arc<PreparedSearch>,
     cost: u64,
     reply: oneshot::Sender<Result<SearchResults>>,
 }
@@ -63,18 +63,25 @@ impl Client {
     /// before the call.
     pub async fn search(&self, request: SearchRequest) -> Result<SearchResults> {
         let (searcher, snapshots) = (&self.0.searcher, &self.0.snapshots);
-        let search = PreparedSearch::new(&self.0.cluster.keys, &request)?;
+        let search = Arc::new(PreparedSearch::new(&self.0.cluster.keys, request)?);
         let cost = search.estimate_cost(&snapshots.get_cached_catalog());
         if cost <= MAX_BATCHED_COST_PER_SERVER * u64::from(count_servers(snapshots))
             && !search.is_traced
         {
             let (reply, receiver) = oneshot::channel();
-            let queued = searcher.queue.try_send(QueuedSearch { search, cost, reply });
+            // The clone lets the caller's thread free what it allocated.
+            let queued =
+                searcher.queue.try_send(QueuedSearch { search: search.clone(), cost, reply });
             queued.map_err(|_| {
                 Error::Overloaded(format!("{MAX_QUEUED_SEARCHES} searches are waiting"))
             })?;
             return receiver.await?;
         }
+        Box::pin(self.run_large_search(search)).await
+    }
+
+    async fn run_large_search(&self, search: Arc<PreparedSearch>) -> Result<SearchResults> {
+        let (searcher, snapshots) = (&self.0.searcher, &self.0.snapshots);
         let permit =
             timeout(OPERATION_TIMEOUT, searcher.large_search_permits.clone().acquire_owned());
         let permit = permit.await.map_err(|_| {
@@ -109,7 +116,9 @@ async fn dispatch_batches(snapshots: Arc<Snapshots>, mut queue: mpsc::Receiver<Q
         let (snapshots, searches) = (snapshots.clone(), Arc::new(searches));
         let batch = tokio::spawn(async move {
             let run_batch = || batch::run_batch(&snapshots, &searches, Lane::Interactive);
-            match retry_operation(run_batch).await {
+            let results = retry_operation(run_batch).await;
+            drop(searches);
+            match results {
                 Ok(all) => {
                     replies.into_iter().zip(all).for_each(|(reply, one)| _ = reply.send(Ok(one)))
                 }

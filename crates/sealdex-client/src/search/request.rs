@@ -1,11 +1,14 @@
 //! Validates a search and turns it into a query.
 
+use std::borrow::Cow;
+
 use sealdex_protocol::limits::{MAX_PAGE_IDS, MAX_SEARCH_KEYWORDS};
-use sealdex_scheme::keys::Keys;
+use sealdex_scheme::keys::{Keys, KeywordDigest};
 use sealdex_scheme::segment::Query;
+use smallvec::SmallVec;
 
 use super::paging::Page;
-use crate::document::validate_keywords;
+use crate::document::validate_keyword;
 use crate::error::{Error, Result, check_limit};
 use crate::snapshot::CatalogView;
 
@@ -28,8 +31,9 @@ pub struct SearchRequest {
 
 pub(super) struct PreparedSearch {
     /// Normalized keywords, for the tail.
-    pub groups: Vec<Vec<String>>,
-    pub excluded: Vec<String>,
+    keywords: Vec<String>,
+    any_of: Vec<Vec<String>>,
+    pub exclude: Vec<String>,
     /// Their digests, for the segments.
     pub query: Query,
     pub page: Option<Page>,
@@ -37,41 +41,34 @@ pub(super) struct PreparedSearch {
 }
 
 impl PreparedSearch {
-    pub fn new(keys: &Keys, request: &SearchRequest) -> Result<Self> {
+    pub fn new(keys: &Keys, request: SearchRequest) -> Result<Self> {
         let alternative_count: usize = request.any_of.iter().map(Vec::len).sum();
         let keyword_count = request.keywords.len() + alternative_count + request.exclude.len();
         check_limit("keywords", keyword_count, MAX_SEARCH_KEYWORDS)?;
         check_limit("limit", request.limit.unwrap_or(0), MAX_PAGE_IDS)?;
-        let required = validate_keywords("keywords", &request.keywords)?;
-        let mut groups: Vec<_> = required.into_iter().map(|keyword| vec![keyword]).collect();
-        for group in &request.any_of {
+        let SearchRequest { mut keywords, mut any_of, mut exclude, limit, cursor, trace } = request;
+        let mut query = Query::from_keywords(digest_keywords(keys, "keywords", &mut keywords)?);
+        for group in &mut any_of {
             if group.is_empty() {
                 return Err(Error::from_input("any_of", "must not contain an empty group"));
             }
-            groups.push(validate_keywords("any_of", group)?);
+            query.groups.push(digest_keywords(keys, "any_of", group)?[..].into());
         }
-        if groups.is_empty() {
+        if query.groups.is_empty() {
             return Err(Error::from_input(
                 "keywords",
                 "must contain at least one keyword to match",
             ));
         }
-        let excluded = validate_keywords("exclude", &request.exclude)?;
-        // Servers see the order of the tokens, so it must not be the keywords' alphabetical order.
-        let digest_all = |keywords: &Vec<String>| {
-            let mut digests = Vec::from_iter(
-                keywords.iter().map(|keyword| keys.digest_keyword(keyword.as_bytes())),
-            );
-            digests.sort_unstable();
-            digests
-        };
-        let mut query = Query {
-            groups: groups.iter().map(digest_all).collect(),
-            excluded: digest_all(&excluded),
-        };
         query.groups.sort_unstable();
-        let page = Page::parse(keys, request.limit, request.cursor.as_deref())?;
-        Ok(Self { groups, excluded, query, page, is_traced: request.trace })
+        query.excluded = digest_keywords(keys, "exclude", &mut exclude)?.to_vec();
+        let page = Page::parse(keys, limit, cursor.as_deref())?;
+        Ok(Self { keywords, any_of, exclude, query, page, is_traced: trace })
+    }
+
+    /// Returns the groups of which a match has at least one keyword each.
+    pub fn list_groups(&self) -> impl Iterator<Item = &[String]> {
+        self.keywords.chunks(1).chain(self.any_of.iter().map(Vec::as_slice))
     }
 
     /// Estimates the search's CPU time in nanoseconds. Shards are random samples of the documents,
@@ -82,6 +79,26 @@ impl PreparedSearch {
         cost.saturating_mul(catalog.stored_document_count)
             / u64::from(largest.descriptor.document_count)
     }
+}
+
+/// Normalizes `keywords` in place, and returns their distinct digests.
+fn digest_keywords(
+    keys: &Keys,
+    field: &str,
+    keywords: &mut [String],
+) -> Result<SmallVec<[KeywordDigest; 4]>> {
+    let mut digests = SmallVec::<[_; 4]>::new();
+    for keyword in keywords {
+        match validate_keyword(field, keyword)? {
+            Cow::Borrowed(normalized) if normalized.len() == keyword.len() => {}
+            normalized => *keyword = normalized.into_owned(),
+        }
+        digests.push(keys.digest_keyword(keyword.as_bytes()));
+    }
+    // Servers see the order of the tokens, so it must not depend on the plaintext.
+    digests.sort_unstable();
+    digests.dedup();
+    Ok(digests)
 }
 
 #[cfg(test)]
@@ -98,7 +115,7 @@ mod tests {
             ..SearchRequest::default()
         };
         let keys = Keys::new(&crate::MasterKey::from_bytes([1; 32]), [0; 16]);
-        let Query { groups, excluded } = PreparedSearch::new(&keys, &request).unwrap().query;
+        let Query { groups, excluded } = PreparedSearch::new(&keys, request).unwrap().query;
         assert_eq!(groups.len(), 11);
         assert!(groups.is_sorted() && excluded.is_sorted());
         assert!(groups.iter().all(|group| group.is_sorted()));

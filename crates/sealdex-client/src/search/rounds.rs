@@ -1,6 +1,7 @@
 //! The rounds of a batch. Each sends one request to each segment, which holds a part for each search.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use sealdex_protocol::transport::Lane;
@@ -13,6 +14,10 @@ use crate::cluster::{Cluster, Fanout, SegmentReply};
 use crate::snapshot::RunView;
 
 const TRACE_PREVIEW_BYTES: usize = 64;
+/// The number of searches by which the prefetch of keyword counts precedes their use.
+const PREFETCH_DISTANCE: usize = 2;
+/// The number of IDs that a result holds before its buffers grow.
+const INITIAL_ID_CAPACITY: usize = 16;
 
 /// What a server received and returned for one segment.
 #[derive(Clone, Debug, Serialize)]
@@ -51,6 +56,10 @@ pub(super) struct Matches {
 
 impl Matches {
     pub fn add_id(&mut self, id: &[u8]) {
+        if self.id_ends.is_empty() {
+            self.id_bytes.reserve(INITIAL_ID_CAPACITY * id.len());
+            self.id_ends.reserve(INITIAL_ID_CAPACITY);
+        }
         self.id_bytes.extend_from_slice(id);
         self.id_ends.push(self.id_bytes.len());
     }
@@ -72,11 +81,16 @@ impl<'a> Rounds<'a> {
     pub async fn scan_segments(
         &mut self,
         segments: &[Segment<'_>],
-        searches: &[PreparedSearch],
+        searches: &[Arc<PreparedSearch>],
         with_barrier: bool,
     ) -> Result<Result<Vec<ScannedSegment>>> {
         let (scans, fanout, requests) = self.begin_round(segments, |_, reader, request| {
-            Vec::from_iter(searches.iter().map(|search| reader.begin_scan(&search.query, request)))
+            Vec::from_iter(searches.iter().enumerate().map(|(index, search)| {
+                if let Some(later) = searches.get(index + PREFETCH_DISTANCE) {
+                    reader.prefetch_counts(&later.query);
+                }
+                reader.begin_scan(&search.query, request)
+            }))
         });
         let replies = match with_barrier {
             true => fanout.collect_replies_with_barrier().await?,

@@ -52,9 +52,9 @@ impl Tail {
     }
 
     /// Calls `on_id` for each document with a keyword of every group and none of `excluded`.
-    pub fn find_matches(
+    pub fn find_matches<'a>(
         &self,
-        groups: &[Vec<String>],
+        groups: impl Iterator<Item = &'a [String]>,
         excluded: &[String],
         mut on_id: impl FnMut(&[u8]),
     ) {

@@ -18,7 +18,7 @@ const CANDIDATE_NANOSECONDS: f64 = 100.0;
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Query {
     /// A conjunction of disjunctions.
-    pub groups: Vec<Vec<KeywordDigest>>,
+    pub groups: SmallVec<[SmallVec<[KeywordDigest; 1]>; 4]>,
     /// Keywords that a match must not have.
     pub excluded: Vec<KeywordDigest>,
 }
@@ -26,7 +26,7 @@ pub struct Query {
 impl Query {
     /// Creates the conjunction of `keywords`.
     pub fn from_keywords(keywords: impl IntoIterator<Item = KeywordDigest>) -> Self {
-        let groups = keywords.into_iter().map(|keyword| vec![keyword]).collect();
+        let groups = keywords.into_iter().map(|keyword| SmallVec::from_buf([keyword])).collect();
         Self { groups, excluded: Vec::new() }
     }
 }
@@ -70,12 +70,18 @@ impl SegmentReader {
         s_terms.iter().map(estimate_scan).sum::<f64>() as u64
     }
 
-    /// Returns the group with the fewest postings, their estimated number, and all other terms.
+    /// Starts loading what [`Self::begin_scan`] reads for `query` into the CPU cache.
     #[inline]
-    pub(super) fn plan_query<'a>(&self, query: &'a Query) -> (&'a [KeywordDigest], u64, Terms) {
+    pub fn prefetch_counts(&self, query: &Query) {
         for &digest in query.groups.iter().flatten() {
             self.summary.prefetch_count(digest.into());
         }
+    }
+
+    /// Returns the group with the fewest postings, their estimated number, and all other terms.
+    #[inline]
+    pub(super) fn plan_query<'a>(&self, query: &'a Query) -> (&'a [KeywordDigest], u64, Terms) {
+        self.prefetch_counts(query);
         let mut x_terms = Terms::new();
         // The digest breaks ties as it does in the builder's ranking.
         let costs = query.groups.iter().map(|group| {
