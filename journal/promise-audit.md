@@ -1,0 +1,82 @@
+# Promise audit
+
+A model review, by a model that wrote none of the product. The problem: the fault harness found no
+wrong answer, but a checker finds only what its workload and model cover. So the review listed the
+promises, read the client and the state machine, and checked real processes with a separate
+throw-away Python client and checker.
+
+## Promises
+
+| Promise | Evidence | Result |
+|---|---|---|
+| Acknowledged updates survive a minority; empty, old and corrupt disks rejoin; membership changes under load | campaigns | held |
+| Puts and batches are atomic | campaigns; two racing batches | **broken under a keyword rule**, then fixed |
+| Searches, gets and exports are exact, current, from one snapshot and never partial; pages neither skip nor repeat | campaigns | held |
+| 503 applies nothing; a retry or replay applies once, through any gateway | campaigns | held |
+| No plaintext in servers' files or logs | marker search after each campaign | held |
+| Routes, fields, status codes, normalization, and the limits on IDs, keywords, batches and searches | 244 checks, shared with the next two rows | two limits were undocumented |
+| Scopes, keyword rules and immediate revocation | the same | overstated for imports |
+| A backup restores into another cluster size with its API keys; a truncated one is refused; `compact` purges, also on a server that returns | the same | held |
+| The purge deadline | file sizes, with a deadline of 32 s | **missed if gateways restart often** |
+| A stalled export stops delaying a purge | a client that never reads | released between 300 and 330 s |
+| The README's `demo`, `local`, `add`, `search` and `get` | run in sequence, on a free port | `add` failed before `local` was ready |
+
+Not checked here: leakage and forward privacy ([another review](cryptography-review.md)), latency, partitions,
+power loss, full disks, 429, HTTPS, the web page, the audit log, installation, 1 GiB contents and
+imports of several chunks.
+
+## Campaigns
+
+Ten writers each own 24 documents and update them in sequence, beside 90,000 imported documents.
+Eight other clients read, export and compact, on three gateways. A read must equal the state of *all*
+writers at one instant between its start and end, and what it saw constrains the reads that end later.
+The checker rejected a planted lost update and planted stale reads in each history.
+
+| Servers | Reads | Updates | Faults | Violations |
+|---|--:|--:|--:|--:|
+| 5 | 80,157 | 32,358 | 117 | 0 |
+| 7 | 99,325 | 37,795 | 128 | 0 |
+| 3 | 92,432 | 37,527 | 76 | 0 |
+| 9, after the first fix below | 91,522 | 29,594 | 130 | 0 |
+
+Faults were kills, pauses, empty and old disks, flipped bytes, a paused majority, a restart of all
+servers, and added and removed servers. The last three campaigns also killed a server during each
+membership change, imported up to 60,000 documents again, and followed cursors.
+
+`sealdex-faults` is strict for what it models, and has concurrent writers of one document, which
+these campaigns lack. It has no restricted API key, so it could not find the first bug. It also lacks
+streamed results, exports and one instant across groups, which these campaigns covered.
+
+## Findings
+
+1. **A restricted batch applied in part and returned 200.** If a concurrent put moved one document
+   outside the rule, readers skipped only that operation. That is serializable for one document, but
+   not for a batch: 74 of 200 races ended in a state that no order explains. The unit test had one
+   operation. Skipping every overwritten operation would have fixed final states only, so the whole
+   update is now refused with 403. After that, 0 of 2,000 races beside seals and compactions were wrong.
+2. **A restricted update can override an unfinished import** that adds a denied keyword. It is now a
+   [documented limit](../docs/guarantees.md#imports-and-concurrent-updates).
+3. **The log's purge timer restarted with the gateway.** One that never ran for an eighth of the
+   deadline never purged: 2 MB of deleted records remained after twice the deadline. The first purge
+   is now due within 60 s of the start. That fix was read, not measured.
+4. **The IDs `.` and `..`** can be stored and deleted, but `sealdex get` refuses them with a clear error.
+
+## Can the race tests fail?
+
+Five rules had no fixed schedule: re-encoding, 504 after an ambiguous attempt, an update whose upload
+session expired, the catalog's compare-and-swap, and an access check that a seal or an import
+invalidates. `tests/commits.rs` and `tests/lost_replies.rs` in `sealdex-client` now cover them, and
+the exact fragment count for durability. Then 15 bugs were planted in the rules against races, one at
+a time. Each failed the test that was written for its rule. Of the 14 that also ran against the earlier
+race tests, five passed those.
+
+No test covers a search that joins a barrier which began before it. By construction none can: a
+batch is closed before its barrier starts.
+
+## Tests that were changed after they failed
+
+| Test | Judgement |
+|---|---|
+| Backup during a compaction | As strict. The old order deadlocks, since `compact` waits for scans. The new one asserts that the scan is open after the segments are gone, and fails if a scan pins no object (planted). |
+| Disk use under churn, now with a snapshot every 1 MiB | By reading: as strict for garbage collection, with the same bound and workload. It no longer covers the default settings, under which a server used 38.7 MiB, so 32 MiB is no product figure. |
+| The control of the file size test | By reading: as strict, since the equality that it protects is exact. The control adds keywords to the input, so it shows that a size difference is detected, not that a leak in the builder would be. |
