@@ -31,7 +31,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How to reach the gateways under test.
 #[derive(Clone)]
 pub struct GatewaySettings {
-    /// Base URLs, such as `http://127.0.0.1:7700`. Requests rotate over them.
+    /// Base URLs, such as `http://127.0.0.1:7700`. Requests are spread over them.
     pub urls: Vec<String>,
     /// An API key with admin scope.
     pub api_key: String,
@@ -66,7 +66,7 @@ impl Request {
     }
 }
 
-/// All gateways, used in rotation.
+/// All gateways.
 pub(crate) struct GatewayPool {
     pub gateways: Vec<Gateway>,
     next_index: AtomicUsize,
@@ -100,8 +100,13 @@ impl GatewayPool {
         Ok(Self { gateways: gateways.collect(), next_index: AtomicUsize::new(0) })
     }
 
+    /// Returns the gateway with the fewest requests in flight, as a load balancer would. Ties rotate.
     pub fn select_gateway(&self) -> &Gateway {
-        &self.gateways[self.next_index.fetch_add(1, Ordering::Relaxed) % self.gateways.len()]
+        let start = self.next_index.fetch_add(1, Ordering::Relaxed) % self.gateways.len();
+        let rotated = self.gateways[start..].iter().chain(&self.gateways[..start]);
+        rotated
+            .max_by_key(|gateway| gateway.connection_permits.available_permits())
+            .expect("there is a gateway")
     }
 
     /// Sends `request` to each gateway in turn while it fails transiently, until `deadline`.
