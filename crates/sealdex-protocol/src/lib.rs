@@ -9,6 +9,7 @@ pub mod limits;
 pub mod membership;
 pub mod message;
 pub mod placement;
+pub mod priority;
 pub mod process;
 pub mod runtimes;
 pub mod state;

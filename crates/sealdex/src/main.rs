@@ -14,6 +14,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
+use sealdex_protocol::priority::ThreadPriority;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -61,7 +62,8 @@ fn main() -> ExitCode {
     let requested_threads = service.and_then(|service| service.threads);
     let worker_threads = threads::choose_thread_count(requested_threads, thread_limit);
     let log_file = service.and_then(|service| service.log_file.clone());
-    match process::run_main(worker_threads, log_file.as_deref(), run_command(command)) {
+    let priority = service.map(|_| ThreadPriority::Interactive);
+    match process::run_main(worker_threads, priority, log_file.as_deref(), run_command(command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -7,6 +7,7 @@ use std::pin::pin;
 
 use anyhow::Result;
 use futures::future::select;
+use sealdex_protocol::priority::{ThreadPriority, set_thread_priority};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
@@ -21,6 +22,7 @@ const DEFAULT_LOG_FILTER: &str = "sealdex=info";
 /// Runs `main` on `worker_threads` threads.
 pub fn run_main(
     worker_threads: NonZeroUsize,
+    priority: Option<ThreadPriority>,
     log_file: Option<&Path>,
     main: impl Future<Output = Result<()>>,
 ) -> Result<()> {
@@ -30,6 +32,9 @@ pub fn run_main(
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(priority) = priority {
+        builder.on_thread_start(move || set_thread_priority(priority));
+    }
     let runtime = builder.worker_threads(worker_threads.get()).enable_all().build()?;
     let result = runtime.block_on(main);
     // A blocked read of standard input or a running segment build must not delay the exit.

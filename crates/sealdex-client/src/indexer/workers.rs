@@ -1,7 +1,7 @@
 //! The threads and the memory that segment builds may use.
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use sealdex_protocol::runtimes::lower_thread_priority;
+use sealdex_protocol::priority::{ThreadPriority, set_thread_priority};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use crate::{Error, Result};
@@ -27,7 +27,7 @@ impl BuildWorkers {
             ThreadPoolBuilder::new()
                 .num_threads(thread_count)
                 .thread_name(|_| "segment-build".into())
-                .start_handler(|_| lower_thread_priority())
+                .start_handler(|_| set_thread_priority(ThreadPriority::Bulk))
                 .panic_handler(|_| tracing::error!("a segment build panicked"))
                 .build()
                 .map_err(|error| {
