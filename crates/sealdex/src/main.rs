@@ -1,5 +1,6 @@
 //! The `sealdex` command: servers, gateways, local clusters and the HTTP client.
 
+mod allocator;
 mod client;
 mod demo;
 mod deployment;
@@ -15,9 +16,6 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use sealdex_protocol::priority::ThreadPriority;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Multi-keyword search over encrypted documents on untrusted, sharded servers.
 #[derive(Parser)]
@@ -62,6 +60,9 @@ fn main() -> ExitCode {
     let requested_threads = service.and_then(|service| service.threads);
     let worker_threads = threads::choose_thread_count(requested_threads, thread_limit);
     let log_file = service.and_then(|service| service.log_file.clone());
+    if service.is_some() {
+        allocator::start_purge_thread();
+    }
     let priority = service.map(|_| ThreadPriority::Interactive);
     match process::run_main(worker_threads, priority, log_file.as_deref(), run_command(command)) {
         Ok(()) => ExitCode::SUCCESS,
