@@ -142,7 +142,10 @@ impl Indexer {
         let _memory = self.workers.reserve_memory(weight).await?;
         let (id, keys) = (SegmentId::generate(), self.cluster.keys.derive_run_keys(run.0));
         let build = move || build_segment(&keys, id.0, &records, &BuildOptions::default());
-        let bytes = self.workers.run_build(weight, build).await?;
+        let bytes = self
+            .workers
+            .run_build(weight, self.snapshots.search_activity.is_recent(), build)
+            .await?;
         let _upload = self.workers.reserve_upload(weight).await?;
         let (length, membership) = (bytes.len() as u64, self.cluster.get_membership());
         let connections = &self.cluster.connections;

@@ -16,6 +16,9 @@ const MAX_LARGE_UPLOADS: usize = 8;
 pub(super) struct BuildWorkers {
     small_pool: ThreadPool,
     large_pool: ThreadPool,
+    /// Replaces `large_pool` while the client answers searches. Even at a low priority, more build
+    /// threads raise their p99 (`journal/search-path-tuning.md`).
+    throttled_pool: ThreadPool,
     memory: Semaphore,
     uploads: Semaphore,
 }
@@ -34,9 +37,11 @@ impl BuildWorkers {
                     Error::Unavailable(format!("failed to start build threads: {error}"))
                 })
         };
+        let large_thread_count = (core_count * 3 / 4).clamp(1, 12);
         Ok(Self {
             small_pool: create_pool((core_count / 2).clamp(1, 4))?,
-            large_pool: create_pool((core_count * 3 / 4).clamp(1, 12))?,
+            large_pool: create_pool(large_thread_count)?,
+            throttled_pool: create_pool((core_count / 4).max(4).min(large_thread_count))?,
             uploads: Semaphore::new(MAX_LARGE_UPLOADS),
             memory: Semaphore::new(MAX_WEIGHT_IN_MEMORY as usize),
         })
@@ -58,9 +63,14 @@ impl BuildWorkers {
     pub async fn run_build<T: Send + 'static>(
         &self,
         weight: u64,
+        is_throttled: bool,
         build: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        let pool = if weight <= MAX_SMALL_WEIGHT { &self.small_pool } else { &self.large_pool };
+        let pool = match weight {
+            ..=MAX_SMALL_WEIGHT => &self.small_pool,
+            _ if is_throttled => &self.throttled_pool,
+            _ => &self.large_pool,
+        };
         let (sender, receiver) = oneshot::channel();
         pool.spawn(move || _ = sender.send(build()));
         Ok(receiver.await?)

@@ -7,7 +7,7 @@ mod results;
 mod rounds;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use request::PreparedSearch;
 pub use request::SearchRequest;
@@ -39,6 +39,22 @@ const BATCH_INTERVAL_PER_SERVER: Duration = Duration::from_micros(100);
 pub(crate) struct Searcher {
     queue: mpsc::Sender<QueuedSearch>,
     large_search_permits: Arc<Semaphore>,
+}
+
+/// When a batch last succeeded. Failed searches do not count, because they may need a rebuild.
+#[derive(Default)]
+pub(crate) struct SearchActivity(parking_lot::Mutex<Option<Instant>>);
+
+impl SearchActivity {
+    const RECENT_PERIOD: Duration = Duration::from_millis(50);
+
+    pub fn is_recent(&self) -> bool {
+        self.0.lock().is_some_and(|time| time.elapsed() < Self::RECENT_PERIOD)
+    }
+
+    fn record_batch(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
 }
 
 struct QueuedSearch {
@@ -120,6 +136,7 @@ async fn dispatch_batches(snapshots: Arc<Snapshots>, mut queue: mpsc::Receiver<Q
             drop(searches);
             match results {
                 Ok(all) => {
+                    snapshots.search_activity.record_batch();
                     replies.into_iter().zip(all).for_each(|(reply, one)| _ = reply.send(Ok(one)))
                 }
                 Err(error) => {

@@ -23,10 +23,12 @@ pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedUpdate, load_upd
 
 use crate::Result;
 use crate::cluster::{Cluster, POLL_INTERVAL};
+use crate::search::SearchActivity;
 
 /// Derives snapshots from the log's replica.
 pub(crate) struct Snapshots {
     pub cluster: Arc<Cluster>,
+    pub search_activity: SearchActivity,
     catalog: parking_lot::Mutex<Arc<CatalogView>>,
     /// Held while the next catalog view is loaded.
     catalog_loading: Mutex<()>,
@@ -45,8 +47,8 @@ pub(crate) struct Snapshot {
 
 impl Snapshots {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        let (catalog, catalog_loading, current) = Default::default();
-        Self { cluster, catalog, catalog_loading, current }
+        let (search_activity, catalog, catalog_loading, current) = Default::default();
+        Self { cluster, search_activity, catalog, catalog_loading, current }
     }
 
     /// Follows the log in the background, so that requests seldom have much to catch up on.
