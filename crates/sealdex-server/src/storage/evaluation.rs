@@ -9,6 +9,7 @@ use memmap2::Mmap;
 use nix::sys::resource::{UsageWho, getrusage};
 use sealdex_index::Segment;
 use sealdex_protocol::message::{SegmentRequest, ServerError};
+use sealdex_protocol::runtimes::get_large_runtime;
 use sealdex_protocol::storage::message::FileKey;
 use sealdex_protocol::transport::Lane;
 
@@ -68,16 +69,22 @@ impl Storage {
         let state = entry.and_then(|entry| entry.segment).ok_or(ServerError::NotFound)?;
         let pools = &self.evaluation;
         let is_paging = !state.is_locked() && pools.is_paging.load(Ordering::Relaxed);
-        let pool = match state.mapping.get().filter(|_| !is_paging) {
-            // This takes less time than waking another thread.
-            Some(segment) if lane == Lane::Interactive => return compute_reply(segment, &body),
-            Some(_) => &pools.compute_pool,
-            None => &pools.paging_pool,
-        };
-        self.run_blocking(pool, move |storage| {
+        let is_resident = !is_paging && state.mapping.get().is_some();
+        let evaluate = move |storage: &Self| {
             compute_reply(state.load_mapping(&storage.directory, key)?, &body)
-        })
-        .await
+        };
+        if !is_resident {
+            return self.run_blocking(&pools.paging_pool, evaluate).await;
+        } else if lane == Lane::Interactive {
+            // This takes less time than waking another thread.
+            return evaluate(self);
+        }
+        let (thread_permit, storage) = (pools.compute_pool.reserve_thread().await?, self.clone());
+        let task = get_large_runtime().spawn(async move {
+            let _thread_permit = thread_permit;
+            evaluate(&storage)
+        });
+        task.await.map_err(|error| ServerError::Internal(error.to_string()))?
     }
 
     /// Detects from the process's major page faults whether segments are being read from disk.

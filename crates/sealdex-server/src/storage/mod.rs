@@ -27,7 +27,7 @@ use sealdex_protocol::storage::message::{
     ChunkSource, FileKey, NewFile, StorageRequest, StorageResponse,
 };
 use sealdex_protocol::transport::Connections;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -64,6 +64,11 @@ impl BlockingPool {
     fn new(thread_count: usize, queue_length: usize) -> Self {
         let threads = Arc::new(Semaphore::new(thread_count));
         Self { threads, queue: Semaphore::new(queue_length) }
+    }
+
+    async fn reserve_thread(&self) -> Result<OwnedSemaphorePermit, ServerError> {
+        let _queue_permit = self.queue.try_acquire().map_err(|_| ServerError::Overloaded)?;
+        Ok(self.threads.clone().acquire_owned().await.expect("the semaphore is never closed"))
     }
 }
 
@@ -206,10 +211,7 @@ impl Storage {
         pool: &BlockingPool,
         operation: impl FnOnce(&Self) -> Result<T, ServerError> + Send + 'static,
     ) -> Result<T, ServerError> {
-        let thread_permit = {
-            let _queue_permit = pool.queue.try_acquire().map_err(|_| ServerError::Overloaded)?;
-            pool.threads.clone().acquire_owned().await
-        };
+        let thread_permit = pool.reserve_thread().await?;
         let storage = self.clone();
         let task = self.tasks.spawn_blocking(move || {
             let _thread_permit = thread_permit;
