@@ -33,7 +33,8 @@ fn last_line_of_an_id_wins_across_batches_and_gateways() {
 #[test]
 fn interrupted_batch_fails_over_only_if_its_gateway_has_exited() {
     let cluster = Cluster::start(1);
-    cluster.write_file("a.jsonl", r#"{"id": "memo", "text": "lease"}"#);
+    // IDs are divided among the gateways at random, so some of these go to the proxy.
+    cluster.write_file("a.jsonl", generate_lines("lease"));
     for has_exited in [false, true] {
         let (proxy, options) = cluster.bind_proxy();
         let mut import =
@@ -47,7 +48,7 @@ fn interrupted_batch_fails_over_only_if_its_gateway_has_exited() {
         }
         drop(connection);
         assert_eq!(import.wait().unwrap().success(), has_exited);
-        assert_eq!(cluster.search_ids("lease").len(), usize::from(has_exited));
+        assert_eq!(cluster.search_ids("lease").len() == 1000, has_exited);
     }
 }
 

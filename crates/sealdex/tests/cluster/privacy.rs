@@ -46,14 +46,17 @@ async fn servers_never_store_log_or_receive_plaintext() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn recorded_tokens_find_nothing_in_later_data() -> Result<()> {
-    let cluster = Cluster::start(ClusterOptions { is_recording: true, ..build_options(3) }).await?;
-    let gateway = &cluster.gateways[0];
+    let mut cluster =
+        Cluster::start(ClusterOptions { is_recording: true, ..build_options(3) }).await?;
+    let gateway = &cluster.gateways[0].clone();
     let build_document = |index: u32| json!({"id": index.to_string(), "keywords": KEYWORDS});
     import_documents(gateway, (0..500).map(build_document)).await?;
     for keywords in [&KEYWORDS[..1], &KEYWORDS[1..], &KEYWORDS] {
         assert_eq!(search_ids(gateway, keywords).await?.len(), 500);
     }
     let scans = list_recorded_scans(&cluster)?;
+    let catalog = fetch_state(&mut cluster).await?.catalog;
+    let run = catalog.find_segment(scans[0].segment).unwrap().id;
     let earlier_segments = read_segment_files(&cluster)?;
     assert!(count_hits(&scans, &earlier_segments[&scans[0].segment])? > 0);
 
@@ -74,9 +77,9 @@ async fn recorded_tokens_find_nothing_in_later_data() -> Result<()> {
         assert_eq!(count_hits(&scans, bytes)?, 0, "segment {id}");
     }
 
-    // The planted leak is a later document in a segment that reuses an earlier segment's ID.
+    // The planted leak is a later document in a segment that reuses an earlier segment's keys.
     let planted = build_segment(
-        &read_keys(&cluster)?,
+        &read_keys(&cluster)?.derive_run_keys(run.0),
         scans[0].segment.0,
         &LaterDocument,
         &BuildOptions::default(),

@@ -1,4 +1,4 @@
-//! Helpers that divide the builder's work between threads.
+//! Functions that divide the builder's work between threads.
 
 use std::ops::Range;
 
