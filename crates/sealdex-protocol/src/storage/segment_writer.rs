@@ -46,7 +46,7 @@ pub async fn write_segment(
     let mut candidates = ranking.into_iter().enumerate();
 
     // A replica that waits for a stalled peer is not stalled itself.
-    let peer_delay = if length > CHUNK_BYTES { PEER_TIMEOUT } else { Duration::ZERO };
+    let peer_delay = if length > CHUNK_BYTES { PEER_TIMEOUT * 3 / 2 } else { Duration::ZERO };
     let hedge_delay = HEDGE_DELAY + peer_delay + estimate_transfer_time(length) * 4;
     let mut uploads = FuturesUnordered::new();
     // The servers whose upload has started and is not overdue.
