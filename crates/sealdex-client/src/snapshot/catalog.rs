@@ -27,7 +27,12 @@ impl CatalogView {
     pub(super) async fn advance_to(&self, cluster: &Cluster, source: Arc<Catalog>) -> Result<Self> {
         let runs = source.runs.iter().map(|run| RunView::open(cluster, run, self.get_run(run.id)));
         let runs = runs.collect::<Result<Vec<_>>>()?;
-        let new_versions = (self.source.version + 1..=source.version).rev();
+        // Only a seal or a new run brings deletions, so this skips a mere checkpoint.
+        let is_unchanged = source.version == self.source.version + 1
+            && source.sealed_index == self.source.sealed_index
+            && source.runs.iter().all(|run| self.run_indexes.contains_key(&run.id));
+        let new_versions =
+            (self.source.version + 1..=source.version).rev().filter(|_| !is_unchanged);
         let loads =
             new_versions.zip(source.deletions.iter().rev()).map(|(version, delta)| async move {
                 cluster.load_payload(Purpose::Deletions, &version.to_le_bytes(), delta).await
