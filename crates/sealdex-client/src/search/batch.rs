@@ -18,6 +18,8 @@ use crate::snapshot::{CatalogView, Snapshots, load_readers};
 /// A search without a page streams its IDs if it has more candidates than this.
 const MAX_BUFFERED_CANDIDATES: usize = 65_536;
 
+const MAX_SCANS_WITHOUT_YIELD: usize = 64;
+
 /// Returns the results of each search. All searches must have started before the call.
 pub(super) async fn run_batch(
     snapshots: &Arc<Snapshots>,
@@ -41,6 +43,12 @@ pub(super) async fn run_batch(
             _ => cluster.run_in_foreground(reading).await?,
         }
     };
+
+    if searches.len() * catalog.runs.len() > MAX_SCANS_WITHOUT_YIELD {
+        // tokio runs the snapshot lock's next holder on this thread. Without a yield, it would wait for
+        // this batch's decryption, and all batches would share one core (journal/full-scale.md).
+        tokio::task::yield_now().await;
+    }
 
     let runs = Vec::from_iter(&catalog.runs);
     let segments: Vec<Segment> =

@@ -90,6 +90,11 @@ impl Snapshots {
     /// Returns a snapshot at or after the replica's index. Release it before any I/O.
     pub async fn lock_snapshot(&self) -> Result<RwLockReadGuard<'_, Snapshot>> {
         let required_index = self.cluster.get_index();
+        if let Ok(snapshot) = self.current.try_read()
+            && snapshot.index >= required_index
+        {
+            return Ok(snapshot);
+        }
         let mut snapshot = self.current.write().await;
         while snapshot.index < required_index {
             let catalog = self.advance_catalog().await?;
