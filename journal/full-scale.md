@@ -1,0 +1,83 @@
+# Bottlenecks that appeared only at scale
+
+All runs used virtual machines with a 2 ms round trip, whose network goes through user-space tunnels
+and whose hosts have other tenants. The first had 10,000,000 documents on 9 servers and 2 gateways; the
+others had 50,000,000 on 40 servers and 8 gateways. Unless a row says otherwise it is one run of 8 to
+13 s, and repeats of one configuration differed by up to 40% at p99.
+
+## Segments were not in memory
+
+With 10,000,000 documents the cluster saturated at 5,500 searches a second, and p99 was 41 ms at 1,000.
+A quarter of a server's time was in page allocation. The kernel had evicted segment pages although half
+of the memory was free: these machines reclaim idle pages, and any page of a segment is idle most of
+the time. Servers now lock segments while they fit. This was not measured by itself; the next run had
+five times the data and served 10,000 a second.
+
+## Hedged reads collapsed an import
+
+The first import of 50,000,000 documents had published 34,000,000 after 8 minutes, and gateways logged
+that nearly all 40 servers had been silent for 5 s. The first guess was too many large reads at once,
+so they were bounded to 64 MiB. It did not help. The real cause was small reads. An import reads
+hundreds of manifests of about 600 KB. When one took over 130 ms, its hedge read the same range from 14
+other fragments, and did so again every 130 ms. Gateways received up to 26 GB where about 4 GB was
+needed. The hedge delay now grows with the bytes of the hedge, and quadruples each time.
+
+Two more faults slowed the same run. Every gateway built its shards in the same order, so all uploaded
+to the same three servers: disks held between 1.1 and 8.8 GB. And one connection carried each segment,
+at about 40 MB/s. Shards are now built in random order, and chunks are striped over the replicas. With
+these changes together, and one import for each gateway instead of four, the import took 313 s.
+
+## Typical searches counted as large
+
+The limit above which a search runs by itself was a constant that suited 5 segments. With 85, many
+ordinary searches exceeded it, and each paid for its own barrier and 26 messages.
+
+| `peak` | 3,000/s: server cores | 12,000/s: achieved | p99 |
+|---|--:|--:|--:|
+| Fixed limit | 20.6 | 9,258 | 3,162 ms |
+| Limit proportional to the server count | 15.3 | 11,940 | 102 ms |
+
+## All batches shared one core
+
+At about 30,000 searches a second latency rose to seconds, while gateways used 2.5 of their 8 cores.
+Two wrong guesses came first: the tunnels' bandwidth, and a thread that `top` showed at 100%, which was
+the process total. A single gateway with a local client also stopped at 3,100 a second, which ruled
+out the servers and the load generators.
+
+The cause was the snapshot lock. A task that releases a tokio lock wakes the next holder on its own
+thread, and that holder cannot run until the task yields. The task went on to decrypt its batch for
+10 ms or more. So the lock, which is held for microseconds, serialized the decryption. One yield after
+the release fixed it.
+
+| `peak`, about 95 segments | 30,000/s: achieved, p99 | 38,000/s: achieved, p99 |
+|---|--:|--:|
+| Read lock when the snapshot is current, alone | 27,500, 999 ms | 24,900, 4,178 ms |
+| And the yield | 30,100, 123 ms | 37,500, 200 ms |
+| And batches limited to 5 ms of estimated work instead of 32 (rejected) | 29,800, 158 ms | 37,600, 197 ms |
+
+These rows are from one of four load generators, with its rate multiplied by four.
+
+## The tail at 3,000 a second
+
+Timers in each phase showed two round trips of 4 to 6 ms and 0.2 ms of work between them. The p99 of a
+batch followed the gateway's stolen CPU time: 16 ms on a machine that lost 1% of a core to its host,
+and 99 ms on one that lost 148%.
+
+| Tried | Result |
+|---|---|
+| Replica choice by measured latency, and hedging at the 95th percentile instead of 3 times the mean | No gain that the noise would show: p99 54 ms before, 75 ms after, 60 to 100 ms in later runs. Kept, because it bounds hedges to 5% of the calls |
+| CUBIC instead of BBR | p50 19.5 against 18.3 ms, p99 60 against 70 ms: within the noise. Not kept |
+| The generator picks the gateway with the fewest requests in flight, and three of the most contended gateway machines were replaced | 20,000/s went from p99 6,200 ms to 105 ms. This is a change of the test, not of the product |
+| Deletion checkpoints in a publication of their own | The first 10-minute run stalled four times for 250 to 750 ms, twice at an interval that matched the checkpoints. Every gateway loaded 6 MB while its searches waited; now gateways that are up to date skip it |
+
+## Not tried
+
+- A larger pair-list budget. The index has 41 of the permitted 50 bytes a pair, and cross-tags are most
+  of the gateway's profile and of its 40 to 50 KB a search.
+- Importing in one pass. Each document is built twice, in a chunk and then in a merge.
+
+## A test that was set up wrongly
+
+The first power-loss run ended with a liveness violation, and no server restarted. The test had copied
+the configuration bundles to the disk without a sync, so the power loss emptied them. The run was
+repeated with synced bundles, and the same seeds and schedule.
