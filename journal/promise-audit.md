@@ -80,3 +80,37 @@ batch is closed before its barrier starts.
 | Backup during a compaction | As strict. The old order deadlocks, since `compact` waits for scans. The new one asserts that the scan is open after the segments are gone, and fails if a scan pins no object (planted). |
 | Disk use under churn, now with a snapshot every 1 MiB | By reading: as strict for garbage collection, with the same bound and workload. It no longer covers the default settings, under which a server used 38.7 MiB, so 32 MiB is no product figure. |
 | The control of the file size test | By reading: as strict, since the equality that it protects is exact. The control adds keywords to the input, so it shows that a size difference is detected, not that a leak in the builder would be. |
+
+## Repeated after the last fixes
+
+A second model review, of commit 3c1da52, by another model that wrote none of the product. It ran the
+same campaign and checker on new seeds, for 300 s each. The checker again rejected both planted errors
+in each history. No server file or log held plaintext, and no process panicked.
+
+| Servers | Reads | Updates | Faults | Violations |
+|---|--:|--:|--:|--:|
+| 3 | 147,273 | 51,565 | 87 | 0 |
+| 5 | 134,948 | 37,763 | 105 | 0 |
+| 9 | 109,381 | 43,943 | 152 | 0 |
+
+| Check | Result |
+|---|---|
+| Deletion checkpoints, which are due every 64 publications: 3,571 updates with a seal requested after each, on 40,000 and 500,000 documents, under 147 kills and pauses | all 22,567 searches that returned 200 were exact |
+| 2,200 races of a restricted batch | none applied in part |
+| The 244 interface checks | as before: four differ, for two documented limits and the IDs `.` and `..` |
+| From the docs: add 14 mixed files, search by CLI and Python, kill two of five servers, back up, restore into three | equal results, contents and exports |
+| The skipped checkpoint, the snapshot's `try_read` path and the thread changes, by reading | no defect; the skip relies on an import never publishing an empty chunk |
+
+It found three minor problems at that commit:
+
+1. **The purge fix needs a minimum uptime** of 60 s or an eighth of the deadline, whichever is less.
+   The original reproduction (a deadline of 32 s, a restart every 3 s) still left 2 MB of deleted records in
+   the log after 64 s. With a restart every 6 s, log and files were purged within 24 s. With the default
+   deadline, the log was purged within 65 s.
+2. **The README's commands, pasted as one block,** still ran `add` before `local` was ready, in 3 of 3 runs.
+3. **One of the two tests changed in 9168c9b is slightly weaker.** The forward privacy test is as strict:
+   only its planted leak changed. The import failover test asserted that no interrupted document is stored while
+   the gateway is alive, and now only that not all 1,000 are. It still checks the exit status. Through a separate
+   proxy, the product resent no document in five runs with a live gateway, and all in five with an exited one.
+
+The list of what the first review did not check applies here too.
