@@ -46,7 +46,8 @@ pub(super) trait SearchModel: Send + Sync {
 pub(super) struct GeneratedModel {
     tracker: Arc<UpdateTracker>,
     check_fraction: f64,
-    searches: Mutex<Vec<RecordedSearch>>,
+    /// A `Vec` would stall every search while it grows.
+    searches: Mutex<std::collections::LinkedList<RecordedSearch>>,
 }
 
 /// A corpus from a file. It is never updated, so answers are checked on arrival.
@@ -90,7 +91,7 @@ impl SearchModel for GeneratedModel {
                 parse_answer(&reply.to_bytes(), |id| DocumentId::parse_number(id.as_bytes()))?;
             let id_count = answer.numbers.len();
             if is_checked {
-                self.searches.lock().push(RecordedSearch { query, limit, start, end, answer });
+                self.searches.lock().push_back(RecordedSearch { query, limit, start, end, answer });
             }
             Ok(id_count)
         });
@@ -98,7 +99,7 @@ impl SearchModel for GeneratedModel {
     }
 
     fn finish_check(&self) -> CheckSummary {
-        let searches = std::mem::take(&mut *self.searches.lock());
+        let searches = Vec::from_iter(std::mem::take(&mut *self.searches.lock()));
         check_searches(self.tracker.corpus, &self.tracker.copy_log(), searches)
     }
 }

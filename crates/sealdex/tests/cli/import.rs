@@ -1,6 +1,6 @@
 //! `import` through several gateways.
 
-use std::io::Read;
+use std::io::{BufRead, BufReader};
 
 use serde_json::json;
 
@@ -39,8 +39,11 @@ fn interrupted_batch_fails_over_only_if_its_gateway_has_exited() {
         let (proxy, options) = cluster.bind_proxy();
         let mut import =
             cluster.build_command(&format!("import a.jsonl {options}")).spawn().unwrap();
-        let (mut connection, _) = proxy.accept().unwrap();
-        connection.read_exact(&mut [0; 4]).unwrap();
+        let (connection, _) = proxy.accept().unwrap();
+        let interrupted_id = BufReader::new(&connection).lines().find_map(|line| {
+            let document: serde_json::Value = serde_json::from_str(&line.unwrap()).ok()?;
+            Some(document["id"].as_str()?.to_owned())
+        });
         if has_exited {
             drop(proxy);
         } else {
@@ -48,7 +51,9 @@ fn interrupted_batch_fails_over_only_if_its_gateway_has_exited() {
         }
         drop(connection);
         assert_eq!(import.wait().unwrap().success(), has_exited);
-        assert_eq!(cluster.search_ids("lease").len() == 1000, has_exited);
+        let ids = cluster.search_ids("lease");
+        assert_eq!(ids.contains(&interrupted_id.unwrap()), has_exited);
+        assert_eq!(ids.len() == 1000, has_exited);
     }
 }
 

@@ -47,6 +47,8 @@ async fn no_server_holds_the_whole_index() -> Result<()> {
     cluster.wait_until_healthy().await?;
     assert_eq!(search_ids(&cluster.gateways[1], &["1:0", "4:0", "5:0"]).await?.len(), 500);
 
+    // A substitute for a slow replica keeps its dropped copy for a grace period, unless it is purged.
+    cluster.gateways[0].post_json("/v1/compact", &json!({})).await?;
     let state = fetch_state(&mut cluster).await?;
     for number in 1..=5 {
         let files = list_files(cluster.get_node(NodeId::Server(number)).disk.get_directory());
