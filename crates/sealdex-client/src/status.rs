@@ -94,13 +94,25 @@ impl Client {
         let (cluster, snapshots) = (&self.0.cluster, &self.0.snapshots);
         let has_leader = matches!(timeout(STATUS_TIMEOUT, cluster.run_barrier()).await, Ok(Ok(())));
         _ = timeout(STATUS_TIMEOUT, snapshots.lock_snapshot()).await;
-        let snapshot = snapshots.lock_cached_snapshot().await;
-        let catalog = snapshot.catalog.clone();
-        let versions = &snapshot.tail.versions.0;
-        let tail_operations = versions.len();
-        let document_count = versions.values().filter(|(_, record)| record.is_some()).count()
-            + snapshot.hidden.iter().map(|hidden| hidden.count_zeroes(..)).sum::<usize>();
-        drop(snapshot);
+        let catalog = snapshots.get_cached_catalog();
+        let (document_count, tail_operations) =
+            match timeout(STATUS_TIMEOUT, snapshots.lock_cached_snapshot()).await {
+                Ok(snapshot) => {
+                    let versions = &snapshot.tail.versions.0;
+                    let sealed_count: usize =
+                        snapshot.hidden.iter().map(|hidden| hidden.count_zeroes(..)).sum();
+                    (
+                        sealed_count
+                            + versions.values().filter(|(_, record)| record.is_some()).count(),
+                        versions.len(),
+                    )
+                }
+                // During an outage the snapshot can be busy for long. Then only sealed documents count.
+                Err(_) => (
+                    catalog.runs.iter().map(|run| run.deleted.count_zeroes(..)).sum(),
+                    cluster.read_state(|state| state.tail.len()),
+                ),
+            };
         let membership = cluster.get_membership();
         let servers =
             membership.members.iter().map(|member| self.describe_server(member, &catalog));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use futures::future::join_all;
 use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{RunId, Shard};
 use sealdex_scheme::keys::DocumentHash;
@@ -52,11 +53,32 @@ pub(crate) async fn find_ordinals(
     hashes: &Arc<Vec<DocumentHash>>,
     manifests: &mut ManifestCache,
 ) -> Result<Vec<Vec<u32>>> {
-    if hashes.len() <= MAX_LOOKUP_HASHES
-        && let Ok(hits) = look_up_hashes(cluster, runs, hashes).await
-    {
-        return Ok(hits.iter().map(|hits| hits.iter().map(|hit| hit.ordinal).collect()).collect());
+    if hashes.len() > MAX_LOOKUP_HASHES {
+        return search_manifests(cluster, runs, hashes, manifests).await;
     }
+    let list_ordinals = |hits: Vec<Hit>| hits.iter().map(|hit| hit.ordinal).collect();
+    if let Ok(hits) = look_up_hashes(cluster, runs, hashes).await {
+        return Ok(hits.into_iter().map(list_ordinals).collect());
+    }
+    // Asking each segment by itself limits the manifest reads to those that are unavailable.
+    let lookups =
+        join_all(Vec::from_iter(runs.chunks(1).map(|run| look_up_hashes(cluster, run, hashes))));
+    let mut ordinals = Vec::new();
+    for (hits, run) in lookups.await.into_iter().zip(runs.chunks(1)) {
+        match hits {
+            Ok(hits) => ordinals.extend(hits.into_iter().map(list_ordinals)),
+            Err(_) => ordinals.extend(search_manifests(cluster, run, hashes, manifests).await?),
+        }
+    }
+    Ok(ordinals)
+}
+
+async fn search_manifests(
+    cluster: &Cluster,
+    runs: &[&RunView],
+    hashes: &Arc<Vec<DocumentHash>>,
+    manifests: &mut ManifestCache,
+) -> Result<Vec<Vec<u32>>> {
     let missing = runs.iter().filter(|run| !manifests.contains_key(&run.run.id));
     let reads = missing.map(|run| async { Ok((run.run.id, run.load_manifest(cluster).await?)) });
     let loaded = run_concurrently(8, reads.collect()).await?;

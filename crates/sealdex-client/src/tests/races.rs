@@ -42,6 +42,9 @@ async fn unavailable_segment_does_not_block_deletes_or_seals() {
     let (mut servers, client) = start_cluster(7).await;
     import_documents(&client, create_corpus(3)).await;
     stop_replicas(&mut servers, &client).await;
+    client.put_document(create_document("recent", "all")).await.unwrap();
+    client.seal().await.unwrap();
+    client.delete_document("recent").await.unwrap();
     client.delete_document("d1").await.unwrap();
     client.seal().await.unwrap();
     assert_eq!(client.get_status().await.unwrap().tail_operations, 0);

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -47,27 +49,26 @@ async fn no_server_holds_the_whole_index() -> Result<()> {
     cluster.wait_until_healthy().await?;
     assert_eq!(search_ids(&cluster.gateways[1], &["1:0", "4:0", "5:0"]).await?.len(), 500);
 
-    // A substitute for a slow replica keeps its dropped copy for a grace period, unless it is purged.
-    cluster.gateways[0].post_json("/v1/compact", &json!({})).await?;
-    let state = fetch_state(&mut cluster).await?;
-    for number in 1..=5 {
-        let files = list_files(cluster.get_node(NodeId::Server(number)).disk.get_directory());
-        let is_stored =
-            |id: &String| files.iter().any(|(path, _)| path.to_string_lossy().contains(id));
-        let stored_count = state
-            .catalog
-            .runs
-            .iter()
-            .map(|run| run.segment.id.to_string())
-            .filter(is_stored)
-            .count();
-        let segment_count = state.catalog.runs.len();
+    // A substitute for a slow replica keeps its copy until repair and the grace period are over.
+    let deadline = Instant::now() + Duration::from_secs(120);
+    loop {
+        let runs = fetch_state(&mut cluster).await?.catalog.runs.clone();
+        let stored_counts = Vec::from_iter((1..=5).map(|number| {
+            let files = list_files(cluster.get_node(NodeId::Server(number)).disk.get_directory());
+            let is_stored =
+                |id: &String| files.iter().any(|(path, _)| path.to_string_lossy().contains(id));
+            runs.iter().map(|run| run.segment.id.to_string()).filter(is_stored).count()
+        }));
+        if stored_counts.iter().all(|count| (1..runs.len()).contains(count)) {
+            return Ok(());
+        }
         assert!(
-            (1..segment_count).contains(&stored_count),
-            "server {number} has {stored_count} of {segment_count} segments"
+            Instant::now() < deadline,
+            "the servers have {stored_counts:?} of {} segments",
+            runs.len()
         );
+        tokio::time::sleep(Duration::from_millis(200)).await;
     }
-    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
