@@ -114,3 +114,36 @@ It found three minor problems at that commit:
    proxy, the product resent no document in five runs with a live gateway, and all in five with an exited one.
 
 The list of what the first review did not check applies here too.
+
+## Repeated after the fix for lost segments
+
+A third model review, of commit c9bce94, by another model that wrote none of the product: the same
+campaign and checker on new seeds, for 200 s each. The checker rejected both planted errors in each
+history. No server file or log held plaintext, and no process panicked.
+
+| Servers | Reads | Updates | Faults | Violations |
+|---|--:|--:|--:|--:|
+| 5 | 110,077 | 37,015 | 89 | 0 |
+| 7 | 94,210 | 30,809 | 98 | 0 |
+| 9 | 101,439 | 34,179 | 107 | 0 |
+
+Six runs on 9 servers killed (one: paused) a whole replica group, which held 3 of the 8 segments of 60,000 to
+300,000 documents. Three gateways at once deleted, replaced and imported random documents.
+
+| Check | Result |
+|---|---|
+| 2,589 updates, 890 of them before searches resumed | all acknowledged at the first attempt, within 2.1 s |
+| 7,160 status requests | all answered, within 0.9 s after kills and 2.4 s after the pause |
+| Searches during the outage | delayed or refused with 503; they resumed after 11 to 13 s, also under continued updates |
+| 1,080 searches and 19,200 gets afterwards, half after a restart of all gateways | all equal to the model |
+
+1. **`no_server_holds_the_whole_index` is weaker in timing.** Its condition is the same and it no longer
+   relies on `compact`, but it now passes if the condition holds once within 120 s. Waiting is justified, since
+   a dropped copy stays for a documented 15 s, but a cleanup several times slower would pass too.
+   The other changed test, `unavailable_segment_does_not_block_deletes_or_seals`, is stricter: it keeps its
+   assertions and now mixes an available and an unavailable segment.
+2. **The status can report an approximate `document_count` without saying so** (by reading). If the snapshot stays
+   locked, it ignores unsealed puts and deletes. At that commit, neither the reply nor the docs mention it.
+
+The 40-server outage that prompted the fix and the interface checks were not repeated. The list of what
+the first review did not check applies here too.
