@@ -68,7 +68,7 @@ and 99 ms on one that lost 148%.
 | Replica choice by measured latency, and hedging at the 95th percentile instead of 3 times the mean | No gain that the noise would show: p99 54 ms before, 75 ms after, 60 to 100 ms in later runs. Kept, because it bounds hedges to 5% of the calls |
 | CUBIC instead of BBR | p50 19.5 against 18.3 ms, p99 60 against 70 ms: within the noise. Not kept |
 | The generator picks the gateway with the fewest requests in flight, and three of the most contended gateway machines were replaced | 20,000/s went from p99 6,200 ms to 105 ms. This is a change of the test, not of the product |
-| Deletion checkpoints in a publication of their own | The first 10-minute run stalled four times for 250 to 750 ms, twice at an interval that matched the checkpoints. Every gateway loaded 6 MB while its searches waited; now gateways that are up to date skip it |
+| Deletion checkpoints in a publication of their own | The first 10-minute run stalled four times for 250 to 750 ms, twice at an interval that matched the checkpoints. Every gateway loaded 6 MB while its searches waited; now gateways that are up to date skip it. **A wrong guess:** the second run stalled at the same seconds, 173 and 348. Those are 2^19 and 2^20 searches, where the generator's vector of answers doubled, and its start delay reached 530 ms. The change has no measured gain |
 
 ## Not tried
 
@@ -76,8 +76,24 @@ and 99 ms on one that lost 148%.
   of the gateway's profile and of its 40 to 50 KB a search.
 - Importing in one pass. Each document is built twice, in a chunk and then in a merge.
 
-## A test that was set up wrongly
+## Tests that were set up wrongly
 
 The first power-loss run ended with a liveness violation, and no server restarted. The test had copied
 the configuration bundles to the disk without a sync, so the power loss emptied them. The run was
 repeated with synced bundles, and the same seeds and schedule.
+
+One scaling run reported 3,227 wrong answers. A second generator had been started on the same cluster
+while the first was still running, and each sent updates that the other's model did not have. Its examples
+were overwritten, so two checks followed. Overload alone, 150,000 searches a second on 10 servers, gave 0
+wrong of 99,517. Two overlapping generators on a healthy local cluster gave the same pattern: 804 wrong for
+the first and 0 for the second.
+
+Two attempts to confine the servers' memory failed, because the process that was to occupy it was killed.
+The third stopped the servers first and left 2.4 GB.
+
+## 19 of 40 servers destroyed
+
+Searches returned after 154 s, but the run showed two faults. If one segment was unavailable, a lookup read
+the manifests of all runs, so a seal took 39 s. And `status` waited behind that work for most of a minute.
+Both are fixed, and checked on 9 servers, but the 40-server run was not repeated. Still open: single searches
+took 5 to 6 s afterwards, and a server that starts with a cold cache locks its segments at only 45 MB/s.
