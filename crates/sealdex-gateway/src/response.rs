@@ -2,12 +2,13 @@
 
 use std::io;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::http::{HeaderValue, header};
 use axum::response::Response;
 use bytes::Bytes;
 use futures::StreamExt;
 use sealdex_protocol::runtimes::get_large_runtime;
+use sealdex_search_reply::{ZSTD_CODING, compress_chunk};
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_util::task::AbortOnDropHandle;
@@ -19,6 +20,8 @@ pub(crate) const JSON_MEDIA_TYPE: &str = "application/json";
 /// A streamed body is sent in chunks of about this size. A smaller body is sent whole.
 const CHUNK_BYTES: usize = 256 << 10;
 const MAX_QUEUED_CHUNKS: usize = 2;
+/// Chunks of one response that are compressed at once, each at about 300 MB/s.
+const MAX_CONCURRENT_COMPRESSIONS: usize = 6;
 
 pub(crate) fn append_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
     serde_json::to_writer(output, value).expect("API types serialize to JSON");
@@ -108,6 +111,24 @@ where
     Ok(Body::from_stream(futures::stream::iter([Ok(first_chunk)]).chain(later_chunks)))
 }
 
+/// Applies the zstd content coding to `response`, unless [`stream_body`] returned its body whole.
+pub(crate) fn compress_streamed_response(mut response: Response) -> Response {
+    if response.body().size_hint().exact().is_some() {
+        return response;
+    }
+    let headers = response.headers_mut();
+    headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static(ZSTD_CODING));
+    headers.insert(header::VARY, header::ACCEPT_ENCODING.into());
+    response.map(|body| {
+        let compressions = body.into_data_stream().map(|chunk| {
+            let compress = async { compress_chunk(&chunk.map_err(io::Error::other)?) };
+            let task = AbortOnDropHandle::new(get_large_runtime().spawn(compress));
+            async { task.await? }
+        });
+        Body::from_stream(compressions.buffered(MAX_CONCURRENT_COMPRESSIONS))
+    })
+}
+
 async fn receive_event(events: &mut mpsc::Receiver<BodyEvent>) -> BodyEvent {
     events.recv().await.unwrap_or_else(|| {
         BodyEvent::Failure(ApiError::new(ErrorCode::Internal, "the response task panicked"))
@@ -141,5 +162,14 @@ mod tests {
         assert!(stream_then_finish(CHUNK_BYTES, fail).await.unwrap().collect().await.is_err());
         let body = stream_then_finish(CHUNK_BYTES, |_| panic!("planted")).await.unwrap();
         assert!(body.collect().await.is_err());
+    }
+
+    #[tokio::test]
+    async fn compressed_body_fails_with_its_producer() {
+        let fail = |_| Err(ApiError::new(ErrorCode::Unavailable, "no quorum"));
+        let body = stream_then_finish(CHUNK_BYTES, fail).await.unwrap();
+        let response = compress_streamed_response(Response::new(body));
+        assert_eq!(response.headers()[header::CONTENT_ENCODING], "zstd");
+        assert!(response.into_body().collect().await.is_err());
     }
 }

@@ -1,8 +1,9 @@
 //! `POST /v1/search`.
 
-use axum::body::Body;
 use axum::extract::Request;
-use sealdex_client::{IdBatch, SearchRequest, SearchResults};
+use axum::http::header::ACCEPT_ENCODING;
+use sealdex_client::{SearchRequest, SearchResults};
+use sealdex_search_reply::{ReplyEncoder, prefers_zstd};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -10,7 +11,12 @@ use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::request::read_json;
-use crate::response::{BodyWriter, JSON_MEDIA_TYPE, append_json, respond_with_body, stream_body};
+use crate::response::{
+    BodyWriter, JSON_MEDIA_TYPE, compress_streamed_response, respond_with_body, stream_body,
+};
+
+/// More IDs are encoded on another thread, so that they do not delay small searches.
+const MAX_INLINE_IDS: usize = 8192;
 
 /// A search needs a keyword in `keywords`, `any_of` or `query`. All given conditions must hold.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -41,7 +47,7 @@ struct SearchBody {
 
 /// The result of a search.
 #[derive(ToSchema)]
-#[expect(dead_code, reason = "describes the JSON that `ResultEncoder` writes incrementally")]
+#[expect(dead_code, reason = "describes the JSON that `ReplyEncoder` writes incrementally")]
 struct SearchResponse {
     ids: Vec<String>,
     /// The exact number of matches on all pages.
@@ -60,6 +66,9 @@ pub(crate) async fn search_documents(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
+    let accept_encoding = request.headers().get(ACCEPT_ENCODING);
+    let is_compression_requested =
+        accept_encoding.is_some_and(|value| value.to_str().is_ok_and(prefers_zstd));
     let body: SearchBody = read_json(&context.state.admission, request.into_body()).await?;
     context.set_audit_target(&body);
     let mut search = body.into_search_request()?;
@@ -68,29 +77,29 @@ pub(crate) async fn search_documents(
     }
     context.api_key.rule.restrict_search(&mut search);
 
-    let mut encoder = ResultEncoder { has_ids: false, includes_trace: search.trace };
+    let (is_traced, limit) = (search.trace, search.limit.unwrap_or(usize::MAX));
     let mut results = context.state.client.search(search).await?;
-    let body = if results.is_complete() {
+    if results.is_complete() && limit.min(results.count() as usize) <= MAX_INLINE_IDS {
         let mut json = Vec::with_capacity(1024);
-        encoder.append_start(&mut json);
+        let mut encoder = ReplyEncoder::start_reply(&mut json);
         while let Some(ids) = results.next_ids().await? {
-            encoder.append_ids(&mut json, &ids);
+            encoder.append_ids(&mut json, || ids.iter());
         }
-        encoder.append_end(&mut json, &results);
-        Body::from(json)
-    } else {
-        let produce = async move |mut writer: BodyWriter| {
-            encoder.append_start(&mut writer.buffer);
-            while let Some(ids) = results.next_ids().await? {
-                encoder.append_ids(&mut writer.buffer, &ids);
-                writer.flush_if_full().await?;
-            }
-            encoder.append_end(&mut writer.buffer, &results);
-            Ok(writer)
-        };
-        Box::pin(stream_body(context.permit.take(), produce)).await?
+        finish_reply(encoder, &mut json, &results, is_traced);
+        return Ok(respond_with_body(JSON_MEDIA_TYPE, json));
+    }
+    let produce = async move |mut writer: BodyWriter| {
+        let mut encoder = ReplyEncoder::start_reply(&mut writer.buffer);
+        while let Some(ids) = results.next_ids().await? {
+            encoder.append_ids(&mut writer.buffer, || ids.iter());
+            writer.flush_if_full().await?;
+        }
+        finish_reply(encoder, &mut writer.buffer, &results, is_traced);
+        Ok(writer)
     };
-    Ok(respond_with_body(JSON_MEDIA_TYPE, body))
+    let body = Box::pin(stream_body(context.permit.take(), produce)).await?;
+    let response = respond_with_body(JSON_MEDIA_TYPE, body);
+    Ok(if is_compression_requested { compress_streamed_response(response) } else { response })
 }
 
 impl SearchBody {
@@ -119,46 +128,12 @@ impl SearchBody {
     }
 }
 
-/// Writes a [`SearchResponse`]. The count comes last, since a streamed result knows it only then.
-struct ResultEncoder {
-    has_ids: bool,
-    includes_trace: bool,
-}
-
-impl ResultEncoder {
-    fn append_start(&self, json: &mut Vec<u8>) {
-        json.extend_from_slice(br#"{"ids":["#);
-    }
-
-    fn append_ids(&mut self, json: &mut Vec<u8>, ids: &IdBatch) {
-        for id in ids.iter() {
-            if std::mem::replace(&mut self.has_ids, true) {
-                json.push(b',');
-            }
-            append_id(json, id);
-        }
-    }
-
-    fn append_end(&self, json: &mut Vec<u8>, results: &SearchResults) {
-        json.extend_from_slice(br#"],"count":"#);
-        append_json(json, &results.count());
-        json.extend_from_slice(br#","cursor":"#);
-        append_json(json, &results.cursor());
-        if self.includes_trace {
-            json.extend_from_slice(br#","trace":"#);
-            append_json(json, results.trace());
-        }
-        json.push(b'}');
-    }
-}
-
-/// Appends `id` as a JSON string. Few IDs need an escape, and the test for one vectorizes.
-fn append_id(json: &mut Vec<u8>, id: &str) {
-    let needs_escape = |byte| (byte < b' ') | (byte == b'"') | (byte == b'\\');
-    if id.bytes().fold(false, |found, byte| found | needs_escape(byte)) {
-        return append_json(json, id);
-    }
-    json.push(b'"');
-    json.extend_from_slice(id.as_bytes());
-    json.push(b'"');
+fn finish_reply(
+    encoder: ReplyEncoder,
+    json: &mut Vec<u8>,
+    results: &SearchResults,
+    is_traced: bool,
+) {
+    let trace = is_traced.then(|| results.trace());
+    encoder.finish_reply(json, results.count(), results.cursor(), trace);
 }

@@ -4,5 +4,6 @@ mod access;
 mod documents;
 mod harness;
 mod invalid_input;
+mod large_replies;
 mod operation;
 mod transfer;

@@ -27,7 +27,12 @@ pub(super) fn print_json(value: &Value) -> Result<()> {
 
 /// Quotes `text` as a JSON string if it could break a line or control the terminal.
 pub(super) fn escape_text(text: &str) -> Cow<'_, str> {
-    if text.contains(char::is_control) { Value::from(text).to_string().into() } else { text.into() }
+    // This test vectorizes, unlike the one that decodes characters.
+    let is_printable_ascii = text.bytes().fold(true, |all, byte| all & matches!(byte, b' '..=b'~'));
+    if is_printable_ascii || !text.contains(char::is_control) {
+        return text.into();
+    }
+    Value::from(text).to_string().into()
 }
 
 /// Formats a count with its noun: `1 file`, `1,200 files`.

@@ -1,16 +1,17 @@
 //! `sealdex search`.
 
-use std::borrow::Cow;
 use std::ffi::OsString;
 use std::io::IsTerminal;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
 use clap::Parser;
-use reqwest::{Method, Response};
+use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
+use reqwest::{Method, RequestBuilder, Response};
+use sealdex_search_reply::{Decompressor, ReplyParser, ReplySummary, ZSTD_CODING};
 use sealdex_text::extract_words;
 use sealdex_text::query::parse_terms;
-use serde::Deserialize;
 use serde_json::json;
 
 use super::ConnectionArguments;
@@ -39,17 +40,6 @@ pub struct SearchArguments {
     #[command(flatten)]
     connection: ConnectionArguments,
 }
-
-#[derive(Deserialize)]
-struct SearchReply<'a> {
-    #[serde(borrow)]
-    ids: Vec<DocumentId<'a>>,
-    count: u64,
-    cursor: Option<String>,
-}
-
-#[derive(Deserialize)]
-struct DocumentId<'a>(#[serde(borrow)] Cow<'a, str>);
 
 /// Parses the process's arguments again, so that options may follow terms.
 ///
@@ -83,19 +73,14 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
     });
     let gateway = arguments.connection.connect()?;
     let start_time = Instant::now();
-    // The whole reply is read before any output, so that a failure never prints a partial result.
-    let json = gateway
-        .send_request(0, Method::POST, "/v1/search", |request| request.json(&body), Response::bytes)
-        .await?;
+    let accept_encoding = if gateway.is_loopback() { "identity" } else { ZSTD_CODING };
+    let attach_body =
+        |request: RequestBuilder| request.header(ACCEPT_ENCODING, accept_encoding).json(&body);
+    let read_reply = |response| read_reply(response, arguments.json || arguments.trace);
+    let reply = gateway.send_request(0, Method::POST, "/v1/search", attach_body, read_reply);
+    let (output_chunks, reply) = reply.await?.context("invalid search reply")?;
     let elapsed = start_time.elapsed();
-    let reply: SearchReply = serde_json::from_slice(&json).context("invalid search reply")?;
-    if arguments.json || arguments.trace {
-        return write_output(&json).and_then(|()| write_output("\n"));
-    }
-    for ids in reply.ids.chunks(4096) {
-        let lines = ids.iter().flat_map(|id| [escape_text(&id.0), "\n".into()]);
-        write_output(lines.collect::<String>())?;
-    }
+    output_chunks.iter().try_for_each(write_output)?;
     if std::io::stderr().is_terminal() {
         eprintln!("{} in {elapsed:.1?}", format_count(reply.count, "document"));
     }
@@ -111,6 +96,41 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Returns the command's whole output, so that a failure never prints a partial result.
+///
+/// The outer error is a failed transfer, which is retried. The inner one is an invalid reply.
+async fn read_reply(
+    response: Response,
+    is_json: bool,
+) -> reqwest::Result<Result<(Vec<Bytes>, ReplySummary)>> {
+    match format_reply(response, is_json).await.map_err(anyhow::Error::downcast) {
+        Ok(output) => Ok(Ok(output)),
+        Err(Ok(transfer_error)) => Err(transfer_error),
+        Err(Err(error)) => Ok(Err(error)),
+    }
+}
+
+async fn format_reply(mut response: Response, is_json: bool) -> Result<(Vec<Bytes>, ReplySummary)> {
+    let mut decompressor = Decompressor::new(response.headers().get(CONTENT_ENCODING))?;
+    let (mut parser, mut output_chunks) = (ReplyParser::default(), Vec::new());
+    let append_line = |lines: &mut String, id: &str| {
+        if !is_json {
+            lines.push_str(&escape_text(id));
+            lines.push('\n');
+        }
+    };
+    while let Some(chunk) = response.chunk().await? {
+        let json = decompressor.decompress_chunk(chunk)?;
+        let mut lines = String::with_capacity(if is_json { 0 } else { json.len() });
+        parser.parse_chunk(&json, |id| append_line(&mut lines, id));
+        output_chunks.push(if is_json { json } else { lines.into() });
+    }
+    let mut lines = String::from(if is_json { "\n" } else { "" });
+    let summary = parser.finish_reply(|id| append_line(&mut lines, id))?;
+    output_chunks.push(lines.into());
+    Ok((output_chunks, summary))
 }
 
 /// Whether `keyword` is neither a label such as `client:acme` nor a word that text can have.

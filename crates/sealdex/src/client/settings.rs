@@ -1,12 +1,12 @@
 //! Finds the gateways and the API key: from options, the environment or a local cluster.
 
 use std::fs;
-use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reqwest::Url;
+use sealdex_search_reply::is_loopback_host;
 use serde::Deserialize;
 
 use super::gateway::{DEFAULT_RETRY_SECONDS, GatewayClient};
@@ -108,11 +108,8 @@ fn parse_url(text: &str) -> Result<String> {
     else {
         bail!("invalid gateway URL {text:?}\nhint: write it like http://127.0.0.1:7700");
     };
-    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    let is_loopback =
-        host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback());
     ensure!(
-        is_loopback || url.scheme() == "https",
+        url.host_str().is_some_and(is_loopback_host) || url.scheme() == "https",
         "{text} would receive the API key and documents unencrypted\n\
          hint: use https:// for a gateway that is not on loopback"
     );

@@ -1,0 +1,21 @@
+//! The body of a reply to `POST /v1/search`, for the gateway and for its HTTP clients.
+//!
+//! A reply can hold tens of millions of IDs, so every step works on one chunk at a time.
+//! `journal/large-replies.md` has the measurements.
+
+mod compression;
+mod encode;
+mod parse;
+
+pub use compression::{Decompressor, ZSTD_CODING, compress_chunk, is_loopback_host, prefers_zstd};
+pub use encode::ReplyEncoder;
+pub use parse::{ReplyParser, ReplySummary};
+
+/// The IDs come first, since a streamed result knows its count only at the end.
+const REPLY_START: &[u8] = br#"{"ids":["#;
+
+/// Whether a JSON string cannot hold `byte` as it is. The test vectorizes.
+#[inline]
+fn needs_escape(byte: u8) -> bool {
+    (byte < b' ') | (byte == b'"') | (byte == b'\\')
+}
