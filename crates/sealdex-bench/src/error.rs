@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-type BoxError = Box<dyn std::error::Error + Send + Sync>;
+pub(crate) type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Why a benchmark command failed.
 #[derive(Debug, thiserror::Error)]

@@ -1,6 +1,5 @@
 //! A pooled HTTP/1.1 client for one or more gateways.
 
-use std::convert::Infallible;
 use std::error::Error;
 use std::iter::successors;
 use std::path::PathBuf;
@@ -9,23 +8,24 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Collected, Full};
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
-use hyper::{Method, StatusCode, Uri};
-use hyper_rustls::{ConfigBuilderExt, HttpsConnector};
-use hyper_util::client::legacy::Client;
+use http_body_util::{BodyExt, Full};
+use hyper::header::{ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE, HOST, HeaderValue};
+use hyper::{HeaderMap, Method, StatusCode, Uri};
+use hyper_rustls::ConfigBuilderExt;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
+use sealdex_search_reply::{ZSTD_CODING, is_loopback_host};
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
+use crate::connections::{ConnectionPool, Connector, RequestBody};
+use crate::error::BoxError;
 use crate::{BenchError, RequestError};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+const PRECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How to reach the gateways under test.
@@ -39,10 +39,8 @@ pub struct GatewaySettings {
     pub ca_file: Option<PathBuf>,
 }
 
-pub(crate) type RequestBody = UnsyncBoxBody<Bytes, Infallible>;
-
-/// A whole reply body in its received chunks, so that joining them is not counted as latency.
-pub(crate) type Reply = Collected<Bytes>;
+/// A whole reply body.
+pub(crate) type Reply = Vec<u8>;
 
 /// A request that can be sent repeatedly and to any gateway.
 #[derive(Clone)]
@@ -75,8 +73,10 @@ pub(crate) struct GatewayPool {
 /// One gateway, with a bounded number of keep-alive connections.
 pub(crate) struct Gateway {
     pub url: String,
-    authorization: String,
-    client: Client<HttpsConnector<HttpConnector>, RequestBody>,
+    /// The path of `url`, without a trailing slash.
+    path_prefix: String,
+    headers: HeaderMap,
+    connections: ConnectionPool,
     connection_permits: Semaphore,
 }
 
@@ -90,14 +90,23 @@ impl GatewayPool {
         let mut tcp_connector = HttpConnector::new();
         tcp_connector.enforce_http(false);
         tcp_connector.set_nodelay(true);
-        let connector = HttpsConnector::from((tcp_connector, create_tls_config(settings)?));
-        let gateways = settings.urls.iter().map(|url| Gateway {
-            url: url.trim_end_matches('/').to_owned(),
-            authorization: format!("Bearer {}", settings.api_key),
-            client: Client::builder(TokioExecutor::new()).build(connector.clone()),
-            connection_permits: Semaphore::new(connection_limit),
+        let connector = Connector::from((tcp_connector, create_tls_config(settings)?));
+        let gateways = settings.urls.iter().map(|url| {
+            Gateway::new(url, &settings.api_key, connector.clone(), connection_limit).map_err(
+                |error| BenchError::InvalidArguments(format!("invalid URL or API key: {error}")),
+            )
         });
-        Ok(Self { gateways: gateways.collect(), next_index: AtomicUsize::new(0) })
+        Ok(Self { gateways: gateways.collect::<Result<_, _>>()?, next_index: AtomicUsize::new(0) })
+    }
+
+    /// Opens connections for `request_count` concurrent requests, within each gateway's limit.
+    pub async fn open_connections(&self, request_count: usize) {
+        let share = request_count.div_ceil(self.gateways.len());
+        let openings = self.gateways.iter().map(|gateway| {
+            let connection_limit = gateway.connection_permits.available_permits();
+            gateway.connections.open_connections(share.min(connection_limit))
+        });
+        _ = tokio::time::timeout(PRECONNECT_TIMEOUT, futures::future::join_all(openings)).await;
     }
 
     /// Returns the gateway with the fewest requests in flight, as a load balancer would. Ties rotate.
@@ -135,13 +144,49 @@ impl GatewayPool {
 }
 
 impl Gateway {
+    fn new(
+        url: &str,
+        api_key: &str,
+        connector: Connector,
+        connection_limit: usize,
+    ) -> Result<Self, BoxError> {
+        let uri: Uri = url.parse()?;
+        let authority = uri.authority().ok_or("the URL has no host")?;
+        let mut headers = HeaderMap::with_capacity(5);
+        headers.insert(HOST, authority.as_str().try_into()?);
+        headers.insert(AUTHORIZATION, format!("Bearer {api_key}").try_into()?);
+        if !is_loopback_host(authority.host()) {
+            headers.insert(ACCEPT_ENCODING, HeaderValue::from_static(ZSTD_CODING));
+        }
+        Ok(Self {
+            url: url.trim_end_matches('/').to_owned(),
+            path_prefix: uri.path().trim_end_matches('/').to_owned(),
+            headers,
+            connections: ConnectionPool::new(uri, connector),
+            connection_permits: Semaphore::new(connection_limit),
+        })
+    }
+
     /// Sends `request` once. Waiting for a free connection counts toward `deadline`.
     pub async fn send_request(
         &self,
         request: &Request,
         deadline: Instant,
     ) -> Result<Reply, RequestError> {
-        let exchange = self.send_streamed(request, Full::new(request.body.clone()).boxed_unsync());
+        let mut reply = Reply::new();
+        self.stream_reply(request, deadline, |chunk| reply.extend_from_slice(chunk)).await?;
+        Ok(reply)
+    }
+
+    /// Like [`Self::send_request`], but passes the reply to `receive_chunk` as it arrives.
+    pub async fn stream_reply(
+        &self,
+        request: &Request,
+        deadline: Instant,
+        receive_chunk: impl FnMut(&[u8]),
+    ) -> Result<(), RequestError> {
+        let body = Full::new(request.body.clone()).boxed_unsync();
+        let exchange = self.send_streamed(request, body, receive_chunk);
         tokio::time::timeout_at(deadline.into(), exchange).await.or(Err(RequestError::Timeout))?
     }
 
@@ -150,25 +195,40 @@ impl Gateway {
         &self,
         request: &Request,
         body: RequestBody,
-    ) -> Result<Reply, RequestError> {
+        mut receive_chunk: impl FnMut(&[u8]),
+    ) -> Result<(), RequestError> {
         let _permit = self.connection_permits.acquire().await;
-        let mut builder = hyper::Request::builder()
-            .method(&request.method)
-            .uri([self.url.as_str(), &request.path].concat())
-            .header(AUTHORIZATION, &self.authorization)
-            .header(CONTENT_TYPE, request.content_type);
+        let mut error_body = Vec::new();
+        let route_chunk = |status, chunk: &[u8]| match status {
+            StatusCode::OK => receive_chunk(chunk),
+            _ => error_body.extend_from_slice(chunk),
+        };
+        let describe_failure = |error: BoxError| self.describe_failure(&*error);
+        let request = self.build_request(request, body).map_err(describe_failure)?;
+        let status = self.connections.send_request(request, route_chunk).await;
+        match status.map_err(describe_failure)? {
+            StatusCode::OK => Ok(()),
+            status => {
+                let message = String::from_utf8_lossy(&error_body).into_owned();
+                Err(RequestError::Status(status.as_u16(), message))
+            }
+        }
+    }
+
+    fn build_request(
+        &self,
+        request: &Request,
+        body: RequestBody,
+    ) -> Result<hyper::Request<RequestBody>, BoxError> {
+        let mut headers = self.headers.clone();
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static(request.content_type));
         if let Some(key) = &request.idempotency_key {
-            builder = builder.header("idempotency-key", key);
+            headers.insert("idempotency-key", key.try_into()?);
         }
-        let request = builder.body(body).map_err(|error| self.describe_failure(&error))?;
-        let response = self.client.request(request).await;
-        let (head, body) = response.map_err(|error| self.describe_failure(&error))?.into_parts();
-        let reply = body.collect().await.map_err(|error| self.describe_failure(&error))?;
-        if head.status != StatusCode::OK {
-            let message = String::from_utf8_lossy(&reply.to_bytes()).into_owned();
-            return Err(RequestError::Status(head.status.as_u16(), message));
-        }
-        Ok(reply)
+        let path = [self.path_prefix.as_str(), &request.path].concat();
+        let mut request = hyper::Request::builder().method(&request.method).uri(path).body(body)?;
+        *request.headers_mut() = headers;
+        Ok(request)
     }
 
     fn describe_failure(&self, error: &dyn Error) -> RequestError {
@@ -178,7 +238,7 @@ impl Gateway {
 }
 
 pub(crate) fn parse_reply<T: DeserializeOwned>(reply: Reply) -> Result<T, RequestError> {
-    Ok(serde_json::from_slice(&reply.to_bytes())?)
+    Ok(serde_json::from_slice(&reply)?)
 }
 
 fn create_tls_config(settings: &GatewaySettings) -> Result<ClientConfig, BenchError> {

@@ -4,6 +4,7 @@
 
 mod arguments;
 mod check;
+mod connections;
 mod error;
 mod http;
 mod load;

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::arguments::{LoadArguments, Partition};
-use crate::http::{Gateway, GatewayPool, Reply, Request};
+use crate::http::{Gateway, GatewayPool, Request};
 use crate::report::{print_usage, write_json_file};
 use crate::state::ModelState;
 use crate::status::{ClusterUsage, StatusSample};
@@ -94,7 +94,7 @@ impl Importer {
         &self,
         gateway: &Gateway,
         numbers: Range<u32>,
-    ) -> Result<Reply, RequestError> {
+    ) -> Result<(), RequestError> {
         let importer = self.clone();
         let frames = stream::iter(split_range(numbers, DOCUMENTS_PER_FRAME))
             .map(move |numbers| {
@@ -105,7 +105,7 @@ impl Importer {
             .map(|lines| Ok(Frame::data(lines.expect("document generation does not panic"))));
         let mut request = Request::new(Method::POST, "/v1/import", "");
         request.content_type = "application/x-ndjson";
-        gateway.send_streamed(&request, StreamBody::new(frames).boxed_unsync()).await
+        gateway.send_streamed(&request, StreamBody::new(frames).boxed_unsync(), |_| {}).await
     }
 
     async fn import_in_parallel(
@@ -135,7 +135,7 @@ impl Importer {
         pool: &GatewayPool,
         stream_index: usize,
         numbers: Range<u32>,
-    ) -> Result<Reply, RequestError> {
+    ) -> Result<(), RequestError> {
         let mut failure_count = 0;
         loop {
             let gateway = &pool.gateways[(stream_index + failure_count) % pool.gateways.len()];

@@ -1,9 +1,8 @@
 //! The requests and replies of the gateway's HTTP API that the benchmark uses.
 
-use std::borrow::Cow;
-
 use hyper::Method;
-use serde::{Deserialize, Serialize};
+use sealdex_search_reply::ReplyParser;
+use serde::Serialize;
 use serde_json::json;
 
 use crate::RequestError;
@@ -32,15 +31,12 @@ enum BatchOperation<'a> {
     Delete { id: &'a str },
 }
 
-#[derive(Deserialize)]
-struct SearchReply<'a> {
-    count: u64,
-    #[serde(borrow)]
-    ids: Vec<BorrowedId<'a>>,
+/// Parses a search reply as it arrives, and translates each ID to a document number.
+pub(crate) struct AnswerParser<F> {
+    parser: ReplyParser,
+    find_number: F,
+    numbers: Vec<u32>,
 }
-
-#[derive(Deserialize)]
-struct BorrowedId<'a>(#[serde(borrow)] Cow<'a, str>);
 
 pub(crate) fn build_search(keywords: &[&str], limit: Option<usize>) -> Request {
     let body = serde_json::to_vec(&SearchBody { keywords, limit }).expect("strings serialize");
@@ -86,14 +82,24 @@ pub(crate) fn build_batch<'a>(
     Request::new(Method::POST, "/v1/batch", body.expect("strings serialize"))
 }
 
-/// Parses a search reply, translating each ID to a document number with `find_number`.
-pub(crate) fn parse_answer(
-    body: &[u8],
-    find_number: impl Fn(&str) -> Option<u32>,
-) -> Result<Answer, RequestError> {
-    let SearchReply { count, ids } = serde_json::from_slice(body)?;
-    let numbers = ids.iter().map(|id| find_number(&id.0).unwrap_or(UNKNOWN_DOCUMENT)).collect();
-    Ok(Answer { count, numbers })
+impl<F: Fn(&str) -> Option<u32>> AnswerParser<F> {
+    pub fn new(find_number: F) -> Self {
+        Self { parser: ReplyParser::default(), find_number, numbers: Vec::new() }
+    }
+
+    pub fn parse_chunk(&mut self, chunk: &[u8]) {
+        self.parser.parse_chunk(chunk, Self::collect_into(&mut self.numbers, &self.find_number));
+    }
+
+    pub fn finish_answer(mut self) -> Result<Answer, RequestError> {
+        let visit_id = Self::collect_into(&mut self.numbers, &self.find_number);
+        let count = self.parser.finish_reply(visit_id)?.count;
+        Ok(Answer { count, numbers: self.numbers.into() })
+    }
+
+    fn collect_into(numbers: &mut Vec<u32>, find_number: &F) -> impl FnMut(&str) {
+        |id| numbers.push(find_number(id).unwrap_or(UNKNOWN_DOCUMENT))
+    }
 }
 
 /// The benchmark's IDs hold only characters that need no percent-encoding.

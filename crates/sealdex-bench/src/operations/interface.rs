@@ -1,6 +1,8 @@
 //! The same operations over HTTP, the command line and the Rust API.
 
+use std::io;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -9,12 +11,15 @@ use hyper::Method;
 use sealdex_client::{Body, Client, Document, Operation, SearchRequest};
 use serde_json::json;
 use tokio::process::Command;
+use tokio_util::io::ReaderStream;
 
 use crate::check::{Answer, UNKNOWN_DOCUMENT};
 use crate::http::{GatewayPool, Request};
+use crate::requests::AnswerParser;
 use crate::workload::DocumentId;
 use crate::{BenchError, GatewaySettings, requests};
 
+const PIPE_BUFFER_BYTES: usize = 64 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One operation that a user waits for.
@@ -71,19 +76,31 @@ impl Interface {
     }
 
     pub async fn execute_call(&self, call: Call<'_>) -> Result<Output, BenchError> {
-        let is_search = matches!(call, Call::Search { .. });
-        let content = match self {
-            Self::Http(pool) => send_request(pool, &build_request(call)).await?,
-            Self::CommandLine(command_line) => command_line.run_command(call).await?,
-            Self::Library(client) => return Ok(call_library(client, call).await?),
+        let mut parser =
+            matches!(call, Call::Search { .. }).then(|| AnswerParser::new(parse_number_suffix));
+        let mut content = Vec::new();
+        let receive_chunk = |chunk: &[u8]| match &mut parser {
+            Some(parser) => parser.parse_chunk(chunk),
+            None => content.extend_from_slice(chunk),
         };
-        let answer = is_search.then(|| requests::parse_answer(&content, parse_number_suffix));
-        Ok(Output { answer: answer.transpose()?.unwrap_or_default(), content })
+        match self {
+            Self::Http(pool) => {
+                let (request, deadline) = (build_request(call), Instant::now() + REQUEST_TIMEOUT);
+                pool.select_gateway().stream_reply(&request, deadline, receive_chunk).await?
+            }
+            Self::CommandLine(command_line) => {
+                let result = run_command(command_line.build_command(call)?, receive_chunk).await;
+                result.map_err(|error| BenchError::Command(error.to_string()))?
+            }
+            Self::Library(client) => return Ok(call_library(client, call).await?),
+        }
+        let answer = parser.map(AnswerParser::finish_answer).transpose()?;
+        Ok(Output { answer: answer.unwrap_or_default(), content: content.into() })
     }
 }
 
 impl CommandLine {
-    async fn run_command(&self, call: Call<'_>) -> Result<Bytes, BenchError> {
+    fn build_command(&self, call: Call<'_>) -> Result<Command, BenchError> {
         let mut command = create_command()?;
         command.current_dir(&self.directory).env("SEALDEX_URL", self.settings.urls.join(","));
         command.env("SEALDEX_API_KEY", &self.settings.api_key);
@@ -106,12 +123,7 @@ impl CommandLine {
                 .args(limit.map(|limit| format!("--limit={limit}")))
                 .args(keywords),
         };
-        let output =
-            command.output().await.map_err(|error| BenchError::Command(error.to_string()))?;
-        if !output.status.success() {
-            return Err(BenchError::Command(String::from_utf8_lossy(&output.stderr).into_owned()));
-        }
-        Ok(output.stdout.into())
+        Ok(command)
     }
 
     fn write_input(&self, name: &str, bytes: &[u8]) -> Result<(), BenchError> {
@@ -127,15 +139,23 @@ pub(super) fn create_command() -> Result<Command, BenchError> {
     Ok(Command::new(program))
 }
 
-pub(super) async fn send_request(
-    pool: &GatewayPool,
-    request: &Request,
-) -> Result<Bytes, BenchError> {
-    Ok(pool
-        .select_gateway()
-        .send_request(request, Instant::now() + REQUEST_TIMEOUT)
-        .await?
-        .to_bytes())
+/// Passes the standard output of `command` to `receive_chunk`. A failure has its standard error.
+async fn run_command(mut command: Command, mut receive_chunk: impl FnMut(&[u8])) -> io::Result<()> {
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    let stdout = child.stdout.take().expect("standard output is piped");
+    let read_stdout = ReaderStream::with_capacity(stdout, PIPE_BUFFER_BYTES)
+        .map_ok(|chunk| receive_chunk(&chunk))
+        .try_collect::<()>();
+    let ((), output) = tokio::try_join!(read_stdout, child.wait_with_output())?;
+    if !output.status.success() {
+        return Err(io::Error::other(String::from_utf8_lossy(&output.stderr)));
+    }
+    Ok(())
+}
+
+pub(super) async fn send_request(pool: &GatewayPool, request: &Request) -> Result<(), BenchError> {
+    pool.select_gateway().send_request(request, Instant::now() + REQUEST_TIMEOUT).await?;
+    Ok(())
 }
 
 pub(super) fn encode_import(ids: &[String], keywords: &[&str]) -> String {
@@ -210,5 +230,6 @@ async fn call_library(client: &Client, call: Call<'_>) -> sealdex_client::Result
 
 /// Parses the number of a corpus ID, or of a corpus ID after a prefix that ends with `_`.
 fn parse_number_suffix(id: &str) -> Option<u32> {
-    DocumentId::parse_number(id.rsplit('_').next()?.as_bytes())
+    DocumentId::parse_number(id.as_bytes())
+        .or_else(|| DocumentId::parse_number(id.rsplit_once('_')?.1.as_bytes()))
 }

@@ -25,6 +25,9 @@ use crate::workload::{RealCorpus, create_rng};
 use crate::{BenchError, GatewaySettings};
 
 const CONTROL_CONNECTION_LIMIT: usize = 64;
+/// An open loop starts with enough connections for replies that take this long. Handshakes during a
+/// measurement would add load and latency exactly when the cluster is slow.
+const PRECONNECTED_SECONDS: f64 = 0.25;
 
 /// What all steps of a run share.
 struct RunContext {
@@ -66,6 +69,8 @@ async fn run_on_generated_corpus(
     let is_first_partition = arguments.partition.index == 0;
     if is_first_partition {
         complete_reserved_updates(&update_pool, &mut state).await?;
+        let update_load = Load::Rate(arguments.get_update_rate().into());
+        update_pool.open_connections(count_initial_connections(update_load, 1)).await;
     }
     let tracker = Arc::new(UpdateTracker::new(&state));
     let writer = (is_first_partition && arguments.get_update_rate() > 0)
@@ -89,6 +94,15 @@ async fn run_on_generated_corpus(
     context.check_and_report(steps).await.and(save_result)
 }
 
+fn count_initial_connections(load: Load, partition_count: u32) -> usize {
+    match load {
+        Load::Rate(rate) => {
+            (rate / f64::from(partition_count) * PRECONNECTED_SECONDS).ceil() as usize
+        }
+        Load::Concurrency(concurrency) => concurrency,
+    }
+}
+
 impl RunContext {
     fn new(
         arguments: RunArguments,
@@ -110,6 +124,12 @@ impl RunContext {
         } else {
             arguments.concurrency.iter().map(|count| Load::Concurrency(count.get())).collect()
         };
+        let connection_count = loads
+            .iter()
+            .map(|&load| count_initial_connections(load, arguments.partition.count))
+            .max();
+        self.search_pool.open_connections(connection_count.unwrap_or(0)).await;
+        self.control_pool.open_connections(1).await;
         if let Some(start_time) = arguments.start_at {
             sleep(start_time.saturating_sub(recorder::get_unix_time())).await;
         }

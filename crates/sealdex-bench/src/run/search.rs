@@ -10,12 +10,11 @@ use rand::seq::IteratorRandom;
 use smallvec::smallvec;
 
 use super::update::UpdateTracker;
-use crate::RequestError;
 use crate::arguments::Mix;
-use crate::check::{CheckSummary, RecordedSearch, check_searches, check_static_answer};
-use crate::http::{Reply, Request};
+use crate::check::{Answer, CheckSummary, RecordedSearch, check_searches, check_static_answer};
+use crate::http::Request;
 use crate::report::RequestKind;
-use crate::requests::{build_search, parse_answer};
+use crate::requests::build_search;
 use crate::workload::{
     COMMON_LIMIT, DocumentId, Keyword, Query, RealCorpus, WorkloadRng, generate_common_query,
     generate_query_for_document, get_keyword_names,
@@ -25,18 +24,21 @@ const PEAK_COMMON_FRACTION: f64 = 0.01;
 /// The fraction of `firm` searches that target the most recently acknowledged update.
 const RECENT_UPDATE_FRACTION: f64 = 0.05;
 
-/// Parses the reply of a search that ran during a period, and returns its number of IDs.
-type ReplyHandler = Box<dyn FnOnce(Reply, Range<Instant>) -> Result<usize, RequestError> + Send>;
+/// Takes the answer of a search that ran during a period, for the check.
+type AnswerHandler = Box<dyn FnOnce(Answer, Range<Instant>) + Send>;
 
 pub(super) struct PreparedSearch {
     pub kind: RequestKind,
     pub request: Request,
-    pub handle_reply: ReplyHandler,
+    pub handle_answer: AnswerHandler,
 }
 
 /// A corpus with its plaintext model.
 pub(super) trait SearchModel: Send + Sync {
     fn prepare_search(self: Arc<Self>, mix: Mix, rng: &mut WorkloadRng) -> PreparedSearch;
+
+    /// Returns the number of the document with `id`, or `None` if the corpus cannot have it.
+    fn find_number(&self, id: &str) -> Option<u32>;
 
     /// Completes the check of all answers. This may occupy every core for a minute.
     fn finish_check(&self) -> CheckSummary;
@@ -86,16 +88,16 @@ impl SearchModel for GeneratedModel {
             (RequestKind::Firm, self.tracker.corpus.generate_firm_query(rng), None)
         };
         let request = build_search(&get_keyword_names(&query), limit);
-        let handle_reply = Box::new(move |reply: Reply, Range { start, end }| {
-            let answer =
-                parse_answer(&reply.to_bytes(), |id| DocumentId::parse_number(id.as_bytes()))?;
-            let id_count = answer.numbers.len();
+        let handle_answer = Box::new(move |answer, Range { start, end }| {
             if is_checked {
                 self.searches.lock().push_back(RecordedSearch { query, limit, start, end, answer });
             }
-            Ok(id_count)
         });
-        PreparedSearch { kind, request, handle_reply }
+        PreparedSearch { kind, request, handle_answer }
+    }
+
+    fn find_number(&self, id: &str) -> Option<u32> {
+        DocumentId::parse_number(id.as_bytes())
     }
 
     fn finish_check(&self) -> CheckSummary {
@@ -116,16 +118,17 @@ impl SearchModel for RealModel {
         let request = build_search(&query, None);
         let is_checked = rng.random_bool(self.check_fraction);
         let query: Vec<String> = query.into_iter().map(str::to_owned).collect();
-        let handle_reply = Box::new(move |reply: Reply, _period| {
-            let answer = parse_answer(&reply.to_bytes(), |id| self.corpus.find_number(id))?;
-            let id_count = answer.numbers.len();
+        let handle_answer = Box::new(move |answer, _period| {
             if is_checked {
                 let result = check_static_answer(answer, &self.corpus.find_matches(&query));
                 self.summary.lock().record_result(&query, result);
             }
-            Ok(id_count)
         });
-        PreparedSearch { kind: RequestKind::Real, request, handle_reply }
+        PreparedSearch { kind: RequestKind::Real, request, handle_answer }
+    }
+
+    fn find_number(&self, id: &str) -> Option<u32> {
+        self.corpus.find_number(id)
     }
 
     fn finish_check(&self) -> CheckSummary {

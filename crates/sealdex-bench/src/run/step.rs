@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use hyper::Method;
 use rand::SeedableRng;
+use sealdex_protocol::runtimes::{get_bulk_runtime, get_large_runtime};
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout_at};
 use tokio_util::task::TaskTracker;
 
@@ -18,17 +18,16 @@ use super::search::PreparedSearch;
 use super::update::UpdateWriter;
 use crate::RequestError;
 use crate::arguments::{Background, Mix};
-use crate::http::{Reply, Request};
+use crate::http::Request;
 use crate::load::Importer;
 use crate::report::{Load, RequestKind, StepReport};
+use crate::requests::AnswerParser;
 use crate::status::StatusSample;
 use crate::workload::{Corpus, WorkloadRng};
 
 const COMPACT_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The pause of a closed loop after a failed request.
 const ERROR_DELAY: Duration = Duration::from_millis(10);
-/// Replies of one stream of the commonest keyword that may be parsed at the same time.
-const PARSER_LIMIT: usize = 3;
 const BACKGROUND_CORPUS: Corpus = Corpus { seed: 0, document_count: 100_000 };
 
 struct Step {
@@ -36,15 +35,6 @@ struct Step {
     /// The time in which requests are scheduled, the warm-up included.
     period: Range<Instant>,
     recorder: Recorder,
-}
-
-/// A search whose last byte arrived at `end`, and whose reply is not yet parsed.
-struct SearchExchange {
-    search: PreparedSearch,
-    scheduled: Instant,
-    start: Instant,
-    end: Instant,
-    reply: Result<Reply, RequestError>,
 }
 
 pub(super) async fn run_step(
@@ -101,7 +91,7 @@ impl Step {
                     move |scheduled, rng| {
                         let (step, search) = (step.clone(), step.prepare_search(mix, rng));
                         async move {
-                            step.record_search(step.send_search(search, scheduled).await, true);
+                            step.run_search(search, scheduled, true).await;
                         }
                     },
                 );
@@ -131,13 +121,18 @@ impl Step {
         }
         for background in arguments.background.iter().filter(|_| arguments.partition.index == 0) {
             let step = self.clone();
-            match background {
+            // On runtimes of lower priority, so that the generator's share of this work does not
+            // delay the searches that it measures.
+            let kind = match background {
                 Background::Commonest => {
-                    tasks.spawn(step.repeat_searches(Mix::Commonest, false, split_rng(rng)))
+                    let streams = step.repeat_searches(Mix::Commonest, false, split_rng(rng));
+                    tasks.spawn_on(streams, get_large_runtime());
+                    continue;
                 }
-                Background::Compact => tasks.spawn(step.repeat_maintenance(RequestKind::Compact)),
-                Background::Import => tasks.spawn(step.repeat_maintenance(RequestKind::Import)),
+                Background::Compact => RequestKind::Compact,
+                Background::Import => RequestKind::Import,
             };
+            tasks.spawn_on(step.repeat_maintenance(kind), get_bulk_runtime());
         }
         tasks.close();
         tasks
@@ -148,48 +143,42 @@ impl Step {
     }
 
     async fn repeat_searches(self: Arc<Self>, mix: Mix, is_foreground: bool, mut rng: WorkloadRng) {
-        let mut parsers = JoinSet::new();
         while Instant::now() < self.period.end {
             let search = self.prepare_search(mix, &mut rng);
-            let exchange = self.send_search(search, Instant::now()).await;
-            if exchange.reply.is_err() {
+            if !self.run_search(search, Instant::now(), is_foreground).await {
                 sleep(ERROR_DELAY).await;
             }
-            if mix != Mix::Commonest {
-                self.record_search(exchange, is_foreground);
-                continue;
-            }
-            // Parsing millions of IDs must delay neither other searches nor the next stream.
-            if parsers.len() == PARSER_LIMIT {
-                parsers.join_next().await;
-            }
-            let step = self.clone();
-            parsers.spawn_blocking(move || step.record_search(exchange, is_foreground));
         }
-        parsers.join_all().await;
     }
 
-    async fn send_search(&self, search: PreparedSearch, scheduled: Instant) -> SearchExchange {
+    /// Sends `search` and records its latency and its answer. Returns whether it succeeded.
+    async fn run_search(
+        &self,
+        search: PreparedSearch,
+        scheduled: Instant,
+        is_foreground: bool,
+    ) -> bool {
         let (gateway, start) = (self.context.search_pool.select_gateway(), Instant::now());
         let deadline = scheduled + self.context.arguments.timeout;
-        let reply = gateway.send_request(&search.request, deadline).await;
-        SearchExchange { search, scheduled, start, end: Instant::now(), reply }
-    }
-
-    fn record_search(&self, exchange: SearchExchange, is_foreground: bool) {
-        let SearchExchange { search, scheduled, start, end, reply } = exchange;
-        let id_count = reply.and_then(|reply| (search.handle_reply)(reply, start..end));
-        let error = id_count.as_ref().err();
+        let mut parser = AnswerParser::new(|id| self.context.model.find_number(id));
+        let reply =
+            gateway.stream_reply(&search.request, deadline, |chunk| parser.parse_chunk(chunk));
+        let answer = reply.await.and_then(|()| parser.finish_answer());
+        let end = Instant::now();
+        let id_count = answer.as_ref().map_or(0, |answer| answer.numbers.len());
+        let result = answer.map(|answer| (search.handle_answer)(answer, start..end));
+        let error = result.as_ref().err();
         if is_foreground {
             self.recorder.record_request(
                 &[RequestKind::Search, search.kind],
                 scheduled..end,
                 error,
             );
-            self.recorder.record_search_details(scheduled, start, id_count.unwrap_or(0));
+            self.recorder.record_search_details(scheduled, start, id_count);
         } else {
             self.recorder.record_request(&[search.kind], scheduled..end, error);
         }
+        result.is_ok()
     }
 
     async fn send_update(self: Arc<Self>, writer: Arc<UpdateWriter>, scheduled: Instant) {
@@ -221,7 +210,9 @@ impl Step {
                 RequestKind::Import => {
                     importer.import_range(gateway, 0..BACKGROUND_CORPUS.document_count).await
                 }
-                _ => gateway.send_request(&compact_request, start + COMPACT_TIMEOUT).await,
+                _ => {
+                    gateway.send_request(&compact_request, start + COMPACT_TIMEOUT).await.map(drop)
+                }
             };
             self.recorder.record_request(&[kind], start..Instant::now(), result.as_ref().err());
             if result.is_err() {

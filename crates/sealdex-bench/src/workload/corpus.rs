@@ -97,11 +97,17 @@ impl DocumentId {
 
     /// Returns the document number in `id`, or `None` if no generated document has that ID.
     pub fn parse_number(id: &[u8]) -> Option<u32> {
-        let digits = id.strip_prefix(ID_PREFIX.as_bytes())?;
-        if id.len() != ID_LENGTH || !digits.iter().all(u8::is_ascii_digit) {
+        let digits: &[u8; ID_LENGTH - ID_PREFIX.len()] =
+            id.strip_prefix(ID_PREFIX.as_bytes())?.try_into().ok()?;
+        // A reply has millions of IDs: one branch and three short dependency chains for each.
+        if !digits.iter().fold(true, |all, byte| all & byte.is_ascii_digit()) {
             return None;
         }
-        digits.iter().fold(0, |number, digit| number * 10 + u64::from(digit - b'0')).try_into().ok()
+        let parse_group = |group: &[u8; 5]| {
+            group.iter().fold(0, |number, digit| number * 10 + u64::from(digit - b'0'))
+        };
+        let groups = digits.as_chunks().0.iter().map(parse_group);
+        groups.fold(0, |number, group| number * 100_000 + group).try_into().ok()
     }
 
     /// The ID as bytes.
