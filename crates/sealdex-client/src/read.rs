@@ -6,13 +6,14 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
-use sealdex_protocol::command::Task;
+use sealdex_protocol::command::{Rejection, Task};
 use sealdex_scheme::keys::DocumentHash;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{Cluster, Layouts, Session, retry_operation, run_blocking, run_concurrently};
 use crate::document::validate_id;
 use crate::record::{ContentLocation, Record};
+use crate::snapshot::Resolution;
 use crate::{BodyKind, Client, Result};
 
 const CONTENT_CHUNK_BYTES: u64 = 4 << 20;
@@ -67,13 +68,32 @@ impl std::fmt::Debug for StoredDocument {
     }
 }
 
+/// The records of some documents at `index`.
+pub(crate) struct CurrentRecords {
+    pub index: u64,
+    pub records: Vec<Record>,
+    /// Omits the documents in the tail, whose versions in runs are already hidden.
+    pub resolution: Resolution,
+}
+
 impl Client {
     /// Returns the current version of the document `id`.
     pub async fn get_document(&self, id: &str) -> Result<Option<StoredDocument>> {
         validate_id(id)?;
         let hashes = [self.0.cluster.keys.hash_document_id(id.as_bytes())];
-        let (_, mut records) = retry_operation(|| self.read_records(&hashes)).await?;
-        Ok(records.pop().map(|record| StoredDocument::decode(&self.0.cluster, record)))
+        let read_document = || async {
+            let Some(record) = self.read_records(&hashes).await?.records.pop() else {
+                return Ok(None);
+            };
+            let document = StoredDocument::decode(&self.0.cluster, record);
+            // A merge may have moved the content since the snapshot's catalog.
+            let extents = document.record.get_content_extents();
+            let missing =
+                extents.iter_objects().find(|object| !document.layouts.contains_key(object));
+            missing
+                .map_or(Ok(Some(document)), |object| Err(Rejection::ObjectMissing(object).into()))
+        };
+        self.0.snapshots.retry_read(read_document).await
     }
 
     /// Streams the content of this version of `document`. The stream fails if the version is
@@ -103,6 +123,8 @@ impl Client {
             let session = Arc::new(cluster.open_session(Task::Scan).await?);
             let snapshot = retry_operation(|| async {
                 cluster.run_barrier().await?;
+                // The session does not keep the objects of runs that were replaced before it.
+                client.0.snapshots.require_latest_catalog();
                 client.0.snapshots.lock_snapshot().await
             })
             .await?;
@@ -143,8 +165,8 @@ impl Client {
         async move { cluster.run_in_foreground(open_scan).await }.try_flatten_stream().boxed()
     }
 
-    /// Returns the index of a new snapshot, and the records that `hashes` have in it.
-    pub(crate) async fn read_records(&self, hashes: &[DocumentHash]) -> Result<(u64, Vec<Record>)> {
+    /// Returns the records that `hashes` have in a new snapshot.
+    pub(crate) async fn read_records(&self, hashes: &[DocumentHash]) -> Result<CurrentRecords> {
         let cluster = &self.0.cluster;
         cluster.run_barrier().await?;
         let snapshot = self.0.snapshots.lock_snapshot().await?;
@@ -158,9 +180,10 @@ impl Client {
         }
         drop(snapshot);
         let live = catalog.find_live_documents(cluster, sealed).await?;
+        let resolution = Resolution::new(&catalog, &live);
         let reads = live.into_values().map(|(run, hit)| run.read_record(cluster, hit.location));
         records.extend(run_concurrently(64, reads.collect()).await?);
-        Ok((index, records))
+        Ok(CurrentRecords { index, records, resolution })
     }
 
     /// Reads from `offset`, and updates `shared` if a merge has moved its content.

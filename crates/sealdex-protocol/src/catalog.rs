@@ -14,6 +14,8 @@ pub struct Catalog {
     pub version: u64,
     /// Updates up to this index have left the tail.
     pub sealed_index: u64,
+    /// The version of the last import. Later publications have changed no document.
+    pub import_version: u64,
     /// The runs, oldest first.
     pub runs: Vec<Arc<Run>>,
     /// Encrypted deletion deltas, one for each of the last `deletions.len()` versions. Their union

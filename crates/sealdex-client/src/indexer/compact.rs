@@ -59,6 +59,7 @@ impl Client {
             }
         }
         indexer.release_pinned_objects().await?;
+        indexer.snapshots.wait_for_transition().await?;
         indexer.purge_servers().await
     }
 }

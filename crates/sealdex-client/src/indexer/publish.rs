@@ -16,8 +16,8 @@ use crate::cluster::{ObjectWriter, POLL_INTERVAL, Payload, Session, run_blocking
 use crate::snapshot::{CatalogView, DeletionDelta, ManifestCache, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{encode_run_identity, find_ordinals};
 
-/// After this many deltas, the next one must be a checkpoint that replaces them.
-pub(super) const MAX_DELTAS: usize = 128;
+/// After this many deltas, the next one is a checkpoint that replaces them.
+const MAX_DELTAS: usize = 64;
 const MAX_LOOKUP_FAILURES: usize = 5;
 const MAX_INLINE_DELTA_BYTES: usize = 32 << 10;
 
@@ -161,8 +161,7 @@ async fn encode_delta(
     catalog: &CatalogView,
     deletions: Vec<(RunId, Vec<u32>)>,
 ) -> Result<(Vec<u8>, bool)> {
-    let is_empty_merge = matches!(&pending.replaces, Replaced::Runs(inputs) if inputs.is_empty());
-    let mut is_checkpoint = is_empty_merge || catalog.source.deletions.len() >= MAX_DELTAS;
+    let mut is_checkpoint = catalog.source.deletions.len() >= MAX_DELTAS;
     if let Replaced::Documents(hashes) = &pending.replaces {
         is_checkpoint |= hashes.len() as u64 * SPARSE_ENTRY_BITS >= catalog.stored_document_count;
         if !is_checkpoint {

@@ -9,7 +9,7 @@ use sealdex_scheme::keys::DocumentHash;
 use super::build::{LocatedRecords, count_pairs};
 use super::contents::Repacking;
 use super::policy::{self, MergePlan};
-use super::publish::{MAX_DELTAS, PendingPublication, Replaced};
+use super::publish::{PendingPublication, Replaced};
 use super::{Indexer, get_purge_point};
 use crate::Result;
 use crate::cluster::{Session, run_blocking, run_concurrently};
@@ -111,30 +111,11 @@ impl Indexer {
     }
 
     pub(super) async fn seal_tail(&self) -> Result<bool> {
-        let is_sealed = self.publish_if_claimed(self.prepare_seal().await?).await?;
-        if is_sealed {
-            self.checkpoint_deletions().await?;
-        }
-        Ok(is_sealed)
+        self.publish_if_claimed(self.prepare_seal().await?).await
     }
 
     pub async fn merge_runs(&self, plan: &MergePlan) -> Result<bool> {
         self.publish_if_claimed(self.prepare_merge(plan).await?).await
-    }
-
-    /// Replaces the deletion deltas by a checkpoint once they are many. It deletes nothing new, so
-    /// clients that are up to date need not load it, and searches do not wait for it.
-    async fn checkpoint_deletions(&self) -> Result<()> {
-        if self.cluster.read_state(|state| state.catalog.deletions.len()) >= MAX_DELTAS / 2 {
-            self.merge_runs(&MergePlan {
-                inputs: Vec::new(),
-                depth: 0,
-                weight: 0,
-                is_purge: false,
-            })
-            .await?;
-        }
-        Ok(())
     }
 
     /// Builds a new segment for a run from its records. Its ordinals and deletion set stay valid.

@@ -24,15 +24,16 @@ pub(crate) struct CatalogView {
 
 impl CatalogView {
     /// Builds the view of `source`, loading only the deletion deltas that `self` lacks.
-    pub(super) async fn advance_to(&self, cluster: &Cluster, source: Arc<Catalog>) -> Result<Self> {
+    pub(super) async fn advance_to(
+        &self,
+        cluster: &Arc<Cluster>,
+        source: Arc<Catalog>,
+    ) -> Result<Self> {
         let runs = source.runs.iter().map(|run| RunView::open(cluster, run, self.get_run(run.id)));
         let runs = runs.collect::<Result<Vec<_>>>()?;
-        // Only a seal or a new run brings deletions, so this skips a mere checkpoint.
-        let is_unchanged = source.version == self.source.version + 1
-            && source.sealed_index == self.source.sealed_index
-            && source.runs.iter().all(|run| self.run_indexes.contains_key(&run.id));
-        let new_versions =
-            (self.source.version + 1..=source.version).rev().filter(|_| !is_unchanged);
+        let new_runs = runs.iter().filter(|run| run.run.version > self.source.version);
+        prefetch_readers(cluster, new_runs.cloned().collect());
+        let new_versions = (self.source.version + 1..=source.version).rev();
         let loads =
             new_versions.zip(source.deletions.iter().rev()).map(|(version, delta)| async move {
                 cluster.load_payload(Purpose::Deletions, &version.to_le_bytes(), delta).await
@@ -65,6 +66,12 @@ impl CatalogView {
     pub fn get_run(&self, run: RunId) -> Option<&RunView> {
         self.get_run_index(run).map(|index| &self.runs[index])
     }
+}
+
+/// Starts to load the segment readers of `runs`. Their first user repeats a load that failed.
+fn prefetch_readers(cluster: &Arc<Cluster>, runs: Vec<RunView>) {
+    let shared = cluster.clone();
+    cluster.spawn_task(async move { _ = load_readers(&shared, &Vec::from_iter(&runs)).await });
 }
 
 /// Returns the segment reader of each of `runs`.

@@ -23,7 +23,22 @@ pub(crate) struct Hit {
     pub location: RecordLocation,
 }
 
-/// Manifests that an import keeps from one publication to the next.
+/// Where the live versions of some documents are.
+#[derive(Default)]
+pub(crate) struct Resolution {
+    /// The version of the catalog that was searched.
+    pub version: u64,
+    pub ordinals: HashMap<DocumentHash, (RunId, u32)>,
+}
+
+impl Resolution {
+    pub fn new(catalog: &CatalogView, live: &HashMap<DocumentHash, (&RunView, Hit)>) -> Self {
+        let ordinals = live.iter().map(|(hash, (run, hit))| (*hash, (run.run.id, hit.ordinal)));
+        Self { version: catalog.source.version, ordinals: ordinals.collect() }
+    }
+}
+
+/// Manifests that an import or a transition keeps in memory.
 pub(crate) type ManifestCache = HashMap<RunId, Arc<Vec<DocumentHash>>>;
 
 impl CatalogView {
@@ -53,51 +68,52 @@ pub(crate) async fn find_ordinals(
     hashes: &Arc<Vec<DocumentHash>>,
     manifests: &mut ManifestCache,
 ) -> Result<Vec<Vec<u32>>> {
-    if hashes.len() > MAX_LOOKUP_HASHES {
-        return search_manifests(cluster, runs, hashes, manifests).await;
+    manifests.extend(runs.iter().filter_map(|run| Some((run.run.id, run.get_manifest()?))));
+    let mut unanswered = runs.to_vec();
+    unanswered.retain(|run| !manifests.contains_key(&run.run.id));
+    let mut ordinals = HashMap::default();
+    if hashes.len() <= MAX_LOOKUP_HASHES && !unanswered.is_empty() {
+        ordinals = look_up_ordinals(cluster, &unanswered, hashes).await;
+        unanswered.retain(|run| !ordinals.contains_key(&run.run.id));
     }
-    let list_ordinals = |hits: Vec<Hit>| hits.iter().map(|hit| hit.ordinal).collect();
-    if let Ok(hits) = look_up_hashes(cluster, runs, hashes).await {
-        return Ok(hits.into_iter().map(list_ordinals).collect());
-    }
-    // Asking each segment by itself limits the manifest reads to those that are unavailable.
-    let lookups =
-        join_all(Vec::from_iter(runs.chunks(1).map(|run| look_up_hashes(cluster, run, hashes))));
-    let mut ordinals = Vec::new();
-    for (hits, run) in lookups.await.into_iter().zip(runs.chunks(1)) {
-        match hits {
-            Ok(hits) => ordinals.extend(hits.into_iter().map(list_ordinals)),
-            Err(_) => ordinals.extend(search_manifests(cluster, run, hashes, manifests).await?),
-        }
-    }
-    Ok(ordinals)
+    let reads =
+        unanswered.iter().map(|run| async { Ok((run.run.id, run.load_manifest(cluster).await?)) });
+    manifests.extend(run_concurrently(8, reads.collect()).await?);
+
+    let searched = Vec::from_iter(
+        runs.iter().filter_map(|run| Some((run.run.clone(), manifests.get(&run.run.id)?.clone()))),
+    );
+    let hashes = hashes.clone();
+    let found = run_blocking(size_of_val(&hashes[..]) * searched.len(), move || {
+        Vec::from_iter(searched.iter().map(|(run, manifest)| {
+            let hashes = select_shard(&hashes, run.shard).iter();
+            let matches = hashes.flat_map(|hash| manifest.binary_search(hash));
+            (run.id, matches.map(|ordinal| ordinal as u32).collect())
+        }))
+    });
+    ordinals.extend(found.await?);
+    Ok(runs.iter().map(|run| ordinals.remove(&run.run.id).expect("each run is answered")).collect())
 }
 
-async fn search_manifests(
+/// Returns the ordinals of the ascending `hashes` in those `runs` whose segments answer.
+async fn look_up_ordinals(
     cluster: &Cluster,
     runs: &[&RunView],
-    hashes: &Arc<Vec<DocumentHash>>,
-    manifests: &mut ManifestCache,
-) -> Result<Vec<Vec<u32>>> {
-    let missing = runs.iter().filter(|run| !manifests.contains_key(&run.run.id));
-    let reads = missing.map(|run| async { Ok((run.run.id, run.load_manifest(cluster).await?)) });
-    let loaded = run_concurrently(8, reads.collect()).await?;
-    manifests.extend(loaded);
-    let inputs: Vec<_> =
-        runs.iter().map(|run| (run.run.shard, manifests[&run.run.id].clone())).collect();
-    let hashes = hashes.clone();
-    run_blocking(usize::MAX, move || {
-        let lists = inputs.iter().map(|(shard, manifest)| {
-            let mut hashes = select_shard(&hashes, *shard).iter().peekable();
-            let matches = (0..).zip(manifest.iter()).filter(|&(_, stored)| {
-                while hashes.next_if(|&hash| hash < stored).is_some() {}
-                hashes.peek() == Some(&stored)
-            });
-            matches.map(|(ordinal, _)| ordinal).collect()
-        });
-        lists.collect()
-    })
-    .await
+    hashes: &[DocumentHash],
+) -> HashMap<RunId, Vec<u32>> {
+    let answers = match look_up_hashes(cluster, runs, hashes).await {
+        Ok(hits) => Vec::from_iter(hits.into_iter().map(Some)),
+        // Asking each segment by itself limits the manifest reads to those that are unavailable.
+        Err(_) => {
+            let lookups = runs.chunks(1).map(|run| look_up_hashes(cluster, run, hashes));
+            let results = join_all(Vec::from_iter(lookups)).await;
+            results.into_iter().map(|hits| hits.ok()?.pop()).collect()
+        }
+    };
+    let answered = runs.iter().zip(answers).filter_map(|(run, hits)| {
+        Some((run.run.id, hits?.iter().map(|hit| hit.ordinal).collect()))
+    });
+    answered.collect()
 }
 
 /// Asks the segment of each run for the ascending `hashes` that are in its shard, in one round.

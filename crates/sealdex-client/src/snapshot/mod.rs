@@ -1,22 +1,24 @@
 //! The decrypted state at one log index: runs, deletion sets and the tail.
 
+mod advance;
 mod catalog;
 mod deletions;
 mod lookup;
 mod refusals;
 mod run;
 mod tail;
+mod transition;
 mod updates;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 pub(crate) use catalog::{CatalogView, load_readers};
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 use fixedbitset::FixedBitSet;
-pub(crate) use lookup::{ManifestCache, find_ordinals};
+pub(crate) use lookup::{ManifestCache, Resolution, find_ordinals};
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use run::{HashedRecord, PurgePoint, RunDescriptor, RunView, encode_run_identity};
-use sealdex_protocol::RunId;
 use tail::Tail;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedUpdate, load_updates};
@@ -29,9 +31,14 @@ use crate::search::SearchActivity;
 pub(crate) struct Snapshots {
     pub cluster: Arc<Cluster>,
     pub search_activity: SearchActivity,
-    catalog: parking_lot::Mutex<Arc<CatalogView>>,
-    /// Held while the next catalog view is loaded.
-    catalog_loading: Mutex<()>,
+    /// Held while a transition to a new catalog runs.
+    pub transition: Arc<Mutex<()>>,
+    /// The last catalog view that was loaded. Held while the next one is loaded.
+    loaded_catalog: Mutex<Arc<CatalogView>>,
+    /// The catalog of `current`.
+    cached_catalog: parking_lot::Mutex<Arc<CatalogView>>,
+    /// The lowest catalog version that a snapshot may keep.
+    required_version: AtomicU64,
     current: RwLock<Snapshot>,
 }
 
@@ -39,6 +46,7 @@ pub(crate) struct Snapshots {
 #[derive(Default)]
 pub(crate) struct Snapshot {
     pub index: u64,
+    /// May precede the last seals and merges, see [`transition`].
     pub catalog: Arc<CatalogView>,
     /// For each run, its deletion set and the ordinals that the tail supersedes.
     pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
@@ -47,8 +55,15 @@ pub(crate) struct Snapshot {
 
 impl Snapshots {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        let (search_activity, catalog, catalog_loading, current) = Default::default();
-        Self { cluster, search_activity, catalog, catalog_loading, current }
+        Self {
+            cluster,
+            search_activity: SearchActivity::default(),
+            transition: Arc::default(),
+            loaded_catalog: Mutex::default(),
+            cached_catalog: parking_lot::Mutex::default(),
+            required_version: AtomicU64::new(0),
+            current: RwLock::default(),
+        }
     }
 
     /// Follows the log in the background, so that requests seldom have much to catch up on.
@@ -64,9 +79,9 @@ impl Snapshots {
         });
     }
 
-    /// Returns the last catalog view that was loaded, which may be out of date.
+    /// Returns the catalog of the last snapshot, which may be out of date.
     pub fn get_cached_catalog(&self) -> Arc<CatalogView> {
-        self.catalog.lock().clone()
+        self.cached_catalog.lock().clone()
     }
 
     /// Returns the view of the replica's catalog.
@@ -76,39 +91,66 @@ impl Snapshots {
     }
 
     async fn advance_catalog(&self) -> Result<Arc<CatalogView>> {
-        let _loading = self.catalog_loading.lock().await;
-        let cached = self.get_cached_catalog();
+        let mut loaded = self.loaded_catalog.lock().await;
         let source = self.cluster.read_state(|state| state.catalog.clone());
-        if Arc::ptr_eq(&cached.source, &source) {
-            return Ok(cached);
+        if !Arc::ptr_eq(&loaded.source, &source) {
+            *loaded = Arc::new(loaded.advance_to(&self.cluster, source).await?);
         }
-        let view = Arc::new(cached.advance_to(&self.cluster, source).await?);
-        *self.catalog.lock() = view.clone();
-        Ok(view)
+        Ok(loaded.clone())
     }
 
     /// Returns a snapshot at or after the replica's index. Release it before any I/O.
-    pub async fn lock_snapshot(&self) -> Result<RwLockReadGuard<'_, Snapshot>> {
+    pub async fn lock_snapshot(self: &Arc<Self>) -> Result<RwLockReadGuard<'_, Snapshot>> {
         let required_index = self.cluster.get_index();
+        let required_version = self.required_version.load(Ordering::Relaxed);
+        let is_current = |snapshot: &Snapshot| {
+            snapshot.index >= required_index && snapshot.catalog.source.version >= required_version
+        };
         if let Ok(snapshot) = self.current.try_read()
-            && snapshot.index >= required_index
+            && is_current(&snapshot)
         {
             return Ok(snapshot);
         }
         let mut snapshot = self.current.write().await;
-        while snapshot.index < required_index {
-            let catalog = self.advance_catalog().await?;
-            let changes = self.cluster.read_state(|state| {
-                let entries = state.get_tail_after(snapshot.index).cloned();
-                Arc::ptr_eq(&state.catalog, &catalog.source)
-                    .then(|| (state.index, Vec::from_iter(entries)))
-            });
-            if let Some((index, entries)) = changes {
-                let updates = load_updates(&self.cluster, &entries).await?;
-                snapshot.advance_to(&self.cluster, index, catalog, updates).await?;
-            }
+        while !is_current(&snapshot) {
+            self.advance_snapshot(&mut snapshot).await?;
         }
         Ok(snapshot.downgrade())
+    }
+
+    /// Moves `snapshot` to the replica's index, unless that turns out to need a newer catalog.
+    async fn advance_snapshot(self: &Arc<Self>, snapshot: &mut Snapshot) -> Result<()> {
+        let required_version = self.required_version.load(Ordering::Relaxed);
+        let read_changes = |catalog: &CatalogView, may_be_previous: bool| {
+            self.cluster.read_state(|state| {
+                if state.catalog.version > snapshot.catalog.source.version.max(required_version) {
+                    self.start_transition(!state.tail.is_empty());
+                }
+                let entries = state.get_tail_after(snapshot.index).cloned();
+                let is_usable = Arc::ptr_eq(&state.catalog, &catalog.source)
+                    || (may_be_previous && snapshot.can_keep_catalog(state));
+                is_usable.then(|| (state.index, Vec::from_iter(entries)))
+            })
+        };
+        let mut catalog = snapshot.catalog.clone();
+        let mut changes = read_changes(&catalog, catalog.source.version >= required_version);
+        if changes.is_none() {
+            catalog = self.advance_catalog().await?;
+            changes = read_changes(&catalog, false);
+        }
+        let Some((index, entries)) = changes else { return Ok(()) };
+        let updates = load_updates(&self.cluster, &entries).await?;
+        // Such an update names its superseded versions in runs that `catalog` lacks.
+        let version = catalog.source.version;
+        if updates.iter().any(|(_, update)| update.resolved_version > version)
+            && self.get_latest_version() > version
+        {
+            self.require_latest_catalog();
+            return Ok(());
+        }
+        snapshot.advance_to(&self.cluster, index, catalog.clone(), updates).await?;
+        *self.cached_catalog.lock() = catalog;
+        Ok(())
     }
 
     /// Returns the last snapshot that was derived, which may be out of date.
@@ -116,100 +158,12 @@ impl Snapshots {
         self.current.read().await
     }
 
-    async fn follow_log(&self) -> Result<()> {
+    async fn follow_log(self: &Arc<Self>) -> Result<()> {
         self.cluster.run_barrier().await?;
         let catalog = self.lock_snapshot().await?.catalog.clone();
         let runs = Vec::from_iter(&catalog.runs);
         // An unreachable segment must not delay the next barrier for long.
         _ = tokio::time::timeout(10 * POLL_INTERVAL, load_readers(&self.cluster, &runs)).await;
         Ok(())
-    }
-}
-
-impl Snapshot {
-    /// Moves to `index`. All I/O precedes the first change, so an error leaves `self` as it was.
-    async fn advance_to(
-        &mut self,
-        cluster: &Cluster,
-        index: u64,
-        catalog: Arc<CatalogView>,
-        mut updates: Vec<(u64, LoggedUpdate)>,
-    ) -> Result<()> {
-        let sealed_count =
-            self.tail.updates.partition_point(|(index, _)| *index <= catalog.source.sealed_index);
-        clear_refused_updates(&self.tail.versions, &mut updates);
-        let superseded = self.find_superseded(cluster, &catalog, sealed_count, &updates).await?;
-
-        if catalog.source.version != self.catalog.source.version {
-            let hidden = catalog.runs.iter().map(|run| {
-                let mut hidden = run.deleted.clone();
-                if let Some(earlier) = self.catalog.get_run_index(run.run.id) {
-                    if self.hidden[earlier].is_superset(&hidden) {
-                        return self.hidden[earlier].clone();
-                    }
-                    Arc::make_mut(&mut hidden).union_with(&self.hidden[earlier]);
-                }
-                hidden
-            });
-            self.hidden = Arc::new(hidden.collect());
-        }
-        for (run, ordinal) in superseded {
-            if let Some(run_index) = catalog.get_run_index(run) {
-                let hidden = &mut Arc::make_mut(&mut self.hidden)[run_index];
-                Arc::make_mut(hidden).insert(ordinal as usize);
-            }
-        }
-        if sealed_count > 0 {
-            updates.splice(..0, self.tail.updates.drain(sealed_count..));
-            let successor = self.tail.create_successor();
-            let sealed = std::mem::replace(&mut self.tail, successor);
-            tokio::task::spawn_blocking(move || drop(sealed));
-        }
-        for (index, update) in updates {
-            self.tail.append_update(index, update);
-        }
-        (self.index, self.catalog) = (index, catalog);
-        Ok(())
-    }
-
-    /// Finds the versions in `catalog` that the tail supersedes and that are not hidden yet. Only
-    /// runs that are newer than an update's own lookup need another one.
-    async fn find_superseded(
-        &self,
-        cluster: &Cluster,
-        catalog: &CatalogView,
-        sealed_count: usize,
-        new_updates: &[(u64, LoggedUpdate)],
-    ) -> Result<Vec<(RunId, u32)>> {
-        let known_version = self.catalog.source.version;
-        let newest_version = catalog.runs.last().map_or(0, |run| run.run.version);
-        let kept =
-            if known_version < newest_version { &self.tail.updates[sealed_count..] } else { &[] };
-        let mut superseded = Vec::new();
-        let mut unresolved = Vec::new();
-        let mut oldest_version = newest_version;
-        for (updates, applied_version) in [(kept, known_version), (new_updates, 0)] {
-            for (_, update) in updates {
-                superseded.extend(update.operations.iter().map(LoggedOperation::get_superseded));
-                let resolved_version = update.resolved_version.max(applied_version);
-                if resolved_version < newest_version {
-                    oldest_version = oldest_version.min(resolved_version);
-                    unresolved.extend(update.operations.iter().map(LoggedOperation::get_hash));
-                }
-            }
-        }
-        if !unresolved.is_empty() {
-            unresolved.sort_unstable();
-            unresolved.dedup();
-            let runs =
-                Vec::from_iter(catalog.runs.iter().filter(|run| run.run.version > oldest_version));
-            let (hashes, manifests) = (&Arc::new(unresolved), &mut ManifestCache::default());
-            for (run, ordinals) in
-                runs.iter().zip(find_ordinals(cluster, &runs, hashes, manifests).await?)
-            {
-                superseded.extend(ordinals.into_iter().map(|ordinal| (run.run.id, ordinal)));
-            }
-        }
-        Ok(superseded)
     }
 }

@@ -47,7 +47,7 @@ pub(crate) struct RunView {
     pub deleted: Arc<FixedBitSet>,
     pub deleted_count: u32,
     reader: Arc<OnceCell<SegmentReader>>,
-    /// Shared by concurrent imports, and freed after the last one.
+    /// Shared by imports and transitions, and freed after the last one.
     manifest: Arc<Mutex<Weak<Vec<DocumentHash>>>>,
 }
 
@@ -103,6 +103,11 @@ impl RunView {
                 .await??)
         };
         self.reader.get_or_try_init(fetch_summary).await
+    }
+
+    /// Returns the manifest if it is in memory.
+    pub fn get_manifest(&self) -> Option<Arc<Vec<DocumentHash>>> {
+        self.manifest.try_lock().ok()?.upgrade()
     }
 
     /// Reads the document hashes, by ordinal.

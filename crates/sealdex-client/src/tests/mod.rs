@@ -6,6 +6,7 @@ mod lost_replies;
 mod model;
 mod races;
 mod searches;
+mod transitions;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -46,11 +46,11 @@ async fn wrong_master_key_is_an_error() {
 async fn checkpoint_replaces_the_deletion_deltas_and_keeps_their_deletions() {
     let (servers, client) = start_cluster(1).await;
     import_documents(&client, create_corpus(1000)).await;
-    for index in 0..70 {
+    for index in 0..134 {
         client.delete_document(&format!("d{index}")).await.unwrap();
         client.seal().await.unwrap();
         assert_eq!(search_ids(&client, "all").await.len(), 999 - index);
     }
     assert!(client.0.cluster.read_state(|state| state.catalog.deletions.len()) < 10);
-    assert_eq!(search_ids(&connect_client(&servers).await, "all").await.len(), 930);
+    assert_eq!(search_ids(&connect_client(&servers).await, "all").await.len(), 866);
 }

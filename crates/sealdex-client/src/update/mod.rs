@@ -12,13 +12,13 @@ use sealdex_protocol::codec;
 use sealdex_protocol::command::{Command, Proposal, Update};
 use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
 use sealdex_scheme::envelope::pad_length;
-use sealdex_scheme::keys::Purpose;
+use sealdex_scheme::keys::{DocumentHash, Purpose};
 pub(crate) use uploader::{Uploaded, Uploader};
 
 use crate::cluster::{Payload, retry_operation};
 use crate::error::check_limit;
 use crate::record::ContentLocation;
-use crate::snapshot::{LoggedOperation, LoggedUpdate};
+use crate::snapshot::{LoggedOperation, LoggedUpdate, Resolution};
 use crate::{Client, Document, Error, Operation, Restriction, Result};
 
 /// An update goes into an object if the leader would send more than this to all servers together.
@@ -67,30 +67,32 @@ impl Client {
     async fn commit_batch(&self, batch: &PreparedBatch, restriction: &Restriction) -> Result<()> {
         let cluster = &self.0.cluster;
         let hashes: Vec<_> = batch.operations.iter().map(LoggedOperation::get_hash).collect();
-        let mut read_index = None;
+        let (mut read_index, mut known_resolution) = (None, None);
         if !restriction.is_empty() {
-            let (index, records) = self.read_records(&hashes).await?;
-            restriction.check_records(&records)?;
-            read_index = Some(index);
+            let current = self.0.snapshots.retry_read(|| self.read_records(&hashes)).await?;
+            restriction.check_records(&current.records)?;
+            (read_index, known_resolution) = (Some(current.index), Some(current.resolution));
         }
         let mut operations = batch.operations.clone();
         let max_inline_bytes = MAX_REPLICATED_BYTES / cluster.get_membership().members.len().max(5);
-        let catalog = self.0.snapshots.get_cached_catalog();
-        let (contents, live) = tokio::join!(
+        let resolve_documents = async {
+            match known_resolution {
+                Some(resolution) => resolution,
+                None => self.resolve_documents(hashes).await,
+            }
+        };
+        let (contents, resolution) = tokio::join!(
             self.upload_contents(&mut operations, max_inline_bytes),
-            tokio::time::timeout(LOOKUP_TIMEOUT, catalog.find_live_documents(cluster, hashes)),
+            resolve_documents
         );
         let mut uploaded: Vec<Uploaded> = batch.streamed.iter().cloned().chain(contents?).collect();
-        let mut resolved_version = 0;
-        if let Ok(Ok(live)) = live {
-            resolved_version = catalog.source.version;
-            for operation in &mut operations {
-                if let Some((run, hit)) = live.get(&operation.get_hash()) {
-                    operation.set_superseded(run.run.id, hit.ordinal);
-                }
+        for operation in &mut operations {
+            if let Some(&(run, ordinal)) = resolution.ordinals.get(&operation.get_hash()) {
+                operation.set_superseded(run, ordinal);
             }
         }
 
+        let resolved_version = resolution.version;
         let guard = read_index.map(|index| (index, restriction.clone()));
         let bytes =
             Bytes::from(codec::encode(&LoggedUpdate { operations, resolved_version, guard }));
@@ -120,6 +122,16 @@ impl Client {
             self.check_refusal(index).await?;
         }
         Ok(())
+    }
+
+    /// Looks up `hashes` in the runs. After a failure, version 0 leaves that to the readers.
+    async fn resolve_documents(&self, hashes: Vec<DocumentHash>) -> Resolution {
+        let catalog = self.0.snapshots.get_cached_catalog();
+        let lookup = catalog.find_live_documents(&self.0.cluster, hashes);
+        match tokio::time::timeout(LOOKUP_TIMEOUT, lookup).await {
+            Ok(Ok(live)) => Resolution::new(&catalog, &live),
+            _ => Resolution::default(),
+        }
     }
 
     /// Fails if a concurrent put made the restricted update at `index` take no effect.

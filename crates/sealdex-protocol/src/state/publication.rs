@@ -44,7 +44,10 @@ impl ClusterState {
                     self.objects.release_references(&entry.records.objects, removed);
                 }
             }
-            Task::Import => self.min_read_index = index,
+            Task::Import => {
+                catalog.import_version = publication.version;
+                self.min_read_index = index;
+            }
             _ => {}
         }
         self.close_session(publication.session, removed)

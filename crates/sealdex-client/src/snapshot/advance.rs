@@ -1,0 +1,98 @@
+//! Applies updates and a change of the catalog to a snapshot.
+
+use std::sync::Arc;
+
+use sealdex_protocol::RunId;
+
+use super::{CatalogView, LoggedOperation, LoggedUpdate, ManifestCache, Snapshot};
+use super::{clear_refused_updates, find_ordinals};
+use crate::Result;
+use crate::cluster::Cluster;
+
+impl Snapshot {
+    /// Moves to `index`. All I/O precedes the first change, so an error leaves `self` as it was.
+    pub(super) async fn advance_to(
+        &mut self,
+        cluster: &Cluster,
+        index: u64,
+        catalog: Arc<CatalogView>,
+        mut updates: Vec<(u64, LoggedUpdate)>,
+    ) -> Result<()> {
+        let sealed_count =
+            self.tail.updates.partition_point(|(index, _)| *index <= catalog.source.sealed_index);
+        clear_refused_updates(&self.tail.versions, &mut updates);
+        let superseded = self.find_superseded(cluster, &catalog, sealed_count, &updates).await?;
+
+        if catalog.source.version != self.catalog.source.version {
+            let hidden = catalog.runs.iter().map(|run| {
+                let mut hidden = run.deleted.clone();
+                if let Some(earlier) = self.catalog.get_run_index(run.run.id) {
+                    if self.hidden[earlier].is_superset(&hidden) {
+                        return self.hidden[earlier].clone();
+                    }
+                    Arc::make_mut(&mut hidden).union_with(&self.hidden[earlier]);
+                }
+                hidden
+            });
+            self.hidden = Arc::new(hidden.collect());
+        }
+        for (run, ordinal) in superseded {
+            if let Some(run_index) = catalog.get_run_index(run) {
+                let hidden = &mut Arc::make_mut(&mut self.hidden)[run_index];
+                Arc::make_mut(hidden).insert(ordinal as usize);
+            }
+        }
+        if sealed_count > 0 {
+            updates.splice(..0, self.tail.updates.drain(sealed_count..));
+            let successor = self.tail.create_successor();
+            let sealed = std::mem::replace(&mut self.tail, successor);
+            tokio::task::spawn_blocking(move || drop(sealed));
+        }
+        for (index, update) in updates {
+            self.tail.append_update(index, update);
+        }
+        (self.index, self.catalog) = (index, catalog);
+        Ok(())
+    }
+
+    /// Finds the versions in `catalog` that the tail supersedes and that are not hidden yet. Only
+    /// runs that are newer than an update's own lookup need another one.
+    async fn find_superseded(
+        &self,
+        cluster: &Cluster,
+        catalog: &CatalogView,
+        sealed_count: usize,
+        new_updates: &[(u64, LoggedUpdate)],
+    ) -> Result<Vec<(RunId, u32)>> {
+        let known_version = self.catalog.source.version;
+        let newest_version = catalog.runs.last().map_or(0, |run| run.run.version);
+        let kept =
+            if known_version < newest_version { &self.tail.updates[sealed_count..] } else { &[] };
+        let mut superseded = Vec::new();
+        let mut unresolved = Vec::new();
+        let mut oldest_version = newest_version;
+        for (updates, applied_version) in [(kept, known_version), (new_updates, 0)] {
+            for (_, update) in updates {
+                superseded.extend(update.operations.iter().map(LoggedOperation::get_superseded));
+                let resolved_version = update.resolved_version.max(applied_version);
+                if resolved_version < newest_version {
+                    oldest_version = oldest_version.min(resolved_version);
+                    unresolved.extend(update.operations.iter().map(LoggedOperation::get_hash));
+                }
+            }
+        }
+        if !unresolved.is_empty() {
+            unresolved.sort_unstable();
+            unresolved.dedup();
+            let runs =
+                Vec::from_iter(catalog.runs.iter().filter(|run| run.run.version > oldest_version));
+            let (hashes, manifests) = (&Arc::new(unresolved), &mut ManifestCache::default());
+            for (run, ordinals) in
+                runs.iter().zip(find_ordinals(cluster, &runs, hashes, manifests).await?)
+            {
+                superseded.extend(ordinals.into_iter().map(|ordinal| (run.run.id, ordinal)));
+            }
+        }
+        Ok(superseded)
+    }
+}

@@ -1,0 +1,124 @@
+//! Prepares a new catalog in the background while reads continue on the previous one.
+//!
+//! A seal or a merge moves documents but changes none. So the previous runs, with every update
+//! since their seal, still give the exact state at the latest index, and servers keep their files
+//! for a grace period. `journal/search-pauses.md` has the measurements.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use futures::future::join_all;
+use sealdex_protocol::runtimes::get_large_runtime;
+use sealdex_protocol::state::ClusterState;
+use tokio::time::{sleep, sleep_until, timeout};
+
+use super::{ManifestCache, Snapshot, Snapshots, load_readers};
+use crate::Result;
+use crate::cluster::{POLL_INTERVAL, retry_operation};
+
+/// The least duration of a transition. Updates that a client resolves against the new catalog end
+/// the transitions of all other clients, so those get this long to prepare.
+const MIN_TRANSITION_TIME: Duration = Duration::from_millis(100);
+/// After this long, reads wait for whatever is still missing.
+const MAX_TRANSITION_TIME: Duration = Duration::from_secs(1);
+/// How long manifests outlast a transition, for updates that were resolved before it ended.
+const MANIFEST_RETENTION: Duration = Duration::from_secs(1);
+/// The documents whose manifests one transition may load, at 16 bytes each. For the remaining
+/// runs, reads wait for one lookup of the tail's documents.
+const MAX_MANIFEST_DOCUMENTS: u32 = 1 << 18;
+
+impl Snapshot {
+    /// Whether this snapshot can reach the index of `state` without a change of its catalog.
+    pub(super) fn can_keep_catalog(&self, state: &ClusterState) -> bool {
+        let version = self.catalog.source.version;
+        (state.catalog.import_version..state.catalog.version).contains(&version)
+            && self.index >= state.catalog.sealed_index
+    }
+}
+
+impl Snapshots {
+    /// Makes later snapshots use the replica's catalog or a newer one.
+    pub fn require_latest_catalog(&self) {
+        self.required_version.fetch_max(self.get_latest_version(), Ordering::Relaxed);
+    }
+
+    /// Like [`retry_operation`], for a read that may fail because a merge has replaced its files.
+    pub async fn retry_read<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        retry_operation(|| attempt().inspect_err(|_| self.require_latest_catalog())).await
+    }
+
+    /// Waits until this client, and probably each other one, no longer reads replaced runs.
+    pub async fn wait_for_transition(self: &Arc<Self>) -> Result<()> {
+        let (snapshots, version) = (self.clone(), self.get_latest_version());
+        let waiting = async move {
+            while snapshots.lock_snapshot().await?.catalog.source.version < version {
+                sleep(POLL_INTERVAL / 4).await;
+            }
+            sleep(POLL_INTERVAL / 2).await;
+            Ok(())
+        };
+        self.cluster.run_in_foreground(waiting).await
+    }
+
+    /// Starts the transition to the replica's catalog, unless one is running.
+    pub(super) fn start_transition(self: &Arc<Self>, needs_manifests: bool) {
+        let Ok(guard) = self.transition.clone().try_lock_owned() else { return };
+        let snapshots = self.clone();
+        self.cluster.spawn_task_on(get_large_runtime(), async move {
+            let mut manifests = ManifestCache::default();
+            let budget = if needs_manifests { MAX_MANIFEST_DOCUMENTS } else { 0 };
+            let preparation = snapshots.prepare_catalog(&mut manifests, budget);
+            let result = timeout(MAX_TRANSITION_TIME, preparation).await;
+            tracing::debug!(?result, "prepared the catalog");
+            // In this order, a concurrent publication is required or starts its own transition.
+            drop(guard);
+            snapshots.require_latest_catalog();
+            // Switching now, between batches, saves the next one a scan of the previous runs.
+            let switching = snapshots.clone();
+            snapshots.cluster.spawn_task(async move { _ = switching.lock_snapshot().await });
+            sleep(MANIFEST_RETENTION).await;
+        });
+    }
+
+    /// Loads the deletion deltas, the summaries, and the manifests of new runs with up to
+    /// `document_budget` documents in all. Repeats that if another publication comes in between.
+    async fn prepare_catalog(
+        self: &Arc<Self>,
+        manifests: &mut ManifestCache,
+        mut document_budget: u32,
+    ) -> Result<()> {
+        let earliest_end = tokio::time::Instant::now() + MIN_TRANSITION_TIME;
+        let mut prepared_version = self.get_cached_catalog().source.version;
+        loop {
+            let catalog = self.load_catalog().await?;
+            let runs = Vec::from_iter(&catalog.runs);
+            let mut reads = Vec::new();
+            for run in runs.iter().filter(|run| run.run.version > prepared_version) {
+                if let Some(rest) = document_budget.checked_sub(run.descriptor.document_count) {
+                    document_budget = rest;
+                    reads.push(async {
+                        run.load_manifest(&self.cluster).await.map(|hashes| (run.run.id, hashes))
+                    });
+                }
+            }
+            let (readers, loaded) =
+                tokio::join!(load_readers(&self.cluster, &runs), join_all(reads));
+            manifests.extend(loaded.into_iter().flatten());
+            readers?;
+            prepared_version = catalog.source.version;
+            sleep_until(earliest_end).await;
+            if prepared_version == self.get_latest_version() {
+                return Ok(());
+            }
+        }
+    }
+
+    pub(super) fn get_latest_version(&self) -> u64 {
+        self.cluster.read_state(|state| state.catalog.version)
+    }
+}

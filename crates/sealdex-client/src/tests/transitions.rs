@@ -1,0 +1,144 @@
+//! Reads on the previous catalog, after a publication and before the end of its transition.
+
+use tokio::sync::OwnedMutexGuard;
+
+use super::*;
+
+/// A cluster with `d0` to `d3` in one run, and a reader whose transitions cannot start.
+struct Fixture {
+    _servers: InProcessCluster,
+    writer: Client,
+    reader: Client,
+    transition_guard: OwnedMutexGuard<()>,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let (servers, writer) = start_cluster(3).await;
+        import_documents(&writer, create_corpus(4)).await;
+        let reader = connect_client(&servers).await;
+        assert_eq!(search_ids(&reader, "all").await.len(), 4);
+        let transition_guard = reader.0.snapshots.transition.clone().lock_owned().await;
+        Self { _servers: servers, writer, reader, transition_guard }
+    }
+
+    /// Publishes a seal whose updates the reader has seen.
+    async fn seal_tail(&self) {
+        let seal = self.writer.0.indexer.prepare_seal().await.unwrap();
+        search_ids(&self.reader, "all").await;
+        assert!(self.writer.0.indexer.publish_if_claimed(seal).await.unwrap());
+    }
+
+    async fn merge_runs(&self) {
+        let plan = plan_full_merge(&self.writer, 0).await;
+        assert!(self.writer.0.indexer.merge_runs(&plan).await.unwrap());
+    }
+
+    /// Asserts the reader's documents, and the version of the catalog in which it found them.
+    async fn assert_documents(&self, expected_ids: &str, expected_version: u64) {
+        assert_eq!(search_ids(&self.reader, "all").await, split_words(expected_ids));
+        assert_eq!(get_catalog_version(&self.reader), expected_version);
+    }
+}
+
+fn get_catalog_version(client: &Client) -> u64 {
+    client.0.snapshots.get_cached_catalog().source.version
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn updates_during_a_transition_hold_before_and_after_its_end() {
+    let fixture = Fixture::start().await;
+    let reader = &fixture.reader;
+    for id in ["x", "y"] {
+        reader.put_document(create_document(id, "all")).await.unwrap();
+    }
+    reader.delete_document("d0").await.unwrap();
+    fixture.seal_tail().await;
+    fixture.merge_runs().await;
+    fixture.assert_documents("d1 d2 d3 x y", 1).await;
+
+    reader.delete_document("d1").await.unwrap();
+    reader.put_document(create_document("y", "all")).await.unwrap();
+    let deletes = ["x", "d2"].map(|id| Operation::Delete(id.into()));
+    let restriction = Restriction::new(&[], &["walled".into()]).unwrap();
+    reader.apply_restricted_batch(deletes[..1].into(), None, &restriction).await.unwrap();
+    fixture.assert_documents("d2 d3 y", 1).await;
+    // This reads the record of `d2`, which the merge has moved.
+    reader.apply_restricted_batch(deletes[1..].into(), None, &restriction).await.unwrap();
+    fixture.assert_documents("d3 y", 3).await;
+    assert_eq!(search_ids(&fixture.writer, "all").await, ["d3", "y"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delete_that_names_a_merged_run_ends_the_transition() {
+    let fixture = Fixture::start().await;
+    fixture.merge_runs().await;
+    fixture.writer.0.snapshots.wait_for_transition().await.unwrap();
+    fixture.assert_documents("d0 d1 d2 d3", 1).await;
+    fixture.writer.delete_document("d1").await.unwrap();
+    fixture.assert_documents("d0 d2 d3", 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_is_visible_at_once_even_if_a_merge_follows_it() {
+    let fixture = Fixture::start().await;
+    let paused_snapshot = fixture.reader.0.snapshots.lock_cached_snapshot().await;
+    import_documents(&fixture.writer, vec![create_document("d0", "other")]).await;
+    fixture.merge_runs().await;
+    drop(paused_snapshot);
+    fixture.assert_documents("d1 d2 d3", 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn seal_of_updates_that_the_reader_missed_is_visible_at_once() {
+    let fixture = Fixture::start().await;
+    let paused_snapshot = fixture.reader.0.snapshots.lock_cached_snapshot().await;
+    fixture.writer.delete_document("d0").await.unwrap();
+    fixture.writer.seal().await.unwrap();
+    fixture.reader.synchronize().await.unwrap();
+    drop(paused_snapshot);
+    fixture.assert_documents("d1 d2 d3", 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_succeed_after_a_purge_of_the_previous_runs() {
+    let fixture = Fixture::start().await;
+    let replace_runs = async || {
+        fixture.merge_runs().await;
+        fixture.writer.0.indexer.purge_servers().await.unwrap();
+    };
+    replace_runs().await;
+    assert!(fixture.reader.get_document("d0").await.unwrap().is_some());
+    replace_runs().await;
+    let scanned: Vec<_> = fixture.reader.scan_documents().try_collect().await.unwrap();
+    assert_eq!(scanned.len(), 4);
+    replace_runs().await;
+    drop(fixture.transition_guard);
+    assert_eq!(search_ids(&fixture.reader, "all").await.len(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn content_that_a_merge_moved_stays_readable_after_a_get_and_a_delete() {
+    let fixture = Fixture::start().await;
+    let (reader, text) = (&fixture.reader, "word ".repeat(20_000));
+    let document = Document { body: Body::Text(text.clone()), ..create_document("x", "all") };
+    reader.put_document(document).await.unwrap();
+    fixture.seal_tail().await;
+    fixture.merge_runs().await;
+    fixture.writer.compact().await.unwrap();
+    fixture.reader.synchronize().await.unwrap();
+    let stored = reader.get_document("x").await.unwrap().unwrap();
+    reader.delete_document("x").await.unwrap();
+    assert_eq!(read_bytes(reader, &stored).await, text.as_bytes());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transition_ends_by_itself_and_hides_the_documents_of_the_tail() {
+    let fixture = Fixture::start().await;
+    fixture.merge_runs().await;
+    let Fixture { reader, transition_guard, _servers, .. } = fixture;
+    drop(transition_guard);
+    reader.delete_document("d2").await.unwrap();
+    wait_until(async || get_catalog_version(&reader) == 2).await;
+    assert_eq!(search_ids(&reader, "all").await, ["d0", "d1", "d3"]);
+}
