@@ -102,7 +102,7 @@ impl ProbeEvaluator {
             write_varint(1 + (gap << 1 | u32::from(hit.id_offset.is_some())), reply);
             reply.extend_from_slice(&hit.confirmation.to_le_bytes());
             if let Some(offset) = hit.id_offset {
-                view.file.append_cell(offset, cell_bytes, reply)?;
+                reply.extend_from_slice(view.file.read_bytes(offset, cell_bytes)?);
             }
             self.written_hits += 1;
         }

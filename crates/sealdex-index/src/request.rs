@@ -3,8 +3,8 @@
 use crate::format::bits::{count_bits, get_packed_length, read_bits};
 use crate::format::layout::{CellArray, Layout};
 use crate::format::wire::{
-    MAX_SCAN_CLAUSES, MalformedMessage, count_prefix_bits, opcode, probe_flag, role, take_array,
-    take_bytes, take_varint,
+    MalformedMessage, PairTerm, count_prefix_bits, opcode, probe_flag, take_array, take_bytes,
+    take_varint,
 };
 
 const MAX_PROBE_TERMS: usize = 1 << 16;
@@ -32,38 +32,20 @@ impl<'a> Request<'a> {
 }
 
 pub(crate) struct ScanRequest<'a> {
-    list_token: u128,
-    /// The role and the token of each x-term.
-    x_terms: &'a [[u8; 17]],
+    pub list_token: u128,
+    terms: &'a [[u8; PairTerm::ENCODED_BYTES]],
 }
 
 impl<'a> ScanRequest<'a> {
     fn parse(input: &mut &'a [u8]) -> Result<Self, MalformedMessage> {
         let list_token = u128::from_le_bytes(take_array(input)?);
         let term_count = take_varint(input)? as usize;
-        let x_terms = take_bytes(input, 17 * term_count)?.as_chunks::<17>().0;
-        let mut clause_count = 0;
-        for &[role, ..] in x_terms {
-            match role {
-                role::REQUIRED | role::EXCLUDED if clause_count < MAX_SCAN_CLAUSES => {
-                    clause_count += 1;
-                }
-                role::ALTERNATIVE if clause_count > 0 => {}
-                _ => return Err(MalformedMessage("a scan has an invalid role or over 32 clauses")),
-            }
-        }
-        Ok(Self { list_token, x_terms })
+        let terms = take_bytes(input, PairTerm::ENCODED_BYTES * term_count)?.as_chunks().0;
+        Ok(Self { list_token, terms })
     }
 
-    /// Returns the role and the token of the s-term, then of each x-term.
-    pub fn list_terms(&self) -> impl Iterator<Item = (u8, u128)> {
-        let x_terms = self.x_terms.iter();
-        std::iter::once((role::REQUIRED, self.list_token))
-            .chain(x_terms.map(|&[role, token @ ..]| (role, u128::from_le_bytes(token))))
-    }
-
-    pub fn count_terms(&self) -> usize {
-        1 + self.x_terms.len()
+    pub fn list_terms(&self) -> impl Iterator<Item = PairTerm> {
+        self.terms.iter().map(PairTerm::decode)
     }
 }
 

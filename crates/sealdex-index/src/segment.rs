@@ -10,7 +10,7 @@ use crate::IndexError;
 use crate::format::blocks::{BlockReader, PAYLOAD_BYTES};
 use crate::format::cipher::PublicHash;
 use crate::format::layout::{HEADER_BYTES, Header, Layout};
-use crate::format::wire::{MalformedMessage, write_varint};
+use crate::format::wire::{BATCH_CELLS, MalformedMessage, TAG_SUM_BYTES, write_varint};
 use crate::probe::ProbeEvaluator;
 use crate::request::{CellRequest, Request};
 use crate::scan::ScanEvaluator;
@@ -138,13 +138,18 @@ fn evaluate_batch(
         }
     }
     if !scans.is_empty() {
-        scan.find_lists(view, &scans)?;
+        scan.find_survivors(view, &scans)?;
     }
-    probe.find_hits(view, &probes)?;
-    let mut probe_index = 0;
+    if !probes.is_empty() {
+        probe.find_hits(view, &probes)?;
+    }
+    let (mut scan_index, mut probe_index) = (0, 0);
     for request in requests {
         match request {
-            Request::Scan(request) => scan.write_reply(view, request, replies)?,
+            Request::Scan(_) => {
+                scan.write_reply(view, scan_index, replies)?;
+                scan_index += 1;
+            }
             Request::Probe(_) => {
                 probe.write_reply(view, probe_index, replies)?;
                 probe_index += 1;
@@ -186,10 +191,18 @@ fn read_cells(
     let cell_bytes = request.array.cell_bytes;
     check_reply_length(request.cell_count * cell_bytes)?;
     reply.reserve(request.cell_count * cell_bytes);
-    for index in 0..request.cell_count {
-        prefetch_cells(view, request, index + PREFETCH_DISTANCE..index + PREFETCH_DISTANCE + 1);
-        let offset = request.get_offset(index).ok_or(MalformedMessage("a cell does not exist"))?;
-        view.file.append_cell(offset, cell_bytes, reply)?;
+    for start in (0..request.cell_count).step_by(BATCH_CELLS) {
+        let mut tag_sum = 0;
+        for index in start..request.cell_count.min(start + BATCH_CELLS) {
+            prefetch_cells(view, request, index + PREFETCH_DISTANCE..index + PREFETCH_DISTANCE + 1);
+            let offset =
+                request.get_offset(index).ok_or(MalformedMessage("a cell does not exist"))?;
+            let cell = view.file.read_bytes(offset, cell_bytes)?;
+            let (text, tag) = cell.split_last_chunk().expect("a cell ends in a tag");
+            reply.extend_from_slice(text);
+            tag_sum += u128::from(u64::from_le_bytes(*tag));
+        }
+        reply.extend_from_slice(&tag_sum.to_le_bytes()[..TAG_SUM_BYTES]);
     }
     Ok(())
 }

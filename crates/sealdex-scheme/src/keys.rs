@@ -83,16 +83,22 @@ pub enum Purpose {
     Posting = 33,
     /// Derives a segment's cross-tags.
     CrossTag = 34,
-    /// Encrypts the cells of a segment's ID table and lookup table.
-    CellEncryption = 35,
-    /// Authenticates the cells of a segment's ID table and lookup table.
-    CellAuthentication = 36,
+    /// Encrypts the cells of a segment's ID table.
+    IdEncryption = 35,
+    /// Authenticates the cells of a segment's ID table.
+    IdAuthentication = 36,
     /// Maps document hashes to cells of a segment's lookup table.
     LookupAddress = 37,
     /// Generates a segment's permutations and filler.
     SegmentRandomness = 38,
     /// Encrypts a segment's summary.
     Summary = 39,
+    /// Encrypts the cells of a segment's lookup table.
+    LookupEncryption = 40,
+    /// Authenticates the cells of a segment's lookup table.
+    LookupAuthentication = 41,
+    /// Orders the columns of a segment's pair matrices.
+    ColumnOrder = 42,
 }
 
 /// The keyed hash of a document ID. Only the trusted side sees it.

@@ -13,6 +13,8 @@ pub const BLOCK_BYTES: usize = 64;
 /// The size of a block without its checksum.
 pub const PAYLOAD_BYTES: usize = BLOCK_BYTES - 4;
 
+/// The processor detects longer sequential reads by itself.
+const MAX_PREFETCHED_BLOCKS: usize = 16;
 const PAST_THE_END: IndexError = IndexError::Corrupt("an offset is past the end of the file");
 
 /// Returns the size of the file that holds `payload_length` bytes.
@@ -77,15 +79,13 @@ unsafe fn compute_crc_sse(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
 pub struct BlockReader<'a> {
     blocks: &'a [[u8; BLOCK_BYTES]],
     buffer: &'a mut Vec<u8>,
-    /// The payload offset and the payload of the block that was read last, if it was read alone.
-    last_block: (usize, &'a [u8]),
 }
 
 impl<'a> BlockReader<'a> {
     /// Creates a reader of `file` that assembles ranges of several blocks in `buffer`.
     #[inline]
     pub fn new(file: &'a [u8], buffer: &'a mut Vec<u8>) -> Self {
-        Self { blocks: file.as_chunks().0, buffer, last_block: (0, &[]) }
+        Self { blocks: file.as_chunks().0, buffer }
     }
 
     /// Returns `length` bytes at `offset` of the payload.
@@ -96,36 +96,22 @@ impl<'a> BlockReader<'a> {
             self.copy_blocks(offset / PAYLOAD_BYTES..(offset + length).div_ceil(PAYLOAD_BYTES))?;
             return Ok(&self.buffer[start..][..length]);
         }
-        if self.last_block.0 != offset - start || self.last_block.1.is_empty() {
-            self.last_block = (offset - start, self.read_block(offset / PAYLOAD_BYTES)?);
-        }
-        Ok(&self.last_block.1[start..][..length])
+        Ok(&self.read_block(offset / PAYLOAD_BYTES)?[start..][..length])
     }
 
-    /// Appends a table cell of `length` bytes at `offset` of the payload to `output`.
+    /// Returns `N` bytes at `offset` of the payload. `N` must not exceed the size of a block's.
     #[inline(always)]
-    pub fn append_cell(
-        &mut self,
-        offset: usize,
-        length: usize,
-        output: &mut Vec<u8>,
-    ) -> Result<(), IndexError> {
-        if !(1..=PAYLOAD_BYTES).contains(&length) {
-            output.extend_from_slice(self.read_bytes(offset, length)?);
-            return Ok(());
+    pub fn read_array<const N: usize>(&self, offset: usize) -> Result<[u8; N], IndexError> {
+        let (index, start) = (offset / PAYLOAD_BYTES, offset % PAYLOAD_BYTES);
+        let first = self.read_block(index)?;
+        if let Some(array) = first[start..].first_chunk() {
+            return Ok(*array);
         }
-        // Half of all cells span two blocks. Reading one twice is cheaper than that branch.
-        let first = self.read_block(offset / PAYLOAD_BYTES)?;
-        let last = self.read_block((offset + length - 1) / PAYLOAD_BYTES)?;
-        output
-            .extend_from_slice(&[*first, *last].as_flattened()[offset % PAYLOAD_BYTES..][..length]);
-        Ok(())
-    }
-
-    /// Returns `N` bytes at `offset` of the payload.
-    #[inline]
-    pub fn read_array<const N: usize>(&mut self, offset: usize) -> Result<[u8; N], IndexError> {
-        Ok(*self.read_bytes(offset, N)?.first_chunk().expect("N bytes were read"))
+        let parts = [first.last_chunk::<N>(), self.read_block(index + 1)?.first_chunk()];
+        let parts = parts.map(|part| *part.expect("a block has N bytes"));
+        Ok(*parts.as_flattened()[start + N - PAYLOAD_BYTES..]
+            .first_chunk()
+            .expect("N bytes remain"))
     }
 
     /// Returns the payload of the block at `index`, without a copy.
@@ -150,6 +136,13 @@ impl<'a> BlockReader<'a> {
     pub fn prefetch_bytes(&self, offset: usize, length: usize) {
         self.prefetch_block(offset / PAYLOAD_BYTES);
         self.prefetch_block((offset + length).saturating_sub(1) / PAYLOAD_BYTES);
+    }
+
+    /// Prefetches the leading blocks of a later `read_bytes(offset, length)`.
+    #[inline]
+    pub fn prefetch_range(&self, offset: usize, length: usize) {
+        let indexes = offset / PAYLOAD_BYTES..(offset + length).div_ceil(PAYLOAD_BYTES);
+        indexes.take(MAX_PREFETCHED_BLOCKS).for_each(|index| self.prefetch_block(index));
     }
 
     fn copy_blocks(&mut self, indexes: Range<usize>) -> Result<(), IndexError> {

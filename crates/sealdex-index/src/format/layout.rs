@@ -3,16 +3,18 @@
 use std::ops::Range;
 
 use super::bits::count_bits;
-use super::blocks::get_file_length;
+use super::blocks::{PAYLOAD_BYTES, get_file_length};
 use super::list::DICTIONARY_CELL_BYTES;
 use super::table::HashTable;
 use super::wire::{take_array, take_u32};
 use crate::IndexError;
 
 /// The version of the file format, and of the requests and replies for such a file.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 /// The size of a cross-tag's cell. With its fingerprint, 96 bits of a cross-tag are stored.
 pub const CROSS_TAG_CELL_BYTES: usize = 11;
+/// The size of the authentication tag that ends an ID cell or a lookup cell.
+pub const CELL_TAG_BYTES: usize = 8;
 
 const MAGIC: [u8; 8] = *b"SDXSEGMT";
 pub(crate) const HEADER_BYTES: usize = 56;
@@ -85,14 +87,25 @@ pub struct CellArray {
     pub cell_count: u32,
     /// The size of a cell.
     pub cell_bytes: usize,
+    /// The distance between two cells. A cell that fits a block never spans two.
+    pub stride: usize,
 }
 
 impl CellArray {
+    fn new(min_start: usize, cell_count: u32, cell_bytes: u32) -> Self {
+        let cell_bytes = (cell_bytes as usize).max(CELL_TAG_BYTES);
+        let mut strides = cell_bytes..=PAYLOAD_BYTES;
+        let stride = strides.find(|&stride| PAYLOAD_BYTES.is_multiple_of(stride));
+        let stride = stride.unwrap_or(cell_bytes);
+        let start = min_start.checked_next_multiple_of(PAYLOAD_BYTES).unwrap_or(usize::MAX);
+        let end = start.saturating_add(cell_count as usize * stride);
+        Self { range: start..end, cell_count, cell_bytes, stride }
+    }
+
     /// Returns the payload offset of the cell at `index`, if it exists.
     #[inline]
     pub(crate) fn get_cell_offset(&self, index: u64) -> Option<usize> {
-        (index < self.cell_count.into())
-            .then(|| self.range.start + index as usize * self.cell_bytes)
+        (index < self.cell_count.into()).then(|| self.range.start + index as usize * self.stride)
     }
 }
 
@@ -118,18 +131,13 @@ pub struct Layout {
 impl Layout {
     /// Computes the layout that `header` describes.
     pub fn new(header: &Header) -> Self {
-        let create_array = |start: usize, cell_count: u32, cell_bytes: u32| {
-            let cell_bytes = cell_bytes as usize;
-            let end = start.saturating_add(cell_count as usize * cell_bytes);
-            CellArray { range: start..end, cell_count, cell_bytes }
-        };
         let summary = HEADER_BYTES..HEADER_BYTES + header.summary_bytes as usize;
         let dictionary = HashTable::new(summary.end, header.pair_count, DICTIONARY_CELL_BYTES);
         let heap = dictionary.cells.end..dictionary.cells.end + header.heap_bytes as usize;
         let cross_tags = HashTable::new(heap.end, header.pair_count, CROSS_TAG_CELL_BYTES);
-        let ids = create_array(cross_tags.cells.end, header.slot_count, header.id_cell_bytes);
+        let ids = CellArray::new(cross_tags.cells.end, header.slot_count, header.id_cell_bytes);
         let lookups =
-            create_array(ids.range.end, header.lookup_cell_count, header.lookup_cell_bytes);
+            CellArray::new(ids.range.end, header.lookup_cell_count, header.lookup_cell_bytes);
         let slot_bits = count_bits(header.slot_count);
         Self { summary, dictionary, heap, cross_tags, ids, lookups, slot_bits }
     }

@@ -4,20 +4,25 @@
 //!
 //! | Counter | Use |
 //! |---|---|
-//! | 0 | the label: a dictionary bucket, two fingerprint bytes and the mask of the heap offset |
-//! | 1 | the mask of the list header: 7 zero bytes and the varint entry count |
+//! | 0 | the label: a dictionary bucket, a fingerprint byte and the mask of the heap offset |
+//! | 1 | the mask of the list header: 8 zero bytes, then the varint `2 * entry_count + has_matrix` |
 //! | 2.. | the mask of a pair list's positions (postings are encrypted under a client-only key) |
+//!
+//! A short posting list can end in a *pair matrix*, whose columns are pair lists in bitmap form. A
+//! column needs no header and no dictionary entry, because the client sends its index.
 
-use super::bits::decode_integer;
+use super::bits::{decode_integer, get_packed_length};
 use super::cipher::{BATCH_BLOCKS, PublicHash, xor_keystream};
 use super::wire::{take_varint, write_varint};
 
-/// The size of a dictionary cell: a second fingerprint byte and a masked `u32` offset.
-pub const DICTIONARY_CELL_BYTES: usize = 5;
+/// The size of a dictionary cell: a masked `u32` offset.
+pub const DICTIONARY_CELL_BYTES: usize = 4;
+/// The number of pair lists in a pair matrix.
+pub const MATRIX_COLUMNS: usize = 1 << u8::BITS;
 
-/// With the fingerprint bytes, a token opens a wrong list with probability below 2^-66.
-const CHECK_BYTES: usize = 7;
-const MAX_HEADER_BYTES: usize = CHECK_BYTES + 5;
+/// With the fingerprint byte, a token opens a wrong list with probability below 2^-66.
+const CHECK_BYTES: usize = 8;
+pub(crate) const MAX_HEADER_BYTES: usize = CHECK_BYTES + 4;
 
 /// Sets `masks` to the label and the header mask of each of `token_count` tokens.
 #[inline]
@@ -34,40 +39,50 @@ pub fn expand_tokens(
 /// Returns the dictionary entry of the list with `label` at `heap_offset`.
 #[inline]
 pub fn encode_dictionary_entry(label: u128, heap_offset: u32) -> u128 {
-    label ^ u128::from(heap_offset) << 16
+    label ^ u128::from(heap_offset) << 8
 }
 
-/// Returns the heap offset in `cell`, if the cell has the fingerprint of `label`.
+/// Returns the heap offset in `cell`, which is random unless the cell belongs to `label`.
 #[inline]
-pub(crate) fn decode_dictionary_cell(
-    label: u128,
-    cell: &[u8; DICTIONARY_CELL_BYTES],
-) -> Option<usize> {
-    let [fingerprint, offset @ ..] = *cell;
-    (fingerprint == (label >> 8) as u8)
-        .then(|| (u32::from_le_bytes(offset) ^ (label >> 16) as u32) as usize)
+pub(crate) fn decode_dictionary_cell(label: u128, cell: [u8; DICTIONARY_CELL_BYTES]) -> usize {
+    (u32::from_le_bytes(cell) ^ (label >> 8) as u32) as usize
 }
 
 /// Returns the size of the header of a list of `entry_count` entries.
 #[inline]
-pub fn get_header_length(entry_count: u32) -> usize {
-    CHECK_BYTES + 1 + (entry_count | 1).ilog2() as usize / 7
+pub const fn get_header_length(entry_count: u32) -> usize {
+    CHECK_BYTES + 1 + (entry_count << 1 | 1).ilog2() as usize / 7
 }
 
 /// Appends the masked header of a list of `entry_count` entries.
 #[inline]
-pub fn write_header(mask: u128, entry_count: u32, output: &mut Vec<u8>) {
+pub fn write_header(mask: u128, entry_count: u32, has_matrix: bool, output: &mut Vec<u8>) {
     let start = output.len();
     output.extend_from_slice(&[0; CHECK_BYTES]);
-    write_varint(entry_count, output);
+    write_varint(entry_count << 1 | u32::from(has_matrix), output);
     xor_keystream(&mut output[start..], &[mask]);
 }
 
-/// Returns the entry count, if `bytes` starts with a header under `mask`.
+/// Returns the entry count and whether the list has a pair matrix, if `bytes` starts with a header
+/// under `mask`.
 #[inline]
-pub(crate) fn decode_header(bytes: &[u8; MAX_HEADER_BYTES], mask: u128) -> Option<u32> {
-    let header = (decode_integer(*bytes) ^ mask).to_le_bytes();
-    take_varint(&mut header.strip_prefix(&[0; CHECK_BYTES])?).ok()
+pub(crate) fn decode_header(bytes: [u8; MAX_HEADER_BYTES], mask: u128) -> Option<(u32, bool)> {
+    let header = (decode_integer(bytes) ^ mask).to_le_bytes();
+    let code = take_varint(&mut header.strip_prefix(&[0; CHECK_BYTES])?).ok()?;
+    Some((code >> 1, code & 1 == 1))
+}
+
+/// Returns the distance in bytes from the first posting of a list to `column` of its pair matrix.
+#[inline]
+pub(crate) fn get_column_offset(list_length: u32, posting_bits: u32, column: usize) -> usize {
+    let list_length = list_length as usize;
+    get_packed_length(list_length, posting_bits) + column * get_packed_length(list_length, 1)
+}
+
+/// Returns the hash input for block `block_index` of the mask of a pair list's positions.
+#[inline]
+pub fn get_mask_input(token: u128, block_index: usize) -> u128 {
+    token ^ (2 + block_index) as u128
 }
 
 /// Masks or unmasks the encoded positions of a pair list. `keystream` is scratch space.
@@ -81,8 +96,8 @@ pub fn mask_positions(
     keystream.resize(BATCH_BLOCKS, 0);
     for (chunk_index, chunk) in positions.chunks_mut(16 * BATCH_BLOCKS).enumerate() {
         let keystream = &mut keystream[..chunk.len().div_ceil(16)];
-        let first_counter = 2 + chunk_index * BATCH_BLOCKS;
-        hash.hash_blocks(keystream, |index| token ^ (first_counter + index) as u128);
+        let first_block = chunk_index * BATCH_BLOCKS;
+        hash.hash_blocks(keystream, |index| get_mask_input(token, first_block + index));
         xor_keystream(chunk, keystream);
     }
 }

@@ -4,7 +4,7 @@
 //! of them can be concatenated. Their version is that of the segment that they address.
 
 use super::bits::{BitWriter, count_bits};
-use super::layout::CROSS_TAG_CELL_BYTES;
+use super::layout::{CELL_TAG_BYTES, CROSS_TAG_CELL_BYTES};
 
 /// The first byte of a request.
 pub mod opcode {
@@ -20,14 +20,44 @@ pub mod opcode {
     pub const READ_LOOKUPS: u8 = 5;
 }
 
-/// The role of a pair token in a scan.
-pub mod role {
-    /// Starts a clause that a position must satisfy.
-    pub const REQUIRED: u8 = 0;
-    /// Adds an alternative to the preceding clause.
-    pub const ALTERNATIVE: u8 = 1;
-    /// Starts a clause that a position must not satisfy.
-    pub const EXCLUDED: u8 = 2;
+/// An x-term of a scan, for which the client expects a pair list.
+#[derive(Clone, Copy)]
+pub struct PairTerm {
+    /// The pair token.
+    pub token: u128,
+    /// Below [`MAX_SCAN_CLAUSES`]. Consecutive terms of one clause are alternatives.
+    pub clause: u8,
+    /// Whether a position must not satisfy the clause.
+    pub is_excluded: bool,
+    /// The pair list's column in the s-term's pair matrix, or `None` if it is in the dictionary.
+    pub column: Option<u8>,
+}
+
+impl PairTerm {
+    pub(crate) const ENCODED_BYTES: usize = 18;
+    const IS_EXCLUDED: u8 = 0x40;
+    const HAS_COLUMN: u8 = 0x80;
+
+    /// Returns a byte with the clause and the flags, then the column and the token.
+    #[inline]
+    pub fn encode(self) -> [u8; Self::ENCODED_BYTES] {
+        let mut bytes = [self.column.unwrap_or(0); Self::ENCODED_BYTES];
+        bytes[0] = self.clause
+            | if self.is_excluded { Self::IS_EXCLUDED } else { 0 }
+            | if self.column.is_some() { Self::HAS_COLUMN } else { 0 };
+        bytes[2..].copy_from_slice(&self.token.to_le_bytes());
+        bytes
+    }
+
+    #[inline]
+    pub(crate) fn decode(&[flags, column, token @ ..]: &[u8; Self::ENCODED_BYTES]) -> Self {
+        Self {
+            token: u128::from_le_bytes(token),
+            clause: flags % MAX_SCAN_CLAUSES as u8,
+            is_excluded: flags & Self::IS_EXCLUDED != 0,
+            column: (flags & Self::HAS_COLUMN != 0).then_some(column),
+        }
+    }
 }
 
 /// The bits of the flag byte of a probe.
@@ -40,6 +70,10 @@ pub mod probe_flag {
 
 /// The most clauses in one scan: its reply reports the applied clauses in a `u32` mask.
 pub const MAX_SCAN_CLAUSES: usize = 32;
+/// The reply to a cell request has the texts of this many cells, the sum of their tags, and so on.
+pub const BATCH_CELLS: usize = 64;
+/// The size of the sum of [`BATCH_CELLS`] tags. It never wraps, so repeated cells cannot cancel.
+pub const TAG_SUM_BYTES: usize = CELL_TAG_BYTES + 1;
 
 /// Returns how many of each cross-tag's lowest bits a probe of `term_count` terms sends.
 ///

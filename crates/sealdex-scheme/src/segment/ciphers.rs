@@ -5,6 +5,7 @@
 //! probability, and every PRF costs one AES block.
 
 use sealdex_index::format::cipher::{BlockCipher, PublicHash};
+use serde::{Deserialize, Serialize};
 
 use super::cells::CellCipher;
 use crate::keys::{Keys, KeywordDigest, Purpose};
@@ -17,7 +18,9 @@ pub(super) struct SegmentCiphers {
     pub posting: BlockCipher,
     pub cross_tag: BlockCipher,
     pub public_hash: PublicHash,
-    pub cell: CellCipher,
+    pub column_order: BlockCipher,
+    pub id_cell: CellCipher,
+    pub lookup_cell: CellCipher,
     pub lookup_address: BlockCipher,
     pub randomness: BlockCipher,
 }
@@ -33,9 +36,14 @@ impl SegmentCiphers {
             posting: derive_cipher(Purpose::Posting),
             cross_tag: derive_cipher(Purpose::CrossTag),
             public_hash: PublicHash::new(segment_id),
-            cell: CellCipher {
-                encryption: derive_cipher(Purpose::CellEncryption),
-                authentication: derive_cipher(Purpose::CellAuthentication),
+            column_order: derive_cipher(Purpose::ColumnOrder),
+            id_cell: CellCipher {
+                encryption: derive_cipher(Purpose::IdEncryption),
+                authentication: derive_cipher(Purpose::IdAuthentication),
+            },
+            lookup_cell: CellCipher {
+                encryption: derive_cipher(Purpose::LookupEncryption),
+                authentication: derive_cipher(Purpose::LookupAuthentication),
             },
             lookup_address: derive_cipher(Purpose::LookupAddress),
             randomness: derive_cipher(Purpose::SegmentRandomness),
@@ -44,7 +52,7 @@ impl SegmentCiphers {
 }
 
 /// A keyword digest as an AES block.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct Keyword(pub u128);
 
 impl From<KeywordDigest> for Keyword {
@@ -67,6 +75,11 @@ impl Keyword {
     /// The input of `posting` for the block that holds the pad of `position`.
     pub fn get_pad_input(self, position: u32) -> u128 {
         self.0 ^ u128::from(position / PADS_PER_BLOCK)
+    }
+
+    /// The input of `column_order` for block `block_index` of this s-term's sort keys.
+    pub fn get_column_order_input(self, block_index: usize) -> u128 {
+        self.0 ^ block_index as u128
     }
 
     /// The input of `cross_tag` for this keyword in the document `ordinal`.

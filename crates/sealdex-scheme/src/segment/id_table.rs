@@ -1,34 +1,49 @@
 //! The ID table: one fixed-size encrypted cell for each slot.
 //!
-//! A cell's text is the ID, the byte 1, then zeros. The few IDs that are too long for it are stored
-//! in the summary, and their cells hold only zeros.
+//! A cell's text is the ID, then zeros. An ID that does not end in a byte above 1 is followed by the
+//! byte 1 first. The few IDs that are too long are stored in the summary, and their text is all zeros.
 
 use rayon::prelude::*;
+use sealdex_index::format::wire::BATCH_CELLS;
 
-use super::cells::{BATCH_CELLS, CellBatch, CellCipher, TAG_BYTES, Table};
-use super::summary::{LONG_ID_OVERHEAD_BYTES, Metadata};
-use super::{SchemeError, SegmentSource};
+use super::SegmentSource;
+use super::cells::{CellBatch, NONCE_BYTES};
+use super::ciphers::SegmentCiphers;
+use super::random::{Domain, fill_bytes};
+use super::summary::LONG_ID_OVERHEAD_BYTES;
 use crate::envelope::AuthenticationError;
+
+const TERMINATOR: u8 = 1;
+/// The sizes of a text and its nonce add up to a multiple of this.
+const SIZE_STEP: usize = 8;
 
 /// The ordinal and the ID of each document whose ID does not fit its cell, by ascending ordinal.
 pub(super) type LongIds = Vec<(u32, Vec<u8>)>;
 
-fn get_required_cell_bytes(id: &[u8]) -> usize {
-    (id.len() + 1).next_multiple_of(TAG_BYTES) + TAG_BYTES
+fn needs_terminator(id: &[u8]) -> bool {
+    id.last().is_none_or(|&byte| byte <= TERMINATOR)
 }
 
-/// Returns the smallest cell size for which the longer IDs are few and fit `allowance_bytes`, and
+fn get_size_class(id: &[u8]) -> usize {
+    (id.len() + usize::from(needs_terminator(id)) + NONCE_BYTES).div_ceil(SIZE_STEP)
+}
+
+fn get_text_bytes(size_class: usize) -> usize {
+    size_class * SIZE_STEP - NONCE_BYTES
+}
+
+/// Returns the smallest text size for which the longer IDs are few and fit `allowance_bytes`, and
 /// those IDs.
-pub(super) fn choose_cell_size(
+pub(super) fn choose_text_size(
     source: &impl SegmentSource,
     mut allowance_bytes: usize,
 ) -> (usize, LongIds) {
     let list_ids = || (0..source.document_count()).map(|ordinal| (ordinal, source.get_id(ordinal)));
-    let minimum_class = get_required_cell_bytes(&[]) / TAG_BYTES;
+    let minimum_class = get_size_class(&[]);
     // The number of IDs that need each cell size, and their size in the summary.
     let mut classes = vec![(0, 0); minimum_class + 1];
     for (_, id) in list_ids() {
-        let class = get_required_cell_bytes(id) / TAG_BYTES;
+        let class = get_size_class(id);
         classes.resize(classes.len().max(class + 1), (0, 0));
         classes[class].0 += 1;
         classes[class].1 += id.len() + LONG_ID_OVERHEAD_BYTES;
@@ -44,52 +59,50 @@ pub(super) fn choose_cell_size(
         allowance_bytes -= bytes;
         class -= 1;
     }
-    let cell_bytes = class * TAG_BYTES;
-    let long_ids = list_ids().filter(|(_, id)| get_required_cell_bytes(id) > cell_bytes);
-    (cell_bytes, long_ids.map(|(ordinal, id)| (ordinal, id.to_vec())).collect())
+    let long_ids = list_ids().filter(|(_, id)| get_size_class(id) > class);
+    (get_text_bytes(class), long_ids.map(|(ordinal, id)| (ordinal, id.to_vec())).collect())
 }
 
-/// Fills the zeroed `table`. `slots` maps each ordinal to its cell.
+/// Fills `table`. `slots` maps each ordinal to its cell.
 pub(super) fn write_id_table(
-    cipher: &CellCipher,
+    ciphers: &SegmentCiphers,
     source: &impl SegmentSource,
     slots: &[u32],
+    text_bytes: usize,
     table: &mut [u8],
 ) {
-    let cell_bytes = table.len() / slots.len();
+    fill_bytes(&ciphers.randomness, Domain::IdFiller, 0, table);
+    let stride = table.len() / slots.len();
     let mut ordinals = vec![0; slots.len()];
     (0..).zip(slots).for_each(|(ordinal, &slot)| ordinals[slot as usize] = ordinal);
-    let batches = table.par_chunks_mut(BATCH_CELLS * cell_bytes);
+    let batches = table.par_chunks_mut(BATCH_CELLS * stride);
     batches.zip(ordinals.par_chunks(BATCH_CELLS)).with_min_len(16).for_each(|(cells, nonces)| {
-        for (cell, &ordinal) in cells.chunks_exact_mut(cell_bytes).zip(nonces) {
+        for (cell, &ordinal) in cells.chunks_exact_mut(stride).zip(nonces) {
+            cell[..text_bytes].fill(0);
             let id = (ordinal < source.document_count()).then(|| source.get_id(ordinal));
-            if let Some(id) = id.filter(|id| get_required_cell_bytes(id) <= cell_bytes) {
+            if let Some(id) = id.filter(|id| get_text_bytes(get_size_class(id)) <= text_bytes) {
                 cell[..id.len()].copy_from_slice(id);
-                cell[id.len()] = 1;
+                if needs_terminator(id) {
+                    cell[id.len()] = TERMINATOR;
+                }
             }
         }
-        cipher.seal_cells(CellBatch { table: Table::Ids, nonces, cell_bytes, cells });
+        ciphers.id_cell.seal_cells(CellBatch { nonces, text_bytes }, cells);
     });
 }
 
-/// Decrypts `cells`, the cells of `ordinals`, in place, and passes each ID to `on_id`.
-pub(super) fn decrypt_ids(
-    cipher: &CellCipher,
-    metadata: &Metadata,
-    ordinals: &[u32],
-    cells: &mut [u8],
-    on_id: &mut impl FnMut(&[u8]),
-) -> Result<(), SchemeError> {
-    let cell_bytes = metadata.id_cell_bytes;
-    cipher.open_cells(CellBatch { table: Table::Ids, nonces: ordinals, cell_bytes, cells })?;
-    for (cell, ordinal) in cells.chunks_exact(cell_bytes).zip(ordinals) {
-        match cell[..cell_bytes - TAG_BYTES].iter().rposition(|&byte| byte != 0) {
-            Some(length) => on_id(&cell[..length]),
-            None => {
-                let index = metadata.long_ids.binary_search_by_key(ordinal, |entry| entry.0);
-                on_id(&metadata.long_ids[index.map_err(|_| AuthenticationError)?].1);
-            }
-        }
-    }
-    Ok(())
+/// Returns the ID of `ordinal`, given the zero-padded `text` of its cell.
+#[inline]
+pub(super) fn decode_id<'a>(
+    long_ids: &'a LongIds,
+    ordinal: u32,
+    text: &'a [u128],
+) -> Result<&'a [u8], AuthenticationError> {
+    let Some(last_block) = text.iter().rposition(|&block| block != 0) else {
+        let index = long_ids.binary_search_by_key(&ordinal, |entry| entry.0);
+        return Ok(&long_ids[index.map_err(|_| AuthenticationError)?].1);
+    };
+    let last_byte = 16 * last_block + text[last_block].ilog2() as usize / 8;
+    let bytes: &[u8] = bytemuck::cast_slice(text);
+    Ok(&bytes[..last_byte + usize::from(bytes[last_byte] != TERMINATOR)])
 }

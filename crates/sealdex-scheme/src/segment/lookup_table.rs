@@ -4,9 +4,10 @@
 //! whether the document exists nor its slot.
 
 use rayon::prelude::*;
-use sealdex_index::format::wire::take_array;
+use sealdex_index::format::layout::CELL_TAG_BYTES;
+use sealdex_index::format::wire::{BATCH_CELLS, take_array};
 
-use super::cells::{BATCH_CELLS, CellBatch, TAG_BYTES, Table};
+use super::cells::CellBatch;
 use super::ciphers::SegmentCiphers;
 use super::random::{Domain, RandomStream};
 use super::{RecordLocation, SegmentSource};
@@ -15,7 +16,8 @@ use crate::keys::DocumentHash;
 const ENTRIES_PER_CELL: usize = 2;
 /// The hash, the ordinal plus 1 (0 in an empty entry), the record offset and the record length.
 const ENTRY_BYTES: usize = 16 + 4 + 8 + 4;
-pub(super) const LOOKUP_CELL_BYTES: usize = ENTRIES_PER_CELL * ENTRY_BYTES + TAG_BYTES;
+pub(super) const LOOKUP_TEXT_BYTES: usize = ENTRIES_PER_CELL * ENTRY_BYTES;
+pub(super) const LOOKUP_CELL_BYTES: usize = LOOKUP_TEXT_BYTES + CELL_TAG_BYTES;
 /// After this many evictions for one insertion, the table is rebuilt with the next seed.
 const MAX_EVICTIONS: usize = 1000;
 const EMPTY: u32 = u32::MAX;
@@ -90,7 +92,8 @@ impl LookupPlacement {
             let indexes: [u32; BATCH_CELLS] =
                 std::array::from_fn(|index| (batch_index * BATCH_CELLS + index) as u32);
             let nonces = &indexes[..ordinals.len()];
-            ciphers.cell.seal_cells(CellBatch { table: Table::Lookups, nonces, cell_bytes, cells });
+            let batch = CellBatch { nonces, text_bytes: LOOKUP_TEXT_BYTES };
+            ciphers.lookup_cell.seal_cells(batch, cells);
         });
     }
 }

@@ -7,6 +7,8 @@
 mod build;
 mod cells;
 mod ciphers;
+mod column_order;
+mod counts;
 mod id_table;
 mod in_process;
 mod lookup_table;

@@ -14,6 +14,8 @@ pub(super) enum Domain {
     CrossTagFiller,
     LookupEviction,
     ProbeNonce,
+    IdFiller,
+    HeapStripe,
 }
 
 /// Returns the AES input of block `counter` of the stream (`domain`, `stream_index`).
@@ -62,10 +64,10 @@ impl<'a> RandomStream<'a> {
     }
 }
 
-/// Fills `bytes` with pseudorandom data, in parallel.
-pub(super) fn fill_bytes(cipher: &BlockCipher, domain: Domain, bytes: &mut [u8]) {
+/// Fills `bytes` with pseudorandom data, in parallel. Each call needs its own `domain` or `part`.
+pub(super) fn fill_bytes(cipher: &BlockCipher, domain: Domain, part: u8, bytes: &mut [u8]) {
     bytes.par_chunks_mut(1 << 18).enumerate().for_each(|(index, chunk)| {
-        let mut stream = RandomStream::new(cipher, domain, index);
+        let mut stream = RandomStream::new(cipher, domain, index << 8 | usize::from(part));
         for part in chunk.chunks_mut(16 * BATCH_BLOCKS) {
             stream.refill_buffer();
             part.copy_from_slice(&bytemuck::cast_slice(&stream.buffer)[..part.len()]);

@@ -28,10 +28,16 @@ pub(super) fn write_lists(
     let max_lists = layout.dictionary.cells.len() / DICTIONARY_CELL_BYTES;
     let used_bytes = enforce_budget(&mut lists, budget_bytes, max_lists);
     let heap = &mut payload[layout.heap.clone()];
-    assign_offsets(ciphers, &mut lists, heap.len() - used_bytes);
-    fill_bytes(&ciphers.randomness, Domain::HeapFiller, heap);
-    copy_lists(&buffers, &lists, heap);
-    drop(buffers);
+    assign_offsets(ciphers, &mut lists, buffers.len(), heap.len() - used_bytes);
+    let (mut remaining_lists, mut start) = (lists.as_slice(), 0);
+    for (stripe, buffers) in (0..).zip(buffers) {
+        let list_count = remaining_lists.partition_point(|list| list.stripe == stripe);
+        let lists = remaining_lists.split_off(..list_count).expect("the count is in range");
+        let end = remaining_lists.first().map_or(heap.len(), |list| list.sort_key as usize);
+        fill_bytes(&ciphers.randomness, Domain::HeapFiller, stripe, &mut heap[start..end]);
+        copy_lists(&buffers, lists, heap);
+        start = end;
+    }
 
     let generate = |start: usize, entries: &mut [u128]| {
         for (entry, list) in entries.iter_mut().zip(&lists[start..]) {
@@ -61,10 +67,19 @@ fn enforce_budget(lists: &mut Vec<EncodedList>, budget_bytes: usize, max_lists: 
 
 /// Shuffles the lists and spreads `free_bytes` between them at random, so that the offsets that
 /// searches reveal say nothing about a keyword's rank or about the used size of the heap.
-fn assign_offsets(ciphers: &SegmentCiphers, lists: &mut [EncodedList], free_bytes: usize) {
+fn assign_offsets(
+    ciphers: &SegmentCiphers,
+    lists: &mut [EncodedList],
+    stripe_count: usize,
+    free_bytes: usize,
+) {
+    let stripe_keys = (1 << 32) / stripe_count;
     lists.par_chunks_mut(TASK_LISTS).enumerate().for_each(|(task, lists)| {
         let mut random = RandomStream::new(&ciphers.randomness, Domain::HeapOrder, task);
-        lists.iter_mut().for_each(|list| list.sort_key = random.generate_below(1 << 32) as u32);
+        for list in lists {
+            let first_key = usize::from(list.stripe) * stripe_keys;
+            list.sort_key = (first_key + random.generate_below(stripe_keys)) as u32;
+        }
     });
     lists.par_sort_unstable_by_key(|list| list.sort_key);
     let mut preceding_bytes = 0;

@@ -1,14 +1,17 @@
 //! The plaintext index from which the encrypted regions are generated.
 
 use rayon::prelude::*;
+use sealdex_index::format::blocks::prefetch_value;
 
 use super::SegmentSource;
 use super::partition::{Rows, split_slice};
 use super::vocabulary::rank_keywords;
 use crate::keys::Keys;
 use crate::segment::ciphers::{Keyword, SegmentCiphers};
-use crate::segment::pair_rule::PairRule;
 use crate::segment::random::{Domain, RandomStream};
+
+/// The number of documents that are prefetched ahead of the one being read.
+const PREFETCH_DISTANCE: usize = 8;
 
 pub(super) struct InvertedIndex {
     /// The digest of each rank.
@@ -33,9 +36,24 @@ impl InvertedIndex {
         self.postings.values.len()
     }
 
-    /// Returns the number of pair lists of the s-term `rank`. Their x-terms are the lowest ranks.
-    pub fn count_pair_lists(&self, rank: usize, rule: PairRule) -> usize {
-        self.counts[..rank].partition_point(|&x_count| rule.has_list(self.counts[rank], x_count))
+    /// Calls `visit(x_rank, position)` for each position of the list `rank`, ascending, and for each
+    /// keyword of its document with a rank below `x_term_count`.
+    #[inline]
+    pub fn visit_pairs(&self, rank: usize, x_term_count: usize, mut visit: impl FnMut(usize, u32)) {
+        let Self { postings, documents, counts, .. } = self;
+        // Prefetching runs on into the next list, which is read next.
+        let ordinals = &postings.values[postings.offsets[rank] as usize..];
+        for position in 0..counts[rank] as usize {
+            if let Some(&ordinal) = ordinals.get(position + 2 * PREFETCH_DISTANCE) {
+                prefetch_value(&documents.offsets[ordinal as usize]);
+                let row = documents.get_row(ordinals[position + PREFETCH_DISTANCE] as usize);
+                row.iter().step_by(16).take(3).for_each(prefetch_value);
+            }
+            let x_ranks = documents.get_row(ordinals[position] as usize).iter();
+            for &x_rank in x_ranks.take_while(|&&x_rank| (x_rank as usize) < x_term_count) {
+                visit(x_rank as usize, position as u32);
+            }
+        }
     }
 }
 

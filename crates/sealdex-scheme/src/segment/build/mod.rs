@@ -4,22 +4,26 @@ mod hash_table;
 mod heap;
 mod inverted_index;
 mod lists;
+mod matrix;
 mod partition;
 mod threshold;
 mod vocabulary;
 
 use rayon::prelude::*;
-use sealdex_index::format::bits::count_bits;
+use sealdex_index::format::bits::{count_bits, get_packed_length};
 use sealdex_index::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES, insert_checksums};
-use sealdex_index::format::layout::{CROSS_TAG_CELL_BYTES, Header, Layout};
+use sealdex_index::format::layout::{CELL_TAG_BYTES, CROSS_TAG_CELL_BYTES, Header, Layout};
+use sealdex_index::format::list::get_header_length;
 
 use self::hash_table::{TableEntries, write_hash_table};
 use self::inverted_index::InvertedIndex;
 use self::partition::Rows;
+use self::threshold::Estimates;
 use super::ciphers::{Keyword, SegmentCiphers};
+use super::counts::KeywordCounts;
 use super::lookup_table::{LOOKUP_CELL_BYTES, LookupPlacement, count_lookup_cells};
 use super::random::{Domain, generate_slots};
-use super::summary::{Metadata, encrypt_summary, get_long_id_allowance};
+use super::summary::{Summary, get_count_allowance, get_long_id_allowance};
 use super::{FENCE_INTERVAL, RecordLocation, id_table};
 use crate::keys::{DocumentHash, Keys};
 
@@ -27,11 +31,6 @@ use crate::keys::{DocumentHash, Keys};
 pub const MAX_DOCUMENT_COUNT: u32 = 1 << 23;
 /// The most keyword-document pairs in a segment.
 pub const MAX_PAIR_COUNT: usize = 1 << 28;
-
-/// Bounds the size of a posting.
-const MAX_POSTING_BYTES: usize = 3;
-/// The heap space of a pair in the worst case, where each posting has a list header of its own.
-const MIN_HEAP_BYTES_PER_PAIR: usize = 8 + MAX_POSTING_BYTES;
 
 /// The documents of a segment, addressed by ordinal.
 pub trait SegmentSource: Sync {
@@ -51,13 +50,13 @@ pub trait SegmentSource: Sync {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BuildOptions {
     /// The budget for pair lists, in bytes for each keyword-document pair. 0 disables them. Values
-    /// above 8 enlarge the file. `journal/pair-list-budget.md` has the trade-off.
+    /// above 9 enlarge the file. `journal/pair-list-budget.md` has the trade-off.
     pub pair_list_bytes_per_pair: u8,
 }
 
 impl Default for BuildOptions {
     fn default() -> Self {
-        Self { pair_list_bytes_per_pair: 14 }
+        Self { pair_list_bytes_per_pair: 17 }
     }
 }
 
@@ -86,33 +85,40 @@ pub fn build_segment(
     let pair_count = pad_count(index.count_pairs() as u32, 256);
     let slot_bits = count_bits(slot_count);
     let budget = usize::from(options.pair_list_bytes_per_pair);
-    let heap_bytes_per_pair = MIN_HEAP_BYTES_PER_PAIR.max(MAX_POSTING_BYTES + budget);
-    let heap_bytes = (pair_count as usize * heap_bytes_per_pair).min(u32::MAX as usize);
+    let heap_bytes = count_heap_bytes(pair_count as usize, slot_bits, budget);
     let posting_bytes = lists::count_posting_list_bytes(&index, slot_bits);
     let pair_list_bytes = (pair_count as usize * budget).min(heap_bytes - posting_bytes);
-    let pair_rule = threshold::choose_pair_rule(&index, pair_list_bytes);
 
-    let (id_cell_bytes, long_ids) =
-        id_table::choose_cell_size(source, get_long_id_allowance(pair_count));
+    let (id_text_bytes, long_ids) =
+        id_table::choose_text_size(source, get_long_id_allowance(pair_count));
+    let count_allowance = get_count_allowance(pair_count, &long_ids);
+    let counts =
+        KeywordCounts::new(&index.keywords, &index.counts, document_count, count_allowance);
+    let estimates = Estimates::new(&index, &counts);
+    let pair_rule = threshold::choose_pair_rule(&index, &estimates, pair_list_bytes);
+    let lists = lists::encode_lists(ciphers, &index, slot_bits, &estimates, &pair_rule);
+    let InvertedIndex { keywords, postings, documents, .. } = index;
+    drop((documents, estimates));
+
     let fence_ordinals = (0..document_count).step_by(FENCE_INTERVAL as usize);
-    let metadata = Metadata {
+    let summary = Summary {
         document_count,
         slot_count,
         pair_count,
-        id_cell_bytes,
+        id_text_bytes,
         lookup_seed: placement.seed,
         pair_rule,
         fences: fence_ordinals.map(|ordinal| (source.get_hash(ordinal).0 >> 64) as u64).collect(),
         long_ids,
+        counts,
     };
-    let keywords = index.keywords.iter().copied().zip(index.counts.iter().copied());
-    let summary = encrypt_summary(keys, &segment_id, &metadata, keywords);
+    let summary = summary.encrypt(keys, &segment_id);
     let header = Header {
         segment_id,
         slot_count,
         pair_count,
         heap_bytes: heap_bytes as u32,
-        id_cell_bytes: id_cell_bytes as u32,
+        id_cell_bytes: (id_text_bytes + CELL_TAG_BYTES) as u32,
         lookup_cell_count,
         lookup_cell_bytes: LOOKUP_CELL_BYTES as u32,
         summary_bytes: summary.len() as u32,
@@ -124,13 +130,10 @@ pub fn build_segment(
     let mut file = vec![0; layout.get_file_length()];
     file[..layout.summary.start].copy_from_slice(&header.encode());
     file[layout.summary.clone()].copy_from_slice(&summary);
-    let lists = lists::encode_lists(ciphers, &index, slot_bits, pair_rule);
-    let InvertedIndex { keywords, postings, documents, .. } = index;
-    drop(documents);
     heap::write_lists(ciphers, lists, posting_bytes + pair_list_bytes, &layout, &mut file);
     write_cross_tags(ciphers, &keywords, postings, &layout, &mut file);
     let slots = generate_slots(&ciphers.randomness, slot_count);
-    id_table::write_id_table(&ciphers.cell, source, &slots, &mut file[layout.ids.range]);
+    id_table::write_id_table(ciphers, source, &slots, id_text_bytes, &mut file[layout.ids.range]);
     placement.write_table(ciphers, source, &mut file[layout.lookups.range]);
     convert_to_blocks(&mut file);
     file
@@ -139,6 +142,14 @@ pub fn build_segment(
 /// Rounds `count` up to one of 16 values in each power of two, and to a multiple of `min_step`.
 fn pad_count(count: u32, min_step: u32) -> u32 {
     count.max(1).next_multiple_of((count.next_power_of_two() / 32).max(min_step))
+}
+
+/// Returns the size of a heap for the postings and `budget` more bytes a pair. It also holds the
+/// worst case, where each posting has a list header of its own.
+fn count_heap_bytes(pair_count: usize, posting_bits: u32, budget: usize) -> usize {
+    let worst_case = pair_count * (get_header_length(1) + get_packed_length(1, posting_bits));
+    let budgeted = get_packed_length(pair_count, posting_bits) + pair_count * budget;
+    budgeted.max(worst_case).min(u32::MAX as usize)
 }
 
 fn write_cross_tags(

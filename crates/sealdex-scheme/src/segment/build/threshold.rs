@@ -3,14 +3,39 @@
 //! Keywords are correlated, so counts alone do not give the size of the lists. Instead each sampled
 //! posting is charged for its share of its keyword's pair lists.
 
+use rayon::prelude::*;
 use sealdex_index::format::list::get_header_length;
 use sealdex_index::format::positions::{LONG_LIST_LENGTH, is_bitmap_preferred};
 
 use super::inverted_index::InvertedIndex;
-use crate::segment::pair_rule::{PairRule, compute_score};
+use super::matrix::count_matrix_bytes;
+use crate::segment::counts::{Estimate, KeywordCounts, get_min_x_count};
+use crate::segment::pair_rule::{MATRIX_COUNT_LIMIT, PairRule, compute_score};
 
 const MAX_SAMPLES: usize = 8192;
-const SEARCH_STEPS: usize = 9;
+const SEARCH_STEPS: usize = 10;
+
+/// What a reader will estimate for each rank.
+pub(super) struct Estimates {
+    pub by_rank: Vec<Estimate>,
+    x_term_count: usize,
+}
+
+impl Estimates {
+    pub fn new(index: &InvertedIndex, counts: &KeywordCounts) -> Self {
+        let keywords = index.keywords.par_iter().with_min_len(1 << 16);
+        let by_rank = keywords.map(|&keyword| counts.estimate_count(keyword)).collect();
+        Self { by_rank, x_term_count: counts.count_x_terms() }
+    }
+
+    /// Returns the number of pair lists of the s-term `rank` that need a dictionary entry. Their
+    /// x-terms are the lowest ranks.
+    pub fn count_pair_lists(&self, rank: usize, rule: &PairRule) -> usize {
+        let s_term = self.by_rank[rank];
+        let x_terms = &self.by_rank[..if rule.has_matrix(s_term) { 0 } else { self.x_term_count }];
+        x_terms.partition_point(|&x_term| rule.has_list(s_term, x_term))
+    }
+}
 
 /// The encoded size of the pair lists of one x-term, which is linear in their dimensions.
 #[derive(Clone, Copy, Default)]
@@ -21,14 +46,26 @@ struct XTermCost {
     cumulative_bits_per_posting: f32,
 }
 
-/// Returns the widest rule whose pair lists are expected to fit `budget_bytes`.
-pub(super) fn choose_pair_rule(index: &InvertedIndex, budget_bytes: usize) -> PairRule {
+/// Returns the widest rule whose pair lists are expected to fit `budget_bytes`. Its pair matrices
+/// alone are certain to fit.
+pub(super) fn choose_pair_rule(
+    index: &InvertedIndex,
+    estimates: &Estimates,
+    budget_bytes: usize,
+) -> PairRule {
     let pair_count = index.count_pairs();
     if budget_bytes == 0 || pair_count == 0 {
-        return PairRule { min_score: f32::INFINITY };
+        return PairRule::NO_PAIRS;
     }
     let document_count = index.documents.offsets.len() as u32 - 1;
-    let costs = [0, LONG_LIST_LENGTH].map(|length| compute_costs(index, document_count, length));
+    let mut matrix_bytes_by_estimate = [0; MATRIX_COUNT_LIMIT as usize];
+    for (estimate, &count) in estimates.by_rank.iter().zip(&index.counts) {
+        if let Some(bytes) = matrix_bytes_by_estimate.get_mut(estimate.count as usize) {
+            *bytes += count_matrix_bytes(count);
+        }
+    }
+    let x_counts = &index.counts[..estimates.x_term_count];
+    let costs = [0, LONG_LIST_LENGTH].map(|length| compute_costs(x_counts, document_count, length));
     // A golden-ratio sequence is even, and cannot align with a fixed document length.
     let samples: Vec<_> = (1..=MAX_SAMPLES.min(256 + pair_count / 256) as u64)
         .map(|sample| {
@@ -38,35 +75,31 @@ pub(super) fn choose_pair_rule(index: &InvertedIndex, budget_bytes: usize) -> Pa
             (index.postings.find_row(pair), document)
         })
         .collect();
-    let fits_budget = |min_score: f64| {
+    let create_rule = |min_score: f64| PairRule::new(min_score as f32, x_counts, document_count);
+    let fits_budget = |rule: PairRule| {
         let bits = samples.iter().map(|&(rank, document)| {
             let costs = &costs[usize::from(index.counts[rank] >= LONG_LIST_LENGTH)];
-            let list_count = index.count_pair_lists(rank, PairRule { min_score: min_score as f32 });
+            let list_count = estimates.count_pair_lists(rank, &rule);
             f64::from(estimate_posting_bits(&costs[..list_count], index.counts[rank], document))
         });
-        bits.sum::<f64>() / 8.0 / samples.len() as f64 * pair_count as f64 <= budget_bytes as f64
+        let list_bytes = bits.sum::<f64>() / 8.0 / samples.len() as f64 * pair_count as f64;
+        let matrix_bytes = rule.matrix_counts.map(|count| matrix_bytes_by_estimate[count as usize]);
+        list_bytes as usize + matrix_bytes.sum::<usize>() <= budget_bytes
     };
 
     let [mut low, mut high] = [get_min_x_count(document_count), document_count + 1]
         .map(|count| f64::from(compute_score(count, count)));
     for _ in 0..SEARCH_STEPS {
         let middle = (low * high).sqrt();
-        *(if fits_budget(middle) { &mut high } else { &mut low }) = middle;
+        *(if fits_budget(create_rule(middle)) { &mut high } else { &mut low }) = middle;
     }
-    PairRule { min_score: high as f32 }
-}
-
-/// Two rarer keywords share less than one document on average, so their list is mostly header.
-fn get_min_x_count(document_count: u32) -> u32 {
-    document_count.isqrt()
+    create_rule(high)
 }
 
 /// Returns the cost of each possible x-term for an s-term of about `list_length` postings.
-fn compute_costs(index: &InvertedIndex, document_count: u32, list_length: u32) -> Vec<XTermCost> {
-    let min_count = get_min_x_count(document_count);
-    let counts = index.counts.iter().take_while(|&&count| count >= min_count);
+fn compute_costs(x_counts: &[u32], document_count: u32, list_length: u32) -> Vec<XTermCost> {
     let mut cost = XTermCost::default();
-    let costs = counts.map(|&count| {
+    let costs = x_counts.iter().map(|&count| {
         let low_bits = (document_count / count).ilog2();
         let (bits_per_match, bits_per_posting) = match is_bitmap_preferred(low_bits, list_length) {
             true => (0.0, 1.0),

@@ -53,9 +53,9 @@ impl SegmentReader {
         let summary = Summary::decrypt(keys, &segment_id, take_bytes(&mut summary_reply, length)?)?;
         let ciphers = SegmentCiphers::new(keys, &segment_id);
         Ok(Self {
-            slots: generate_slots(&ciphers.randomness, summary.metadata.slot_count),
-            slot_bits: count_bits(summary.metadata.slot_count),
-            bucket_count: count_buckets(summary.metadata.pair_count),
+            slots: generate_slots(&ciphers.randomness, summary.slot_count),
+            slot_bits: count_bits(summary.slot_count),
+            bucket_count: count_buckets(summary.pair_count),
             ciphers,
             summary,
         })
@@ -63,13 +63,13 @@ impl SegmentReader {
 
     /// Returns the number of documents, which is one more than the highest ordinal.
     pub fn document_count(&self) -> u32 {
-        self.summary.metadata.document_count
+        self.summary.document_count
     }
 
     /// Returns the highest 64 bits of the hash of every [`FENCE_INTERVAL`](super::FENCE_INTERVAL)th
     /// ordinal, starting with ordinal 0.
     pub fn fences(&self) -> &[u64] {
-        &self.summary.metadata.fences
+        &self.summary.fences
     }
 }
 
@@ -78,7 +78,7 @@ impl std::fmt::Debug for SegmentReader {
         formatter
             .debug_struct("SegmentReader")
             .field("document_count", &self.document_count())
-            .field("max_probed_candidates", &self.summary.metadata.pair_rule.get_min_x_count())
+            .field("max_probed_candidates", &self.summary.pair_rule.get_max_probed_candidates())
             .finish_non_exhaustive()
     }
 }

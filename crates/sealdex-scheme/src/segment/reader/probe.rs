@@ -2,13 +2,18 @@
 
 use std::ops::Range;
 
-use sealdex_index::format::wire::{MalformedMessage, opcode, take_bytes, write_cell_request};
+use sealdex_index::format::bits::read_word;
+use sealdex_index::format::blocks::prefetch_value;
+use sealdex_index::format::wire::{BATCH_CELLS, MalformedMessage, opcode, write_cell_request};
 use smallvec::SmallVec;
 
 use super::{Candidates, SegmentReader};
 use crate::segment::SchemeError;
-use crate::segment::cells::BATCH_CELLS;
-use crate::segment::id_table::decrypt_ids;
+use crate::segment::cells::CellBatch;
+use crate::segment::id_table::decode_id;
+
+/// The processor overlaps the loads of further slots by itself.
+const MAX_PREFETCHED_SLOTS: usize = 32;
 
 /// A probe request that awaits its reply.
 pub struct Probe(ProbeState);
@@ -26,10 +31,15 @@ enum ProbeState {
     },
 }
 
-/// Holds a batch of cells of typical IDs without a heap allocation.
-type CellBuffer = SmallVec<[u8; 64 * BATCH_CELLS]>;
-
 impl SegmentReader {
+    /// Starts loading what [`Self::begin_probe`] reads for `candidates` into the CPU cache.
+    #[inline]
+    pub fn prefetch_slots(&self, candidates: &Candidates) {
+        for &ordinal in candidates.ordinals.iter().take(MAX_PREFETCHED_SLOTS) {
+            prefetch_value(&self.slots[ordinal as usize]);
+        }
+    }
+
     /// Appends the request that counts the matches among `candidates` and fetches the IDs of those
     /// whose ordinal is in `id_window`. It appends nothing if no reply is needed.
     ///
@@ -67,17 +77,15 @@ impl SegmentReader {
         reply: &mut &[u8],
         mut on_id: impl FnMut(&[u8]),
     ) -> Result<u64, SchemeError> {
-        let (cipher, metadata) = (&self.ciphers.cell, &self.summary.metadata);
-        let mut cells = CellBuffer::new();
+        let (cipher, text_bytes) = (&self.ciphers.id_cell, self.summary.id_text_bytes);
+        let mut on_text = |ordinal, text: &[u128]| {
+            on_id(decode_id(&self.summary.long_ids, ordinal, text)?);
+            Ok(())
+        };
         let (ordinals, confirmations, id_window) = match probe.0 {
             ProbeState::Exact { match_count, ordinals } => {
-                for batch in ordinals.chunks(BATCH_CELLS) {
-                    cells.clear();
-                    cells.extend_from_slice(take_bytes(
-                        reply,
-                        batch.len() * metadata.id_cell_bytes,
-                    )?);
-                    decrypt_ids(cipher, metadata, batch, &mut cells, &mut on_id)?;
+                for nonces in ordinals.chunks(BATCH_CELLS) {
+                    cipher.read_cells(CellBatch { nonces, text_bytes }, reply, &mut on_text)?;
                 }
                 return Ok(match_count);
             }
@@ -85,23 +93,29 @@ impl SegmentReader {
                 (ordinals, confirmations, id_window)
             }
         };
+        let mut open_cells = |nonces: &[u32], cells: &[&[u8]]| {
+            let tag_sum = cells.iter().map(|cell| u128::from(read_word(cell, text_bytes))).sum();
+            let batch = CellBatch { nonces, text_bytes };
+            cipher.open_cells(batch, |index| cells[index], tag_sum, &mut on_text)
+        };
         let mut match_count = 0;
-        let mut batch = SmallVec::<[u32; BATCH_CELLS]>::new();
+        let mut nonces = SmallVec::<[u32; BATCH_CELLS]>::new();
+        let mut cells = SmallVec::<[&[u8]; BATCH_CELLS]>::new();
         self.read_hits(&confirmations, reply, |index, cell| {
             match_count += 1;
             if id_window.contains(&ordinals[index]) {
-                cells.extend_from_slice(cell.ok_or(MalformedMessage("a match lacks its ID"))?);
-                batch.push(ordinals[index]);
+                cells.push(cell.ok_or(MalformedMessage("a match lacks its ID"))?);
+                nonces.push(ordinals[index]);
             }
-            if batch.len() == BATCH_CELLS {
-                decrypt_ids(cipher, metadata, &batch, &mut cells, &mut on_id)?;
-                batch.clear();
+            if nonces.len() == BATCH_CELLS {
+                open_cells(&nonces, &cells)?;
+                nonces.clear();
                 cells.clear();
             }
             Ok(())
         })?;
-        if !batch.is_empty() {
-            decrypt_ids(cipher, metadata, &batch, &mut cells, &mut on_id)?;
+        if !nonces.is_empty() {
+            open_cells(&nonces, &cells)?;
         }
         Ok(match_count)
     }

@@ -1,10 +1,12 @@
 //! Queries, and the choice of the s-terms for a segment.
 
+use sealdex_index::format::wire::MAX_SCAN_CLAUSES;
 use smallvec::SmallVec;
 
-use super::SegmentReader;
+use super::{Scan, SegmentReader};
 use crate::keys::KeywordDigest;
 use crate::segment::ciphers::Keyword;
+use crate::segment::counts::Estimate;
 
 /// Rough costs in nanoseconds, client and server together (`journal/search-kernels.md`).
 const SCAN_NANOSECONDS: f64 = 2000.0;
@@ -35,7 +37,8 @@ impl Query {
 #[derive(Clone, Copy)]
 pub(super) struct Term {
     pub keyword: Keyword,
-    pub clause: usize,
+    pub estimate: Estimate,
+    pub clause: u32,
     pub is_excluded: bool,
     /// Whether the preceding term is in the same clause.
     pub is_alternative: bool,
@@ -45,23 +48,27 @@ pub(super) struct Term {
 /// which x-term is the more frequent outside the s-term's documents.
 pub(super) type Terms = SmallVec<[Term; 3]>;
 
+/// The keywords of the scanned group.
+pub(super) type ScannedTerms = SmallVec<[ScannedTerm; 1]>;
+
+/// An s-term.
+#[derive(Clone, Copy)]
+pub(super) struct ScannedTerm {
+    pub keyword: Keyword,
+    pub estimate: Estimate,
+}
+
 impl SegmentReader {
     /// Estimates the CPU time of `query` in nanoseconds, client and server together.
     pub fn estimate_cost(&self, query: &Query) -> u64 {
-        let metadata = &self.summary.metadata;
-        let (s_terms, _, x_terms) = self.plan_query(query);
-        let estimate_scan = |&s_term: &KeywordDigest| {
-            let list_length = self.summary.estimate_count(s_term.into());
+        let Scan { s_terms, x_terms } = self.plan_query(query);
+        let estimate_scan = |s_term: &ScannedTerm| {
+            let list_length = s_term.estimate.count;
             let mut candidate_count = f64::from(list_length);
-            for clause in x_terms.chunk_by(|_, next| next.is_alternative) {
-                let counts = clause.iter().map(|term| self.summary.estimate_count(term.keyword));
-                let has_list =
-                    |count| count >= list_length && metadata.pair_rule.has_list(list_length, count);
-                if !clause[0].is_excluded && counts.clone().all(has_list) {
-                    let selectivity =
-                        counts.map(f64::from).sum::<f64>() / f64::from(metadata.document_count);
-                    candidate_count *= selectivity.min(1.0);
-                }
+            let clauses = self.list_paired_clauses(s_term.estimate, &x_terms);
+            for clause in clauses.filter(|clause| !clause[0].is_excluded) {
+                let count: f64 = clause.iter().map(|term| f64::from(term.estimate.count)).sum();
+                candidate_count *= (count / f64::from(self.document_count())).min(1.0);
             }
             SCAN_NANOSECONDS
                 + POSTING_NANOSECONDS * f64::from(list_length)
@@ -74,37 +81,72 @@ impl SegmentReader {
     #[inline]
     pub fn prefetch_counts(&self, query: &Query) {
         for &digest in query.groups.iter().flatten() {
-            self.summary.prefetch_count(digest.into());
+            self.summary.counts.prefetch_count(digest.into());
         }
     }
 
-    /// Returns the group with the fewest postings, their estimated number, and all other terms.
+    /// Returns the clauses of `x_terms` that a scan of `s_term` can apply through pair lists.
     #[inline]
-    pub(super) fn plan_query<'a>(&self, query: &'a Query) -> (&'a [KeywordDigest], u64, Terms) {
+    pub(super) fn list_paired_clauses<'a>(
+        &self,
+        s_term: Estimate,
+        x_terms: &'a [Term],
+    ) -> impl Iterator<Item = &'a [Term]> {
+        let has_list = move |term: &Term| self.summary.pair_rule.has_list(s_term, term.estimate);
+        let clauses = x_terms.chunk_by(|_, next| next.is_alternative).take(MAX_SCAN_CLAUSES);
+        clauses.filter(move |clause| clause.iter().all(has_list))
+    }
+
+    /// Divides `query` into the group with the fewest postings, and all other terms.
+    #[inline]
+    pub(super) fn plan_query(&self, query: &Query) -> Scan {
         self.prefetch_counts(query);
-        let mut x_terms = Terms::new();
-        // The digest breaks ties as it does in the builder's ranking.
-        let costs = query.groups.iter().map(|group| {
-            let counts = group.iter().map(|&digest| self.summary.estimate_count(digest.into()));
-            (counts.map(u64::from).sum::<u64>(), group.first().copied().map(Keyword::from), group)
-        });
-        let Some((count, _, s_terms)) = costs.min_by_key(|&(count, keyword, _)| (count, keyword))
-        else {
-            return (&[], 0, x_terms);
-        };
-        // A repeated cross-tag would multiply the ambiguous prefixes that the server must try.
-        let is_new = |&(index, group): &(usize, _)| {
-            group != s_terms && !query.groups[..index].contains(group)
-        };
-        let groups = query.groups.iter().enumerate().filter(is_new);
-        let groups = groups.map(|(_, group)| (group.as_slice(), false));
-        let exclusions = query.excluded.chunks(1).map(|keyword| (keyword, true));
-        for (clause, (digests, is_excluded)) in groups.chain(exclusions).enumerate() {
-            for (index, &digest) in digests.iter().enumerate() {
-                let is_alternative = index > 0;
-                x_terms.push(Term { keyword: digest.into(), clause, is_excluded, is_alternative });
+        let estimate_count =
+            |digest: KeywordDigest| self.summary.counts.estimate_count(digest.into());
+        let mut estimates = SmallVec::<[Estimate; 8]>::new();
+        let (mut min_cost, mut scanned_index) = ((u64::MAX, None), 0);
+        for (index, group) in query.groups.iter().enumerate() {
+            let mut posting_count = 0;
+            for estimate in group.iter().copied().map(estimate_count) {
+                posting_count += u64::from(estimate.count);
+                estimates.push(estimate);
+            }
+            // The digest breaks ties as it does in the builder's ranking.
+            let cost = (posting_count, group.first().copied().map(Keyword::from));
+            if cost < min_cost {
+                (min_cost, scanned_index) = (cost, index);
             }
         }
-        (s_terms, count, x_terms)
+
+        let mut scan = Scan { s_terms: ScannedTerms::new(), x_terms: Terms::new() };
+        let (mut estimates, mut clause) = (estimates.as_slice(), 0);
+        for (index, group) in query.groups.iter().enumerate() {
+            let estimates = estimates.split_off(..group.len()).expect("each keyword has one");
+            let terms = group.iter().copied().map(Keyword::from).zip(estimates.iter().copied());
+            if index == scanned_index {
+                terms.for_each(|(keyword, estimate)| {
+                    scan.s_terms.push(ScannedTerm { keyword, estimate })
+                });
+            } else if !query.groups[..index].contains(group) {
+                // A repeated cross-tag would multiply the ambiguous prefixes that a server must try.
+                for (index, (keyword, estimate)) in terms.enumerate() {
+                    let (is_excluded, is_alternative) = (false, index > 0);
+                    scan.x_terms.push(Term {
+                        keyword,
+                        estimate,
+                        clause,
+                        is_excluded,
+                        is_alternative,
+                    });
+                }
+                clause += 1;
+            }
+        }
+        for (clause, &digest) in (clause..).zip(&query.excluded) {
+            let (keyword, estimate) = (digest.into(), estimate_count(digest));
+            let (is_excluded, is_alternative) = (true, false);
+            scan.x_terms.push(Term { keyword, estimate, clause, is_excluded, is_alternative });
+        }
+        scan
     }
 }

@@ -5,22 +5,22 @@ use sealdex_index::format::bits::{get_packed_length, read_bits};
 use sealdex_index::format::cipher::BATCH_BLOCKS;
 use sealdex_index::format::positions::PositionCodec;
 use sealdex_index::format::wire::{
-    MAX_SCAN_CLAUSES, MalformedMessage, opcode, role, take_bytes, take_varint, write_varint,
+    MalformedMessage, PairTerm, opcode, take_bytes, take_varint, write_varint,
 };
 use smallvec::SmallVec;
 
 use super::SegmentReader;
-use super::query::{Query, Terms};
+use super::query::{Query, ScannedTerm, ScannedTerms, Term, Terms};
 use crate::segment::SchemeError;
 use crate::segment::ciphers::{Keyword, PADS_PER_BLOCK, select_pad};
-use crate::segment::pair_rule::MIN_PAIRED_LIST_LENGTH;
+use crate::segment::column_order::ColumnOrder;
 
 const INVALID_POSTINGS: MalformedMessage = MalformedMessage("a scan returned invalid postings");
 
 /// A scan request that awaits its reply.
 pub struct Scan {
-    s_terms: SmallVec<[Keyword; 1]>,
-    x_terms: Terms,
+    pub(super) s_terms: ScannedTerms,
+    pub(super) x_terms: Terms,
 }
 
 /// The documents that may match a query, and the x-terms that are still to be tested.
@@ -58,30 +58,37 @@ impl Candidates {
 impl SegmentReader {
     /// Appends the first request of a search for `query`.
     pub fn begin_scan(&self, query: &Query, request: &mut Vec<u8>) -> Scan {
-        let (s_terms, posting_count, x_terms) = self.plan_query(query);
-        let s_terms: SmallVec<_> = s_terms.iter().copied().map(Keyword::from).collect();
-        let paired_terms = match posting_count >= MIN_PAIRED_LIST_LENGTH.into() {
-            true => &x_terms[..x_terms.partition_point(|term| term.clause < MAX_SCAN_CLAUSES)],
-            false => &[],
-        };
-        for &s_term in &s_terms {
-            let mut tokens = SmallVec::<[u128; 8]>::new();
-            tokens.push(Keyword::get_list_input(s_term));
-            tokens.extend(paired_terms.iter().map(|term| s_term.get_pair_input(term.keyword)));
-            self.ciphers.token.encrypt_blocks(&mut tokens);
-            request.push(opcode::SCAN);
-            request.extend_from_slice(&tokens[0].to_le_bytes());
-            write_varint(paired_terms.len() as u32, request);
-            for (term, token) in paired_terms.iter().zip(&tokens[1..]) {
-                request.push(match (term.is_alternative, term.is_excluded) {
-                    (true, _) => role::ALTERNATIVE,
-                    (false, true) => role::EXCLUDED,
-                    (false, false) => role::REQUIRED,
-                });
-                request.extend_from_slice(&token.to_le_bytes());
-            }
+        let scan = self.plan_query(query);
+        for &s_term in &scan.s_terms {
+            self.write_scan(s_term, &scan.x_terms, request);
         }
-        Scan { s_terms, x_terms }
+        scan
+    }
+
+    #[inline]
+    fn write_scan(&self, s_term: ScannedTerm, x_terms: &[Term], request: &mut Vec<u8>) {
+        let mut paired_terms = SmallVec::<[&Term; 8]>::new();
+        let mut tokens = SmallVec::<[u128; 8]>::new();
+        tokens.push(s_term.keyword.get_list_input());
+        self.list_paired_clauses(s_term.estimate, x_terms).flatten().for_each(|term| {
+            paired_terms.push(term);
+            tokens.push(s_term.keyword.get_pair_input(term.keyword));
+        });
+        self.ciphers.token.encrypt_blocks(&mut tokens);
+        request.push(opcode::SCAN);
+        request.extend_from_slice(&tokens[0].to_le_bytes());
+        write_varint(paired_terms.len() as u32, request);
+        let has_columns =
+            !paired_terms.is_empty() && self.summary.pair_rule.has_matrix(s_term.estimate);
+        let order = match has_columns {
+            true => Some(&ColumnOrder::new(&self.ciphers.column_order, s_term.keyword)),
+            false => None,
+        };
+        for (term, &token) in paired_terms.iter().zip(&tokens[1..]) {
+            let (clause, is_excluded) = (term.clause as u8, term.is_excluded);
+            let column = order.map(|order| order.find_column(term.estimate.rank));
+            request.extend_from_slice(&PairTerm { token, clause, is_excluded, column }.encode());
+        }
     }
 
     /// Consumes the reply to `scan` from `reply`, and drops the ordinals that are set in `hidden`,
@@ -97,15 +104,13 @@ impl SegmentReader {
         let (mut applied_clauses, mut contributing_lists) = (u32::MAX, 0);
         for &s_term in &s_terms {
             let previous_count = ordinals.len();
-            let applied = self.read_postings(s_term, reply, &mut ordinals)?;
+            let applied = self.read_postings(s_term.keyword, reply, &mut ordinals)?;
             if ordinals.len() > previous_count {
                 applied_clauses &= applied;
                 contributing_lists += 1;
             }
         }
-        x_terms.retain(|term| {
-            term.clause >= MAX_SCAN_CLAUSES || applied_clauses >> term.clause & 1 == 0
-        });
+        x_terms.retain(|term| applied_clauses.unbounded_shr(term.clause) & 1 == 0);
         if !hidden.is_empty() {
             ordinals.retain(|&ordinal| !hidden.contains(ordinal as usize));
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use sealdex_index::format::bits::{BitWriter, count_bits, truncate_bits};
 use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::cipher::BATCH_BLOCKS;
+use sealdex_index::format::layout::CELL_TAG_BYTES;
 use sealdex_index::format::table::select_bucket;
 use sealdex_index::format::wire::{
     MalformedMessage, add_cross_tag, count_prefix_bits, opcode, probe_flag, split_probe_hash,
@@ -96,7 +97,8 @@ impl SegmentReader {
     }
 
     /// Consumes the reply to `write_cross_tags`, and calls `on_match` with the index of each
-    /// matching ordinal, in ascending order, and with its ID cell if one was returned.
+    /// matching ordinal, in ascending order, and with the rest of the reply from its ID cell, if one
+    /// was returned.
     pub(super) fn read_hits<'a>(
         &self,
         confirmations: &[u64],
@@ -109,10 +111,8 @@ impl SegmentReader {
             let expected = confirmations.get(index);
             let expected = expected.ok_or(MalformedMessage("a hit has no candidate"))?;
             let confirmation = u64::from_le_bytes(take_array(reply)?);
-            let cell = match code & 1 {
-                0 => None,
-                _ => Some(take_bytes(reply, self.summary.metadata.id_cell_bytes)?),
-            };
+            let cell = (code & 1 == 1).then_some(*reply);
+            take_bytes(reply, cell.map_or(0, |_| self.summary.id_text_bytes + CELL_TAG_BYTES))?;
             if confirmation == *expected && index >= min_index {
                 min_index = index + 1;
                 on_match(index, cell)?;
