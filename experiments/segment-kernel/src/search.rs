@@ -14,6 +14,8 @@ use crate::source::Source;
 const PASSES: usize = 5;
 /// A full scan is slow, so only this many searches of a mix are compared with one.
 const CHECKED_SEARCHES: usize = 8;
+/// The number of searches by which a prefetch precedes its use, as in a gateway.
+const PREFETCH_DISTANCE: usize = 2;
 
 type Searcher = InProcessSearcher<memmap2::MmapMut>;
 
@@ -103,7 +105,12 @@ fn run_batch(
     };
 
     for (searcher, (request, _)) in searchers.iter().zip(&mut *messages) {
-        scans.extend(queries.iter().map(|query| searcher.reader().begin_scan(query, request)));
+        for (index, query) in queries.iter().enumerate() {
+            if let Some(later) = queries.get(index + PREFETCH_DISTANCE) {
+                searcher.reader().prefetch_counts(later);
+            }
+            scans.push(searcher.reader().begin_scan(query, request));
+        }
     }
     end_phase(0);
     evaluate_requests(searchers, messages, &mut totals.bytes[..2])?;
@@ -119,7 +126,11 @@ fn run_batch(
     let mut candidates = candidates.into_iter();
     for (searcher, (request, _)) in searchers.iter().zip(&mut *messages) {
         let document_count = searcher.reader().document_count() as usize;
-        for candidates in candidates.by_ref().take(queries.len()) {
+        for remaining in (1..=queries.len()).rev() {
+            if let Some(later) = candidates.as_slice()[..remaining].get(PREFETCH_DISTANCE) {
+                searcher.reader().prefetch_slots(later);
+            }
+            let candidates = candidates.next().expect("each scan has candidates");
             let count = candidates.ordinals().len();
             totals.candidate_count += count;
             // Ordinals are uniform, so this window holds about the segment's share of the limit.

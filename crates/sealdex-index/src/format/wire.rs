@@ -49,8 +49,9 @@ impl PairTerm {
         bytes
     }
 
+    /// Reverses [`Self::encode`].
     #[inline]
-    pub(crate) fn decode(&[flags, column, token @ ..]: &[u8; Self::ENCODED_BYTES]) -> Self {
+    pub fn decode(&[flags, column, token @ ..]: &[u8; Self::ENCODED_BYTES]) -> Self {
         Self {
             token: u128::from_le_bytes(token),
             clause: flags % MAX_SCAN_CLAUSES as u8,

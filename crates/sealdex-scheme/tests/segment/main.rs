@@ -3,5 +3,6 @@
 mod corpus;
 mod corruption;
 mod model;
+mod pair_matrices;
 mod privacy_at_rest;
 mod privacy_of_requests;

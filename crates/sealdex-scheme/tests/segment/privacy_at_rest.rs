@@ -8,10 +8,14 @@ use sealdex_index::format::layout::{Header, Layout};
 use sealdex_index::format::table::encode_bucket;
 
 use crate::corpus::{Corpus, contains_plaintext, create_keys, format_keyword};
+use crate::pair_matrices;
+
+fn build_payload(corpus: &Corpus, segment_number: u64) -> (Header, Vec<u8>) {
+    split_file(corpus.build_file(segment_number, 10))
+}
 
 /// Returns the header without its random ID, and the payload.
-fn build_payload(corpus: &Corpus, segment_number: u64) -> (Header, Vec<u8>) {
-    let file = corpus.build_file(segment_number, 10);
+fn split_file(file: Vec<u8>) -> (Header, Vec<u8>) {
     let payload = file.chunks(BLOCK_BYTES).flat_map(|block| &block[..PAYLOAD_BYTES]).copied();
     (Header { segment_id: [0; 16], ..*Segment::open(&file).unwrap().header() }, payload.collect())
 }
@@ -80,6 +84,13 @@ fn equal_padded_sizes_give_indistinguishable_files() {
         assert_eq!((header, payload.len()), (&files[0].0, files[0].1.len()));
         assert_eq!(find_structure(header, payload), None);
     }
+}
+
+#[test]
+fn pair_matrices_are_indistinguishable_from_filler() {
+    let (header, payload) =
+        split_file(pair_matrices::create_corpus().build_file(1, pair_matrices::BUDGET));
+    assert_eq!(find_structure(&header, &payload), None);
 }
 
 #[test]

@@ -75,7 +75,17 @@ pub(super) fn choose_pair_rule(
             (index.postings.find_row(pair), document)
         })
         .collect();
-    let create_rule = |min_score: f64| PairRule::new(min_score as f32, x_counts, document_count);
+    let sum_matrix_bytes = |rule: &PairRule| -> usize {
+        rule.matrix_counts.clone().map(|count| matrix_bytes_by_estimate[count as usize]).sum()
+    };
+    let create_rule = |min_score: f64| {
+        let mut rule = PairRule::new(min_score as f32, x_counts, document_count);
+        // Where most postings are in short lists, their matrices must not displace all other lists.
+        while sum_matrix_bytes(&rule) > budget_bytes / 2 {
+            rule.matrix_counts.start += 1;
+        }
+        rule
+    };
     let fits_budget = |rule: PairRule| {
         let bits = samples.iter().map(|&(rank, document)| {
             let costs = &costs[usize::from(index.counts[rank] >= LONG_LIST_LENGTH)];
@@ -83,8 +93,7 @@ pub(super) fn choose_pair_rule(
             f64::from(estimate_posting_bits(&costs[..list_count], index.counts[rank], document))
         });
         let list_bytes = bits.sum::<f64>() / 8.0 / samples.len() as f64 * pair_count as f64;
-        let matrix_bytes = rule.matrix_counts.map(|count| matrix_bytes_by_estimate[count as usize]);
-        list_bytes as usize + matrix_bytes.sum::<usize>() <= budget_bytes
+        list_bytes as usize + sum_matrix_bytes(&rule) <= budget_bytes
     };
 
     let [mut low, mut high] = [get_min_x_count(document_count), document_count + 1]

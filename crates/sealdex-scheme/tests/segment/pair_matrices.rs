@@ -1,0 +1,78 @@
+//! Pair matrices give exact answers, and a column's index does not identify its x-term.
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use fixedbitset::FixedBitSet;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::index::sample;
+use sealdex_index::format::wire::PairTerm;
+use sealdex_scheme::segment::SegmentReader;
+
+use crate::corpus::{Corpus, PlainQuery, search_ids};
+
+const X_TERMS: Range<u32> = 0..256;
+const S_TERMS: Range<u32> = 256..296;
+pub const BUDGET: u8 = 28;
+
+/// Each of `X_TERMS` is in 256 documents. The counts of `S_TERMS` are around the sizes of a
+/// bitmap word and of an AES block.
+pub fn create_corpus() -> Corpus {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let x_terms = X_TERMS.map(|keyword| (keyword, 256));
+    let s_terms = S_TERMS.zip([25, 57, 63, 64, 65, 127, 128, 129].into_iter().cycle());
+    // These keywords use up the budget, which keeps the threshold above the scores of `S_TERMS`.
+    let other_terms = (1000..1300).zip((200..250).cycle());
+    let mut documents = vec![Vec::new(); 2048];
+    for (keyword, count) in x_terms.chain(s_terms).chain(other_terms) {
+        sample(rng, 2048, count).iter().for_each(|number| documents[number].push(keyword));
+    }
+    Corpus::from_fn(2048, |number| documents[number as usize].clone())
+}
+
+/// Returns the column that a server receives for a search of the two keywords.
+fn record_column(reader: &SegmentReader, s_term: u32, x_term: u32) -> u8 {
+    let mut request = Vec::new();
+    reader.begin_scan(&PlainQuery::from_keywords([s_term, x_term]).to_query(), &mut request);
+    let column = request[18..].first_chunk().and_then(|term| PairTerm::decode(term).column);
+    column.unwrap_or_else(|| panic!("keyword {s_term} has no column for {x_term} in {reader:?}"))
+}
+
+#[test]
+fn columns_settle_conjunctions_alternatives_and_exclusions() {
+    let corpus = create_corpus();
+    let mut searcher = corpus.open_searcher(1, BUDGET);
+    for (s_term, x_term) in S_TERMS.cycle().zip(X_TERMS) {
+        record_column(searcher.reader(), s_term, x_term);
+        let groups = vec![vec![s_term], vec![x_term, x_term ^ 1]];
+        let with_exclusion = PlainQuery { groups, excluded: vec![x_term ^ 2] };
+        for query in [PlainQuery::from_keywords([s_term, x_term]), with_exclusion] {
+            let candidates = searcher.find_candidates(&query.to_query(), &FixedBitSet::new());
+            assert!(candidates.unwrap().is_exact(), "{query:?}");
+            let expected = corpus.get_sorted_ids(&corpus.find_matches(&query));
+            assert_eq!(search_ids(&mut searcher, &query), Ok(expected), "{query:?}");
+        }
+    }
+}
+
+#[test]
+fn column_orders_of_different_s_terms_are_independent() {
+    let searcher = create_corpus().open_searcher(1, BUDGET);
+    let record_order =
+        |s_term| X_TERMS.map(|x_term| record_column(searcher.reader(), s_term, x_term)).collect();
+    let orders: Vec<Vec<u8>> = S_TERMS.map(record_order).collect();
+    // Between independent orders, the 256 differences have 162 distinct values, give or take 5.
+    let are_related = |left: &[u8], right: &[u8]| {
+        [u8::wrapping_sub, |left, right| left ^ right].iter().any(|subtract| {
+            let differences = left.iter().zip(right).map(|(&left, &right)| subtract(left, right));
+            HashSet::<u8>::from_iter(differences).len() < 125
+        })
+    };
+    for (index, order) in orders.iter().enumerate() {
+        assert!(!orders[..index].iter().any(|other| are_related(order, other)), "order {index}");
+    }
+    // Planted leak: one order, under a different offset for each s-term.
+    let shifted = Vec::from_iter(orders[0].iter().map(|column| column.wrapping_add(77)));
+    assert!(are_related(&orders[0], &shifted));
+}
