@@ -2,7 +2,8 @@
 
 use crate::IndexError;
 use crate::format::list::{
-    MAX_HEADER_BYTES, decode_dictionary_cell, decode_header, expand_tokens, get_header_length,
+    MAX_HEADER_BYTES, MatrixKind, decode_dictionary_cell, decode_header, expand_tokens,
+    get_header_length,
 };
 use crate::format::table::{CellSet, select_bucket};
 use crate::segment::SegmentView;
@@ -11,7 +12,7 @@ use crate::segment::SegmentView;
 #[derive(Clone, Copy)]
 pub(crate) struct List {
     pub entry_count: u32,
-    pub has_matrix: bool,
+    pub matrix: MatrixKind,
     /// The payload offset of the first byte after the header.
     pub offset: usize,
 }
@@ -66,9 +67,9 @@ impl DictionaryReader {
         for &(index, offset) in headers.iter() {
             let [_, header_mask] = masks[index];
             let header = decode_header(file.read_array(offset)?, header_mask);
-            if let Some((entry_count, has_matrix)) = header {
+            if let Some((entry_count, matrix)) = header {
                 let offset = offset + get_header_length(entry_count);
-                lists[index] = Some(List { entry_count, has_matrix, offset });
+                lists[index] = Some(List { entry_count, matrix, offset });
             }
         }
         Ok(lists)

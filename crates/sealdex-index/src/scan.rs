@@ -8,7 +8,7 @@ use std::ops::Range;
 use crate::IndexError;
 use crate::dictionary::{DictionaryReader, List};
 use crate::format::bits::{BitWriter, get_packed_length};
-use crate::format::list::{get_column_offset, mask_positions};
+use crate::format::list::mask_positions;
 use crate::format::positions::PositionCodec;
 use crate::format::wire::{MalformedMessage, PairTerm, write_varint};
 use crate::request::ScanRequest;
@@ -23,6 +23,8 @@ const SHORT_LIST_BYTES: usize = 240;
 struct PairList {
     codec: PositionCodec,
     offset: usize,
+    /// Less than the codec's length for a folded column, which is repeated to fill that.
+    length: usize,
 }
 
 /// A request whose posting list exists.
@@ -30,9 +32,10 @@ struct OpenScan {
     postings: List,
     /// Indexes of `ScanEvaluator::terms`.
     terms: Range<usize>,
-    applied_clauses: u32,
-    /// Indexes of `ScanEvaluator::positions`.
-    survivors: Range<usize>,
+    /// A bit for each clause that all survivors are known to satisfy.
+    settled_clauses: u32,
+    /// Indexes of `ScanEvaluator::positions`, unless no clause was applied.
+    survivors: Option<Range<usize>>,
 }
 
 /// Evaluates scan requests. The fields are buffers that are reused between requests.
@@ -57,11 +60,11 @@ impl ScanEvaluator {
         positions.clear();
         for scan in scans.iter_mut().flatten() {
             let terms = &terms[scan.terms.clone()];
-            scan.applied_clauses = filter.apply_clauses(view, terms, scan.postings.entry_count)?;
-            if scan.applied_clauses != 0 {
+            if let Some(settled) = filter.apply_clauses(view, terms, scan.postings.entry_count)? {
+                scan.settled_clauses = settled;
                 let start = positions.len();
                 filter.append_survivors(positions);
-                scan.survivors = start..positions.len();
+                scan.survivors = Some(start..positions.len());
                 for &position in positions[start..].iter().take(PREFETCH_DISTANCE) {
                     prefetch_posting(view, scan.postings, position);
                 }
@@ -83,10 +86,11 @@ impl ScanEvaluator {
         };
         let postings = scan.postings;
         write_varint(postings.entry_count, reply);
-        write_varint(scan.applied_clauses, reply);
-        if scan.applied_clauses != 0 {
-            return write_survivors(view, postings, &self.positions[scan.survivors.clone()], reply);
+        write_varint(scan.settled_clauses, reply);
+        if let Some(survivors) = scan.survivors.clone() {
+            return write_survivors(view, postings, &self.positions[survivors], reply);
         }
+        write_varint(postings.entry_count, reply);
         let length = get_packed_length(postings.entry_count as usize, view.layout.slot_bits);
         reply.extend_from_slice(view.file.read_bytes(postings.offset, length)?);
         Ok(())
@@ -121,8 +125,8 @@ impl ScanEvaluator {
                         lists.next().flatten().map(|list| open_list(postings, list)).transpose()?
                     }
                 };
-                if let Some(PairList { codec, offset }) = list {
-                    view.file.prefetch_range(offset, codec.get_encoded_length());
+                if let Some(PairList { offset, length, .. }) = list {
+                    view.file.prefetch_range(offset, length);
                 }
                 terms.push((term, list));
             }
@@ -131,24 +135,27 @@ impl ScanEvaluator {
                 view.file.prefetch_range(postings.offset, length);
             }
             let terms = start..terms.len();
-            scans.push(Some(OpenScan { postings, terms, applied_clauses: 0, survivors: 0..0 }));
+            scans.push(Some(OpenScan { postings, terms, settled_clauses: 0, survivors: None }));
         }
         Ok(())
     }
 }
 
 fn open_list(postings: List, list: List) -> Result<PairList, IndexError> {
-    let codec = PositionCodec::new(list.entry_count, postings.entry_count);
-    Ok(PairList { codec: codec.ok_or(INVALID_PAIR_LIST)?, offset: list.offset })
+    let codec =
+        PositionCodec::new(list.entry_count, postings.entry_count).ok_or(INVALID_PAIR_LIST)?;
+    Ok(PairList { codec, offset: list.offset, length: codec.get_encoded_length() })
 }
 
 fn open_column(view: &SegmentView, postings: List, column: u8) -> Result<PairList, IndexError> {
-    if !postings.has_matrix {
+    let List { entry_count, offset, matrix } = postings;
+    let length = matrix.count_column_bytes(entry_count);
+    if length == 0 {
         return Err(MalformedMessage("a column is requested of a list without a matrix").into());
     }
-    let List { entry_count, offset, .. } = postings;
-    let offset = offset + get_column_offset(entry_count, view.layout.slot_bits, column.into());
-    Ok(PairList { codec: PositionCodec::for_column(entry_count), offset })
+    let matrix_offset = offset + get_packed_length(entry_count as usize, view.layout.slot_bits);
+    let offset = matrix_offset + usize::from(column) * length;
+    Ok(PairList { codec: PositionCodec::for_column(entry_count), offset, length })
 }
 
 /// Intersects pair lists as bitmaps over the positions of one posting list.
@@ -161,32 +168,37 @@ struct PositionFilter {
 }
 
 impl PositionFilter {
-    /// Computes `survivors` from the clauses whose pair lists all exist, and returns their mask.
+    /// Computes `survivors` from the clauses whose pair lists all exist, if there are any. Returns
+    /// the mask of those without a folded column.
     fn apply_clauses(
         &mut self,
         view: &mut SegmentView,
         terms: &[(PairTerm, Option<PairList>)],
         list_length: u32,
-    ) -> Result<u32, IndexError> {
+    ) -> Result<Option<u32>, IndexError> {
         let Self { survivors, clause, pair_list, keystream } = self;
-        let mut applied_clauses = 0;
+        let mut settled_clauses = None;
         for alternatives in terms.chunk_by(|(left, _), (right, _)| left.clause == right.clause) {
             if alternatives.iter().any(|(_, list)| list.is_none()) {
                 continue;
             }
-            if applied_clauses == 0 {
+            if settled_clauses.is_none() {
                 survivors.clear();
                 survivors.resize(list_length as usize / 64, u64::MAX);
                 survivors.push((1 << (list_length % 64)) - 1);
             }
             let (first_term, _) = &alternatives[0];
-            applied_clauses |= 1 << first_term.clause;
+            let mut is_settled = true;
             clause.clear();
             clause.resize(survivors.len(), 0);
             for (term, list) in alternatives {
-                let Some(PairList { codec, offset }) = list else { continue };
-                view.file.read_bytes(*offset, codec.get_encoded_length())?.clone_into(pair_list);
+                let Some(PairList { codec, offset, length }) = list else { continue };
+                view.file.read_bytes(*offset, *length)?.clone_into(pair_list);
                 mask_positions(view.hash, term.token, pair_list, keystream);
+                while pair_list.len() < codec.get_encoded_length() {
+                    pair_list.extend_from_within(..);
+                    is_settled = false;
+                }
                 // Padding keeps the decoder on its whole-word path.
                 pair_list.extend_from_slice(&[0; 8]);
                 if !codec.add_to_bitmap(pair_list, clause) {
@@ -195,8 +207,9 @@ impl PositionFilter {
             }
             let inversion = if first_term.is_excluded { u64::MAX } else { 0 };
             survivors.iter_mut().zip(&*clause).for_each(|(word, mask)| *word &= mask ^ inversion);
+            *settled_clauses.get_or_insert(0) |= u32::from(is_settled) << first_term.clause;
         }
-        Ok(applied_clauses)
+        Ok(settled_clauses)
     }
 
     fn append_survivors(&self, positions: &mut Vec<u32>) {

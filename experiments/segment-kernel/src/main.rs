@@ -43,6 +43,9 @@ struct Arguments {
     /// Number of `firm` or `real` searches. `common` runs one twentieth as many.
     #[arg(long, default_value_t = 40_000)]
     searches: usize,
+    /// Asks Linux for 2 MiB pages for the segments.
+    #[arg(long)]
+    huge_pages: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -93,6 +96,10 @@ fn compare_budgets(
             peak_memory = peak_memory.or(Some(read_memory_mebibytes("VmHWM:") - initial_memory));
             // A mapping aligns blocks with cache lines, as on a server. A `Vec` does not.
             let mut mapping = memmap2::MmapMut::map_anon(file.len())?;
+            #[cfg(target_os = "linux")]
+            if arguments.huge_pages {
+                mapping.advise(memmap2::Advice::HugePage)?;
+            }
             mapping.copy_from_slice(&file);
             searchers.push(InProcessSearcher::open(keys, mapping)?);
         }

@@ -5,7 +5,7 @@
 //! | Counter | Use |
 //! |---|---|
 //! | 0 | the label: a dictionary bucket, a fingerprint byte and the mask of the heap offset |
-//! | 1 | the mask of the list header: 8 zero bytes, then the varint `2 * entry_count + has_matrix` |
+//! | 1 | the mask of the list header: 8 zero bytes, then the varint `4 * entry_count + matrix kind` |
 //! | 2.. | the mask of a pair list's positions (postings are encrypted under a client-only key) |
 //!
 //! A short posting list can end in a *pair matrix*, whose columns are pair lists in bitmap form. A
@@ -23,6 +23,33 @@ pub const MATRIX_COLUMNS: usize = 1 << u8::BITS;
 /// With the fingerprint byte, a token opens a wrong list with probability below 2^-66.
 const CHECK_BYTES: usize = 8;
 pub(crate) const MAX_HEADER_BYTES: usize = CHECK_BYTES + 4;
+
+/// In a folded column, a byte covers this many positions, or fewer.
+const FOLDED_POSITIONS_PER_BYTE: usize = 24;
+
+/// The form of a list's pair matrix. The discriminants are part of the stored format.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum MatrixKind {
+    /// The list has no matrix.
+    Absent = 0,
+    /// A column has a bit for each position.
+    Exact = 1,
+    /// Positions that are equal modulo a column's length in bits share a bit, which is set if any of
+    /// them holds the x-term. Such a column removes most candidates, but settles none.
+    Folded = 2,
+}
+
+impl MatrixKind {
+    /// Returns the size of a column for a list of `list_length` postings.
+    #[inline]
+    pub fn count_column_bytes(self, list_length: u32) -> usize {
+        match self {
+            Self::Absent => 0,
+            Self::Exact => get_packed_length(list_length as usize, 1),
+            Self::Folded => (list_length as usize).div_ceil(FOLDED_POSITIONS_PER_BYTE),
+        }
+    }
+}
 
 /// Sets `masks` to the label and the header mask of each of `token_count` tokens.
 #[inline]
@@ -51,32 +78,28 @@ pub(crate) fn decode_dictionary_cell(label: u128, cell: [u8; DICTIONARY_CELL_BYT
 /// Returns the size of the header of a list of `entry_count` entries.
 #[inline]
 pub const fn get_header_length(entry_count: u32) -> usize {
-    CHECK_BYTES + 1 + (entry_count << 1 | 1).ilog2() as usize / 7
+    CHECK_BYTES + 1 + (entry_count << 2 | 1).ilog2() as usize / 7
 }
 
 /// Appends the masked header of a list of `entry_count` entries.
 #[inline]
-pub fn write_header(mask: u128, entry_count: u32, has_matrix: bool, output: &mut Vec<u8>) {
+pub fn write_header(mask: u128, entry_count: u32, matrix: MatrixKind, output: &mut Vec<u8>) {
     let start = output.len();
     output.extend_from_slice(&[0; CHECK_BYTES]);
-    write_varint(entry_count << 1 | u32::from(has_matrix), output);
+    write_varint(entry_count << 2 | matrix as u32, output);
     xor_keystream(&mut output[start..], &[mask]);
 }
 
-/// Returns the entry count and whether the list has a pair matrix, if `bytes` starts with a header
-/// under `mask`.
+/// Returns the entry count and the kind of pair matrix, if `bytes` is a header under `mask`.
 #[inline]
-pub(crate) fn decode_header(bytes: [u8; MAX_HEADER_BYTES], mask: u128) -> Option<(u32, bool)> {
+pub(crate) fn decode_header(
+    bytes: [u8; MAX_HEADER_BYTES],
+    mask: u128,
+) -> Option<(u32, MatrixKind)> {
     let header = (decode_integer(bytes) ^ mask).to_le_bytes();
     let code = take_varint(&mut header.strip_prefix(&[0; CHECK_BYTES])?).ok()?;
-    Some((code >> 1, code & 1 == 1))
-}
-
-/// Returns the distance in bytes from the first posting of a list to `column` of its pair matrix.
-#[inline]
-pub(crate) fn get_column_offset(list_length: u32, posting_bits: u32, column: usize) -> usize {
-    let list_length = list_length as usize;
-    get_packed_length(list_length, posting_bits) + column * get_packed_length(list_length, 1)
+    let kinds = [MatrixKind::Absent, MatrixKind::Exact, MatrixKind::Folded];
+    Some((code >> 2, *kinds.get(code as usize % 4)?))
 }
 
 /// Returns the hash input for block `block_index` of the mask of a pair list's positions.

@@ -45,7 +45,7 @@ impl PositionCodec {
         Some(Self { position_count, list_length, encoding })
     }
 
-    /// Returns the codec with which `add_to_bitmap` reads a column of a pair matrix.
+    /// Returns the codec with which `add_to_bitmap` reads an unfolded column of a pair matrix.
     #[inline]
     pub(crate) fn for_column(list_length: u32) -> Self {
         Self { position_count: 0, list_length: list_length as usize, encoding: Encoding::Bitmap }

@@ -51,7 +51,8 @@ impl SegmentCiphers {
     }
 }
 
-/// A keyword digest as an AES block.
+/// A keyword digest as an AES block. Its low alignment keeps the state of a search small.
+#[repr(Rust, packed(4))]
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct Keyword(pub u128);
 

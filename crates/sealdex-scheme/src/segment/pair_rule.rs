@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use sealdex_index::format::list::MATRIX_COLUMNS;
+use sealdex_index::format::list::{MATRIX_COLUMNS, MatrixKind};
 use serde::{Deserialize, Serialize};
 
 use super::counts::Estimate;
@@ -15,7 +15,9 @@ pub(super) const MIN_PAIRED_LIST_LENGTH: u32 = 8;
 /// From this estimated count, separate pair lists are much smaller than a pair matrix.
 pub(super) const MATRIX_COUNT_LIMIT: u32 = 512;
 /// The ratio of the highest to the lowest estimated count of the s-terms with a pair matrix.
-const MATRIX_COUNT_RATIO: u32 = 12;
+const MATRIX_COUNT_RATIO: u32 = 32;
+/// The same ratio for the s-terms whose matrix is not folded.
+const EXACT_MATRIX_COUNT_RATIO: u32 = 4;
 /// The keyword of a matrix's rarest column is in at most one of this many documents. Commoner
 /// columns would remove too few candidates for their size.
 const MIN_COLUMN_SELECTIVITY: u32 = 8;
@@ -32,10 +34,13 @@ pub(super) struct PairRule {
     /// The estimated counts of the s-terms that have a pair matrix, and so a pair list with each of
     /// the [`MATRIX_COLUMNS`] commonest keywords, whatever its score.
     pub matrix_counts: Range<u32>,
+    /// The matrix of an s-term with a lower estimated count is folded.
+    min_exact_matrix_count: u32,
 }
 
 impl PairRule {
-    pub const NO_PAIRS: Self = Self { min_score: f32::INFINITY, matrix_counts: 0..0 };
+    pub const NO_PAIRS: Self =
+        Self { min_score: f32::INFINITY, matrix_counts: 0..0, min_exact_matrix_count: 0 };
 
     /// Creates the rule for `min_score`, given the descending counts of the possible x-terms.
     pub fn new(min_score: f32, x_counts: &[u32], document_count: u32) -> Self {
@@ -46,12 +51,25 @@ impl PairRule {
         // From this count, the score gives an s-term a list with the keyword of every column.
         let end = last_column_count.map_or(0, |&count| (min_score / count as f32) as u32);
         let start = (end / MATRIX_COUNT_RATIO).max(MIN_PAIRED_LIST_LENGTH);
-        Self { min_score, matrix_counts: start..end.min(MATRIX_COUNT_LIMIT) }
+        Self {
+            min_score,
+            matrix_counts: start..end.min(MATRIX_COUNT_LIMIT),
+            min_exact_matrix_count: end / EXACT_MATRIX_COUNT_RATIO,
+        }
+    }
+
+    #[inline]
+    pub fn get_matrix_kind(&self, estimated_count: u32) -> MatrixKind {
+        match self.matrix_counts.contains(&estimated_count) {
+            false => MatrixKind::Absent,
+            true if estimated_count < self.min_exact_matrix_count => MatrixKind::Folded,
+            true => MatrixKind::Exact,
+        }
     }
 
     #[inline]
     pub fn has_matrix(&self, s_term: Estimate) -> bool {
-        self.matrix_counts.contains(&s_term.count)
+        self.get_matrix_kind(s_term.count) != MatrixKind::Absent
     }
 
     /// Returns whether the pair has a list, in the s-term's matrix or else in the dictionary.

@@ -14,14 +14,15 @@ use crate::corpus::{Corpus, PlainQuery, search_ids};
 
 const X_TERMS: Range<u32> = 0..256;
 const S_TERMS: Range<u32> = 256..296;
+/// The first three get folded columns. The others are around the sizes of a word and an AES block.
+const S_TERM_COUNTS: [usize; 9] = [9, 24, 40, 63, 64, 65, 127, 128, 129];
 pub const BUDGET: u8 = 28;
 
-/// Each of `X_TERMS` is in 256 documents. The counts of `S_TERMS` are around the sizes of a
-/// bitmap word and of an AES block.
+/// Each of `X_TERMS` is in 256 documents.
 pub fn create_corpus() -> Corpus {
     let rng = &mut StdRng::seed_from_u64(1);
     let x_terms = X_TERMS.map(|keyword| (keyword, 256));
-    let s_terms = S_TERMS.zip([25, 57, 63, 64, 65, 127, 128, 129].into_iter().cycle());
+    let s_terms = S_TERMS.zip(S_TERM_COUNTS.into_iter().cycle());
     // These keywords use up the budget, which keeps the threshold above the scores of `S_TERMS`.
     let other_terms = (1000..1300).zip((200..250).cycle());
     let mut documents = vec![Vec::new(); 2048];
@@ -40,20 +41,31 @@ fn record_column(reader: &SegmentReader, s_term: u32, x_term: u32) -> u8 {
 }
 
 #[test]
-fn columns_settle_conjunctions_alternatives_and_exclusions() {
+fn columns_filter_conjunctions_alternatives_and_exclusions() {
     let corpus = create_corpus();
     let mut searcher = corpus.open_searcher(1, BUDGET);
-    for (s_term, x_term) in S_TERMS.cycle().zip(X_TERMS) {
+    let s_terms = S_TERMS.zip(S_TERM_COUNTS.into_iter().cycle());
+    let (mut folded_postings, mut folded_candidates) = (0, 0);
+    for ((s_term, count), x_term) in s_terms.cycle().zip(X_TERMS) {
         record_column(searcher.reader(), s_term, x_term);
+        let conjunction = PlainQuery::from_keywords([s_term, x_term]);
+        let candidates =
+            searcher.find_candidates(&conjunction.to_query(), &FixedBitSet::new()).unwrap();
+        if count > S_TERM_COUNTS[2] {
+            assert!(candidates.is_exact(), "{conjunction:?}");
+        } else if !candidates.is_exact() {
+            folded_postings += count;
+            folded_candidates += candidates.ordinals().len();
+        }
         let groups = vec![vec![s_term], vec![x_term, x_term ^ 1]];
         let with_exclusion = PlainQuery { groups, excluded: vec![x_term ^ 2] };
-        for query in [PlainQuery::from_keywords([s_term, x_term]), with_exclusion] {
-            let candidates = searcher.find_candidates(&query.to_query(), &FixedBitSet::new());
-            assert!(candidates.unwrap().is_exact(), "{query:?}");
+        let groups = vec![vec![s_term, s_term ^ 1], vec![x_term]];
+        for query in [conjunction, with_exclusion, PlainQuery { groups, excluded: vec![] }] {
             let expected = corpus.get_sorted_ids(&corpus.find_matches(&query));
             assert_eq!(search_ids(&mut searcher, &query), Ok(expected), "{query:?}");
         }
     }
+    assert!(folded_candidates < folded_postings / 2, "{folded_candidates} of {folded_postings}");
 }
 
 #[test]

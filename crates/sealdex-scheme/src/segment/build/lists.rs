@@ -3,7 +3,9 @@
 use memmap2::MmapMut;
 use rayon::prelude::*;
 use sealdex_index::format::bits::{BitWriter, decode_integer, get_packed_length};
-use sealdex_index::format::list::{expand_tokens, get_header_length, mask_positions, write_header};
+use sealdex_index::format::list::{
+    MatrixKind, expand_tokens, get_header_length, mask_positions, write_header,
+};
 use sealdex_index::format::positions::PositionCodec;
 
 use super::inverted_index::InvertedIndex;
@@ -87,8 +89,8 @@ pub(super) fn encode_lists(
             positions: Vec::new(),
         };
         for rank in ranks {
-            let has_matrix = pair_rule.has_matrix(estimates.by_rank[rank]);
-            encoder.encode_posting_list(rank, posting_bits, has_matrix);
+            let matrix = pair_rule.get_matrix_kind(estimates.by_rank[rank].count);
+            encoder.encode_posting_list(rank, posting_bits, matrix);
             if pair_list_counts[rank] > 0 {
                 encoder.collect_positions(rank, pair_list_counts[rank]);
                 encoder.encode_pair_lists(rank, pair_list_counts[rank]);
@@ -149,7 +151,7 @@ struct ListEncoder<'a> {
 }
 
 impl ListEncoder<'_> {
-    fn encode_posting_list(&mut self, rank: usize, posting_bits: u32, has_matrix: bool) {
+    fn encode_posting_list(&mut self, rank: usize, posting_bits: u32, matrix: MatrixKind) {
         let (keyword, ordinals) = (self.index.keywords[rank], self.index.postings.get_row(rank));
         let token = self.ciphers.token.encrypt_block(keyword.get_list_input());
         let positions = (0..=ordinals.len() as u32).step_by(PADS_PER_BLOCK as usize);
@@ -159,7 +161,7 @@ impl ListEncoder<'_> {
         expand_tokens(&self.ciphers.public_hash, 1, |_| token, &mut self.masks);
         let [label, header_mask] = self.masks[0];
         self.output.append_list(label, f32::INFINITY, |buffer| {
-            write_header(header_mask, ordinals.len() as u32, has_matrix, buffer);
+            write_header(header_mask, ordinals.len() as u32, matrix, buffer);
             let mut writer = BitWriter::new(buffer);
             let pads: &[u32] = bytemuck::cast_slice(&self.blocks);
             for (ordinal, pad) in ordinals.iter().zip(pads) {
@@ -169,8 +171,8 @@ impl ListEncoder<'_> {
             let unused_bits = (ordinals.len() as u32 * posting_bits).wrapping_neg() % 8;
             writer.write_bits(pads[ordinals.len()].into(), unused_bits);
             drop(writer);
-            if has_matrix {
-                append_matrix(self.ciphers, self.index, rank, &mut self.keystream, buffer);
+            if matrix != MatrixKind::Absent {
+                append_matrix(self.ciphers, self.index, rank, matrix, &mut self.keystream, buffer);
             }
         });
     }
@@ -197,7 +199,7 @@ impl ListEncoder<'_> {
             let priority = compute_score(counts[rank], counts[x_term]);
             let [label, header_mask] = self.masks[x_term];
             self.output.append_list(label, priority, |buffer| {
-                write_header(header_mask, positions.len() as u32, false, buffer);
+                write_header(header_mask, positions.len() as u32, MatrixKind::Absent, buffer);
                 let start = buffer.len();
                 codec.encode_positions(positions, buffer);
                 mask_positions(hash, tokens[x_term], &mut buffer[start..], &mut self.keystream);

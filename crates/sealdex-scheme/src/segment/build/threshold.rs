@@ -4,11 +4,10 @@
 //! posting is charged for its share of its keyword's pair lists.
 
 use rayon::prelude::*;
-use sealdex_index::format::list::get_header_length;
+use sealdex_index::format::list::{MATRIX_COLUMNS, MatrixKind, get_header_length};
 use sealdex_index::format::positions::{LONG_LIST_LENGTH, is_bitmap_preferred};
 
 use super::inverted_index::InvertedIndex;
-use super::matrix::count_matrix_bytes;
 use crate::segment::counts::{Estimate, KeywordCounts, get_min_x_count};
 use crate::segment::pair_rule::{MATRIX_COUNT_LIMIT, PairRule, compute_score};
 
@@ -37,6 +36,27 @@ impl Estimates {
     }
 }
 
+/// The total size of the s-terms' pair matrices, by estimated count and then by `MatrixKind`.
+struct MatrixSizes([[usize; 3]; MATRIX_COUNT_LIMIT as usize]);
+
+impl MatrixSizes {
+    fn new(index: &InvertedIndex, estimates: &Estimates) -> Self {
+        let mut sizes = Self([[0; _]; _]);
+        for (estimate, &count) in estimates.by_rank.iter().zip(&index.counts) {
+            let Some(by_kind) = sizes.0.get_mut(estimate.count as usize) else { continue };
+            for kind in [MatrixKind::Exact, MatrixKind::Folded] {
+                by_kind[kind as usize] += MATRIX_COLUMNS * kind.count_column_bytes(count);
+            }
+        }
+        sizes
+    }
+
+    fn sum_bytes(&self, rule: &PairRule) -> usize {
+        let get_bytes = |count| self.0[count as usize][rule.get_matrix_kind(count) as usize];
+        rule.matrix_counts.clone().map(get_bytes).sum()
+    }
+}
+
 /// The encoded size of the pair lists of one x-term, which is linear in their dimensions.
 #[derive(Clone, Copy, Default)]
 struct XTermCost {
@@ -58,12 +78,7 @@ pub(super) fn choose_pair_rule(
         return PairRule::NO_PAIRS;
     }
     let document_count = index.documents.offsets.len() as u32 - 1;
-    let mut matrix_bytes_by_estimate = [0; MATRIX_COUNT_LIMIT as usize];
-    for (estimate, &count) in estimates.by_rank.iter().zip(&index.counts) {
-        if let Some(bytes) = matrix_bytes_by_estimate.get_mut(estimate.count as usize) {
-            *bytes += count_matrix_bytes(count);
-        }
-    }
+    let matrix_sizes = MatrixSizes::new(index, estimates);
     let x_counts = &index.counts[..estimates.x_term_count];
     let costs = [0, LONG_LIST_LENGTH].map(|length| compute_costs(x_counts, document_count, length));
     // A golden-ratio sequence is even, and cannot align with a fixed document length.
@@ -75,13 +90,10 @@ pub(super) fn choose_pair_rule(
             (index.postings.find_row(pair), document)
         })
         .collect();
-    let sum_matrix_bytes = |rule: &PairRule| -> usize {
-        rule.matrix_counts.clone().map(|count| matrix_bytes_by_estimate[count as usize]).sum()
-    };
     let create_rule = |min_score: f64| {
         let mut rule = PairRule::new(min_score as f32, x_counts, document_count);
         // Where most postings are in short lists, their matrices must not displace all other lists.
-        while sum_matrix_bytes(&rule) > budget_bytes / 2 {
+        while matrix_sizes.sum_bytes(&rule) > budget_bytes / 2 {
             rule.matrix_counts.start += 1;
         }
         rule
@@ -93,7 +105,7 @@ pub(super) fn choose_pair_rule(
             f64::from(estimate_posting_bits(&costs[..list_count], index.counts[rank], document))
         });
         let list_bytes = bits.sum::<f64>() / 8.0 / samples.len() as f64 * pair_count as f64;
-        list_bytes as usize + sum_matrix_bytes(&rule) <= budget_bytes
+        list_bytes as usize + matrix_sizes.sum_bytes(&rule) <= budget_bytes
     };
 
     let [mut low, mut high] = [get_min_x_count(document_count), document_count + 1]

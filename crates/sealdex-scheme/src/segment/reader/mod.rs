@@ -3,6 +3,7 @@
 //! Each `begin_*` method appends a request and returns the state with which the matching `read_*`
 //! method consumes the reply. So the requests of many searches can share one message.
 
+mod candidates;
 mod filter;
 mod lookup;
 mod probe;
@@ -14,11 +15,12 @@ use sealdex_index::format::bits::count_bits;
 use sealdex_index::format::table::count_buckets;
 use sealdex_index::format::wire::{opcode, take_bytes, take_varint};
 
+pub use self::candidates::Candidates;
 pub use self::filter::Filter;
 pub use self::lookup::Lookup;
 pub use self::probe::Probe;
 pub use self::query::Query;
-pub use self::scan::{Candidates, Scan};
+pub use self::scan::Scan;
 use super::SchemeError;
 use super::ciphers::SegmentCiphers;
 use super::random::generate_slots;

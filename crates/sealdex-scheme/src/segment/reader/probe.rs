@@ -12,9 +12,6 @@ use crate::segment::SchemeError;
 use crate::segment::cells::CellBatch;
 use crate::segment::id_table::decode_id;
 
-/// The processor overlaps the loads of further slots by itself.
-const MAX_PREFETCHED_SLOTS: usize = 32;
-
 /// A probe request that awaits its reply.
 pub struct Probe(ProbeState);
 
@@ -35,9 +32,7 @@ impl SegmentReader {
     /// Starts loading what [`Self::begin_probe`] reads for `candidates` into the CPU cache.
     #[inline]
     pub fn prefetch_slots(&self, candidates: &Candidates) {
-        for &ordinal in candidates.ordinals.iter().take(MAX_PREFETCHED_SLOTS) {
-            prefetch_value(&self.slots[ordinal as usize]);
-        }
+        candidates.list_prefetched().for_each(|ordinal| prefetch_value(&self.slots[ordinal]));
     }
 
     /// Appends the request that counts the matches among `candidates` and fetches the IDs of those

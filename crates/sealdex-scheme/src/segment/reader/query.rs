@@ -1,9 +1,12 @@
 //! Queries, and the choice of the s-terms for a segment.
 
+use std::ops::Range;
+
+use sealdex_index::format::list::MatrixKind;
 use sealdex_index::format::wire::MAX_SCAN_CLAUSES;
 use smallvec::SmallVec;
 
-use super::{Scan, SegmentReader};
+use super::SegmentReader;
 use crate::keys::KeywordDigest;
 use crate::segment::ciphers::Keyword;
 use crate::segment::counts::Estimate;
@@ -37,8 +40,8 @@ impl Query {
 #[derive(Clone, Copy)]
 pub(super) struct Term {
     pub keyword: Keyword,
-    pub estimate: Estimate,
-    pub clause: u32,
+    /// Saturates, far above the clauses that a scan can apply.
+    pub clause: u8,
     pub is_excluded: bool,
     /// Whether the preceding term is in the same clause.
     pub is_alternative: bool,
@@ -48,33 +51,47 @@ pub(super) struct Term {
 /// which x-term is the more frequent outside the s-term's documents.
 pub(super) type Terms = SmallVec<[Term; 3]>;
 
-/// The keywords of the scanned group.
-pub(super) type ScannedTerms = SmallVec<[ScannedTerm; 1]>;
+/// Every term of a query with its count in one segment.
+#[derive(Default)]
+pub(super) struct Plan {
+    terms: SmallVec<[(Term, Estimate); 8]>,
+    /// The indexes in `terms` of the group with the fewest postings.
+    scanned: Range<usize>,
+}
 
-/// An s-term.
-#[derive(Clone, Copy)]
-pub(super) struct ScannedTerm {
-    pub keyword: Keyword,
-    pub estimate: Estimate,
+impl Plan {
+    #[inline]
+    pub fn get_s_terms(&self) -> &[(Term, Estimate)] {
+        &self.terms[self.scanned.clone()]
+    }
+
+    /// Calls `visit` with the terms of each clause.
+    #[inline]
+    pub fn visit_clauses<'a>(&'a self, mut visit: impl FnMut(&'a [(Term, Estimate)])) {
+        for terms in [&self.terms[..self.scanned.start], &self.terms[self.scanned.end..]] {
+            terms.chunk_by(|_, (next, _)| next.is_alternative).for_each(&mut visit);
+        }
+    }
 }
 
 impl SegmentReader {
     /// Estimates the CPU time of `query` in nanoseconds, client and server together.
     pub fn estimate_cost(&self, query: &Query) -> u64 {
-        let Scan { s_terms, x_terms } = self.plan_query(query);
-        let estimate_scan = |s_term: &ScannedTerm| {
-            let list_length = s_term.estimate.count;
-            let mut candidate_count = f64::from(list_length);
-            let clauses = self.list_paired_clauses(s_term.estimate, &x_terms);
-            for clause in clauses.filter(|clause| !clause[0].is_excluded) {
-                let count: f64 = clause.iter().map(|term| f64::from(term.estimate.count)).sum();
-                candidate_count *= (count / f64::from(self.document_count())).min(1.0);
-            }
+        let plan = &mut Plan::default();
+        self.plan_query(query, plan);
+        let estimate_scan = |&(_, s_term): &(Term, Estimate)| {
+            let mut candidate_count = f64::from(s_term.count);
+            plan.visit_clauses(|clause| {
+                if self.has_pair_lists(s_term, clause) && !clause[0].0.is_excluded {
+                    let count: f64 = clause.iter().map(|(_, x_term)| f64::from(x_term.count)).sum();
+                    candidate_count *= (count / f64::from(self.document_count())).min(1.0);
+                }
+            });
             SCAN_NANOSECONDS
-                + POSTING_NANOSECONDS * f64::from(list_length)
+                + POSTING_NANOSECONDS * f64::from(s_term.count)
                 + CANDIDATE_NANOSECONDS * candidate_count
         };
-        s_terms.iter().map(estimate_scan).sum::<f64>() as u64
+        plan.get_s_terms().iter().map(estimate_scan).sum::<f64>() as u64
     }
 
     /// Starts loading what [`Self::begin_scan`] reads for `query` into the CPU cache.
@@ -85,68 +102,54 @@ impl SegmentReader {
         }
     }
 
-    /// Returns the clauses of `x_terms` that a scan of `s_term` can apply through pair lists.
+    /// Returns whether a scan of `s_term` can apply `clause`.
     #[inline]
-    pub(super) fn list_paired_clauses<'a>(
-        &self,
-        s_term: Estimate,
-        x_terms: &'a [Term],
-    ) -> impl Iterator<Item = &'a [Term]> {
-        let has_list = move |term: &Term| self.summary.pair_rule.has_list(s_term, term.estimate);
-        let clauses = x_terms.chunk_by(|_, next| next.is_alternative).take(MAX_SCAN_CLAUSES);
-        clauses.filter(move |clause| clause.iter().all(has_list))
+    pub(super) fn has_pair_lists(&self, s_term: Estimate, clause: &[(Term, Estimate)]) -> bool {
+        let (rule, (first, _)) = (&self.summary.pair_rule, clause[0]);
+        clause.iter().all(|&(_, x_term)| rule.has_list(s_term, x_term))
+            && usize::from(first.clause) < MAX_SCAN_CLAUSES
+            // A folded column is a superset, so excluding it would lose matches.
+            && !(first.is_excluded && rule.get_matrix_kind(s_term.count) == MatrixKind::Folded)
     }
 
-    /// Divides `query` into the group with the fewest postings, and all other terms.
+    /// Fills the empty `plan`, which is too large to return cheaply.
     #[inline]
-    pub(super) fn plan_query(&self, query: &Query) -> Scan {
+    pub(super) fn plan_query(&self, query: &Query, plan: &mut Plan) {
         self.prefetch_counts(query);
-        let estimate_count =
-            |digest: KeywordDigest| self.summary.counts.estimate_count(digest.into());
-        let mut estimates = SmallVec::<[Estimate; 8]>::new();
-        let (mut min_cost, mut scanned_index) = ((u64::MAX, None), 0);
-        for (index, group) in query.groups.iter().enumerate() {
-            let mut posting_count = 0;
-            for estimate in group.iter().copied().map(estimate_count) {
+        let mut next_clause = 0_u8;
+        let mut add_clause = |terms: &mut SmallVec<_>, digests: &[KeywordDigest], is_excluded| {
+            let (clause, mut posting_count) = (next_clause, 0);
+            next_clause = clause.saturating_add(1);
+            for (index, keyword) in digests.iter().copied().map(Keyword::from).enumerate() {
+                let estimate = self.summary.counts.estimate_count(keyword);
+                terms.push((
+                    Term { keyword, clause, is_excluded, is_alternative: index > 0 },
+                    estimate,
+                ));
                 posting_count += u64::from(estimate.count);
-                estimates.push(estimate);
             }
+            posting_count
+        };
+        let mut min_cost = (u64::MAX, None);
+        for (index, group) in query.groups.iter().enumerate() {
+            // A repeated cross-tag would multiply the ambiguous prefixes that the server must try.
+            if query.groups[..index].iter().any(|earlier| earlier.iter().eq(group)) {
+                continue;
+            }
+            let posting_count = add_clause(&mut plan.terms, group, false);
             // The digest breaks ties as it does in the builder's ranking.
             let cost = (posting_count, group.first().copied().map(Keyword::from));
             if cost < min_cost {
-                (min_cost, scanned_index) = (cost, index);
+                min_cost = cost;
+                plan.scanned = plan.terms.len() - group.len()..plan.terms.len();
             }
         }
-
-        let mut scan = Scan { s_terms: ScannedTerms::new(), x_terms: Terms::new() };
-        let (mut estimates, mut clause) = (estimates.as_slice(), 0);
-        for (index, group) in query.groups.iter().enumerate() {
-            let estimates = estimates.split_off(..group.len()).expect("each keyword has one");
-            let terms = group.iter().copied().map(Keyword::from).zip(estimates.iter().copied());
-            if index == scanned_index {
-                terms.for_each(|(keyword, estimate)| {
-                    scan.s_terms.push(ScannedTerm { keyword, estimate })
-                });
-            } else if !query.groups[..index].contains(group) {
-                // A repeated cross-tag would multiply the ambiguous prefixes that a server must try.
-                for (index, (keyword, estimate)) in terms.enumerate() {
-                    let (is_excluded, is_alternative) = (false, index > 0);
-                    scan.x_terms.push(Term {
-                        keyword,
-                        estimate,
-                        clause,
-                        is_excluded,
-                        is_alternative,
-                    });
-                }
-                clause += 1;
-            }
+        for digest in query.excluded.chunks(1) {
+            add_clause(&mut plan.terms, digest, true);
         }
-        for (clause, &digest) in (clause..).zip(&query.excluded) {
-            let (keyword, estimate) = (digest.into(), estimate_count(digest));
-            let (is_excluded, is_alternative) = (true, false);
-            scan.x_terms.push(Term { keyword, estimate, clause, is_excluded, is_alternative });
-        }
-        scan
+        // A gap in the clause numbers would reveal the s-term's index in the query.
+        plan.terms[plan.scanned.end..]
+            .iter_mut()
+            .for_each(|(term, _)| term.clause = term.clause.saturating_sub(1));
     }
 }

@@ -9,84 +9,60 @@ use sealdex_index::format::wire::{
 };
 use smallvec::SmallVec;
 
-use super::SegmentReader;
-use super::query::{Query, ScannedTerm, ScannedTerms, Term, Terms};
+use super::query::{Plan, Query, Terms};
+use super::{Candidates, SegmentReader};
 use crate::segment::SchemeError;
 use crate::segment::ciphers::{Keyword, PADS_PER_BLOCK, select_pad};
 use crate::segment::column_order::ColumnOrder;
+use crate::segment::counts::Estimate;
 
 const INVALID_POSTINGS: MalformedMessage = MalformedMessage("a scan returned invalid postings");
 
 /// A scan request that awaits its reply.
 pub struct Scan {
-    pub(super) s_terms: ScannedTerms,
-    pub(super) x_terms: Terms,
-}
-
-/// The documents that may match a query, and the x-terms that are still to be tested.
-#[derive(Clone, Default)]
-pub struct Candidates {
-    pub(super) ordinals: Vec<u32>,
-    pub(super) x_terms: Terms,
-}
-
-impl Candidates {
-    /// Returns the distinct ordinals of the candidates, in no particular order.
-    pub fn ordinals(&self) -> &[u32] {
-        &self.ordinals
-    }
-
-    /// Returns whether every candidate is known to match.
-    pub fn is_exact(&self) -> bool {
-        self.x_terms.is_empty() || self.ordinals.is_empty()
-    }
-
-    /// Returns whether alternatives or exclusions remain, which need
-    /// [`SegmentReader::begin_filter`] before [`SegmentReader::begin_probe`]. It is never true for
-    /// a plain conjunction.
-    pub fn needs_filter(&self) -> bool {
-        !self.is_exact() && self.x_terms.iter().any(|term| term.is_excluded || term.is_alternative)
-    }
-
-    /// Removes up to `count` candidates and returns them.
-    pub fn split_off(&mut self, count: usize) -> Self {
-        let start = self.ordinals.len().saturating_sub(count);
-        Self { ordinals: self.ordinals.drain(start..).collect(), x_terms: self.x_terms.clone() }
-    }
+    s_terms: SmallVec<[Keyword; 1]>,
+    x_terms: Terms,
 }
 
 impl SegmentReader {
     /// Appends the first request of a search for `query`.
     pub fn begin_scan(&self, query: &Query, request: &mut Vec<u8>) -> Scan {
-        let scan = self.plan_query(query);
-        for &s_term in &scan.s_terms {
-            self.write_scan(s_term, &scan.x_terms, request);
+        let plan = &mut Plan::default();
+        self.plan_query(query, plan);
+        let mut scan = Scan { s_terms: SmallVec::new(), x_terms: Terms::new() };
+        for &(term, estimate) in plan.get_s_terms() {
+            self.write_scan(term.keyword, estimate, plan, request);
+            scan.s_terms.push(term.keyword);
         }
+        plan.visit_clauses(|clause| clause.iter().for_each(|&(term, _)| scan.x_terms.push(term)));
         scan
     }
 
     #[inline]
-    fn write_scan(&self, s_term: ScannedTerm, x_terms: &[Term], request: &mut Vec<u8>) {
-        let mut paired_terms = SmallVec::<[&Term; 8]>::new();
+    fn write_scan(&self, s_term: Keyword, estimate: Estimate, plan: &Plan, request: &mut Vec<u8>) {
+        let mut paired_terms = SmallVec::<[_; 8]>::new();
         let mut tokens = SmallVec::<[u128; 8]>::new();
-        tokens.push(s_term.keyword.get_list_input());
-        self.list_paired_clauses(s_term.estimate, x_terms).flatten().for_each(|term| {
-            paired_terms.push(term);
-            tokens.push(s_term.keyword.get_pair_input(term.keyword));
+        tokens.push(s_term.get_list_input());
+        plan.visit_clauses(|clause| {
+            if self.has_pair_lists(estimate, clause) {
+                for (term, x_estimate) in clause {
+                    paired_terms.push((term, x_estimate.rank));
+                    tokens.push(s_term.get_pair_input(term.keyword));
+                }
+            }
         });
         self.ciphers.token.encrypt_blocks(&mut tokens);
         request.push(opcode::SCAN);
         request.extend_from_slice(&tokens[0].to_le_bytes());
         write_varint(paired_terms.len() as u32, request);
-        let has_columns =
-            !paired_terms.is_empty() && self.summary.pair_rule.has_matrix(s_term.estimate);
+        let has_columns = !paired_terms.is_empty() && self.summary.pair_rule.has_matrix(estimate);
         let order = match has_columns {
-            true => Some(&ColumnOrder::new(&self.ciphers.column_order, s_term.keyword)),
+            true => Some(&ColumnOrder::new(&self.ciphers.column_order, s_term)),
             false => None,
         };
-        for (term, &token) in paired_terms.iter().zip(&tokens[1..]) {
-            let (clause, is_excluded) = (term.clause as u8, term.is_excluded);
-            let column = order.map(|order| order.find_column(term.estimate.rank));
+        for (&(term, rank), &token) in paired_terms.iter().zip(&tokens[1..]) {
+            let (clause, is_excluded) = (term.clause, term.is_excluded);
+            let column = order.map(|order| order.find_column(rank));
             request.extend_from_slice(&PairTerm { token, clause, is_excluded, column }.encode());
         }
     }
@@ -101,28 +77,30 @@ impl SegmentReader {
     ) -> Result<Candidates, SchemeError> {
         let Scan { s_terms, mut x_terms } = scan;
         let mut ordinals = Vec::new();
-        let (mut applied_clauses, mut contributing_lists) = (u32::MAX, 0);
+        let (mut settled_clauses, mut contributing_lists) = (u32::MAX, 0);
         for &s_term in &s_terms {
             let previous_count = ordinals.len();
-            let applied = self.read_postings(s_term.keyword, reply, &mut ordinals)?;
+            let settled = self.read_postings(s_term, reply, &mut ordinals)?;
             if ordinals.len() > previous_count {
-                applied_clauses &= applied;
+                settled_clauses &= settled;
                 contributing_lists += 1;
             }
         }
-        x_terms.retain(|term| applied_clauses.unbounded_shr(term.clause) & 1 == 0);
-        if !hidden.is_empty() {
-            ordinals.retain(|&ordinal| !hidden.contains(ordinal as usize));
+        if ordinals.is_empty() {
+            return Ok(Candidates::default());
         }
+        x_terms.retain(|term| settled_clauses.unbounded_shr(term.clause.into()) & 1 == 0);
         if contributing_lists > 1 {
             // Sorting would let the order of the next request hint at the ordinals.
             let mut seen = FixedBitSet::with_capacity(self.document_count() as usize);
             ordinals.retain(|&ordinal| !seen.put(ordinal as usize));
         }
-        Ok(Candidates { ordinals, x_terms })
+        let mut candidates = Candidates { ordinals, x_terms };
+        candidates.remove_hidden(hidden);
+        Ok(candidates)
     }
 
-    /// Appends the ordinals in the reply for `s_term`, and returns the mask of applied clauses.
+    /// Appends the ordinals in the reply for `s_term`, and returns the mask of settled clauses.
     fn read_postings(
         &self,
         s_term: Keyword,
@@ -136,12 +114,12 @@ impl SegmentReader {
             return Err(INVALID_POSTINGS);
         }
         let start = ordinals.len();
-        let applied_clauses = take_varint(reply)?;
-        if applied_clauses == 0 {
+        let settled_clauses = take_varint(reply)?;
+        let count = take_varint(reply)?;
+        if count == list_length {
             ordinals.extend(0..list_length);
             self.decrypt_postings::<PADS_PER_BLOCK>(s_term, reply, &mut ordinals[start..])?;
         } else {
-            let count = take_varint(reply)?;
             let codec = PositionCodec::new(count, list_length).ok_or(INVALID_POSTINGS)?;
             let encoded = *reply;
             take_bytes(reply, codec.get_encoded_length())?;
@@ -151,7 +129,7 @@ impl SegmentReader {
             }
             self.decrypt_postings::<1>(s_term, reply, &mut ordinals[start..])?;
         }
-        Ok(applied_clauses)
+        Ok(settled_clauses)
     }
 
     /// Consumes one posting for each of `positions`, and replaces the position by its ordinal. Each

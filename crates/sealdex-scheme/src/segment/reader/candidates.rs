@@ -1,0 +1,64 @@
+//! The state of a search between its rounds.
+
+use fixedbitset::FixedBitSet;
+use sealdex_index::format::blocks::prefetch_value;
+
+use super::query::Terms;
+
+/// The processor overlaps the loads for further ordinals by itself.
+const MAX_PREFETCHED_ORDINALS: usize = 32;
+
+/// The documents that may match a query, and the x-terms that are still to be tested.
+#[derive(Clone, Default)]
+pub struct Candidates {
+    pub(super) ordinals: Vec<u32>,
+    pub(super) x_terms: Terms,
+}
+
+impl Candidates {
+    /// Returns the distinct ordinals of the candidates, in no particular order.
+    pub fn ordinals(&self) -> &[u32] {
+        &self.ordinals
+    }
+
+    /// Returns whether every candidate is known to match.
+    pub fn is_exact(&self) -> bool {
+        self.x_terms.is_empty() || self.ordinals.is_empty()
+    }
+
+    /// Returns whether alternatives or exclusions remain, which need
+    /// [`SegmentReader::begin_filter`] before [`SegmentReader::begin_probe`]. It is never true for
+    /// a plain conjunction.
+    pub fn needs_filter(&self) -> bool {
+        !self.is_exact() && self.x_terms.iter().any(|term| term.is_excluded || term.is_alternative)
+    }
+
+    /// Starts loading what [`Self::remove_hidden`] reads into the CPU cache.
+    #[inline]
+    pub fn prefetch_hidden(&self, hidden: &FixedBitSet) {
+        let words = self
+            .list_prefetched()
+            .filter_map(|ordinal| hidden.as_slice().get(ordinal / usize::BITS as usize));
+        words.for_each(prefetch_value);
+    }
+
+    /// Drops the ordinals that are set in `hidden`, which may be shorter than the document count.
+    #[inline]
+    pub fn remove_hidden(&mut self, hidden: &FixedBitSet) {
+        if !hidden.is_empty() {
+            self.ordinals.retain(|&ordinal| !hidden.contains(ordinal as usize));
+        }
+    }
+
+    /// Returns the ordinals whose loads are worth a prefetch.
+    #[inline]
+    pub(super) fn list_prefetched(&self) -> impl Iterator<Item = usize> {
+        self.ordinals.iter().take(MAX_PREFETCHED_ORDINALS).map(|&ordinal| ordinal as usize)
+    }
+
+    /// Removes up to `count` candidates and returns them.
+    pub fn split_off(&mut self, count: usize) -> Self {
+        let start = self.ordinals.len().saturating_sub(count);
+        Self { ordinals: self.ordinals.drain(start..).collect(), x_terms: self.x_terms.clone() }
+    }
+}
