@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use memmap2::Mmap;
 use parking_lot::Mutex;
 use sealdex_protocol::storage::message::FileKey;
 use sysinfo::{MemoryRefreshKind, System};
@@ -40,21 +39,27 @@ impl Storage {
     }
 }
 
-/// Locks `mapping` if a fifth of the memory stays available and `RLIMIT_MEMLOCK` allows it.
-pub(super) fn try_lock_mapping(mapping: &Mmap) -> bool {
-    /// Bytes of the locks in progress, which the system does not count yet.
-    static PENDING_BYTES: Mutex<u64> = Mutex::new(0);
+/// Bytes of the locks in progress, which the system does not count yet.
+static PENDING_BYTES: Mutex<u64> = Mutex::new(0);
 
-    let length = mapping.len() as u64;
-    let mut pending_bytes = PENDING_BYTES.lock();
-    if *pending_bytes + length > get_lockable_bytes() {
-        return false;
+/// Memory for a mapping that is being locked.
+pub(super) struct MemoryReservation(u64);
+
+impl MemoryReservation {
+    /// Reserves `length` bytes if a fifth of the memory stays available.
+    pub fn try_new(length: u64) -> Option<Self> {
+        let mut pending_bytes = PENDING_BYTES.lock();
+        (*pending_bytes + length <= get_lockable_bytes()).then(|| {
+            *pending_bytes += length;
+            Self(length)
+        })
     }
-    *pending_bytes += length;
-    drop(pending_bytes);
-    let is_locked = mapping.lock().is_ok();
-    *PENDING_BYTES.lock() -= length;
-    is_locked
+}
+
+impl Drop for MemoryReservation {
+    fn drop(&mut self) {
+        *PENDING_BYTES.lock() -= self.0;
+    }
 }
 
 fn get_lockable_bytes() -> u64 {

@@ -17,13 +17,14 @@ use sealdex_protocol::storage::message::{FileKey, NewFile};
 
 use super::convert_io_error;
 use super::directory::Directory;
-use super::residency::try_lock_mapping;
+use super::residency::MemoryReservation;
 
 /// The in-memory state of a segment file.
 #[derive(Default)]
 pub struct SegmentState {
     /// Set when the complete file is first mapped.
     pub mapping: OnceLock<Segment<Mmap>>,
+    is_preloaded: AtomicBool,
     is_locked: AtomicBool,
     /// The chunks of a partial file that have been written.
     written_chunks: Mutex<BTreeSet<u64>>,
@@ -37,7 +38,15 @@ impl SegmentState {
 
     /// Maps the complete file of `key`, and locks it in memory if it fits.
     pub fn lock_mapping(&self, directory: &Directory, key: FileKey) -> Result<(), ServerError> {
-        let is_locked = try_lock_mapping(self.load_mapping(directory, key)?.get_ref());
+        let mapping = self.load_mapping(directory, key)?.get_ref();
+        let Some(_reservation) = MemoryReservation::try_new(mapping.len() as u64) else {
+            return Ok(());
+        };
+        if !self.is_preloaded.swap(true, Ordering::Relaxed) {
+            preload_file(&directory.open_file(key, false)?, key)?;
+        }
+        // This fails if `RLIMIT_MEMLOCK` is too low.
+        let is_locked = mapping.lock().is_ok();
         self.is_locked.fetch_or(is_locked, Ordering::Relaxed);
         Ok(())
     }
@@ -136,6 +145,18 @@ fn get_partial_state(
         let NewFile { key, session, .. } = file;
         ServerError::InvalidRequest(format!("session {} is not uploading {key}", session.0))
     })
+}
+
+/// Reads `file` into huge pages of the page cache. The mapping for searches would read one small page
+/// at a time.
+fn preload_file(file: &File, key: FileKey) -> Result<(), ServerError> {
+    #[cfg(target_os = "linux")]
+    const ADVICE: [Advice; 2] = [Advice::HugePage, Advice::PopulateRead];
+    #[cfg(not(target_os = "linux"))]
+    const ADVICE: [Advice; 1] = [Advice::WillNeed];
+    let segment = map_segment(file, key, Advice::Sequential)?;
+    ADVICE.into_iter().for_each(|advice| _ = segment.get_ref().advise(advice));
+    Ok(())
 }
 
 fn map_segment(file: &File, key: FileKey, advice: Advice) -> Result<Segment<Mmap>, ServerError> {
