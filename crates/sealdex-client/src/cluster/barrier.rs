@@ -170,12 +170,10 @@ impl Cluster {
     fn choose_witnesses(&self, contacted: &[u16]) -> Vec<Member> {
         let membership = self.get_membership();
         let leader = self.get_leader_number();
-        let ranks = self.health.rank_members(&membership, Lane::Interactive);
-        let mut others: Vec<_> = std::iter::zip(ranks, &membership.members)
-            .filter(|(_, Member { id, .. })| {
-                Some(id.number) != leader && !contacted.contains(&id.number)
-            })
-            .collect();
+        let others = membership.members.iter().filter(|Member { id, .. }| {
+            Some(id.number) != leader && !contacted.contains(&id.number)
+        });
+        let mut others = self.health.rank_members(others, Lane::Interactive);
         let member_count = membership.members.len();
         let required = member_count / 2 + 1 + member_count / 12;
         others.sort_unstable_by_key(|&(rank, _)| rank);

@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use sealdex_protocol::catalog::SegmentLayout;
-use sealdex_protocol::membership::{Member, Membership};
+use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::{Request, Response, SegmentRequest, ServerError, Witness};
 use sealdex_protocol::transport::{CallError, Lane};
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::{Cluster, OPERATION_TIMEOUT};
+use super::{Assignment, Cluster, OPERATION_TIMEOUT};
 use crate::{Error, Result};
 
 /// A segment's reply. It is empty if the request was.
@@ -27,106 +27,66 @@ pub(crate) struct SegmentReply {
 pub(crate) struct Fanout<'a> {
     cluster: &'a Cluster,
     lane: Lane,
-    membership: std::sync::Arc<Membership>,
-    items: Vec<Item>,
+    /// The number of the server to ask first, for the segments that it holds.
+    pub preferred_server: Option<u16>,
+    /// Receives the witnesses in the replies, for a barrier that runs beside the round.
+    pub witnesses: Option<mpsc::Sender<Witness>>,
+    items: Vec<Item<'a>>,
 }
 
-struct Item {
-    request: SegmentRequest,
-    /// The member indexes of the replicas that have not been asked.
-    untried: SmallVec<[usize; 4]>,
+struct Item<'a> {
+    segment: &'a SegmentLayout,
+    request: Bytes,
+    /// The numbers of the servers that have been asked.
+    tried: SmallVec<[u16; 4]>,
     reply: Option<SegmentReply>,
 }
 
-/// For each member index, the indexes of the items to send to it.
-type Assignment = Vec<Vec<usize>>;
-
 impl<'a> Fanout<'a> {
     pub fn new(cluster: &'a Cluster, lane: Lane) -> Self {
-        Self { cluster, lane, membership: cluster.get_membership(), items: Vec::new() }
+        Self { cluster, lane, preferred_server: None, witnesses: None, items: Vec::new() }
     }
 
-    pub fn add_request(&mut self, segment: &SegmentLayout, body: Bytes) {
-        let members = segment.replicas.iter().filter_map(|&id| self.membership.get_member(id));
-        self.items.push(Item {
-            untried: members
-                .flat_map(|member| self.membership.find_index(member.id.number))
-                .collect(),
-            reply: body.is_empty().then(SegmentReply::default),
-            request: SegmentRequest { segment: segment.id, body },
-        });
+    pub fn add_request(&mut self, segment: &'a SegmentLayout, request: Bytes) {
+        let reply = request.is_empty().then(SegmentReply::default);
+        self.items.push(Item { segment, request, tried: SmallVec::new(), reply });
     }
 
     /// Returns one reply for each request, in order.
     pub async fn collect_replies(mut self) -> Result<Vec<SegmentReply>> {
-        let assignment = self.assign_replicas(0..self.items.len());
-        self.exchange_messages(assignment, None).await
-    }
-
-    /// Runs a read barrier and the round in one round trip. The outer error is the barrier's.
-    pub async fn collect_replies_with_barrier(mut self) -> Result<Result<Vec<SegmentReply>>> {
-        let assignment = self.assign_replicas(0..self.items.len());
-        let contacted: Vec<u16> = std::iter::zip(&self.membership.members, &assignment)
-            .filter_map(|(member, items)| (!items.is_empty()).then_some(member.id.number))
-            .collect();
-        let (sender, receiver) = mpsc::channel(assignment.len().max(1));
-        let barrier = self.cluster.run_barrier_beside(&contacted, receiver);
-        let round = async { Ok(self.exchange_messages(assignment, Some(sender)).await) };
-        Ok(tokio::try_join!(biased; round, barrier)?.0)
-    }
-
-    /// Gives each unanswered item an untried replica, preferring servers that are already chosen.
-    fn assign_replicas(&mut self, indexes: impl IntoIterator<Item = usize>) -> Assignment {
-        let ranks = self.cluster.health.rank_members(&self.membership, self.lane);
-        let mut assignment = vec![Vec::new(); ranks.len()];
-        for index in indexes {
-            let item = &mut self.items[index];
-            let best = item.untried.iter().copied().min_by_key(|&member| {
-                (ranks[member].is_avoided, assignment[member].is_empty(), ranks[member])
-            });
-            if let (None, Some(best)) = (&item.reply, best) {
-                item.untried.retain(|member| *member != best);
-                assignment[best].push(index);
-            }
-        }
-        assignment
-    }
-
-    async fn exchange_messages(
-        mut self,
-        mut assignment: Assignment,
-        witnesses: Option<mpsc::Sender<Witness>>,
-    ) -> Result<Vec<SegmentReply>> {
-        let (cluster, lane, membership) = (self.cluster, self.lane, self.membership.clone());
+        let (cluster, lane, membership) = (self.cluster, self.lane, self.cluster.get_membership());
+        let mut assignment = Assignment::new(cluster, &membership, lane);
+        assignment.preferred_server = self.preferred_server;
+        self.assign_replicas(0..self.items.len(), &mut assignment);
         let mut hedge_delay = cluster.health.get_hedge_delay(lane);
         let mut hedge_timer = std::pin::pin!(sleep(hedge_delay));
         let mut calls = FuturesUnordered::new();
         let mut last_error = None;
         while let Some(unanswered) = self.items.iter().find(|item| item.reply.is_none()) {
-            for (member, indexes) in membership.members.iter().zip(assignment.drain(..)) {
-                if !indexes.is_empty() {
-                    let requests = indexes.iter().map(|&index| self.items[index].request.clone());
-                    let call =
-                        cluster.call_evaluate(member, lane, requests.collect(), OPERATION_TIMEOUT);
-                    calls.push(async move { (member.id.number, indexes, call.await) });
-                }
+            for (member, indexes) in assignment.take_messages() {
+                let requests = indexes.iter().map(|&index| &self.items[index]).map(|item| {
+                    SegmentRequest { segment: item.segment.id, body: item.request.clone() }
+                });
+                let call =
+                    cluster.call_evaluate(member, lane, requests.collect(), OPERATION_TIMEOUT);
+                calls.push(call.map(move |result| (member.id.number, indexes, result)));
             }
             if calls.is_empty() {
                 return Err(Error::Unavailable(format!(
                     "no replica of segment {} answered: {}",
-                    unanswered.request.segment,
+                    unanswered.segment.id,
                     last_error
                         .map_or("it is being rebuilt".into(), |error: CallError| error.to_string())
                 )));
             }
             tokio::select! {
                 biased;
-                Some((server_number, mut indexes, result)) = calls.next() => {
+                Some((server_number, indexes, result)) = calls.next() => {
                     let (witness, replies) = result.unwrap_or_else(|error| {
                         last_error = Some(error);
                         (None, Vec::new())
                     });
-                    if let Some((sender, witness)) = witnesses.as_ref().zip(witness) {
+                    if let Some((sender, witness)) = self.witnesses.as_ref().zip(witness) {
                         _ = sender.try_send(witness);
                     }
                     for (&index, reply) in indexes.iter().zip(replies) {
@@ -135,19 +95,30 @@ impl<'a> Fanout<'a> {
                             Err(error) => last_error = Some(CallError::Server(error)),
                         }
                     }
-                    indexes.retain(|&index| self.items[index].reply.is_none());
-                    if !indexes.is_empty() {
-                        assignment = self.assign_replicas(indexes);
-                    }
+                    self.assign_replicas(indexes, &mut assignment);
                 }
                 () = &mut hedge_timer => {
-                    assignment = self.assign_replicas(0..self.items.len());
+                    self.assign_replicas(0..self.items.len(), &mut assignment);
                     hedge_delay *= 4;
                     hedge_timer.as_mut().reset(Instant::now() + hedge_delay);
                 }
             }
         }
         Ok(self.items.into_iter().map(|item| item.reply.expect("all are answered")).collect())
+    }
+
+    /// Gives each unanswered item among `indexes` an untried replica, if it has one.
+    fn assign_replicas(
+        &mut self,
+        indexes: impl IntoIterator<Item = usize>,
+        assignment: &mut Assignment,
+    ) {
+        for index in indexes {
+            let item = &mut self.items[index];
+            if item.reply.is_none() {
+                item.tried.extend(assignment.add_segment(index, item.segment, &item.tried));
+            }
+        }
     }
 }
 

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use sealdex_protocol::membership::Membership;
+use sealdex_protocol::membership::Member;
 use sealdex_protocol::transport::Lane;
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
 /// How long a server is used only as a last resort after it failed.
@@ -13,7 +14,7 @@ const AVOIDANCE_PERIOD: Duration = Duration::from_millis(500);
 /// A server that has not been used for this long counts as twice as fast, so it is tried again.
 const EXPLORATION_SECONDS: f32 = 2.0;
 /// The fraction of calls that take longer than the hedge delay.
-const HEDGED_FRACTION: f32 = 0.05;
+const HEDGED_FRACTION: f32 = 0.02;
 /// The relative step by which one call moves the estimate of that quantile.
 const QUANTILE_STEP: f32 = 0.04;
 
@@ -76,14 +77,18 @@ impl ServerLoad {
 }
 
 impl ServerHealth {
-    /// Returns one rank for each member.
-    pub fn rank_members(&self, membership: &Membership, lane: Lane) -> Vec<Rank> {
+    /// Returns each of `members` with its rank.
+    pub fn rank_members<'a>(
+        &self,
+        members: impl Iterator<Item = &'a Member>,
+        lane: Lane,
+    ) -> SmallVec<[(Rank, &'a Member); 4]> {
         let now = Instant::now();
         let measurements = self.0.lock();
-        let ranks = membership.members.iter().map(|member| {
+        let ranks = members.map(|member| {
             let load = measurements.servers.get(&member.id.number);
             let rank = load.map_or(Rank::default(), |load| load.get_rank(lane, now));
-            Rank { is_avoided: rank.is_avoided || member.is_down, ..rank }
+            (Rank { is_avoided: rank.is_avoided || member.is_down, ..rank }, member)
         });
         ranks.collect()
     }

@@ -1,5 +1,6 @@
 //! Access to the servers: the log's replica, the leader, sessions, objects and segments.
 
+mod assignment;
 mod barrier;
 mod envelopes;
 mod extents;
@@ -12,6 +13,7 @@ mod sessions;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+pub(crate) use assignment::{Assignment, SegmentIndexes};
 pub(crate) use envelopes::Payload;
 pub(crate) use extents::{Extent, Extents};
 pub(crate) use fanout::{Fanout, SegmentReply};
@@ -109,6 +111,11 @@ impl Cluster {
 
     pub fn get_membership(&self) -> Arc<Membership> {
         self.read_state(|state| state.membership.clone())
+    }
+
+    /// Returns the server count by which batches and messages scale. Smaller clusters count as 5.
+    pub fn count_scaling_servers(&self) -> u32 {
+        self.read_state(|state| state.membership.members.len().max(5) as u32)
     }
 }
 

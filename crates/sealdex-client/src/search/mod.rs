@@ -1,10 +1,14 @@
 //! Searches. Concurrent searches run in batches that share a barrier and all messages.
 
 mod batch;
+mod deferred;
+mod group;
+mod matches;
 mod paging;
 mod request;
 mod results;
 mod rounds;
+mod trace;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,14 +16,14 @@ use std::time::{Duration, Instant};
 use request::PreparedSearch;
 pub use request::SearchRequest;
 pub use results::{IdBatch, SearchResults};
-pub use rounds::TraceMessage;
 use sealdex_protocol::runtimes::get_large_runtime;
 use sealdex_protocol::transport::Lane;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
+pub use trace::TraceMessage;
 
-use crate::cluster::{OPERATION_TIMEOUT, retry_operation};
+use crate::cluster::OPERATION_TIMEOUT;
 use crate::snapshot::Snapshots;
 use crate::{Client, Error, Result};
 
@@ -35,6 +39,10 @@ const MAX_BATCH_COST_PER_SERVER: u64 = 800_000;
 /// A batch starts when the previous one ends, or after this long for each server in the cluster.
 /// That bounds the message rate of a gateway at any cluster size.
 const BATCH_INTERVAL_PER_SERVER: Duration = Duration::from_micros(100);
+
+/// After a batch of this many searches, the interval doubles: under load, fewer messages gain more
+/// than an earlier start.
+const BUSY_BATCH_SEARCHES: usize = 8;
 
 pub(crate) struct Searcher {
     queue: mpsc::Sender<QueuedSearch>,
@@ -81,7 +89,7 @@ impl Client {
         let (searcher, snapshots) = (&self.0.searcher, &self.0.snapshots);
         let search = Arc::new(PreparedSearch::new(&self.0.cluster.keys, request)?);
         let cost = search.estimate_cost(&snapshots.get_cached_catalog());
-        if cost <= MAX_BATCHED_COST_PER_SERVER * u64::from(count_servers(snapshots))
+        if cost <= MAX_BATCHED_COST_PER_SERVER * u64::from(self.0.cluster.count_scaling_servers())
             && !search.is_traced
         {
             let (reply, receiver) = oneshot::channel();
@@ -103,9 +111,9 @@ impl Client {
         let permit = permit.await.map_err(|_| {
             Error::Overloaded(format!("{MAX_CONCURRENT_LARGE_SEARCHES} large searches are running"))
         })??;
-        let (snapshots, searches) = (snapshots.clone(), Arc::new(vec![search]));
+        let (snapshots, searches) = (snapshots.clone(), Arc::from([search]));
         let results = AbortOnDropHandle::new(get_large_runtime().spawn(async move {
-            retry_operation(|| batch::run_batch(&snapshots, &searches, Lane::Large)).await
+            snapshots.retry_read(|| batch::run_batch(&snapshots, &searches, Lane::Large)).await
         }));
         Ok(results.await??.remove(0).hold_permit(permit))
     }
@@ -118,7 +126,7 @@ async fn dispatch_batches(snapshots: Arc<Snapshots>, mut queue: mpsc::Receiver<Q
     {
         let (mut searches, mut replies, mut cost) =
             (vec![first.search], vec![first.reply], first.cost);
-        let server_count = count_servers(&snapshots);
+        let server_count = snapshots.cluster.count_scaling_servers();
         let max_cost = MAX_BATCH_COST_PER_SERVER * u64::from(server_count);
         while searches.len() < MAX_BATCH_SEARCHES
             && cost < max_cost
@@ -128,11 +136,14 @@ async fn dispatch_batches(snapshots: Arc<Snapshots>, mut queue: mpsc::Receiver<Q
             replies.push(next.reply);
             cost += next.cost;
         }
+        let interval = BATCH_INTERVAL_PER_SERVER
+            * server_count
+            * if searches.len() < BUSY_BATCH_SEARCHES { 1 } else { 2 };
         let is_full = searches.len() == MAX_BATCH_SEARCHES || cost >= max_cost;
-        let (snapshots, searches) = (snapshots.clone(), Arc::new(searches));
+        let (snapshots, searches) = (snapshots.clone(), Arc::from(searches));
         let batch = tokio::spawn(async move {
             let run_batch = || batch::run_batch(&snapshots, &searches, Lane::Interactive);
-            let results = retry_operation(run_batch).await;
+            let results = snapshots.retry_read(run_batch).await;
             drop(searches);
             match results {
                 Ok(all) => {
@@ -146,12 +157,7 @@ async fn dispatch_batches(snapshots: Arc<Snapshots>, mut queue: mpsc::Receiver<Q
             drop(permit);
         });
         if !is_full {
-            _ = timeout(BATCH_INTERVAL_PER_SERVER * server_count, batch).await;
+            _ = timeout(interval, batch).await;
         }
     }
-}
-
-/// Returns the server count by which batches scale. Smaller clusters count as 5.
-fn count_servers(snapshots: &Snapshots) -> u32 {
-    snapshots.cluster.read_state(|state| state.membership.members.len().max(5) as u32)
 }

@@ -11,7 +11,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::TraceMessage;
-use super::rounds::{Matches, Rounds};
+use super::rounds::{Rounds, RunCandidates};
 use crate::cluster::Cluster;
 use crate::snapshot::RunView;
 use crate::{Error, Result};
@@ -46,10 +46,10 @@ impl IdBatch {
         self.ends.is_empty()
     }
 
-    pub(super) fn from_matches(matches: Matches) -> Result<Self> {
-        let text = String::from_utf8(matches.id_bytes);
+    pub(super) fn from_parts(bytes: Vec<u8>, ends: Vec<usize>) -> Result<Self> {
+        let text = String::from_utf8(bytes);
         let text = text.map_err(|_| Error::Corrupt("a document ID is not UTF-8".into()))?;
-        Ok(Self { text, ends: matches.id_ends })
+        Ok(Self { text, ends })
     }
 }
 
@@ -148,12 +148,14 @@ pub(super) fn stream_ids(
     futures::stream::iter(chunks).buffer_unordered(concurrency).boxed()
 }
 
-async fn fetch_chunk(cluster: Arc<Cluster>, run: RunView, chunk: Candidates) -> Result<IdBatch> {
-    let segments = [(&run, run.load_reader(&cluster).await?)];
-    let mut rounds = Rounds::new(&cluster, Lane::Large, false);
-    let candidates = rounds.filter_candidates(&segments, vec![vec![chunk]]).await?;
-    let mut matches = [Matches::default()];
-    rounds.probe_candidates(&segments, candidates, &[None], &mut matches).await?;
-    let [matches] = matches;
-    IdBatch::from_matches(matches)
+async fn fetch_chunk(
+    cluster: Arc<Cluster>,
+    run: RunView,
+    candidates: Candidates,
+) -> Result<IdBatch> {
+    let (runs, mut rounds) = ([run], Rounds::new(&cluster, Lane::Large));
+    let mut items =
+        vec![RunCandidates { search_index: 0, run_index: 0, candidates, id_window: 0..u32::MAX }];
+    rounds.filter_candidates(&runs, &mut items).await?;
+    rounds.probe_candidates(&runs, items).await?.into_ids()
 }

@@ -4,208 +4,208 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
+use sealdex_protocol::message::Witness;
 use sealdex_protocol::transport::Lane;
 use sealdex_scheme::segment::{Candidates, Scan, SegmentReader};
-use serde::Serialize;
+use smallvec::SmallVec;
+use tokio::sync::mpsc;
 
+use super::TraceMessage;
+use super::matches::Matches;
 use super::request::PreparedSearch;
 use crate::Result;
 use crate::cluster::{Cluster, Fanout, SegmentReply};
 use crate::snapshot::RunView;
 
-const TRACE_PREVIEW_BYTES: usize = 64;
 /// The number of searches by which the prefetch of keyword counts precedes their use.
 const PREFETCH_DISTANCE: usize = 2;
-/// The number of IDs that a result holds before its buffers grow.
-const INITIAL_ID_CAPACITY: usize = 16;
+/// The typical size of one search's request to one segment.
+const EXPECTED_REQUEST_BYTES: usize = 128;
 
-/// What a server received and returned for one segment.
-#[derive(Clone, Debug, Serialize)]
-pub struct TraceMessage {
-    /// Counts from 1.
-    pub round: u8,
-    /// The number of the server that answered.
-    pub server: u16,
-    /// The segment's ID.
-    pub segment: String,
-    /// The size of the request.
-    pub request_bytes: usize,
-    /// The size of the reply.
-    pub reply_bytes: usize,
-    /// The start of the request, in hexadecimal.
-    pub request_preview: String,
-    /// The start of the reply, in hexadecimal.
-    pub reply_preview: String,
+/// The candidates of one search in one run.
+pub(super) struct RunCandidates {
+    pub search_index: usize,
+    pub run_index: usize,
+    pub candidates: Candidates,
+    /// The ordinals whose IDs are needed.
+    pub id_window: Range<u32>,
 }
 
-pub(super) type Segment<'a> = (&'a RunView, &'a SegmentReader);
-
-/// A segment's reply to round 1, with the state of each search that reads it.
-pub(super) struct ScannedSegment {
+/// The replies to round 1.
+pub(super) struct ScanReplies {
+    /// The state that reads each part of the replies: by run, then by search.
     pub scans: Vec<Scan>,
-    pub reply: Bytes,
+    pub replies: Vec<SegmentReply>,
 }
 
-/// The number of matches of one search, and the IDs of some or all of them.
-#[derive(Default)]
-pub(super) struct Matches {
-    pub count: u64,
-    pub id_bytes: Vec<u8>,
-    pub id_ends: Vec<usize>,
-}
-
-impl Matches {
-    pub fn add_id(&mut self, id: &[u8]) {
-        if self.id_ends.is_empty() {
-            self.id_bytes.reserve(INITIAL_ID_CAPACITY * id.len());
-            self.id_ends.reserve(INITIAL_ID_CAPACITY);
-        }
-        self.id_bytes.extend_from_slice(id);
-        self.id_ends.push(self.id_bytes.len());
-    }
-}
-
+/// Consecutive rounds on runs whose readers are loaded.
 pub(super) struct Rounds<'a> {
     cluster: &'a Cluster,
     lane: Lane,
-    pub trace: Option<Vec<TraceMessage>>,
+    /// The number of the server to ask first.
+    pub preferred_server: Option<u16>,
+    /// Receives the witnesses of the next round.
+    pub witnesses: Option<mpsc::Sender<Witness>>,
+    pub trace: Option<&'a Mutex<Vec<TraceMessage>>>,
+    /// The number of the next round in the trace.
+    pub round_number: u8,
+}
+
+/// The requests of one round, in one buffer.
+struct Requests<'a> {
+    buffer: Vec<u8>,
+    /// Each run with the range of its request in `buffer`.
+    parts: SmallVec<[(&'a RunView, Range<usize>); 8]>,
+}
+
+impl<'a> Requests<'a> {
+    fn with_capacity(request_count: usize) -> Self {
+        let buffer = Vec::with_capacity(request_count * EXPECTED_REQUEST_BYTES);
+        Self { buffer, parts: SmallVec::new() }
+    }
+
+    fn add_request(&mut self, run: &'a RunView, write: impl FnOnce(&SegmentReader, &mut Vec<u8>)) {
+        let start = self.buffer.len();
+        write(get_reader(run), &mut self.buffer);
+        self.parts.push((run, start..self.buffer.len()));
+    }
+}
+
+pub(super) fn get_reader(run: &RunView) -> &SegmentReader {
+    run.get_reader().expect("a run's reader is loaded before its first round")
 }
 
 impl<'a> Rounds<'a> {
-    pub fn new(cluster: &'a Cluster, lane: Lane, is_traced: bool) -> Self {
-        Self { cluster, lane, trace: is_traced.then(Vec::new) }
+    pub fn new(cluster: &'a Cluster, lane: Lane) -> Self {
+        Self {
+            cluster,
+            lane,
+            preferred_server: None,
+            witnesses: None,
+            trace: None,
+            round_number: 1,
+        }
     }
 
-    /// Runs round 1, and a read barrier beside it if `with_barrier`. The outer error is the
-    /// barrier's.
-    pub async fn scan_segments(
+    /// Runs round 1 of each of `searches` on each of `runs`.
+    pub async fn scan_runs(
         &mut self,
-        segments: &[Segment<'_>],
+        runs: &[&RunView],
         searches: &[Arc<PreparedSearch>],
-        with_barrier: bool,
-    ) -> Result<Result<Vec<ScannedSegment>>> {
-        let (scans, fanout, requests) = self.begin_round(segments, |_, reader, request| {
-            Vec::from_iter(searches.iter().enumerate().map(|(index, search)| {
-                if let Some(later) = searches.get(index + PREFETCH_DISTANCE) {
-                    reader.prefetch_counts(&later.query);
-                }
-                reader.begin_scan(&search.query, request)
-            }))
-        });
-        let replies = match with_barrier {
-            true => fanout.collect_replies_with_barrier().await?,
-            false => fanout.collect_replies().await,
-        };
-        Ok(replies.map(|replies| {
-            self.record_round(segments, &requests, &replies);
-            let scanned = scans.into_iter().zip(replies);
-            scanned.map(|(scans, reply)| ScannedSegment { scans, reply: reply.body }).collect()
-        }))
+    ) -> Result<ScanReplies> {
+        let mut scans = Vec::with_capacity(runs.len() * searches.len());
+        let mut requests = Requests::with_capacity(scans.capacity());
+        for run in runs {
+            requests.add_request(run, |reader, request| {
+                scans.extend(searches.iter().enumerate().map(|(index, search)| {
+                    if let Some(later) = searches.get(index + PREFETCH_DISTANCE) {
+                        reader.prefetch_counts(&later.query);
+                    }
+                    reader.begin_scan(&search.query, request)
+                }));
+            });
+        }
+        Ok(ScanReplies { replies: self.send_requests(requests).await?, scans })
     }
 
-    /// Settles the alternatives and exclusions that round 1 left open. `candidates` is indexed by
-    /// search, then by segment. A plain conjunction never needs this round.
+    /// Settles the alternatives and exclusions that round 1 left open. A plain conjunction never
+    /// needs this round. The `items` of one run must be adjacent.
     pub async fn filter_candidates(
         &mut self,
-        segments: &[Segment<'_>],
-        mut candidates: Vec<Vec<Candidates>>,
-    ) -> Result<Vec<Vec<Candidates>>> {
-        if !candidates.iter().flatten().any(Candidates::needs_filter) {
-            return Ok(candidates);
-        }
-        let (filters, fanout, requests) = self.begin_round(segments, |index, reader, request| {
-            let filters = candidates.iter_mut().enumerate().filter_map(|(search_index, search)| {
-                let open = search.get_mut(index).filter(|candidates| candidates.needs_filter())?;
-                Some((search_index, reader.begin_filter(open.split_off(usize::MAX), request)))
-            });
-            Vec::from_iter(filters)
-        });
-        let replies = fanout.collect_replies().await?;
-        self.record_round(segments, &requests, &replies);
-        for (index, (filters, reply)) in filters.into_iter().zip(replies).enumerate() {
-            let reply = &mut &reply.body[..];
-            for (search_index, filter) in filters {
-                candidates[search_index][index] = segments[index].1.read_filter(filter, reply)?;
-            }
-        }
-        Ok(candidates)
-    }
-
-    /// Runs the last round: probes cross-tags, and fetches the IDs in each search's `windows`, or
-    /// all IDs if it has none.
-    pub async fn probe_candidates(
-        &mut self,
-        segments: &[Segment<'_>],
-        candidates: Vec<Vec<Candidates>>,
-        windows: &[Option<Vec<Range<u32>>>],
-        matches: &mut [Matches],
+        runs: &[RunView],
+        items: &mut [RunCandidates],
     ) -> Result<()> {
-        let mut candidates: Vec<_> = candidates.into_iter().map(Vec::into_iter).collect();
-        let (probes, fanout, requests) = self.begin_round(segments, |index, reader, request| {
-            let probes = candidates.iter_mut().enumerate().filter_map(|(search_index, search)| {
-                let candidates = search.next().filter(|next| !next.ordinals().is_empty())?;
-                let window =
-                    windows[search_index].as_ref().map_or(0..u32::MAX, |all| all[index].clone());
-                Some((search_index, reader.begin_probe(candidates, window, request)))
+        let mut open =
+            Vec::from_iter(items.iter_mut().filter(|item| item.candidates.needs_filter()));
+        if open.is_empty() {
+            return Ok(());
+        }
+        let (mut filters, mut requests) = (Vec::new(), Requests::with_capacity(open.len()));
+        let mut by_run =
+            Vec::from_iter(open.chunk_by_mut(|item, next| item.run_index == next.run_index));
+        for items in &mut by_run {
+            requests.add_request(&runs[items[0].run_index], |reader, request| {
+                let candidates = items.iter_mut().map(|item| std::mem::take(&mut item.candidates));
+                filters
+                    .extend(candidates.map(|candidates| reader.begin_filter(candidates, request)));
             });
-            Vec::from_iter(probes)
-        });
-        let replies = fanout.collect_replies().await?;
-        self.record_round(segments, &requests, &replies);
-        for (((_, reader), probes), reply) in segments.iter().zip(probes).zip(replies) {
-            let reply = &mut &reply.body[..];
-            for (search_index, probe) in probes {
-                let matches = &mut matches[search_index];
-                matches.count += reader.read_matches(probe, reply, |id| matches.add_id(id))?;
+        }
+        let replies = self.send_requests(requests).await?;
+        let mut filters = filters.into_iter();
+        for (items, reply) in by_run.into_iter().zip(replies) {
+            let (reader, reply) = (get_reader(&runs[items[0].run_index]), &mut &reply.body[..]);
+            for (item, filter) in items.iter_mut().zip(&mut filters) {
+                item.candidates = reader.read_filter(filter, reply)?;
             }
         }
         Ok(())
     }
 
-    /// Calls `write_request` for each segment, and returns its results, the round and the requests.
-    fn begin_round<T>(
-        &self,
-        segments: &[Segment<'_>],
-        mut write_request: impl FnMut(usize, &SegmentReader, &mut Vec<u8>) -> T,
-    ) -> (Vec<T>, Fanout<'a>, Vec<Bytes>) {
-        let mut buffer = Vec::with_capacity(4096);
-        let mut states = Vec::with_capacity(segments.len());
-        let mut ranges = Vec::with_capacity(segments.len());
-        for (index, (_, reader)) in segments.iter().enumerate() {
-            let start = buffer.len();
-            states.push(write_request(index, reader, &mut buffer));
-            ranges.push(start..buffer.len());
-        }
-        let buffer = Bytes::from(buffer);
-        let requests: Vec<_> = ranges.into_iter().map(|range| buffer.slice(range)).collect();
-        let mut fanout = Fanout::new(self.cluster, self.lane);
-        for ((run, _), request) in segments.iter().zip(&requests) {
-            fanout.add_request(&run.run.segment, request.clone());
-        }
-        (states, fanout, requests)
-    }
-
-    fn record_round(
+    /// Runs the last round: probes cross-tags, and fetches the IDs in each item's window. The
+    /// `items` of one run must be adjacent.
+    pub async fn probe_candidates(
         &mut self,
-        segments: &[Segment<'_>],
-        requests: &[Bytes],
-        replies: &[SegmentReply],
-    ) {
-        let Some(trace) = &mut self.trace else { return };
-        let round = trace.last().map_or(1, |message| message.round + 1);
-        let preview = |bytes: &Bytes| hex::encode(&bytes[..bytes.len().min(TRACE_PREVIEW_BYTES)]);
-        for (((run, _), request), reply) in segments.iter().zip(requests).zip(replies) {
-            if !request.is_empty() {
-                trace.push(TraceMessage {
-                    round,
-                    server: reply.server_number,
-                    segment: run.run.segment.id.to_string(),
-                    request_bytes: request.len(),
-                    reply_bytes: reply.body.len(),
-                    request_preview: preview(request),
-                    reply_preview: preview(&reply.body),
-                });
+        runs: &[RunView],
+        mut items: Vec<RunCandidates>,
+    ) -> Result<Matches> {
+        if items.is_empty() {
+            return Ok(Matches::default());
+        }
+        let mut probes = Vec::with_capacity(items.len());
+        let mut requests = Requests::with_capacity(items.len());
+        let mut readers = SmallVec::<[_; 8]>::new();
+        for items in items.chunk_by_mut(|item, next| item.run_index == next.run_index) {
+            let run = &runs[items[0].run_index];
+            readers.push((get_reader(run), items.len()));
+            requests.add_request(run, |reader, request| {
+                probes.extend(items.iter_mut().map(|item| {
+                    let (candidates, window) =
+                        (std::mem::take(&mut item.candidates), item.id_window.clone());
+                    (item.search_index, reader.begin_probe(candidates, window, request))
+                }));
+            });
+        }
+        drop(items);
+        let replies = self.send_requests(requests).await?;
+        let reply_bytes = replies.iter().map(|reply| reply.body.len()).sum();
+        let mut matches = Matches::with_capacity(probes.len(), reply_bytes);
+        let mut probes = probes.into_iter();
+        for ((reader, probe_count), reply) in readers.into_iter().zip(replies) {
+            let reply = &mut &reply.body[..];
+            for (search_index, probe) in probes.by_ref().take(probe_count) {
+                let count = reader.read_matches(probe, reply, |id| matches.add_id(id))?;
+                matches.finish_span(search_index, count);
             }
         }
+        Ok(matches)
+    }
+
+    async fn send_requests(&mut self, requests: Requests<'_>) -> Result<Vec<SegmentReply>> {
+        let buffer = Bytes::from(requests.buffer);
+        let mut fanout = Fanout::new(self.cluster, self.lane);
+        (fanout.preferred_server, fanout.witnesses) =
+            (self.preferred_server, self.witnesses.take());
+        for (run, range) in &requests.parts {
+            fanout.add_request(&run.run.segment, buffer.slice(range.clone()));
+        }
+        let replies = fanout.collect_replies().await?;
+        if let Some(trace) = self.trace {
+            let sent = requests
+                .parts
+                .into_iter()
+                .zip(&replies)
+                .filter(|((_, range), _)| !range.is_empty());
+            trace.lock().extend(sent.map(|((run, range), reply)| {
+                TraceMessage::new(
+                    self.round_number,
+                    run.run.segment.id,
+                    &buffer.slice(range),
+                    reply,
+                )
+            }));
+        }
+        self.round_number += 1;
+        Ok(replies)
     }
 }
