@@ -18,7 +18,7 @@ use crate::Result;
 use crate::cluster::{Cluster, Fanout, SegmentReply};
 use crate::snapshot::RunView;
 
-/// The number of searches by which the prefetch of keyword counts precedes their use.
+/// The number of searches by which a prefetch precedes the use of its data.
 const PREFETCH_DISTANCE: usize = 2;
 /// The typical size of one search's request to one segment.
 const EXPECTED_REQUEST_BYTES: usize = 128;
@@ -159,7 +159,11 @@ impl<'a> Rounds<'a> {
             let run = &runs[items[0].run_index];
             readers.push((get_reader(run), items.len()));
             requests.add_request(run, |reader, request| {
-                probes.extend(items.iter_mut().map(|item| {
+                probes.extend((0..items.len()).map(|index| {
+                    if let Some(later) = items.get(index + PREFETCH_DISTANCE) {
+                        reader.prefetch_slots(&later.candidates);
+                    }
+                    let item = &mut items[index];
                     let (candidates, window) =
                         (std::mem::take(&mut item.candidates), item.id_window.clone());
                     (item.search_index, reader.begin_probe(candidates, window, request))
