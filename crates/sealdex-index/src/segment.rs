@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::IndexError;
 
-use crate::format::blocks::{BlockReader, PAYLOAD_BYTES};
+use crate::format::blocks::{BlockReader, PAYLOAD_BYTES, PagePrefetcher};
 use crate::format::cipher::PublicHash;
 use crate::format::layout::{HEADER_BYTES, Header, Layout};
 use crate::format::wire::{BATCH_CELLS, MalformedMessage, TAG_SUM_BYTES, write_varint};
@@ -82,9 +82,22 @@ impl<B: AsRef<[u8]>> Segment<B> {
     /// Every byte that is read is checked against its checksum. After an error, `replies` is as it
     /// was before the call.
     pub fn evaluate(&self, requests: &[u8], replies: &mut Vec<u8>) -> Result<(), IndexError> {
+        self.evaluate_paged(requests, replies, None)
+    }
+
+    /// Like [`Self::evaluate`], for a file that may not be in memory. With a `page_prefetcher`, the
+    /// disk reads of a batch overlap as its cache misses do.
+    pub fn evaluate_paged(
+        &self,
+        requests: &[u8],
+        replies: &mut Vec<u8>,
+        page_prefetcher: Option<PagePrefetcher>,
+    ) -> Result<(), IndexError> {
         let initial_length = replies.len();
         SCRATCH
-            .with_borrow_mut(|scratch| self.dispatch_requests(requests, replies, scratch))
+            .with_borrow_mut(|scratch| {
+                self.dispatch_requests(requests, replies, page_prefetcher, scratch)
+            })
             .inspect_err(|_| replies.truncate(initial_length))
     }
 
@@ -104,9 +117,11 @@ impl<B: AsRef<[u8]>> Segment<B> {
         &'a self,
         mut requests: &'a [u8],
         replies: &mut Vec<u8>,
+        page_prefetcher: Option<PagePrefetcher>,
         scratch: &mut Scratch,
     ) -> Result<(), IndexError> {
-        let file = BlockReader::new(self.as_bytes(), &mut scratch.blocks);
+        let file = BlockReader::new(self.as_bytes(), &mut scratch.blocks)
+            .with_page_prefetcher(page_prefetcher);
         let view = &mut SegmentView { file, layout: &self.layout, hash: &self.hash };
         let mut batch = SmallVec::<[Request; BATCH_REQUESTS]>::new();
         while !requests.is_empty() {

@@ -4,6 +4,7 @@
 //! blocks that it touches, so damage that appears in a mapped file after it was opened is an error
 //! too, and not a wrong reply.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use crate::IndexError;
@@ -15,6 +16,8 @@ pub const PAYLOAD_BYTES: usize = BLOCK_BYTES - 4;
 
 /// The processor detects longer sequential reads by itself.
 const MAX_PREFETCHED_BLOCKS: usize = 16;
+/// The smallest page size of the supported systems.
+const PAGE_BYTES: usize = 4096;
 const PAST_THE_END: IndexError = IndexError::Corrupt("an offset is past the end of the file");
 
 /// Returns the size of the file that holds `payload_length` bytes.
@@ -75,17 +78,35 @@ unsafe fn compute_crc_sse(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
     !(crc as u32)
 }
 
+/// Receives a range of the file that is about to be read, so that it can start loading it from disk.
+/// The range starts at a multiple of 4,096 bytes.
+pub type PagePrefetcher<'a> = &'a dyn Fn(Range<usize>);
+
 /// Reads checked ranges of a file's payload.
 pub struct BlockReader<'a> {
     blocks: &'a [[u8; BLOCK_BYTES]],
     buffer: &'a mut Vec<u8>,
+    page_prefetcher: Option<PagePrefetcher<'a>>,
+    /// The start and the end of the range that `page_prefetcher` received last.
+    last_pages: Cell<(usize, usize)>,
 }
 
 impl<'a> BlockReader<'a> {
     /// Creates a reader of `file` that assembles ranges of several blocks in `buffer`.
     #[inline]
     pub fn new(file: &'a [u8], buffer: &'a mut Vec<u8>) -> Self {
-        Self { blocks: file.as_chunks().0, buffer }
+        Self {
+            blocks: file.as_chunks().0,
+            buffer,
+            page_prefetcher: None,
+            last_pages: Cell::default(),
+        }
+    }
+
+    /// Reports every later prefetch to `page_prefetcher` too.
+    #[inline]
+    pub fn with_page_prefetcher(self, page_prefetcher: Option<PagePrefetcher<'a>>) -> Self {
+        Self { page_prefetcher, ..self }
     }
 
     /// Returns `length` bytes at `offset` of the payload.
@@ -126,23 +147,53 @@ impl<'a> BlockReader<'a> {
     }
 
     /// Starts loading the block at `index` into the CPU cache.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_block(&self, index: usize) {
-        self.blocks.get(index).into_iter().for_each(prefetch_value);
+        self.prefetch_pages(index..index + 1);
+        self.prefetch_line(index);
     }
 
     /// Prefetches the first and the last block of a later `read_bytes(offset, length)`.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_bytes(&self, offset: usize, length: usize) {
-        self.prefetch_block(offset / PAYLOAD_BYTES);
-        self.prefetch_block((offset + length).saturating_sub(1) / PAYLOAD_BYTES);
+        let [first, last] =
+            [offset, (offset + length).saturating_sub(1)].map(|byte| byte / PAYLOAD_BYTES);
+        self.prefetch_pages(first..last + 1);
+        self.prefetch_line(first);
+        self.prefetch_line(last);
     }
 
     /// Prefetches the leading blocks of a later `read_bytes(offset, length)`.
     #[inline]
     pub fn prefetch_range(&self, offset: usize, length: usize) {
         let indexes = offset / PAYLOAD_BYTES..(offset + length).div_ceil(PAYLOAD_BYTES);
-        indexes.take(MAX_PREFETCHED_BLOCKS).for_each(|index| self.prefetch_block(index));
+        self.prefetch_pages(indexes.clone());
+        indexes.take(MAX_PREFETCHED_BLOCKS).for_each(|index| self.prefetch_line(index));
+    }
+
+    #[inline(always)]
+    fn prefetch_line(&self, index: usize) {
+        self.blocks.get(index).into_iter().for_each(prefetch_value);
+    }
+
+    #[inline(always)]
+    fn prefetch_pages(&self, indexes: Range<usize>) {
+        if let Some(page_prefetcher) = self.page_prefetcher {
+            self.call_page_prefetcher(page_prefetcher, indexes);
+        }
+    }
+
+    /// Skips a range inside the previous one, as that of a list's next posting often is.
+    #[cold]
+    fn call_page_prefetcher(&self, page_prefetcher: PagePrefetcher, indexes: Range<usize>) {
+        let start = indexes.start * BLOCK_BYTES / PAGE_BYTES * PAGE_BYTES;
+        let end =
+            (indexes.end * BLOCK_BYTES).next_multiple_of(PAGE_BYTES).min(size_of_val(self.blocks));
+        let (last_start, last_end) = self.last_pages.get();
+        if start < end && (start < last_start || end > last_end) {
+            self.last_pages.set((start, end));
+            page_prefetcher(start..end);
+        }
     }
 
     fn copy_blocks(&mut self, indexes: Range<usize>) -> Result<(), IndexError> {

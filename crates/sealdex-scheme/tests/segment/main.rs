@@ -3,6 +3,7 @@
 mod corpus;
 mod corruption;
 mod model;
+mod paging;
 mod pair_matrices;
 mod privacy_at_rest;
 mod privacy_of_requests;
