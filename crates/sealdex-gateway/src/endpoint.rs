@@ -11,6 +11,7 @@ use crate::context::RequestContext;
 use crate::error::ApiError;
 use crate::routes::{api_keys, backup, cluster, documents, export, import, search, updates};
 
+/// `Ok` has the status 200.
 pub(crate) type HandlerResult = Result<Response, ApiError>;
 
 pub(crate) struct Endpoint {

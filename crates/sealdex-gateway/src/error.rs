@@ -47,7 +47,7 @@ pub(crate) enum ErrorCode {
 }
 
 impl ErrorCode {
-    fn to_status(self) -> StatusCode {
+    pub fn to_status(self) -> StatusCode {
         match self {
             Self::InvalidInput | Self::InvalidBackup => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,

@@ -1,7 +1,7 @@
 //! The Sealdex gateway: the client library behind an HTTP API, with API keys, an audit log,
 //! export, backup and the web page.
 //!
-//! A request passes through `server` (connections), `router` (admission, authentication, audit
+//! A request passes through `connection` (HTTP), `router` (admission, authentication, audit
 //! and metrics, driven by the table in `endpoint`) and one handler in `routes`.
 
 mod access;
@@ -9,13 +9,13 @@ mod admission;
 mod audit;
 mod backup_format;
 mod config;
+mod connection;
 mod context;
 mod endpoint;
 mod error;
 pub mod limits;
 mod line_blocks;
 mod metrics;
-mod migration;
 mod request;
 mod response;
 mod router;

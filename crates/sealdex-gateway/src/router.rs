@@ -1,11 +1,11 @@
 //! Routing, and the steps that every authenticated request takes around its handler.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Instant;
 
 use axum::extract::Request;
-use axum::http::{Method, Uri};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, on};
 use axum::{Extension, Router};
@@ -15,9 +15,17 @@ use tower_service::Service;
 use crate::admission::RequestClass;
 use crate::audit::AuditRecord;
 use crate::context::{GatewayState, RequestContext};
-use crate::endpoint::{ENDPOINTS, Endpoint, HandlerResult, SEARCH};
+use crate::endpoint::{ENDPOINTS, Endpoint, SEARCH};
 use crate::error::{ApiError, ErrorCode};
-use crate::routes::{cluster, openapi, web};
+use crate::request::parse_json_object;
+use crate::routes::{cluster, openapi, search, web};
+
+/// The values of the headers that a search reads.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SearchHeaders<'a> {
+    pub authorization: Option<&'a [u8]>,
+    pub accept_encoding: Option<&'a [u8]>,
+}
 
 /// Turns requests into responses.
 pub(crate) struct Dispatcher {
@@ -31,13 +39,29 @@ impl Dispatcher {
     }
 
     pub async fn dispatch_request(&self, peer: SocketAddr, mut request: Request) -> Response {
-        // Searches skip the router's clones and boxed futures (journal/http-search-path.md).
-        if request.method() == Method::POST && request.uri().path() == SEARCH.path {
-            return serve_request(self.state.clone(), SEARCH, peer, request).await;
-        }
         request.extensions_mut().insert(peer);
-        let Ok(response) = Box::pin(self.router.clone().call(request)).await;
+        let Ok(response) = self.router.clone().call(request).await;
         response
+    }
+
+    /// Runs a search whose whole `body` has arrived. Returns its response, or `None` after it has
+    /// appended a small result to `json`.
+    pub async fn dispatch_search(
+        &self,
+        peer: SocketAddr,
+        headers: SearchHeaders<'_>,
+        body: &[u8],
+        json: &mut Vec<u8>,
+    ) -> Option<Response> {
+        let mut steps = RequestSteps::start(&self.state, SEARCH, peer);
+        let context = steps.authorize_request(headers.authorization).await;
+        let result = match context.and_then(|context| Ok((context, parse_json_object(body)?))) {
+            Ok((context, body)) => {
+                search::run_search(context, body, headers.accept_encoding, json).await
+            }
+            Err(error) => Err(error),
+        };
+        steps.finish_request(result).unwrap_or_else(|error| Some(error.into_response()))
     }
 }
 
@@ -76,48 +100,73 @@ async fn serve_request(
     peer: SocketAddr,
     request: Request,
 ) -> Response {
-    let start_time = Instant::now();
-    let mut context = None;
-    let response = call_handler(&state, endpoint, request, &mut context).await.into_response();
-    let status = response.status().as_u16();
-    state.metrics.record_request(endpoint.operation, status, start_time.elapsed());
-    state.audit_log.append_record(&AuditRecord {
-        api_key: context.as_ref().map(|context| context.api_key.name.as_str()),
-        peer: peer.ip(),
-        operation: endpoint.operation,
-        status,
-        target_json: context.as_ref().map_or(&[], |context| &context.audit_target),
-    });
-    response
+    let mut steps = RequestSteps::start(&state, endpoint, peer);
+    let authorization = request.headers().get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
+    let result = match steps.authorize_request(authorization).await {
+        Ok(context) => (endpoint.handler)(context, request).await,
+        Err(error) => Err(error),
+    };
+    steps.finish_request(result).into_response()
 }
 
-/// Admits, authenticates and authorizes `request`, and calls its handler. Leaves the context in
-/// `context_slot` for the audit record.
-async fn call_handler(
-    state: &Arc<GatewayState>,
-    endpoint: &Endpoint,
-    request: Request,
-    context_slot: &mut Option<RequestContext>,
-) -> HandlerResult {
-    let permit = Some(state.admission.admit_request(endpoint.class)?);
-    let api_key = state.key_store.authenticate(request.headers()).await?;
-    let context =
-        RequestContext { state: state.clone(), api_key, permit, audit_target: Vec::new() };
-    let context = context_slot.insert(context);
-    context.api_key.check_scope(endpoint.scope)?;
+/// What precedes and follows the handler of one request.
+struct RequestSteps<'a> {
+    state: &'a Arc<GatewayState>,
+    endpoint: &'static Endpoint,
+    peer: IpAddr,
+    start_time: Instant,
+    /// Set once the request is authenticated.
+    context: Option<RequestContext>,
+}
 
-    // A revocation through another gateway is certain to be visible only after a read barrier.
-    // A read runs one anyway, so it is checked afterwards and pays no extra round trip.
-    if endpoint.class == RequestClass::Read {
-        let result = (endpoint.handler)(context, request).await;
-        context.check_not_revoked()?;
-        return result;
+impl<'a> RequestSteps<'a> {
+    fn start(state: &'a Arc<GatewayState>, endpoint: &'static Endpoint, peer: SocketAddr) -> Self {
+        let (peer, start_time) = (peer.ip(), Instant::now());
+        Self { state, endpoint, peer, start_time, context: None }
     }
-    if !state.key_store.is_built_in(&context.api_key) {
-        Box::pin(state.client.synchronize()).await?;
-        context.check_not_revoked()?;
+
+    /// Admits, authenticates and authorizes the request, and returns the context for its handler.
+    async fn authorize_request(
+        &mut self,
+        authorization: Option<&[u8]>,
+    ) -> Result<&mut RequestContext, ApiError> {
+        let (state, endpoint) = (self.state, self.endpoint);
+        let permit = Some(state.admission.admit_request(endpoint.class)?);
+        let api_key = state.key_store.authenticate(authorization).await?;
+        let context =
+            RequestContext { state: state.clone(), api_key, permit, audit_target: Vec::new() };
+        let context = self.context.insert(context);
+        context.api_key.check_scope(endpoint.scope)?;
+
+        // A revocation through another gateway is certain to be visible only after a read barrier.
+        // A read runs one anyway, so it is checked afterwards and pays no extra round trip.
+        if endpoint.class != RequestClass::Read && !state.key_store.is_built_in(&context.api_key) {
+            Box::pin(state.client.synchronize()).await?;
+            context.check_not_revoked()?;
+        }
+        Ok(context)
     }
-    (endpoint.handler)(context, request).await
+
+    /// Withholds the `result` of a read from a revoked key, and records the request.
+    fn finish_request<T>(self, mut result: Result<T, ApiError>) -> Result<T, ApiError> {
+        let Self { state, endpoint, peer, start_time, context } = &self;
+        if let Some(context) = context
+            && endpoint.class == RequestClass::Read
+        {
+            result = context.check_not_revoked().and(result);
+        }
+        let status = result.as_ref().err().map_or(StatusCode::OK, |error| error.code.to_status());
+        let status = status.as_u16();
+        state.metrics.record_request(endpoint.operation, status, start_time.elapsed());
+        state.audit_log.append_record(&AuditRecord {
+            api_key: context.as_ref().map(|context| context.api_key.name.as_str()),
+            peer: *peer,
+            operation: endpoint.operation,
+            status,
+            target_json: context.as_ref().map_or(&[], |context| &context.audit_target),
+        });
+        result
+    }
 }
 
 async fn reject_unknown_path(uri: Uri) -> ApiError {

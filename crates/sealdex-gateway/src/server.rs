@@ -1,38 +1,27 @@
-//! Start-up, the listener and HTTP connections.
+//! Start-up and the listener.
 
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
-use hyper::body::Incoming;
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use sealdex_client::{Client, ClientConfig};
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
+use crate::connection::Connection;
 use crate::context::GatewayState;
-use crate::limits::{
-    MAX_CONNECTIONS, MIN_API_KEY_BYTES, REQUEST_HEAD_TIMEOUT, TLS_HANDSHAKE_TIMEOUT,
-};
-use crate::migration::Migration;
+use crate::limits::{MAX_CONNECTIONS, MIN_API_KEY_BYTES};
 use crate::router::Dispatcher;
 
 const LISTEN_BACKLOG: u32 = 8192;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Runs a gateway until `shutdown` is cancelled. Waits for the cluster if it is unavailable.
@@ -99,22 +88,8 @@ impl Gateway {
         while let Ok(slot) = slots.clone().acquire_owned().await {
             match self.listener.accept().await {
                 Ok((stream, peer)) => {
-                    // A child token has its own lock, so polling it contends with no other task.
-                    let shutdown = shutdown.child_token();
-                    let migration = Migration::default();
-                    let connection = Connection {
-                        dispatcher: dispatcher.clone(),
-                        peer,
-                        shutdown,
-                        migration: migration.clone(),
-                    };
-                    let tls = self.tls.clone();
-                    tokio::spawn(migration.run_connection(Box::pin(async move {
-                        if let Err(error) = connection.serve_tcp(stream, tls).await {
-                            tracing::debug!(%peer, %error, "HTTP connection failed");
-                        }
-                        drop(slot);
-                    })));
+                    let connection = Connection::new(dispatcher.clone(), peer, shutdown);
+                    tokio::spawn(connection.into_task(stream, self.tls.clone(), slot));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -122,57 +97,6 @@ impl Gateway {
                 }
             }
         }
-    }
-}
-
-struct Connection {
-    dispatcher: Arc<Dispatcher>,
-    peer: SocketAddr,
-    shutdown: CancellationToken,
-    migration: Migration,
-}
-
-impl Connection {
-    async fn serve_tcp(self, stream: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
-        stream.set_nodelay(true)?;
-        match tls {
-            None => self.serve_http(stream).await,
-            Some(tls) => {
-                self.serve_http(timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??).await
-            }
-        }
-    }
-
-    async fn serve_http(self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
-        let (dispatcher, peer, migration) = (&*self.dispatcher, self.peer, &self.migration);
-        let service = service_fn(move |request: hyper::Request<Incoming>| async move {
-            migration.record_body(request.body());
-            let response = dispatcher.dispatch_request(peer, request.map(Body::new)).await;
-            migration.record_body(response.body());
-            Ok::<_, Infallible>(response)
-        });
-        {
-            let mut connection = pin!(
-                http1::Builder::new()
-                    .timer(TokioTimer::new())
-                    .header_read_timeout(REQUEST_HEAD_TIMEOUT)
-                    .serve_connection(TokioIo::new(&mut stream), service)
-            );
-            let result = match self.shutdown.run_until_cancelled(connection.as_mut()).await {
-                Some(result) => result,
-                None => {
-                    connection.as_mut().graceful_shutdown();
-                    connection.await
-                }
-            };
-            result.map_err(io::Error::other)?;
-        }
-        // Closing a socket with unread input resets it, and a client that is still sending a
-        // refused body would lose the error response.
-        let mut sink = tokio::io::sink();
-        let discard_input = timeout(LINGER_TIMEOUT, tokio::io::copy(&mut stream, &mut sink));
-        self.shutdown.run_until_cancelled(discard_input).await;
-        Ok(())
     }
 }
 

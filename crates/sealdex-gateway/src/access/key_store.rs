@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use axum::http::{HeaderMap, header};
 use parking_lot::RwLock;
 use sealdex_client::Client;
 
@@ -41,10 +40,17 @@ impl KeyStore {
     }
 
     /// Returns the key that the `Authorization` header names.
-    pub async fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<ApiKey>, ApiError> {
-        let secret_hash = hash_secret(parse_bearer_token(headers).ok_or_else(|| {
-            ApiError::new(ErrorCode::Unauthorized, "send the header `Authorization: Bearer KEY`")
-        })?);
+    pub async fn authenticate(
+        &self,
+        authorization: Option<&[u8]>,
+    ) -> Result<Arc<ApiKey>, ApiError> {
+        let secret_hash =
+            hash_secret(authorization.and_then(parse_bearer_token).ok_or_else(|| {
+                ApiError::new(
+                    ErrorCode::Unauthorized,
+                    "send the header `Authorization: Bearer KEY`",
+                )
+            })?);
         if secret_hash == self.built_in_key.secret_hash {
             return Ok(self.built_in_key.clone());
         }
@@ -169,8 +175,7 @@ impl KeyTable {
     }
 }
 
-fn parse_bearer_token(headers: &HeaderMap) -> Option<&[u8]> {
-    let value = headers.get(header::AUTHORIZATION)?.as_bytes();
-    let (scheme, token) = value.split_at_checked("Bearer ".len())?;
+fn parse_bearer_token(authorization: &[u8]) -> Option<&[u8]> {
+    let (scheme, token) = authorization.split_at_checked("Bearer ".len())?;
     scheme.eq_ignore_ascii_case(b"Bearer ").then(|| token.trim_ascii())
 }

@@ -1,7 +1,8 @@
 //! `POST /v1/search`.
 
 use axum::extract::Request;
-use axum::http::header::ACCEPT_ENCODING;
+use axum::http::header::{ACCEPT_ENCODING, HeaderValue};
+use axum::response::Response;
 use sealdex_client::{SearchRequest, SearchResults};
 use sealdex_search_reply::{ReplyEncoder, prefers_zstd};
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,7 @@ const MAX_INLINE_IDS: usize = 8192;
 /// A search needs a keyword in `keywords`, `any_of` or `query`. All given conditions must hold.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct SearchBody {
+pub(crate) struct SearchBody {
     /// A document must have all of these.
     #[serde(skip_serializing_if = "Option::is_none")]
     keywords: Option<Vec<String>>,
@@ -66,10 +67,21 @@ pub(crate) async fn search_documents(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
-    let accept_encoding = request.headers().get(ACCEPT_ENCODING);
-    let is_compression_requested =
-        accept_encoding.is_some_and(|value| value.to_str().is_ok_and(prefers_zstd));
-    let body: SearchBody = read_json(&context.state.admission, request.into_body()).await?;
+    let (head, body) = request.into_parts();
+    let accept_encoding = head.headers.get(ACCEPT_ENCODING).map(HeaderValue::as_bytes);
+    let body = read_json(&context.state.admission, body).await?;
+    let mut json = Vec::with_capacity(1024);
+    let large_response = run_search(context, body, accept_encoding, &mut json).await?;
+    Ok(large_response.unwrap_or_else(|| respond_with_body(JSON_MEDIA_TYPE, json)))
+}
+
+/// Appends a small result to `json` and returns `None`, or returns the response for a large one.
+pub(crate) async fn run_search(
+    context: &mut RequestContext,
+    body: SearchBody,
+    accept_encoding: Option<&[u8]>,
+    json: &mut Vec<u8>,
+) -> Result<Option<Response>, ApiError> {
     context.set_audit_target(&body);
     let mut search = body.into_search_request()?;
     if search.trace {
@@ -80,13 +92,12 @@ pub(crate) async fn search_documents(
     let (is_traced, limit) = (search.trace, search.limit.unwrap_or(usize::MAX));
     let mut results = context.state.client.search(search).await?;
     if results.is_complete() && limit.min(results.count() as usize) <= MAX_INLINE_IDS {
-        let mut json = Vec::with_capacity(1024);
-        let mut encoder = ReplyEncoder::start_reply(&mut json);
+        let mut encoder = ReplyEncoder::start_reply(json);
         while let Some(ids) = results.next_ids().await? {
-            encoder.append_ids(&mut json, || ids.iter());
+            encoder.append_ids(json, || ids.iter());
         }
-        finish_reply(encoder, &mut json, &results, is_traced);
-        return Ok(respond_with_body(JSON_MEDIA_TYPE, json));
+        finish_reply(encoder, json, &results, is_traced);
+        return Ok(None);
     }
     let produce = async move |mut writer: BodyWriter| {
         let mut encoder = ReplyEncoder::start_reply(&mut writer.buffer);
@@ -99,7 +110,9 @@ pub(crate) async fn search_documents(
     };
     let body = Box::pin(stream_body(context.permit.take(), produce)).await?;
     let response = respond_with_body(JSON_MEDIA_TYPE, body);
-    Ok(if is_compression_requested { compress_streamed_response(response) } else { response })
+    let is_compressed =
+        accept_encoding.is_some_and(|value| str::from_utf8(value).is_ok_and(prefers_zstd));
+    Ok(Some(if is_compressed { compress_streamed_response(response) } else { response }))
 }
 
 impl SearchBody {

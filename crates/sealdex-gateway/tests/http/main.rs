@@ -1,6 +1,7 @@
 //! Tests of the gateway over real HTTP, against servers with real sockets and disks.
 
 mod access;
+mod connections;
 mod documents;
 mod harness;
 mod invalid_input;

@@ -1,0 +1,75 @@
+//! HTTP/1.1 framing on one connection, as requests alternate between the search loop and hyper.
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+
+use crate::harness::{ADMIN_KEY, read_audit_records, start_single_server, wait_until};
+
+const SEARCH_BODY: &str = r#"{"keywords":["k"]}"#;
+
+fn format_head(route: &str, key: &str, framing: &str) -> String {
+    format!("{route} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {key}\r\n{framing}\r\n\r\n")
+}
+
+fn format_request(route: &str, key: &str, body: &str) -> String {
+    format_head(route, key, &format!("Content-Length: {}", body.len())) + body
+}
+
+/// Returns the sorted lines of the next response's head, without the date's value, and its body.
+async fn read_response(stream: &mut BufReader<TcpStream>) -> (Vec<String>, Value) {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        assert_ne!(stream.read_line(&mut head).await.unwrap(), 0, "incomplete head {head:?}");
+    }
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+    let mut body = vec![0; length.parse().unwrap()];
+    stream.read_exact(&mut body).await.unwrap();
+    let lines =
+        head.trim().lines().map(|line| if line.starts_with("date: ") { "date" } else { line });
+    let mut lines = Vec::from_iter(lines.map(str::to_owned));
+    lines.sort();
+    (lines, serde_json::from_slice(&body).unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pipelined_requests_are_answered_in_order_wherever_they_are_split() {
+    let (system, api) = start_single_server().await;
+    let search = format_request("POST /v1/search", ADMIN_KEY, SEARCH_BODY);
+    let chunked_search = format_head("POST /v1/search", ADMIN_KEY, "Transfer-Encoding: chunked")
+        + &format!("{:x}\r\n{SEARCH_BODY}\r\n0\r\n\r\n", SEARCH_BODY.len());
+    let exchanges = [
+        (search.clone(), 200, json!([])),
+        (format_request("PUT /v1/documents/d", ADMIN_KEY, SEARCH_BODY), 200, Value::Null),
+        (search.clone(), 200, json!(["d"])),
+        (format_request("POST /v1/search", "wrong", SEARCH_BODY), 401, Value::Null),
+        // A body that no handler reads must not be taken for the next request.
+        (format_request("POST /unknown", ADMIN_KEY, &search), 404, Value::Null),
+        (format_request("POST /v1/search", ADMIN_KEY, "{"), 400, Value::Null),
+        (chunked_search, 200, json!(["d"])),
+        (format_request("DELETE /v1/documents/d", ADMIN_KEY, ""), 200, Value::Null),
+        (search.clone(), 200, json!([])),
+    ];
+    let requests = String::from_iter(exchanges.iter().map(|(request, ..)| request.as_str()));
+    let write_lengths = [requests.len(), search.len() - SEARCH_BODY.len(), search.len() + 9, 1];
+    for write_length in write_lengths {
+        let mut stream = BufReader::new(TcpStream::connect(api.address).await.unwrap());
+        stream.get_ref().set_nodelay(true).unwrap();
+        let (first_part, second_part) = requests.as_bytes().split_at(write_length);
+        stream.write_all(first_part).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        stream.write_all(second_part).await.unwrap();
+        let mut heads = Vec::new();
+        for (request, expected_status, expected_ids) in &exchanges {
+            let (head, body) = read_response(&mut stream).await;
+            assert!(head[0].starts_with(&format!("HTTP/1.1 {expected_status} ")), "{request}");
+            assert!(!head.contains(&"connection: close".to_owned()), "{request}");
+            assert_eq!(&body["ids"], expected_ids, "{request}");
+            heads.push(head);
+        }
+        assert_eq!(heads[2], heads[6], "the search loop and hyper must write the same head");
+    }
+    // Each request but the one without a route has exactly one audit record.
+    let expected_count = write_lengths.len() * (exchanges.len() - 1);
+    wait_until(async || read_audit_records(&system).len() == expected_count).await;
+}
