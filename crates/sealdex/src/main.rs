@@ -55,10 +55,12 @@ fn main() -> ExitCode {
         Command::Server(service) => (threads::MAX_SERVER_THREADS, Some(service)),
         Command::Gateway(service) => (threads::MAX_GATEWAY_THREADS, Some(service)),
         Command::Bench { .. } => (NonZeroUsize::MAX, None),
-        _ => (threads::MAX_CLIENT_THREADS, None),
+        _ => (threads::MAX_MANAGEMENT_THREADS, None),
     };
     let requested_threads = service.and_then(|service| service.threads);
-    let worker_threads = threads::choose_thread_count(requested_threads, thread_limit);
+    // Starting worker threads would take a client command longer than its request.
+    let worker_threads = (!matches!(command, Command::Client(_)))
+        .then(|| threads::choose_thread_count(requested_threads, thread_limit));
     let log_file = service.and_then(|service| service.log_file.clone());
     if service.is_some() {
         allocator::start_purge_thread();

@@ -19,9 +19,9 @@ const LOG_FILTER_VARIABLE: &str = "SEALDEX_LOG";
 /// Dependencies stay silent: parsers can log document text, and Raft logs each failed message.
 const DEFAULT_LOG_FILTER: &str = "sealdex=info";
 
-/// Runs `main` on `worker_threads` threads.
+/// Runs `main` on `worker_threads` threads, or for `None` on the calling thread alone.
 pub fn run_main(
-    worker_threads: NonZeroUsize,
+    worker_threads: Option<NonZeroUsize>,
     priority: Option<ThreadPriority>,
     log_file: Option<&Path>,
     main: impl Future<Output = Result<()>>,
@@ -31,11 +31,15 @@ pub fn run_main(
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    if let Some(thread_count) = worker_threads {
+        builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(thread_count.get());
+    }
     if let Some(priority) = priority {
         builder.on_thread_start(move || set_thread_priority(priority));
     }
-    let runtime = builder.worker_threads(worker_threads.get()).enable_all().build()?;
+    let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(main);
     // A blocked read of standard input or a running segment build must not delay the exit.
     runtime.shutdown_background();
