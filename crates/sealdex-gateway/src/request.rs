@@ -5,6 +5,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{Path, Request};
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
 use crate::admission::{Admission, MemoryReservation};
@@ -23,6 +24,31 @@ pub(crate) async fn read_path_parameter(request: &mut Request) -> Result<String,
         Ok(Path(value)) => Ok(value),
         Err(rejection) => Err(ApiError::invalid_input(rejection.body_text())),
     }
+}
+
+/// Returns the ID in the path, or the query parameter `id` if the path has `-` in its place.
+///
+/// Most URL libraries resolve the path segments `.` and `..`, even if they are percent-encoded.
+pub(crate) async fn read_document_id(request: &mut Request) -> Result<String, ApiError> {
+    match (read_path_parameter(request).await?, find_query_parameter(request, "id")) {
+        (id, None) => Ok(id),
+        (placeholder, Some(id)) if placeholder == "-" => id,
+        _ => {
+            Err(ApiError::invalid_input("the query parameter id requires - as the ID in the path"))
+        }
+    }
+}
+
+/// Returns the percent-decoded value of the first query parameter with `name`.
+pub(crate) fn find_query_parameter(
+    request: &Request,
+    name: &str,
+) -> Option<Result<String, ApiError>> {
+    let mut parameters = request.uri().query()?.split('&');
+    let value = parameters.find_map(|parameter| parameter.strip_prefix(name)?.strip_prefix('='))?;
+    // `form_urlencoded` would replace invalid UTF-8, and so name another document.
+    let value = percent_decode_str(&value.replace('+', " ")).decode_utf8().map(String::from);
+    Some(value.map_err(|error| ApiError::invalid_input(error).with_location(name)))
 }
 
 /// Returns the next bytes of `body`, or `None` at its end. A truncated body is an error.

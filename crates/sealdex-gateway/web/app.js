@@ -25,7 +25,11 @@ function createElement(tag, properties, ...children) {
 
 // Requests
 
-const buildDocumentPath = (id) => `documents/${encodeURIComponent(id)}`;
+// A browser would resolve the IDs "." and ".." as path segments.
+const buildDocumentPath = (id, suffix = "") =>
+  [".", ".."].includes(id)
+    ? `documents/-${suffix}?id=${id}`
+    : `documents/${encodeURIComponent(id)}${suffix}`;
 const requestJson = async (path, options) => (await sendRequest(path, options)).json();
 
 async function sendRequest(path, options = {}) {
@@ -224,7 +228,7 @@ function decodePreview(bytes) {
 
 function downloadDocument(id, fileName) {
   return runAction("document-error", async () => {
-    const response = await sendRequest(`${buildDocumentPath(id)}/content`);
+    const response = await sendRequest(buildDocumentPath(id, "/content"));
     // With its own media type, an HTML document could run in this page's origin.
     const blob = new Blob([await response.blob()], { type: "application/octet-stream" });
     const href = URL.createObjectURL(blob);

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
-use crate::request::read_path_parameter;
+use crate::request::read_document_id;
 use crate::response::{BodyWriter, respond_with_body, respond_with_json, stream_body};
 
 const FILE_NAME_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
@@ -90,7 +90,7 @@ async fn find_permitted_document(
     context: &mut RequestContext,
     mut request: Request,
 ) -> Result<StoredDocument, ApiError> {
-    let id = read_path_parameter(&mut request).await?;
+    let id = read_document_id(&mut request).await?;
     context.set_audit_target(&id);
     let restriction = context.api_key.rule.to_restriction()?;
     let document = context.state.client.get_document(&id).await?;

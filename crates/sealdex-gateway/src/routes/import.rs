@@ -4,21 +4,23 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use axum::extract::Request;
+use axum::http::HeaderMap;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use sealdex_client::{Body, Document, EncodedDocuments, Operation};
+use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 use utoipa::ToSchema;
 
-use super::updates::build_document;
+use super::updates::{apply_operations, build_document};
 use crate::admission::MemoryReservation;
 use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::HandlerResult;
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_DOCUMENT_JSON_BYTES;
 use crate::line_blocks::{LineBlock, LineBlockReader};
-use crate::request::parse_json_object;
+use crate::request::{find_query_parameter, parse_json_object};
 use crate::response::respond_with_json;
 
 const BLOCK_BYTES: usize = 1 << 20;
@@ -53,14 +55,23 @@ struct ImportResponse {
 
 /// Add or replace any number of documents, one JSON object a line
 #[utoipa::path(post, path = "/v1/import",
+    params(("atomic" = Option<bool>, Query, description = "Apply the lines as one batch")),
     request_body(content = DocumentLine, content_type = "application/x-ndjson"),
     responses((status = 200, description = "All are durable and searchable", body = ImportResponse)))]
 pub(crate) async fn import_documents(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
-    let reader = LineBlockReader::new(request.into_body(), BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
-    let imported = if context.api_key.rule.is_restricted() {
+    let is_atomic = match find_query_parameter(&request, "atomic").transpose()?.as_deref() {
+        Some("true") => true,
+        Some("false") | None => false,
+        Some(_) => return Err(ApiError::invalid_input("atomic must be true or false")),
+    };
+    let (head, body) = request.into_parts();
+    let reader = LineBlockReader::new(body, BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
+    let imported = if is_atomic {
+        import_as_one_batch(context, &head.headers, reader).await?
+    } else if context.api_key.rule.is_restricted() {
         import_as_checked_batches(context, reader).await?
     } else {
         import_as_segments(context, reader).await?
@@ -88,12 +99,6 @@ async fn import_as_checked_batches(
     context: &RequestContext,
     reader: LineBlockReader,
 ) -> Result<u64, ApiError> {
-    let add_operation = |operations: &mut Vec<Operation>, document: Document| {
-        // Checks the limits while the line number is known.
-        EncodedDocuments::default().push(document.clone())?;
-        operations.push(Operation::Put(document));
-        Ok(())
-    };
     let mut parser = ParallelParser::new(context, reader, add_operation);
     let restriction = context.api_key.rule.to_restriction()?;
     let mut document_count = 0;
@@ -112,6 +117,38 @@ async fn import_as_checked_batches(
         }
     }
     Ok(document_count)
+}
+
+/// A few documents are faster to log than to build a segment for.
+async fn import_as_one_batch(
+    context: &RequestContext,
+    headers: &HeaderMap,
+    reader: LineBlockReader,
+) -> Result<u64, ApiError> {
+    let mut parser = ParallelParser::new(context, reader, add_operation);
+    let (mut operations, mut reservations) = (Vec::new(), Vec::new());
+    while let Some((block_operations, reservation)) = parser.next_block().await? {
+        operations.extend(block_operations);
+        reservations.push(reservation);
+        if operations.len() > MAX_BATCH_OPERATIONS {
+            let message =
+                format!("an atomic import exceeds the limit of {MAX_BATCH_OPERATIONS} documents");
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
+    }
+    let document_count = operations.len() as u64;
+    apply_operations(context, headers, operations).await?;
+    Ok(document_count)
+}
+
+fn add_operation(
+    operations: &mut Vec<Operation>,
+    document: Document,
+) -> sealdex_client::Result<()> {
+    // Checks the limits while the line number is known.
+    EncodedDocuments::default().push(document.clone())?;
+    operations.push(Operation::Put(document));
+    Ok(())
 }
 
 type AddDocument<T> = fn(&mut T, Document) -> Result<(), sealdex_client::Error>;

@@ -12,7 +12,7 @@ use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::limits::{MAX_DOCUMENT_JSON_BYTES, MAX_IDEMPOTENCY_KEY_BYTES};
-use crate::request::{read_json_with_limit, read_path_parameter};
+use crate::request::{read_document_id, read_json_with_limit};
 use crate::response::respond_with_json;
 
 #[derive(Deserialize, ToSchema)]
@@ -76,7 +76,7 @@ pub(crate) async fn put_document(
     context: &mut RequestContext,
     mut request: Request,
 ) -> HandlerResult {
-    let id = read_path_parameter(&mut request).await?;
+    let id = read_document_id(&mut request).await?;
     context.set_audit_target(&id);
     let (head, body) = request.into_parts();
     let mut response = UpdateResponse { id: id.clone(), word_count: None, warning: None };
@@ -105,7 +105,7 @@ pub(crate) async fn delete_document(
     context: &mut RequestContext,
     mut request: Request,
 ) -> HandlerResult {
-    let id = read_path_parameter(&mut request).await?;
+    let id = read_document_id(&mut request).await?;
     context.set_audit_target(&id);
     apply_operations(context, request.headers(), vec![Operation::Delete(id.clone())]).await?;
     Ok(respond_with_json(&UpdateResponse { id, word_count: None, warning: None }))
@@ -151,7 +151,7 @@ fn convert_operation((index, operation): (usize, BatchOperation)) -> Result<Oper
     }
 }
 
-async fn apply_operations(
+pub(super) async fn apply_operations(
     context: &RequestContext,
     headers: &HeaderMap,
     operations: Vec<Operation>,

@@ -135,3 +135,22 @@ async fn backup_is_one_snapshot_despite_deletes_and_compaction() {
     api.request("POST /v1/restore").body(backup).expect_json().await;
     assert_eq!(api.search_ids("all").await.len(), 2000);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn atomic_import_applies_all_or_nothing_and_once() {
+    let (_system, api) = start_single_server().await;
+    let import = |line_count, last_line: &str| {
+        let lines = (0..line_count).map(|id| format!("{{\"id\":\"{id}\",\"text\":\"all\"}}\n"));
+        let request = api.request("POST /v1/import?atomic=true").header("idempotency-key", "1");
+        request.body(String::from_iter(lines) + last_line)
+    };
+    import(2, "{}").expect_error(400, "line 3").await;
+    import(10_001, "").expect_error(413, "10000 documents").await;
+    assert!(api.search_ids("all").await.is_empty());
+
+    assert_eq!(import(2, "").expect_json().await["imported"], 2);
+    api.request("DELETE /v1/documents/1?id=0").expect_error(400, "requires -").await;
+    api.request("DELETE /v1/documents/-?id=%30").expect_json().await;
+    import(2, "").expect_json().await;
+    assert_eq!(api.search_ids("all").await, ["1"]);
+}

@@ -37,12 +37,16 @@ pub struct DeleteArguments {
 
 pub(super) async fn get_document(arguments: GetArguments) -> Result<()> {
     let gateway = arguments.connection.connect()?;
-    let path = build_item_path("documents", &arguments.id)?;
+    let suffix = if arguments.json { "" } else { "/content" };
+    let path = match arguments.id.as_str() {
+        // The URL parser would resolve these path segments.
+        id @ ("." | "..") => format!("/v1/documents/-{suffix}?id={id}"),
+        id => build_item_path("documents", id)? + suffix,
+    };
     let context = || format!("cannot get {:?}", arguments.id);
     if arguments.json {
         print_json(&gateway.request_json(Method::GET, &path, None).await.with_context(context)?)
     } else {
-        let path = format!("{path}/content");
         download_file(&gateway, &path, &arguments.output).await.with_context(context)
     }
 }

@@ -17,6 +17,9 @@ use super::transfer::{cancel_on_interrupt, inspect_input};
 use super::{ConnectionArguments, GatewayClient};
 
 const CHUNK_BYTES: usize = 1 << 20;
+/// A file up to this size is applied as one batch for each gateway, which builds no segment. It has
+/// fewer lines than a batch may have operations.
+const MAX_ATOMIC_FILE_BYTES: u64 = 96 << 10;
 
 type InputReader = BatchReader<BufReader<Box<dyn Read + Send>>>;
 
@@ -41,6 +44,7 @@ struct ImportReply {
 
 struct Import {
     gateway: GatewayClient,
+    path: &'static str,
     progress: ProgressBar,
     document_count: u64,
     /// Every earlier line is durable.
@@ -54,8 +58,10 @@ pub(super) async fn import_documents(arguments: ImportArguments) -> Result<()> {
     let input = BufReader::with_capacity(CHUNK_BYTES, input);
     let reader = BatchReader::new(input, gateway.gateway_count(), partition_bytes);
     let progress = start_progress(length);
+    let is_small = length.is_some_and(|length| length <= MAX_ATOMIC_FILE_BYTES);
+    let path = if is_small { "/v1/import?atomic=true" } else { "/v1/import" };
     let mut import =
-        Import { gateway, progress, document_count: 0, next_line: arguments.start_line };
+        Import { gateway, path, progress, document_count: 0, next_line: arguments.start_line };
 
     let result = cancel_on_interrupt(import.send_batches(reader)).await;
     import.progress.finish_and_clear();
@@ -127,13 +133,8 @@ impl Import {
             let body = stream_with_progress(batch.partitions[index].clone(), self.progress.clone());
             request.header(header::CONTENT_TYPE, "application/x-ndjson").body(body)
         };
-        let reply = self.gateway.send_request(
-            index,
-            Method::POST,
-            "/v1/import",
-            attach_body,
-            Response::json,
-        );
+        let reply =
+            self.gateway.send_request(index, Method::POST, self.path, attach_body, Response::json);
         reply.await.map_err(|error| offset_line_number(error, batch.first_line - 1))
     }
 }

@@ -60,3 +60,20 @@ fn search_options_may_follow_terms() {
     assert_eq!(ids, ["reports/2001", "reports/2003", "reports/2004"]);
     cluster.run_command("search -report").assert_failure(&["not excluded"]);
 }
+
+#[test]
+fn ids_that_are_dot_segments_can_be_read_and_deleted() {
+    let cluster = Cluster::start(1);
+    let lines = [".", "..", "-"].map(|id| format!(r#"{{"id": "{id}", "text": "word {id}"}}"#));
+    cluster.write_file("a.jsonl", lines.join("\n"));
+    cluster.run_command("import a.jsonl").assert_success();
+    for id in [".", "..", "-"] {
+        assert_eq!(
+            cluster.run_command(&format!("get {id}")).assert_success(),
+            format!("word {id}")
+        );
+        assert_eq!(cluster.get_json(&format!("get {id} --json"))["id"], id);
+    }
+    cluster.run_command("delete . ..").assert_success();
+    assert_eq!(cluster.search_ids("word"), ["-"]);
+}
