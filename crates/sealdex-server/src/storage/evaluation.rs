@@ -1,11 +1,12 @@
 //! Evaluates search requests against segments, on the thread that suits their cost.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use memmap2::Mmap;
+use memmap2::{Advice, Mmap};
 use nix::sys::resource::{UsageWho, getrusage};
 use sealdex_index::Segment;
 use sealdex_protocol::message::{SegmentRequest, ServerError};
@@ -71,7 +72,7 @@ impl Storage {
         let is_paging = !state.is_locked() && pools.is_paging.load(Ordering::Relaxed);
         let is_resident = !is_paging && state.mapping.get().is_some();
         let evaluate = move |storage: &Self| {
-            compute_reply(state.load_mapping(&storage.directory, key)?, &body)
+            compute_reply(state.load_mapping(&storage.directory, key)?, &body, is_resident)
         };
         if !is_resident {
             return self.run_blocking(&pools.paging_pool, evaluate).await;
@@ -104,8 +105,17 @@ impl Storage {
     }
 }
 
-fn compute_reply(segment: &Segment<Mmap>, requests: &[u8]) -> Result<Bytes, ServerError> {
-    let mut reply = Vec::with_capacity(256);
-    segment.evaluate(requests, &mut reply).map_err(convert_index_error)?;
+fn compute_reply(
+    segment: &Segment<Mmap>,
+    requests: &[u8],
+    is_resident: bool,
+) -> Result<Bytes, ServerError> {
+    let mut reply = Vec::with_capacity(2 * requests.len());
+    // The advice starts a read and returns, so the reads of a request overlap.
+    let start_read = |range: Range<usize>| {
+        _ = segment.get_ref().advise_range(Advice::WillNeed, range.start, range.len());
+    };
+    let prefetcher = (!is_resident).then_some(&start_read as _);
+    segment.evaluate_paged(requests, &mut reply, prefetcher).map_err(convert_index_error)?;
     Ok(reply.into())
 }
