@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use sealdex_protocol::message::Witness;
 use tokio::sync::{mpsc, oneshot};
 
@@ -97,17 +98,24 @@ async fn read_candidates(
     let runs = &snapshot.catalog.runs;
     let max_immediate_count = MAX_BUFFERED_CANDIDATES / runs.len().max(1);
     let (mut immediate, mut deferred) = (Vec::with_capacity(scans.len()), Vec::new());
-    let mut scans = scans.into_iter();
+    let (mut scans, mut decrypted) = (scans.into_iter(), Vec::with_capacity(batch.searches.len()));
     for (&run_index, reply) in run_indexes.iter().zip(replies) {
-        let scans = batch.searches.iter().zip(&mut scans).enumerate();
+        let scans = scans.by_ref().take(batch.searches.len());
         let Some(run_index) = run_index else {
             scans.for_each(drop);
             continue;
         };
         let (reader, mut unread) = (get_reader(&runs[run_index]), &reply.body[..]);
-        for (search_index, (search, scan)) in scans {
-            let candidates =
-                reader.read_candidates(scan, &mut unread, &snapshot.hidden[run_index])?;
+        let hidden = &snapshot.hidden[run_index];
+        // Hidden ordinals are removed in a second pass, after their cache misses have overlapped.
+        for scan in scans {
+            let candidates = reader.read_candidates(scan, &mut unread, &FixedBitSet::new())?;
+            candidates.prefetch_hidden(hidden);
+            decrypted.push(candidates);
+        }
+        for (search_index, mut candidates) in decrypted.drain(..).enumerate() {
+            candidates.remove_hidden(hidden);
+            let search = &batch.searches[search_index];
             let needs_all_runs = search.page.is_some() || search.is_traced;
             let items = match candidates.ordinals().len() {
                 0 => continue,

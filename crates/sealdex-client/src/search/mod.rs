@@ -29,6 +29,8 @@ use crate::{Client, Error, Result};
 
 const MAX_QUEUED_SEARCHES: usize = 4096;
 const MAX_BATCH_SEARCHES: usize = 256;
+/// With this many searches queued, a batch starts although more are arriving.
+const MAX_AWAITED_SEARCHES: usize = 128;
 const MAX_CONCURRENT_BATCHES: usize = 128;
 const MAX_CONCURRENT_LARGE_SEARCHES: usize = 32;
 /// A search whose estimated cost in nanoseconds is higher, for each server in the cluster, runs by
@@ -124,6 +126,7 @@ async fn dispatch_batches(snapshots: Arc<Snapshots>, mut queue: mpsc::Receiver<Q
     while let Ok(permit) = permits.clone().acquire_owned().await
         && let Some(first) = queue.recv().await
     {
+        wait_for_ready_searches(&queue).await;
         let (mut searches, mut replies, mut cost) =
             (vec![first.search], vec![first.reply], first.cost);
         let server_count = snapshots.cluster.count_scaling_servers();
@@ -159,5 +162,14 @@ async fn dispatch_batches(snapshots: Arc<Snapshots>, mut queue: mpsc::Receiver<Q
         if !is_full {
             _ = timeout(interval, batch).await;
         }
+    }
+}
+
+/// Lets the runnable tasks queue their searches. An idle runtime returns at once.
+async fn wait_for_ready_searches(queue: &mpsc::Receiver<QueuedSearch>) {
+    let mut previous_length = None;
+    while queue.len() < MAX_AWAITED_SEARCHES && previous_length != Some(queue.len()) {
+        previous_length = Some(queue.len());
+        tokio::task::yield_now().await;
     }
 }
