@@ -101,6 +101,7 @@ impl Snapshots {
 
     /// Returns a snapshot at or after the replica's index. Release it before any I/O.
     pub async fn lock_snapshot(self: &Arc<Self>) -> Result<RwLockReadGuard<'_, Snapshot>> {
+        sealdex_protocol::priority::record_read();
         let required_index = self.cluster.get_index();
         let required_version = self.required_version.load(Ordering::Relaxed);
         let is_current = |snapshot: &Snapshot| {

@@ -4,6 +4,19 @@
 //! while a search waits. Since Linux 6.12, a waking thread can preempt one with a longer slice.
 //! `journal/search-path-tuning.md` has the measurements.
 
+#[cfg(target_os = "linux")]
+mod affinity;
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+/// The reads since the last sample.
+static READ_COUNT: AtomicU32 = AtomicU32::new(0);
+
+/// Counts a batch of searches or a get. While they are frequent, bulk threads use fewer cores.
+pub fn record_read() {
+    READ_COUNT.fetch_add(1, Ordering::Relaxed);
+}
+
 /// The kind of work that a thread does.
 #[derive(Clone, Copy, Debug)]
 pub enum ThreadPriority {
@@ -19,6 +32,9 @@ pub enum ThreadPriority {
 /// scheduling policy that the operator has chosen. A failure affects only latency.
 #[cfg(target_os = "linux")]
 pub fn set_thread_priority(priority: ThreadPriority) {
+    if let ThreadPriority::Bulk = priority {
+        affinity::register_bulk_thread();
+    }
     let (nice_value, slice_microseconds) = match priority {
         ThreadPriority::Interactive => (i32::MIN, 300),
         ThreadPriority::Large => (5, 5_000),
