@@ -5,15 +5,15 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use sealdex_protocol::catalog::Run;
-use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{RunId, Shard, codec};
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 use sealdex_scheme::segment::{RecordLocation, SegmentReader};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::Mutex;
 
+use super::readers::{AnnouncedReaders, LazyReader};
 use crate::Result;
-use crate::cluster::{Cluster, Extents, Fanout, run_blocking};
+use crate::cluster::{Cluster, Extents, run_blocking};
 use crate::record::Record;
 
 pub(crate) const HASH_BYTES: usize = size_of::<DocumentHash>();
@@ -46,7 +46,7 @@ pub(crate) struct RunView {
     /// The ordinals of the documents that a seal or an import deleted or replaced.
     pub deleted: Arc<FixedBitSet>,
     pub deleted_count: u32,
-    reader: Arc<OnceCell<SegmentReader>>,
+    reader: LazyReader,
     /// Shared by imports and transitions, and freed after the last one.
     manifest: Arc<Mutex<Weak<Vec<DocumentHash>>>>,
 }
@@ -65,10 +65,15 @@ pub(crate) fn encode_run_identity(id: RunId, shard: Shard, version: u64) -> Vec<
 
 impl RunView {
     /// Opens `run`, reusing what is still valid of its view at an earlier catalog version.
-    pub(super) fn open(cluster: &Cluster, run: &Arc<Run>, earlier: Option<&Self>) -> Result<Self> {
+    pub(super) fn open(
+        cluster: &Cluster,
+        run: &Arc<Run>,
+        earlier: Option<&Self>,
+        announced: &AnnouncedReaders,
+    ) -> Result<Self> {
         if let Some(earlier) = earlier {
             let is_rebuilt = earlier.run.segment.id != run.segment.id;
-            let reader = if is_rebuilt { Arc::default() } else { earlier.reader.clone() };
+            let reader = if is_rebuilt { LazyReader::default() } else { earlier.reader.clone() };
             return Ok(Self { run: run.clone(), reader, ..earlier.clone() });
         }
         let identity = encode_run_identity(run.id, run.shard, run.version);
@@ -80,29 +85,19 @@ impl RunView {
             descriptor,
             deleted,
             deleted_count: 0,
-            reader: Arc::default(),
+            reader: announced.get_reader(run.id, run.segment.id),
             manifest: Arc::default(),
         })
     }
 
     /// Returns the segment's reader if its summary has been fetched.
     pub fn get_reader(&self) -> Option<&SegmentReader> {
-        self.reader.get()
+        self.reader.get_reader()
     }
 
     /// Returns the segment's reader, and fetches its summary on first use.
     pub async fn load_reader(&self, cluster: &Cluster) -> Result<&SegmentReader> {
-        let fetch_summary = || async {
-            let mut request = Vec::new();
-            SegmentReader::write_summary_request(&mut request);
-            let mut fanout = Fanout::new(cluster, Lane::Large);
-            fanout.add_request(&self.run.segment, request.into());
-            let summary = fanout.collect_replies().await?.remove(0).body;
-            let (keys, id) = (cluster.keys.derive_run_keys(self.run.id.0), self.run.segment.id.0);
-            Ok(run_blocking(summary.len(), move || SegmentReader::open(&keys, id, &summary))
-                .await??)
-        };
-        self.reader.get_or_try_init(fetch_summary).await
+        self.reader.load_reader(cluster, self.run.id, &self.run.segment).await
     }
 
     /// Returns the manifest if it is in memory.

@@ -74,7 +74,7 @@ impl Client {
             (read_index, known_resolution) = (Some(current.index), Some(current.resolution));
         }
         let mut operations = batch.operations.clone();
-        let max_inline_bytes = MAX_REPLICATED_BYTES / cluster.get_membership().members.len().max(5);
+        let max_inline_bytes = MAX_REPLICATED_BYTES / cluster.count_scaling_servers() as usize;
         let resolve_documents = async {
             match known_resolution {
                 Some(resolution) => resolution,
