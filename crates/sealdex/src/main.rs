@@ -65,7 +65,9 @@ fn main() -> ExitCode {
     if service.is_some() {
         allocator::start_purge_thread();
     }
-    let priority = service.map(|_| ThreadPriority::Interactive);
+    // A load generator that waits for a core would report that time as the cluster's latency.
+    let is_latency_sensitive = service.is_some() || matches!(command, Command::Bench { .. });
+    let priority = is_latency_sensitive.then_some(ThreadPriority::Interactive);
     match process::run_main(worker_threads, priority, log_file.as_deref(), run_command(command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -1,5 +1,6 @@
 //! Generates the searches of a mix and collects their answers for checking.
 
+use std::collections::LinkedList;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
@@ -7,6 +8,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use rayon::prelude::*;
 use smallvec::smallvec;
 
 use super::update::UpdateTracker;
@@ -49,14 +51,14 @@ pub(super) struct GeneratedModel {
     tracker: Arc<UpdateTracker>,
     check_fraction: f64,
     /// A `Vec` would stall every search while it grows.
-    searches: Mutex<std::collections::LinkedList<RecordedSearch>>,
+    searches: Mutex<LinkedList<RecordedSearch>>,
 }
 
-/// A corpus from a file. It is never updated, so answers are checked on arrival.
+/// A corpus from a file. It is never updated. Answers are recorded, and checked after the run.
 pub(super) struct RealModel {
     corpus: RealCorpus,
     check_fraction: f64,
-    summary: Mutex<CheckSummary>,
+    searches: Mutex<LinkedList<(Vec<String>, Answer)>>,
 }
 
 impl GeneratedModel {
@@ -108,7 +110,7 @@ impl SearchModel for GeneratedModel {
 
 impl RealModel {
     pub fn new(corpus: RealCorpus, check_fraction: f64) -> Self {
-        Self { corpus, check_fraction, summary: Mutex::default() }
+        Self { corpus, check_fraction, searches: Mutex::default() }
     }
 }
 
@@ -120,8 +122,7 @@ impl SearchModel for RealModel {
         let query: Vec<String> = query.into_iter().map(str::to_owned).collect();
         let handle_answer = Box::new(move |answer, _period| {
             if is_checked {
-                let result = check_static_answer(answer, &self.corpus.find_matches(&query));
-                self.summary.lock().record_result(&query, result);
+                self.searches.lock().push_back((query, answer));
             }
         });
         PreparedSearch { kind: RequestKind::Real, request, handle_answer }
@@ -132,6 +133,12 @@ impl SearchModel for RealModel {
     }
 
     fn finish_check(&self) -> CheckSummary {
-        self.summary.lock().clone()
+        let (searches, summary) =
+            (std::mem::take(&mut *self.searches.lock()), Mutex::new(CheckSummary::default()));
+        searches.into_par_iter().for_each(|(query, answer)| {
+            let result = check_static_answer(answer, &self.corpus.find_matches(&query));
+            summary.lock().record_result(&query, result);
+        });
+        summary.into_inner()
     }
 }

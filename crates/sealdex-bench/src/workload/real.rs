@@ -17,6 +17,7 @@ const MAX_QUERY_LENGTH: usize = 6;
 /// The documents of a JSONL file. A document's number is the rank of its ID.
 pub struct RealCorpus {
     documents: Vec<RealDocument>,
+    numbers_by_id: HashMap<String, u32>,
     postings: HashMap<String, Vec<u32>>,
 }
 
@@ -57,7 +58,8 @@ impl RealCorpus {
                 postings.entry(keyword.clone()).or_default().push(number);
             }
         }
-        Ok(Self { documents, postings })
+        let numbers_by_id = documents.iter().map(|document| document.id.clone()).zip(0..).collect();
+        Ok(Self { documents, numbers_by_id, postings })
     }
 
     /// The documents that have a keyword, by number.
@@ -67,8 +69,7 @@ impl RealCorpus {
 
     /// Returns the number of the document with this `id`.
     pub fn find_number(&self, id: &str) -> Option<u32> {
-        let index = self.documents.binary_search_by(|document| document.id.as_str().cmp(id));
-        index.ok().map(|index| index as u32)
+        self.numbers_by_id.get(id).copied()
     }
 
     /// Generates a `real` query: 1 to 6 distinct keywords of a random document.
