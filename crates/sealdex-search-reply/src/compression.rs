@@ -11,7 +11,8 @@ pub const ZSTD_CODING: &str = "zstd";
 
 const COMPRESSION_LEVEL: i32 = 1;
 /// TLS does not hide lengths, and an exact compressed length would depend on every ID. So a frame
-/// is padded to a multiple of its input's length divided by this.
+/// is padded to a multiple of its input's length divided by this. That narrows the leakage but does
+/// not remove it, which is why a client has to opt in.
 const PADDING_DIVISOR: usize = 4;
 /// Keeps the steps coarse for a short last chunk.
 const MIN_PADDING_STEP_BYTES: usize = 64 << 10;

@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
-use reqwest::{Certificate, Client, Method, RequestBuilder, Response, Url};
-use sealdex_search_reply::is_loopback_host;
+use reqwest::{Certificate, Client, Method, RequestBuilder, Response};
 use serde_json::Value;
 
 use super::ConnectionSettings;
@@ -75,12 +74,6 @@ impl GatewayClient {
 
     pub(super) fn gateway_count(&self) -> usize {
         self.urls.len()
-    }
-
-    /// Whether every gateway is on this machine.
-    pub(super) fn is_loopback(&self) -> bool {
-        let mut urls = self.urls.iter().filter_map(|url| Url::parse(url).ok());
-        urls.all(|url| url.host_str().is_some_and(is_loopback_host))
     }
 
     /// Sends an optional JSON `body` and returns the JSON reply.

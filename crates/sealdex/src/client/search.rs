@@ -37,6 +37,11 @@ pub struct SearchArguments {
     /// Include the messages that the servers saw; implies --json
     #[arg(long)]
     trace: bool,
+    /// Transfer a large reply compressed. Its length then shows the network more about the IDs
+    // It sends as little as a quarter of the bytes, and is off because of that leakage. Turn it on
+    // for millions of IDs over a slow, trusted network (`journal/large-replies.md`).
+    #[arg(long)]
+    compress: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -73,7 +78,7 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
     });
     let gateway = arguments.connection.connect()?;
     let start_time = Instant::now();
-    let accept_encoding = if gateway.is_loopback() { "identity" } else { ZSTD_CODING };
+    let accept_encoding = if arguments.compress { ZSTD_CODING } else { "identity" };
     let attach_body =
         |request: RequestBuilder| request.header(ACCEPT_ENCODING, accept_encoding).json(&body);
     let read_reply = |response| read_reply(response, arguments.json || arguments.trace);

@@ -77,3 +77,15 @@ fn ids_that_are_dot_segments_can_be_read_and_deleted() {
     cluster.run_command("delete . ..").assert_success();
     assert_eq!(cluster.search_ids("word"), ["-"]);
 }
+
+#[test]
+fn streamed_result_is_the_same_with_and_without_compression() {
+    let cluster = Cluster::start(1);
+    let ids = Vec::from_iter((0..10_000).map(|number| format!("{number:040}")));
+    let lines = ids.iter().map(|id| format!("{{\"id\": \"{id}\", \"keywords\": [\"all\"]}}\n"));
+    cluster.write_file("a.jsonl", String::from_iter(lines));
+    cluster.run_command("import a.jsonl").assert_success();
+    assert!(cluster.search_ids("all") == ids);
+    assert!(cluster.search_ids("all --compress") == ids);
+    assert_eq!(cluster.get_json("search all --compress --json")["count"], ids.len());
+}
