@@ -37,3 +37,46 @@ The other findings come from reading the code.
 | Medium | A running gateway accepted any whole state with a higher index, also one with an older catalog or API key table | Fixed: versions may not decrease. A newly started gateway still cannot detect a rollback |
 | Medium | Nothing bound a segment to its run. Swapped segment IDs would make gets read wrong records and seals delete wrong ordinals | Fixed: a segment's keys derive from its run's ID |
 | Low | Undocumented: page windows, the ID cell size, the connection chosen by estimated cost, the get inside a restricted update, exports, AES-128 and CRC-32C in segments | Documented |
+
+## Second model review: pair matrices, compression and catalog transitions
+
+This too is a model review, by a model that wrote none of the code. It covers commits `946af51` to
+`5a2a4d6`, and the states below are those at the last one. Timing and cache side channels were not examined.
+
+### What held
+
+- No reused mask, pad, nonce or AES input was found. A pair has a column or a dictionary list, never
+  both. The column order, the ID table and the lookup table have separate keys, and each heap stripe
+  has its own filler stream.
+- Files at rest still show only padded sizes. A list's stripe is uniform, so its heap offset is too.
+- IDs and lookup cells are still authenticated. A reply has the sum of up to 64 tags, but each tag is a
+  PRF of a fixed-length input that includes the cell's nonce, and the sum cannot wrap. A modified or
+  moved cell passes with probability about 2^-64.
+- False matches stay below 2^-64. The confirmation and the list header's check are unchanged, and a
+  column in which positions share a bit settles no clause and serves no exclusion.
+- A column's index does not identify its x-term, because each s-term has an independent order.
+- A transition sends tokens only to segments that were committed, and an announced segment receives
+  only a summary request. Hidden ordinals are removed before any round 2.
+
+### Experiments
+
+The client now sends a pair token only if the summary's estimates predict its list. The corpora were
+Zipf, with 60 draws a document on average from 100,000 or 1,000,000 keywords, and a budget of 17.
+
+| Question | Setup | Result |
+|---|---|---|
+| Does a request describe an x-term although no pair list exists? | For each segment, 20,000 absent s-terms, each with the fourth commonest keyword | A pair token was sent in 0.3 to 0.4% of the searches with 3,000 documents (6 segments), 15% with 30,000 (4), and 21 and 27% with 200,000 (2) |
+| What does a token without a list reveal? | For each of the same segments, 100,000 random pairs | In 2 of the 12, some tokens found no list, because the builder had exceeded its budget. With 200,000 documents, the count products of all 119 such searches were within 7.3% of each other. With 3,000 they spanned a factor of 14 |
+
+The other findings come from reading the code.
+
+### Findings
+
+| Severity | Finding | State |
+|---|---|---|
+| Medium | If a sketch collision overestimates an absent s-term, the choice of tokens shows which x-terms are common. Before, every token was sent and none opened a list | Open. Sending every token fixes dictionary lists; columns need a masked index, or documentation |
+| Medium | A token whose list was dropped bounds the x-term's count from both sides in one search. Before, it gave an upper bound | Open. Sending every token fixes it |
+| Medium | `docs/scheme.md` and `docs/security.md` describe the previous format. They omit that a column marks one of the 256 commonest keywords, that the matrix kind bounds the s-term's estimate, and that a folded column's x-term is also probed | Open |
+| Medium | The padding of compressed replies is deterministic. Someone who adds chosen IDs to a result and sees TLS lengths can move a frame to a padding boundary, and learn a bit about the other IDs from each repeat. The CLI asked for compression by default | The CLI now needs `--compress`. `docs/security.md` does not list the channel yet |
+| Low | A transition reads the manifest of a new run, whose blocks give its document count to 1,024. The segment pads that count in steps of up to 8,192 | Open. Read the padded length |
+| Low | Pages, counts and traced searches have a separate, later round 2, which identifies them. A batch that crosses a catalog switch scans both old and new runs, which links tokens even across a full compaction; that is not new | Open, for the docs |
