@@ -164,28 +164,29 @@ impl ProbeEvaluator {
         let mut upcoming = addresses.iter().map(|&(bucket, _)| bucket);
         let prefetch_bucket = |bucket| table.prefetch_bucket(&view.file, bucket);
         upcoming.by_ref().take(PREFETCH_DISTANCE).for_each(prefetch_bucket);
+        // Whether a fingerprint matches is unpredictable, so this loop does not branch on it.
         let mut kept_count = 0;
         for (index, &(bucket, prefix)) in addresses.iter().enumerate() {
             upcoming.next().into_iter().for_each(prefetch_bucket);
             if bucket >= table.bucket_count as usize {
                 return Err(MalformedMessage("a cross-tag's bucket is out of range").into());
             }
-            let cells = table.find_cells(&view.file, bucket, prefix as u8)?;
-            if cells.is_empty() {
-                continue;
-            }
-            let survivor = Survivor { last_tag: tags.len() as u32, ..survivors[index] };
-            tags.push(Tag { cells, prefix, previous: survivors[index].last_tag });
-            if term_index + 1 == requests[survivor.request_index].term_count {
-                list_tags(tags, &survivor)
-                    .for_each(|tag| table.prefetch_cells(&view.file, tag.cells));
-                finalists.push(survivor);
-            } else {
-                survivors[kept_count] = survivor;
-                kept_count += 1;
-            }
+            let (cells, survivor) =
+                (table.find_cells(&view.file, bucket, prefix as u8)?, survivors[index]);
+            survivors[kept_count] = Survivor { last_tag: tags.len() as u32, ..survivor };
+            tags.push(Tag { cells, prefix, previous: survivor.last_tag });
+            kept_count += usize::from(cells.count > 0);
         }
         survivors.truncate(kept_count);
+        survivors.retain(|survivor| {
+            let has_next_term = term_index + 1 < requests[survivor.request_index].term_count;
+            if !has_next_term {
+                list_tags(tags, survivor)
+                    .for_each(|tag| table.prefetch_cells(&view.file, tag.cells));
+                finalists.push(*survivor);
+            }
+            has_next_term
+        });
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Runs a mix of searches phase by phase, as a gateway and its servers do.
 
+use std::array::from_fn;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
@@ -10,8 +11,9 @@ use sealdex_scheme::segment::{InProcessSearcher, Query};
 
 use crate::source::Source;
 
-/// Each figure is from the fastest pass, which is the one least disturbed by other processes.
-const PASSES: usize = 5;
+/// Each block of searches counts with its fastest pass, the one least disturbed by other processes.
+const PASSES: usize = 9;
+const BLOCK_SEARCHES: usize = 256;
 /// A full scan is slow, so only this many searches of a mix are compared with one.
 const CHECKED_SEARCHES: usize = 8;
 /// The number of searches by which a prefetch precedes its use, as in a gateway.
@@ -48,7 +50,7 @@ pub fn check_answers(
     Ok(())
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Totals {
     /// Client, server and client again, for each of the two rounds.
     phases: [Duration; 6],
@@ -66,23 +68,31 @@ pub fn measure_mix(
 ) -> Result<()> {
     let queries: Vec<_> = mix.queries.iter().map(|words| create_query(keys, words)).collect();
     let mut messages = vec![(Vec::new(), Vec::new()); searchers.len()];
-    let mut passes: [Totals; PASSES] = Default::default();
-    for totals in &mut passes {
-        for batch in queries.chunks(batch_size) {
-            run_batch(searchers, batch, mix.id_limit, &mut messages, totals)?;
+    let mut blocks = vec![Vec::new(); queries.len().div_ceil(BLOCK_SEARCHES)];
+    for _ in 0..PASSES {
+        for (passes, queries) in blocks.iter_mut().zip(queries.chunks(BLOCK_SEARCHES)) {
+            let mut totals = Totals::default();
+            for batch in queries.chunks(batch_size) {
+                run_batch(searchers, batch, mix.id_limit, &mut messages, &mut totals)?;
+            }
+            passes.push(totals);
         }
     }
-    passes.sort_by_key(|totals| totals.phases.iter().sum::<Duration>());
-    let get_mean = |total: usize| total as f64 / queries.len() as f64;
-    let phases = passes[0].phases.map(|phase| get_mean(phase.as_nanos() as usize) / 1000.0);
-    let bytes = passes[0].bytes.map(get_mean);
+    let get_time = |totals: &&Totals| totals.phases.iter().sum::<Duration>();
+    let fastest = blocks.iter().filter_map(|passes| passes.iter().min_by_key(get_time));
+    let get_mean = |get_value: &dyn Fn(&Totals) -> usize| {
+        fastest.clone().map(get_value).sum::<usize>() as f64 / queries.len() as f64
+    };
+    let phases: [_; 6] =
+        from_fn(|phase| get_mean(&|totals| totals.phases[phase].as_nanos() as usize) / 1000.0);
+    let bytes: [_; 4] = from_fn(|index| get_mean(&|totals| totals.bytes[index]));
     println!(
         "  {} x{batch_size}: {:.2} us {phases:.2?}, {:.0} bytes {bytes:.0?}, {:.1} candidates, {:.1} matches",
         mix.name,
         phases.iter().sum::<f64>(),
         bytes.iter().sum::<f64>(),
-        get_mean(passes[0].candidate_count),
-        get_mean(passes[0].match_count),
+        get_mean(&|totals| totals.candidate_count),
+        get_mean(&|totals| totals.match_count),
     );
     Ok(())
 }

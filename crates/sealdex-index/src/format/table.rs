@@ -2,7 +2,7 @@
 //!
 //! The highest 32 bits of an entry select its bucket, its lowest byte is its fingerprint, and the
 //! next bytes are stored as its cell. A bucket is one block: the index of its first cell, its cell
-//! count and its fingerprints. So most lookups of an absent entry read one cache line.
+//! count and its ascending fingerprints. So most lookups of an absent entry read one cache line.
 
 use std::ops::Range;
 
@@ -11,7 +11,7 @@ use crate::IndexError;
 
 /// A bucket's fingerprints are followed by a `u8` cell count and a `u32` cell index.
 const MAX_FINGERPRINTS: usize = PAYLOAD_BYTES - 5;
-/// With this mean, one bucket in 800 has cells without a fingerprint. They match every lookup.
+/// With this mean, one bucket in 800 has cells without a fingerprint.
 const MEAN_BUCKET_CELLS: u32 = 36;
 
 /// Returns the number of buckets in a table of `cell_count` cells.
@@ -69,7 +69,7 @@ impl HashTable {
     }
 
     /// Returns the cells of `bucket` that may have `fingerprint`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn find_cells(
         &self,
         file: &BlockReader,
@@ -79,49 +79,42 @@ impl HashTable {
         let bucket = file.read_block(self.first_block + bucket)?;
         let cell_count = usize::from(bucket[MAX_FINGERPRINTS]);
         let fingerprint_count = cell_count.min(MAX_FINGERPRINTS);
-        Ok(CellSet {
-            first_cell: u32::from_le_bytes(*bucket.last_chunk().expect("a bucket ends in a u32")),
-            matches: compare_bytes(bucket, fingerprint) & ((1 << fingerprint_count) - 1),
-            overflow_count: (cell_count - fingerprint_count) as u8,
-        })
+        let matches = compare_bytes(bucket, fingerprint) & ((1 << fingerprint_count) - 1);
+        let start = (matches | 1 << fingerprint_count).trailing_zeros();
+        let mut count = (matches >> start).trailing_ones() as u8;
+        if cell_count > MAX_FINGERPRINTS && fingerprint >= bucket[MAX_FINGERPRINTS - 1] {
+            count += (cell_count - MAX_FINGERPRINTS) as u8;
+        }
+        let first_cell = u32::from_le_bytes(*bucket.last_chunk().expect("a bucket ends in a u32"));
+        Ok(CellSet { first_cell: first_cell.wrapping_add(start), count })
     }
 
     /// Returns the payload offset of each of `cells`.
     #[inline]
-    pub(crate) fn list_offsets(&self, mut cells: CellSet) -> impl Iterator<Item = usize> {
-        std::iter::from_fn(move || {
-            let mut index = cells.matches.trailing_zeros() as usize;
-            if cells.matches != 0 {
-                cells.matches &= cells.matches - 1;
-            } else {
-                cells.overflow_count = cells.overflow_count.checked_sub(1)?;
-                index = MAX_FINGERPRINTS + usize::from(cells.overflow_count);
-            }
-            Some(self.cells.start + (cells.first_cell as usize + index) * self.cell_bytes)
-        })
+    pub(crate) fn list_offsets(&self, cells: CellSet) -> impl Iterator<Item = usize> {
+        (0..usize::from(cells.count))
+            .map(move |index| self.get_offset(cells) + index * self.cell_bytes)
     }
 
+    /// Returns the payload offset of the first of `cells`.
     #[inline]
+    pub(crate) fn get_offset(&self, cells: CellSet) -> usize {
+        self.cells.start + cells.first_cell as usize * self.cell_bytes
+    }
+
+    #[inline(always)]
     pub(crate) fn prefetch_cells(&self, file: &BlockReader, cells: CellSet) {
-        self.list_offsets(cells).for_each(|offset| file.prefetch_bytes(offset, self.cell_bytes));
+        if cells.count > 0 {
+            file.prefetch_bytes(self.get_offset(cells), usize::from(cells.count) * self.cell_bytes);
+        }
     }
 }
 
-/// A subset of the cells of one bucket.
+/// Consecutive cells of one bucket.
 #[derive(Clone, Copy)]
 pub(crate) struct CellSet {
     first_cell: u32,
-    /// A bit for each cell whose fingerprint matched.
-    matches: u64,
-    /// The number of cells without a fingerprint.
-    overflow_count: u8,
-}
-
-impl CellSet {
-    #[inline]
-    pub fn is_empty(self) -> bool {
-        self.matches | u64::from(self.overflow_count) == 0
-    }
+    pub count: u8,
 }
 
 /// Returns a mask in which bit `index` is set if `bytes[index]` equals `value`.
