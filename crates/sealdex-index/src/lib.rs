@@ -9,6 +9,7 @@ compile_error!("the segment format treats an AES block as a little-endian u128")
 
 pub mod format;
 
+mod cells;
 mod dictionary;
 mod error;
 mod probe;

@@ -4,7 +4,7 @@ use crate::format::bits::{count_bits, get_packed_length, read_bits};
 use crate::format::layout::{CellArray, Layout};
 use crate::format::wire::{
     MalformedMessage, PairTerm, count_prefix_bits, opcode, probe_flag, take_array, take_bytes,
-    take_varint,
+    take_packed, take_varint,
 };
 
 const MAX_PROBE_TERMS: usize = 1 << 16;
@@ -76,7 +76,7 @@ impl<'a> ProbeRequest<'a> {
         let slot_bits = if flags & probe_flag::HAS_SLOTS != 0 { layout.slot_bits } else { 0 };
         let candidate_bits = term_count * address_bits as usize + slot_bits as usize;
         let candidates =
-            take_bytes(input, (candidate_count as usize * candidate_bits).div_ceil(8))?;
+            take_packed(input, (candidate_count as usize * candidate_bits).div_ceil(8))?;
         Ok(Self {
             term_count,
             candidate_count,
@@ -118,15 +118,16 @@ impl<'a> CellRequest<'a> {
     fn parse(input: &mut &'a [u8], array: &'a CellArray) -> Result<Self, MalformedMessage> {
         let cell_count = take_varint(input)? as usize;
         let length = get_packed_length(cell_count, count_bits(array.cell_count));
-        Ok(Self { array, cell_count, indexes: take_bytes(input, length)? })
+        Ok(Self { array, cell_count, indexes: take_packed(input, length)? })
     }
 
-    /// Returns the payload offset of the requested cell at `index`, if both exist.
+    /// Returns the payload offset of each requested cell, if that cell exists.
     #[inline]
-    pub fn get_offset(&self, index: usize) -> Option<usize> {
-        let width = count_bits(self.array.cell_count);
-        let cell = (index < self.cell_count)
-            .then(|| read_bits(self.indexes, index * width as usize, width));
-        self.array.get_cell_offset(cell?)
+    pub fn list_offsets(&self) -> impl Iterator<Item = Option<usize>> {
+        let (array, indexes) = (self.array.clone(), self.indexes);
+        let width = count_bits(array.cell_count);
+        (0..self.cell_count).map(move |index| {
+            array.get_cell_offset(read_bits(indexes, index * width as usize, width))
+        })
     }
 }

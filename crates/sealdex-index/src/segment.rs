@@ -1,18 +1,17 @@
 //! Opens a segment file and dispatches requests.
 
 use std::cell::RefCell;
-use std::ops::Range;
 
 use smallvec::SmallVec;
 
 use crate::IndexError;
-
+use crate::cells::CellEvaluator;
 use crate::format::blocks::{BlockReader, PAYLOAD_BYTES, PagePrefetcher};
 use crate::format::cipher::PublicHash;
 use crate::format::layout::{HEADER_BYTES, Header, Layout};
-use crate::format::wire::{BATCH_CELLS, MalformedMessage, TAG_SUM_BYTES, write_varint};
+use crate::format::wire::{MalformedMessage, write_varint};
 use crate::probe::ProbeEvaluator;
-use crate::request::{CellRequest, Request};
+use crate::request::Request;
 use crate::scan::ScanEvaluator;
 
 /// Bounds the memory that one call of [`Segment::evaluate`] can be made to allocate.
@@ -41,8 +40,14 @@ pub(crate) struct SegmentView<'a> {
 #[derive(Default)]
 struct Scratch {
     blocks: Vec<u8>,
+    evaluators: Evaluators,
+}
+
+#[derive(Default)]
+struct Evaluators {
     scan: ScanEvaluator,
     probe: ProbeEvaluator,
+    cells: CellEvaluator,
 }
 
 thread_local! {
@@ -127,7 +132,7 @@ impl<B: AsRef<[u8]>> Segment<B> {
         while !requests.is_empty() {
             batch.push(Request::parse(&mut requests, &self.layout)?);
             if batch.len() == BATCH_REQUESTS || requests.is_empty() {
-                evaluate_batch(view, &batch, &mut scratch.scan, &mut scratch.probe, replies)?;
+                evaluate_batch(view, &batch, &mut scratch.evaluators, replies)?;
                 batch.clear();
             }
         }
@@ -138,20 +143,21 @@ impl<B: AsRef<[u8]>> Segment<B> {
 fn evaluate_batch(
     view: &mut SegmentView,
     requests: &[Request],
-    scan: &mut ScanEvaluator,
-    probe: &mut ProbeEvaluator,
+    Evaluators { scan, probe, cells }: &mut Evaluators,
     replies: &mut Vec<u8>,
 ) -> Result<(), IndexError> {
     let mut scans = SmallVec::<[_; BATCH_REQUESTS]>::new();
+    let mut cell_requests = SmallVec::<[_; BATCH_REQUESTS]>::new();
     let mut probes = SmallVec::<[_; BATCH_REQUESTS]>::new();
     for request in requests {
         match request {
             Request::Scan(request) => scans.push(request),
             Request::Probe(request) => probes.push(request),
-            Request::Cells(request) => prefetch_cells(view, request, 0..PREFETCH_DISTANCE),
+            Request::Cells(request) => cell_requests.push(request),
             Request::Summary => {}
         }
     }
+    cells.find_cells(view, &cell_requests)?;
     if !scans.is_empty() {
         scan.find_survivors(view, &scans)?;
     }
@@ -169,7 +175,7 @@ fn evaluate_batch(
                 probe.write_reply(view, probe_index, replies)?;
                 probe_index += 1;
             }
-            Request::Cells(request) => read_cells(view, request, replies)?,
+            Request::Cells(request) => cells.write_reply(view, request, replies)?,
             Request::Summary => read_summary(view, replies)?,
         }
         check_reply_length(replies.len())?;
@@ -188,36 +194,5 @@ fn read_summary(view: &mut SegmentView, reply: &mut Vec<u8>) -> Result<(), Index
     let summary = &view.layout.summary;
     write_varint(summary.len() as u32, reply);
     reply.extend_from_slice(view.file.read_bytes(summary.start, summary.len())?);
-    Ok(())
-}
-
-#[inline]
-fn prefetch_cells(view: &SegmentView, request: &CellRequest, indexes: Range<usize>) {
-    for offset in indexes.map_while(|index| request.get_offset(index)) {
-        view.file.prefetch_bytes(offset, request.array.cell_bytes);
-    }
-}
-
-fn read_cells(
-    view: &mut SegmentView,
-    request: &CellRequest,
-    reply: &mut Vec<u8>,
-) -> Result<(), IndexError> {
-    let cell_bytes = request.array.cell_bytes;
-    check_reply_length(request.cell_count * cell_bytes)?;
-    reply.reserve(request.cell_count * cell_bytes);
-    for start in (0..request.cell_count).step_by(BATCH_CELLS) {
-        let mut tag_sum = 0;
-        for index in start..request.cell_count.min(start + BATCH_CELLS) {
-            prefetch_cells(view, request, index + PREFETCH_DISTANCE..index + PREFETCH_DISTANCE + 1);
-            let offset =
-                request.get_offset(index).ok_or(MalformedMessage("a cell does not exist"))?;
-            let cell = view.file.read_bytes(offset, cell_bytes)?;
-            let (text, tag) = cell.split_last_chunk().expect("a cell ends in a tag");
-            reply.extend_from_slice(text);
-            tag_sum += u128::from(u64::from_le_bytes(*tag));
-        }
-        reply.extend_from_slice(&tag_sum.to_le_bytes()[..TAG_SUM_BYTES]);
-    }
     Ok(())
 }

@@ -38,9 +38,17 @@ pub fn read_bits(bytes: &[u8], bit_offset: usize, width: u32) -> u64 {
 /// Reads 8 bytes at `offset`. Bytes past the end of `bytes` are zero.
 #[inline]
 pub fn read_word(bytes: &[u8], offset: usize) -> u64 {
+    match bytes.get(offset..offset.wrapping_add(8)) {
+        Some(word) => u64::from_le_bytes(word.try_into().expect("the range has 8 bytes")),
+        None => read_partial_word(bytes, offset),
+    }
+}
+
+#[cold]
+fn read_partial_word(bytes: &[u8], offset: usize) -> u64 {
     let rest = bytes.get(offset..).unwrap_or_default();
-    match rest.first_chunk() {
-        Some(word) => u64::from_le_bytes(*word),
+    match bytes.last_chunk() {
+        Some(last) => u64::from_le_bytes(*last).unbounded_shr(64 - 8 * rest.len() as u32),
         None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
     }
 }

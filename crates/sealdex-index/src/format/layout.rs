@@ -93,7 +93,7 @@ pub struct CellArray {
 
 impl CellArray {
     fn new(min_start: usize, cell_count: u32, cell_bytes: u32) -> Self {
-        let cell_bytes = (cell_bytes as usize).max(CELL_TAG_BYTES);
+        let cell_bytes = (cell_bytes as usize).max(CELL_TAG_BYTES + 1);
         let mut strides = cell_bytes..=PAYLOAD_BYTES;
         let stride = strides.find(|&stride| PAYLOAD_BYTES.is_multiple_of(stride));
         let stride = stride.unwrap_or(cell_bytes);

@@ -128,6 +128,14 @@ pub fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], M
     input.split_off(..length).ok_or(TRUNCATED)
 }
 
+/// Removes an array of `length` bytes from `input`, and returns it with all that follows it. So even
+/// its last elements can usually be loaded as whole words.
+#[inline]
+pub fn take_packed<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], MalformedMessage> {
+    let packed = *input;
+    take_bytes(input, length).map(|_| packed)
+}
+
 /// Removes and returns the first `N` bytes of `input`.
 #[inline]
 pub fn take_array<const N: usize>(input: &mut &[u8]) -> Result<[u8; N], MalformedMessage> {

@@ -6,19 +6,18 @@
 //! call handles a block of every cell in a batch, which a general AEAD interface cannot do
 //! (`journal/search-kernels.md`).
 
+use bytemuck::cast;
 use sealdex_index::format::bits::{decode_integer, read_word};
 use sealdex_index::format::cipher::{BlockCipher, xor_keystream};
 use sealdex_index::format::layout::CELL_TAG_BYTES;
-use sealdex_index::format::wire::{BATCH_CELLS, TAG_SUM_BYTES, take_array, take_bytes};
-use smallvec::SmallVec;
+use sealdex_index::format::wire::{BATCH_CELLS, TAG_SUM_BYTES, take_array, take_packed};
+use wide::u32x4;
 
 use super::SchemeError;
+use super::scratch::with_scratch_blocks;
 use crate::envelope::AuthenticationError;
 
 pub(super) const NONCE_BYTES: usize = size_of::<u32>();
-
-/// Holds the blocks of a batch of typical IDs without a heap allocation.
-type BlockBuffer = SmallVec<[u128; 4 * BATCH_CELLS]>;
 
 pub(super) struct CellCipher {
     pub encryption: BlockCipher,
@@ -45,14 +44,15 @@ impl CellBatch<'_> {
 impl CellCipher {
     /// Encrypts the text of each of the evenly spaced `cells` in place, and writes its tag.
     pub fn seal_cells(&self, batch: CellBatch, cells: &mut [u8]) {
-        let (stride, mut keystream) = (cells.len() / batch.nonces.len(), BlockBuffer::new());
-        self.generate_keystream(batch, &mut keystream);
-        let masks = keystream.chunks_exact(batch.count_cell_blocks());
+        let (stride, block_count) = (cells.len() / batch.nonces.len(), batch.count_cell_blocks());
+        let mut keystream = vec![0; batch.nonces.len() * block_count];
+        self.generate_keystream(batch.nonces, block_count, &mut keystream);
+        let masks = keystream.chunks_exact(block_count);
         for (cell, mask) in cells.chunks_exact_mut(stride).zip(masks) {
             xor_keystream(&mut cell[..batch.text_bytes], mask);
         }
         let tags = &mut [0; BATCH_CELLS][..batch.nonces.len()];
-        self.absorb_ciphertexts(batch, |index| &cells[index * stride..], &mut keystream, tags);
+        self.absorb_ciphertexts(batch, cells, |index| index * stride, &mut keystream, tags);
         for (cell, &tag) in cells.chunks_exact_mut(stride).zip(&*tags) {
             cell[batch.text_bytes..][..CELL_TAG_BYTES].copy_from_slice(&(tag as u64).to_le_bytes());
         }
@@ -66,42 +66,41 @@ impl CellCipher {
         reply: &mut &[u8],
         on_text: impl FnMut(u32, &[u128]) -> Result<(), SchemeError>,
     ) -> Result<(), SchemeError> {
-        let texts = *reply;
-        take_bytes(reply, batch.nonces.len() * batch.text_bytes)?;
+        let texts = take_packed(reply, batch.nonces.len() * batch.text_bytes)?;
         let tag_sum = decode_integer(take_array::<TAG_SUM_BYTES>(reply)?);
-        self.open_cells(batch, |index| &texts[index * batch.text_bytes..], tag_sum, on_text)
+        self.open_cells(batch, texts, |index| index * batch.text_bytes, tag_sum, on_text)
     }
 
     /// Checks that the tags of the cells add up to `tag_sum`, then passes the nonce and the
-    /// zero-padded plaintext of each to `on_text`. `get_ciphertext(index)` returns bytes that start
-    /// with a cell's ciphertext.
+    /// zero-padded plaintext of each to `on_text`. `get_offset(index)` returns the offset of a
+    /// cell in `ciphertexts`.
     #[inline]
-    pub fn open_cells<'a>(
+    pub fn open_cells(
         &self,
         batch: CellBatch,
-        get_ciphertext: impl Fn(usize) -> &'a [u8],
+        ciphertexts: &[u8],
+        get_offset: impl Fn(usize) -> usize,
         tag_sum: u128,
         mut on_text: impl FnMut(u32, &[u128]) -> Result<(), SchemeError>,
     ) -> Result<(), SchemeError> {
-        let mut blocks = BlockBuffer::new();
-        self.generate_keystream(batch, &mut blocks);
-        let tags = &mut [0; BATCH_CELLS][..batch.nonces.len()];
-        self.absorb_ciphertexts(batch, get_ciphertext, &mut blocks, tags);
-        if tags.iter().map(|&tag| u128::from(tag as u64)).sum::<u128>() != tag_sum {
-            return Err(AuthenticationError.into());
-        }
-        let texts = blocks.chunks_exact(batch.count_cell_blocks());
-        batch.nonces.iter().zip(texts).try_for_each(|(&nonce, text)| on_text(nonce, text))
+        let (nonces, block_count) = (batch.nonces, batch.count_cell_blocks());
+        with_scratch_blocks(nonces.len() * (1 + block_count), |blocks| {
+            let (tags, blocks) = blocks.split_at_mut(nonces.len());
+            self.generate_keystream(nonces, block_count, blocks);
+            self.absorb_ciphertexts(batch, ciphertexts, get_offset, blocks, tags);
+            if tags.iter().map(|&tag| u128::from(tag as u64)).sum::<u128>() != tag_sum {
+                return Err(AuthenticationError.into());
+            }
+            let texts = blocks.chunks(block_count);
+            nonces.iter().zip(texts).try_for_each(|(&nonce, text)| on_text(nonce, text))
+        })
     }
 
-    /// Fills the empty `keystream` with the blocks of each cell in turn.
-    #[inline]
-    fn generate_keystream(&self, batch: CellBatch, keystream: &mut BlockBuffer) {
-        let block_count = batch.count_cell_blocks();
-        keystream.resize(batch.nonces.len() * block_count, 0);
-        let keystream = keystream.as_mut_slice();
+    /// Fills `keystream` with the `block_count` blocks of each cell in turn.
+    #[inline(always)]
+    fn generate_keystream(&self, nonces: &[u32], block_count: usize, keystream: &mut [u128]) {
         for counter in 0..block_count {
-            for (index, &nonce) in batch.nonces.iter().enumerate() {
+            for (index, &nonce) in nonces.iter().enumerate() {
                 keystream[index * block_count + counter] =
                     (counter as u128) << 64 | u128::from(nonce);
             }
@@ -109,37 +108,44 @@ impl CellCipher {
         self.encryption.encrypt_blocks(keystream);
     }
 
-    /// Reads each ciphertext once, to turn the zeroed `states` into CBC-MACs, and the keystream in
+    /// Reads each ciphertext once, to set `states` to the CBC-MACs and to turn the keystream in
     /// `blocks` into the plaintexts.
-    #[inline]
-    fn absorb_ciphertexts<'a>(
+    #[inline(always)]
+    fn absorb_ciphertexts(
         &self,
         batch: CellBatch,
-        get_ciphertext: impl Fn(usize) -> &'a [u8],
+        ciphertexts: &[u8],
+        get_offset: impl Fn(usize) -> usize,
         blocks: &mut [u128],
         states: &mut [u128],
     ) {
         let block_count = batch.count_cell_blocks();
+        // A `u128` would occupy two general registers.
+        let to_vector = cast::<u128, u32x4>;
         for counter in 0..block_count {
             let offset = (16 * counter).min(batch.text_bytes);
-            let text_mask = !u128::MAX.unbounded_shl(8 * (batch.text_bytes - offset) as u32);
-            let nonce_mask = if counter + 1 == block_count { u32::MAX } else { 0 };
-            for (index, (state, nonce)) in states.iter_mut().zip(batch.nonces).enumerate() {
-                let ciphertext = load_block(&get_ciphertext(index)[offset..]);
-                *state ^= ciphertext & text_mask | u128::from(nonce & nonce_mask) << 96;
+            let text_mask =
+                to_vector(!u128::MAX.unbounded_shl(8 * (batch.text_bytes - offset) as u32));
+            let state_mask = to_vector(if counter > 0 { u128::MAX } else { 0 });
+            let nonce_mask =
+                to_vector(if counter + 1 == block_count { u128::MAX << 96 } else { 0 });
+            for (index, (state, &nonce)) in states.iter_mut().zip(batch.nonces).enumerate() {
+                let ciphertext = load_block(ciphertexts, get_offset(index) + offset);
+                let message = ciphertext & text_mask | u32x4::splat(nonce) & nonce_mask;
+                *state = cast(to_vector(*state) & state_mask ^ message);
                 let block = &mut blocks[index * block_count + counter];
-                *block = (*block ^ ciphertext) & text_mask;
+                *block = cast((to_vector(*block) ^ ciphertext) & text_mask);
             }
             self.authentication.encrypt_blocks(states);
         }
     }
 }
 
-/// Reads the first 16 of `bytes`. Bytes past the end are zero.
-#[inline]
-fn load_block(bytes: &[u8]) -> u128 {
-    match bytes.first_chunk() {
-        Some(block) => u128::from_le_bytes(*block),
-        None => u128::from(read_word(bytes, 0)) | u128::from(read_word(bytes, 8)) << 64,
+/// Reads 16 bytes at `offset`. Bytes past the end of `bytes` are zero.
+#[inline(always)]
+fn load_block(bytes: &[u8], offset: usize) -> u32x4 {
+    match bytes.get(offset..offset + 16) {
+        Some(block) => bytemuck::pod_read_unaligned(block),
+        None => cast([read_word(bytes, offset), read_word(bytes, offset + 8)]),
     }
 }

@@ -92,17 +92,22 @@ pub(super) fn write_id_table(
 }
 
 /// Returns the ID of `ordinal`, given the zero-padded `text` of its cell.
-#[inline]
+#[inline(always)]
 pub(super) fn decode_id<'a>(
     long_ids: &'a LongIds,
     ordinal: u32,
     text: &'a [u128],
 ) -> Result<&'a [u8], AuthenticationError> {
-    let Some(last_block) = text.iter().rposition(|&block| block != 0) else {
-        let index = long_ids.binary_search_by_key(&ordinal, |entry| entry.0);
-        return Ok(&long_ids[index.map_err(|_| AuthenticationError)?].1);
+    let (words, bytes): (&[u64], &[u8]) = (bytemuck::cast_slice(text), bytemuck::cast_slice(text));
+    let Some(last_word) = words.iter().rposition(|&word| word != 0) else {
+        return find_long_id(long_ids, ordinal);
     };
-    let last_byte = 16 * last_block + text[last_block].ilog2() as usize / 8;
-    let bytes: &[u8] = bytemuck::cast_slice(text);
+    let last_byte = 8 * last_word + words[last_word].ilog2() as usize / 8;
     Ok(&bytes[..last_byte + usize::from(bytes[last_byte] != TERMINATOR)])
+}
+
+#[cold]
+fn find_long_id(long_ids: &LongIds, ordinal: u32) -> Result<&[u8], AuthenticationError> {
+    let index = long_ids.binary_search_by_key(&ordinal, |entry| entry.0);
+    Ok(&long_ids[index.map_err(|_| AuthenticationError)?].1)
 }

@@ -15,6 +15,7 @@ mod lookup_table;
 mod pair_rule;
 mod random;
 mod reader;
+mod scratch;
 mod summary;
 
 pub use build::{BuildOptions, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, build_segment};

@@ -88,29 +88,31 @@ impl SegmentReader {
                 (ordinals, confirmations, id_window)
             }
         };
-        let mut open_cells = |nonces: &[u32], cells: &[&[u8]]| {
-            let tag_sum = cells.iter().map(|cell| u128::from(read_word(cell, text_bytes))).sum();
+        let cells = *reply;
+        let mut open_cells = |nonces: &[u32], offsets: &[usize]| {
+            let tags =
+                offsets.iter().map(|offset| u128::from(read_word(cells, offset + text_bytes)));
             let batch = CellBatch { nonces, text_bytes };
-            cipher.open_cells(batch, |index| cells[index], tag_sum, &mut on_text)
+            cipher.open_cells(batch, cells, |index| offsets[index], tags.sum(), &mut on_text)
         };
         let mut match_count = 0;
         let mut nonces = SmallVec::<[u32; BATCH_CELLS]>::new();
-        let mut cells = SmallVec::<[&[u8]; BATCH_CELLS]>::new();
-        self.read_hits(&confirmations, reply, |index, cell| {
+        let mut offsets = SmallVec::<[usize; BATCH_CELLS]>::new();
+        self.read_hits(&confirmations, reply, |index, cell_offset| {
             match_count += 1;
             if id_window.contains(&ordinals[index]) {
-                cells.push(cell.ok_or(MalformedMessage("a match lacks its ID"))?);
+                offsets.push(cell_offset.ok_or(MalformedMessage("a match lacks its ID"))?);
                 nonces.push(ordinals[index]);
             }
             if nonces.len() == BATCH_CELLS {
-                open_cells(&nonces, &cells)?;
+                open_cells(&nonces, &offsets)?;
                 nonces.clear();
-                cells.clear();
+                offsets.clear();
             }
             Ok(())
         })?;
         if !nonces.is_empty() {
-            open_cells(&nonces, &cells)?;
+            open_cells(&nonces, &offsets)?;
         }
         Ok(match_count)
     }

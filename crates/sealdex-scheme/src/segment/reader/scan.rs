@@ -5,7 +5,7 @@ use sealdex_index::format::bits::{get_packed_length, read_bits};
 use sealdex_index::format::cipher::BATCH_BLOCKS;
 use sealdex_index::format::positions::PositionCodec;
 use sealdex_index::format::wire::{
-    MalformedMessage, PairTerm, opcode, take_bytes, take_varint, write_varint,
+    MalformedMessage, PairTerm, opcode, take_packed, take_varint, write_varint,
 };
 use smallvec::SmallVec;
 
@@ -121,8 +121,7 @@ impl SegmentReader {
             self.decrypt_postings::<PADS_PER_BLOCK>(s_term, reply, &mut ordinals[start..])?;
         } else {
             let codec = PositionCodec::new(count, list_length).ok_or(INVALID_POSTINGS)?;
-            let encoded = *reply;
-            take_bytes(reply, codec.get_encoded_length())?;
+            let encoded = take_packed(reply, codec.get_encoded_length())?;
             ordinals.reserve(count as usize);
             if !codec.decode_positions(encoded, |position| ordinals.push(position)) {
                 return Err(INVALID_POSTINGS);
@@ -140,8 +139,8 @@ impl SegmentReader {
         reply: &mut &[u8],
         positions: &mut [u32],
     ) -> Result<(), MalformedMessage> {
-        let (width, sharing, postings) = (self.slot_bits, SHARING as usize, *reply);
-        take_bytes(reply, get_packed_length(positions.len(), width))?;
+        let (width, sharing) = (self.slot_bits, SHARING as usize);
+        let postings = take_packed(reply, get_packed_length(positions.len(), width))?;
         let mut blocks = SmallVec::<[u128; BATCH_BLOCKS]>::new();
         let (mut bit_offset, mut is_in_range) = (0, true);
         for batch in positions.chunks_mut(BATCH_BLOCKS * sharing) {

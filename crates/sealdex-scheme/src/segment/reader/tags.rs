@@ -11,12 +11,12 @@ use sealdex_index::format::wire::{
     MalformedMessage, add_cross_tag, count_prefix_bits, opcode, probe_flag, split_probe_hash,
     take_array, take_bytes, take_varint, write_varint,
 };
-use smallvec::SmallVec;
 
 use super::SegmentReader;
 use super::query::Term;
 use crate::segment::SchemeError;
 use crate::segment::random::{Domain, get_stream_input};
+use crate::segment::scratch::with_scratch_blocks;
 
 /// The slot of a candidate whose ID is not requested. It is above every real slot.
 const NO_SLOT: u32 = u32::MAX;
@@ -48,40 +48,42 @@ impl SegmentReader {
         let mut confirmations = Vec::with_capacity(ordinals.len());
         let mut writer = BitWriter::new(request);
         let batch_length = ordinals.len().min(BATCH_BLOCKS);
-        let mut blocks = SmallVec::<[u128; 64]>::new();
-        blocks.resize(batch_length * (2 + x_terms.len()), 0);
-        for batch in ordinals.chunks(BATCH_BLOCKS) {
-            let (sums, blocks) = blocks.split_at_mut(batch.len());
-            let (hashes, blocks) = blocks.split_at_mut(batch.len());
-            let tags = &mut blocks[..batch.len() * x_terms.len()];
-            for (tags, &ordinal) in tags.chunks_exact_mut(x_terms.len()).zip(batch) {
-                prefetch_value(&self.slots[ordinal as usize]);
-                for (tag, term) in tags.iter_mut().zip(x_terms) {
-                    *tag = term.keyword.get_cross_tag_input(ordinal);
+        with_scratch_blocks(batch_length * (2 + x_terms.len()), |blocks| {
+            for batch in ordinals.chunks(BATCH_BLOCKS) {
+                let (sums, blocks) = blocks.split_at_mut(batch.len());
+                let (hashes, blocks) = blocks.split_at_mut(batch.len());
+                let tags = &mut blocks[..batch.len() * x_terms.len()];
+                for (tags, &ordinal) in tags.chunks_exact_mut(x_terms.len()).zip(batch) {
+                    prefetch_value(&self.slots[ordinal as usize]);
+                    for (tag, term) in tags.iter_mut().zip(x_terms) {
+                        *tag = term.keyword.get_cross_tag_input(ordinal);
+                    }
+                }
+                self.ciphers.cross_tag.encrypt_blocks(tags);
+                for (sum, tags) in sums.iter_mut().zip(tags.chunks_exact(x_terms.len())) {
+                    *sum = tags.iter().copied().fold(0, add_cross_tag);
+                }
+                self.ciphers.public_hash.hash_blocks(hashes, |index| sums[index] ^ nonce);
+                for ((tags, &hash), ordinal) in
+                    tags.chunks_exact(x_terms.len()).zip(&*hashes).zip(batch)
+                {
+                    for &tag in tags {
+                        let bucket = select_bucket(tag, self.bucket_count) as u64;
+                        let address =
+                            bucket << prefix_bits | truncate_bits(tag as u64, prefix_bits);
+                        writer.write_bits(address, address_bits);
+                    }
+                    let (confirmation, slot_mask) = split_probe_hash(hash);
+                    confirmations.push(confirmation);
+                    if has_slots {
+                        let is_requested = id_window.contains(ordinal);
+                        let slot =
+                            if is_requested { self.slots[*ordinal as usize] } else { NO_SLOT };
+                        writer.write_bits(u64::from(slot) ^ slot_mask, self.slot_bits);
+                    }
                 }
             }
-            self.ciphers.cross_tag.encrypt_blocks(tags);
-            for (sum, tags) in sums.iter_mut().zip(tags.chunks_exact(x_terms.len())) {
-                *sum = tags.iter().copied().fold(0, add_cross_tag);
-            }
-            self.ciphers.public_hash.hash_blocks(hashes, |index| sums[index] ^ nonce);
-            for ((tags, &hash), ordinal) in
-                tags.chunks_exact(x_terms.len()).zip(&*hashes).zip(batch)
-            {
-                for &tag in tags {
-                    let bucket = select_bucket(tag, self.bucket_count) as u64;
-                    let address = bucket << prefix_bits | truncate_bits(tag as u64, prefix_bits);
-                    writer.write_bits(address, address_bits);
-                }
-                let (confirmation, slot_mask) = split_probe_hash(hash);
-                confirmations.push(confirmation);
-                if has_slots {
-                    let is_requested = id_window.contains(ordinal);
-                    let slot = if is_requested { self.slots[*ordinal as usize] } else { NO_SLOT };
-                    writer.write_bits(u64::from(slot) ^ slot_mask, self.slot_bits);
-                }
-            }
-        }
+        });
         confirmations
     }
 
@@ -97,21 +99,21 @@ impl SegmentReader {
     }
 
     /// Consumes the reply to `write_cross_tags`, and calls `on_match` with the index of each
-    /// matching ordinal, in ascending order, and with the rest of the reply from its ID cell, if one
+    /// matching ordinal, in ascending order, and with the offset in `reply` of its ID cell, if one
     /// was returned.
-    pub(super) fn read_hits<'a>(
+    pub(super) fn read_hits(
         &self,
         confirmations: &[u64],
-        reply: &mut &'a [u8],
-        mut on_match: impl FnMut(usize, Option<&'a [u8]>) -> Result<(), SchemeError>,
+        reply: &mut &[u8],
+        mut on_match: impl FnMut(usize, Option<usize>) -> Result<(), SchemeError>,
     ) -> Result<(), SchemeError> {
-        let (mut index, mut min_index) = (0, 0);
+        let (mut index, mut min_index, reply_length) = (0, 0, reply.len());
         while let Some(code) = take_varint(reply)?.checked_sub(1) {
             index += code as usize >> 1;
             let expected = confirmations.get(index);
             let expected = expected.ok_or(MalformedMessage("a hit has no candidate"))?;
             let confirmation = u64::from_le_bytes(take_array(reply)?);
-            let cell = (code & 1 == 1).then_some(*reply);
+            let cell = (code & 1 == 1).then_some(reply_length - reply.len());
             take_bytes(reply, cell.map_or(0, |_| self.summary.id_text_bytes + CELL_TAG_BYTES))?;
             if confirmation == *expected && index >= min_index {
                 min_index = index + 1;
