@@ -8,7 +8,7 @@ use sealdex_scheme::segment::{
 };
 
 use super::{Engine, Results};
-use crate::dataset::{Dataset, PaddedId, pad_bytes};
+use crate::dataset::{Dataset, PaddedId};
 
 const SEGMENT_ID: [u8; 16] = [1; 16];
 
@@ -62,7 +62,7 @@ impl Engine for SealdexEngine {
         let length_limit = results.ids.len().saturating_add(limit);
         let count = self
             .searcher
-            .fetch_matches(candidates, 0..window_end, |id| results.ids.push(pad_bytes(id)))?;
+            .fetch_matches(candidates, 0..window_end, |id| results.ids.push_mut(PaddedId::default())[..id.len()].copy_from_slice(id))?;
         results.ids.truncate(length_limit);
         Ok(count as usize)
     }

@@ -1,0 +1,81 @@
+//! AES-128 on the processor's 512-bit AES instructions, which handle four blocks each.
+//!
+//! The `aes` crate uses them only at a fixed cost that exceeds a typical call
+//! (`journal/search-kernels.md`). A test in `cipher` compares this module with that crate.
+
+use std::arch::x86_64::{
+    __m128i, _mm_aeskeygenassist_si128, _mm_extract_epi32, _mm512_aesenc_epi128,
+    _mm512_aesenclast_epi128, _mm512_broadcast_i32x4, _mm512_mask_storeu_epi64,
+    _mm512_maskz_loadu_epi64, _mm512_setzero_si512, _mm512_xor_si512,
+};
+
+use bytemuck::cast;
+use zeroize::ZeroizeOnDrop;
+
+const ROUND_CONSTANTS: [u32; 10] = [1, 2, 4, 8, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36];
+/// The number of vectors that are encrypted in lockstep.
+const CHUNK_VECTORS: usize = 4;
+const VECTOR_BLOCKS: usize = 4;
+
+/// The round keys. A value exists only on a processor with the required instructions.
+#[derive(ZeroizeOnDrop)]
+pub(super) struct VectorAes([u128; 11]);
+
+impl VectorAes {
+    /// Expands `key`, unless the processor lacks an instruction.
+    pub fn new(key: &[u8; 16]) -> Option<Self> {
+        let is_supported = is_x86_feature_detected!("aes")
+            && is_x86_feature_detected!("vaes")
+            && is_x86_feature_detected!("avx512f");
+        // SAFETY: the processor has the features.
+        is_supported.then(|| unsafe { expand_key(key) })
+    }
+
+    #[inline]
+    pub fn encrypt_blocks(&self, blocks: &mut [u128]) {
+        // SAFETY: `new` has detected the features.
+        unsafe { encrypt_blocks(&self.0, blocks) }
+    }
+}
+
+/// The key expansion of FIPS 197.
+#[target_feature(enable = "aes,avx512f")]
+fn expand_key(key: &[u8; 16]) -> VectorAes {
+    let mut keys = VectorAes([u128::from_le_bytes(*key); _]);
+    for (round, constant) in ROUND_CONSTANTS.into_iter().enumerate() {
+        let substituted = _mm_aeskeygenassist_si128::<0>(cast(keys.0[round]));
+        let words =
+            keys.0[round] ^ u128::from(_mm_extract_epi32::<3>(substituted) as u32 ^ constant);
+        keys.0[round + 1] = words ^ words << 32 ^ words << 64 ^ words << 96;
+    }
+    keys
+}
+
+#[target_feature(enable = "vaes,avx512f")]
+fn encrypt_blocks([first_key, middle_keys @ .., last_key]: &[u128; 11], blocks: &mut [u128]) {
+    let broadcast_key = |key: &u128| _mm512_broadcast_i32x4(cast::<u128, __m128i>(*key));
+    for chunk in blocks.chunks_mut(CHUNK_VECTORS * VECTOR_BLOCKS) {
+        let (start, word_mask) = (chunk.as_mut_ptr(), (1_u64 << (2 * chunk.len())) - 1);
+        let locate_vector = |index: usize| {
+            (start.wrapping_add(index * VECTOR_BLOCKS).cast(), (word_mask >> (8 * index)) as u8)
+        };
+        let mut states = [_mm512_setzero_si512(); CHUNK_VECTORS];
+        for (index, state) in states.iter_mut().enumerate() {
+            let (pointer, mask) = locate_vector(index);
+            // SAFETY: `mask` selects only 64-bit words of `chunk`.
+            let input = unsafe { _mm512_maskz_loadu_epi64(mask, pointer) };
+            *state = _mm512_xor_si512(input, broadcast_key(first_key));
+        }
+        for key in middle_keys {
+            for state in &mut states {
+                *state = _mm512_aesenc_epi128(*state, broadcast_key(key));
+            }
+        }
+        for (index, &state) in states.iter().enumerate() {
+            let (pointer, mask) = locate_vector(index);
+            let output = _mm512_aesenclast_epi128(state, broadcast_key(last_key));
+            // SAFETY: `mask` selects only 64-bit words of `chunk`.
+            unsafe { _mm512_mask_storeu_epi64(pointer, mask, output) };
+        }
+    }
+}
