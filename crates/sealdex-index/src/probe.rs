@@ -158,16 +158,15 @@ impl ProbeEvaluator {
         let Self { survivors, addresses, tags, finalists, .. } = self;
         let table = &view.layout.cross_tags;
         addresses.clear();
-        addresses.extend(survivors.iter().map(|survivor| {
-            requests[survivor.request_index].read_address(survivor.candidate, term_index)
-        }));
-        let mut upcoming = addresses.iter().map(|&(bucket, _)| bucket);
-        let prefetch_bucket = |bucket| table.prefetch_bucket(&view.file, bucket);
-        upcoming.by_ref().take(PREFETCH_DISTANCE).for_each(prefetch_bucket);
+        addresses.resize(survivors.len(), (0, 0));
+        for (address, survivor) in addresses.iter_mut().zip(&*survivors) {
+            *address =
+                requests[survivor.request_index].read_address(survivor.candidate, term_index);
+            table.prefetch_bucket(&view.file, address.0);
+        }
         // Whether a fingerprint matches is unpredictable, so this loop does not branch on it.
         let mut kept_count = 0;
         for (index, &(bucket, prefix)) in addresses.iter().enumerate() {
-            upcoming.next().into_iter().for_each(prefetch_bucket);
             if bucket >= table.bucket_count as usize {
                 return Err(MalformedMessage("a cross-tag's bucket is out of range").into());
             }
@@ -177,16 +176,20 @@ impl ProbeEvaluator {
             tags.push(Tag { cells, prefix, previous: survivor.last_tag });
             kept_count += usize::from(cells.count > 0);
         }
-        survivors.truncate(kept_count);
-        survivors.retain(|survivor| {
-            let has_next_term = term_index + 1 < requests[survivor.request_index].term_count;
-            if !has_next_term {
-                list_tags(tags, survivor)
-                    .for_each(|tag| table.prefetch_cells(&view.file, tag.cells));
-                finalists.push(*survivor);
+        let mut open_count = 0;
+        for index in 0..kept_count {
+            let survivor = survivors[index];
+            if term_index + 1 < requests[survivor.request_index].term_count {
+                survivors[open_count] = survivor;
+                open_count += 1;
+            } else {
+                for tag in list_tags(tags, &survivor) {
+                    table.prefetch_cells(&view.file, tag.cells);
+                }
+                finalists.push(survivor);
             }
-            has_next_term
-        });
+        }
+        survivors.truncate(open_count);
         Ok(())
     }
 

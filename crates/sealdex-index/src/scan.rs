@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use crate::IndexError;
 use crate::dictionary::{DictionaryReader, List};
-use crate::format::bits::{BitWriter, get_packed_length};
+use crate::format::bits::{BitWriter, get_packed_length, read_bits};
+use crate::format::blocks::PAYLOAD_BYTES;
 use crate::format::list::mask_positions;
 use crate::format::positions::PositionCodec;
 use crate::format::wire::{MalformedMessage, PairTerm, write_varint};
@@ -236,7 +237,7 @@ fn prefetch_posting(view: &SegmentView, postings: List, position: u32) {
 
 /// Appends the number of survivors, their `positions` and their encrypted postings.
 fn write_survivors(
-    view: &SegmentView,
+    view: &mut SegmentView,
     postings: List,
     positions: &[u32],
     reply: &mut Vec<u8>,
@@ -245,14 +246,24 @@ fn write_survivors(
     PositionCodec::new(positions.len() as u32, postings.entry_count)
         .ok_or(INVALID_PAIR_LIST)?
         .encode_positions(positions, reply);
-    let mut writer = BitWriter::new(reply);
+    let (mut writer, width) = (BitWriter::new(reply), view.layout.slot_bits);
+    let length = get_packed_length(postings.entry_count as usize, width);
+    if positions.len() > length / PAYLOAD_BYTES + 1 {
+        // Reading the whole list checks fewer blocks.
+        view.file.prefetch_range(postings.offset, length);
+        let list = view.file.read_bytes(postings.offset, length)?;
+        for &position in positions {
+            writer.write_bits(read_bits(list, position as usize * width as usize, width), width);
+        }
+        return Ok(());
+    }
     for (index, &position) in positions.iter().enumerate() {
         if let Some(&later) = positions.get(index + PREFETCH_DISTANCE) {
             prefetch_posting(view, postings, later);
         }
         let (offset, first_bit) = locate_posting(view, postings, position);
         let word = u32::from_le_bytes(view.file.read_array(offset)?);
-        writer.write_bits((word >> first_bit).into(), view.layout.slot_bits);
+        writer.write_bits((word >> first_bit).into(), width);
     }
     Ok(())
 }

@@ -153,11 +153,10 @@ impl<'a> BlockReader<'a> {
         self.prefetch_line(index);
     }
 
-    /// Prefetches the first and the last block of a later `read_bytes(offset, length)`.
+    /// Prefetches the first and the last block of a later, non-empty `read_bytes(offset, length)`.
     #[inline(always)]
     pub fn prefetch_bytes(&self, offset: usize, length: usize) {
-        let [first, last] =
-            [offset, (offset + length).saturating_sub(1)].map(|byte| byte / PAYLOAD_BYTES);
+        let (first, last) = (offset / PAYLOAD_BYTES, (offset + length - 1) / PAYLOAD_BYTES);
         self.prefetch_pages(first..last + 1);
         self.prefetch_line(first);
         self.prefetch_line(last);

@@ -64,7 +64,7 @@ impl CellCipher {
         &self,
         batch: CellBatch,
         reply: &mut &[u8],
-        on_text: impl FnMut(u32, &[u128]) -> Result<(), SchemeError>,
+        on_text: &mut impl FnMut(u32, &[u128]) -> Result<(), SchemeError>,
     ) -> Result<(), SchemeError> {
         let texts = take_packed(reply, batch.nonces.len() * batch.text_bytes)?;
         let tag_sum = decode_integer(take_array::<TAG_SUM_BYTES>(reply)?);
@@ -81,7 +81,7 @@ impl CellCipher {
         ciphertexts: &[u8],
         get_offset: impl Fn(usize) -> usize,
         tag_sum: u128,
-        mut on_text: impl FnMut(u32, &[u128]) -> Result<(), SchemeError>,
+        on_text: &mut impl FnMut(u32, &[u128]) -> Result<(), SchemeError>,
     ) -> Result<(), SchemeError> {
         let (nonces, block_count) = (batch.nonces, batch.count_cell_blocks());
         with_scratch_blocks(nonces.len() * (1 + block_count), |blocks| {
@@ -91,8 +91,10 @@ impl CellCipher {
             if tags.iter().map(|&tag| u128::from(tag as u64)).sum::<u128>() != tag_sum {
                 return Err(AuthenticationError.into());
             }
-            let texts = blocks.chunks(block_count);
-            nonces.iter().zip(texts).try_for_each(|(&nonce, text)| on_text(nonce, text))
+            for (&nonce, text) in nonces.iter().zip(blocks.chunks_exact(block_count)) {
+                on_text(nonce, text)?;
+            }
+            Ok(())
         })
     }
 
