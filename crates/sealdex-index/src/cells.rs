@@ -4,7 +4,7 @@ use crate::IndexError;
 use crate::format::layout::CELL_TAG_BYTES;
 use crate::format::wire::{BATCH_CELLS, MalformedMessage, TAG_SUM_BYTES};
 use crate::request::CellRequest;
-use crate::segment::{PREFETCH_DISTANCE, SegmentView, check_reply_length};
+use crate::segment::{SegmentView, check_reply_length};
 
 /// Evaluates cell requests. The buffer is reused between requests.
 #[derive(Default)]
@@ -32,9 +32,7 @@ impl CellEvaluator {
             {
                 *offset = requested.ok_or(MalformedMessage("a cell does not exist"))?;
             }
-            for &offset in self.offsets[start..].iter().take(PREFETCH_DISTANCE) {
-                view.file.prefetch_bytes(offset, cell_bytes);
-            }
+            prefetch_cells(view, &self.offsets[start..], cell_bytes);
         }
         Ok(())
     }
@@ -49,15 +47,13 @@ impl CellEvaluator {
         self.written_cells += offsets.len();
         let cell_bytes = request.array.cell_bytes;
         let text_bytes = cell_bytes - CELL_TAG_BYTES;
-        let mut upcoming = offsets.get(PREFETCH_DISTANCE..).unwrap_or_default().iter();
+        let mut next_batches = offsets.chunks(BATCH_CELLS).skip(1);
         reply.reserve(offsets.len() * cell_bytes);
         for batch in offsets.chunks(BATCH_CELLS) {
+            prefetch_cells(view, next_batches.next().unwrap_or_default(), cell_bytes);
             let (start, mut tag_sum) = (reply.len(), 0);
             reply.resize(start + batch.len() * text_bytes, 0);
             for (copy, &offset) in reply[start..].chunks_exact_mut(text_bytes).zip(batch) {
-                if let Some(&later) = upcoming.next() {
-                    view.file.prefetch_bytes(later, cell_bytes);
-                }
                 let cell = view.file.read_bytes(offset, cell_bytes)?;
                 let (text, tag) = cell.split_last_chunk().expect("a cell ends in a tag");
                 copy_text(text, copy);
@@ -66,6 +62,14 @@ impl CellEvaluator {
             reply.extend_from_slice(&tag_sum.to_le_bytes()[..TAG_SUM_BYTES]);
         }
         Ok(())
+    }
+}
+
+/// Prefetches the first batch of `offsets`.
+#[inline]
+fn prefetch_cells(view: &SegmentView, offsets: &[usize], cell_bytes: usize) {
+    for &offset in offsets.iter().take(BATCH_CELLS) {
+        view.file.prefetch_bytes(offset, cell_bytes);
     }
 }
 

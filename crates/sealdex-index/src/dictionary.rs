@@ -1,9 +1,9 @@
 //! Finds the lists of a batch of tokens in the heap.
 
 use crate::IndexError;
+use crate::format::blocks::PAYLOAD_BYTES;
 use crate::format::list::{
-    MAX_HEADER_BYTES, MatrixKind, decode_dictionary_cell, decode_header, expand_tokens,
-    get_header_length,
+    MatrixKind, decode_dictionary_cell, decode_header, expand_tokens, get_header_length,
 };
 use crate::format::table::{CellSet, select_bucket};
 use crate::segment::SegmentView;
@@ -47,21 +47,20 @@ impl DictionaryReader {
         masks.iter().for_each(|&[label, _]| dictionary.prefetch_bucket(file, get_bucket(label)));
         cells.clear();
         for &[label, _] in masks.iter() {
-            let found = dictionary.find_cells(file, get_bucket(label), label as u8)?;
-            dictionary.prefetch_cells(file, found);
-            cells.push(found);
+            cells.push(dictionary.find_cells(file, get_bucket(label), label as u8)?);
         }
+        cells.iter().for_each(|&found| dictionary.prefetch_cells(file, found));
         headers.clear();
         for (index, (&found, &[label, _])) in cells.iter().zip(&*masks).enumerate() {
             for offset in dictionary.list_offsets(found) {
                 let offset = decode_dictionary_cell(label, file.read_array(offset)?);
                 // Another list's cell can have the same fingerprint. It unmasks to a random offset.
                 if offset < heap.len() {
-                    file.prefetch_bytes(heap.start + offset, 4 * MAX_HEADER_BYTES);
                     headers.push((index, heap.start + offset));
                 }
             }
         }
+        headers.iter().for_each(|&(_, offset)| file.prefetch_bytes(offset, PAYLOAD_BYTES));
         lists.clear();
         lists.resize(tokens.len(), None);
         for &(index, offset) in headers.iter() {

@@ -54,6 +54,8 @@ pub(crate) struct ProbeEvaluator {
     tags: Vec<Tag>,
     /// The survivors of every term of their request.
     finalists: Vec<Survivor>,
+    /// The cells of new finalists, which are prefetched together.
+    pending_cells: Vec<CellSet>,
     /// A finalist and the sum of its tags, for each hit of the batch.
     sums: Vec<(Survivor, u128)>,
     hashes: Vec<u128>,
@@ -155,15 +157,15 @@ impl ProbeEvaluator {
         requests: &[&ProbeRequest],
         term_index: usize,
     ) -> Result<(), IndexError> {
-        let Self { survivors, addresses, tags, finalists, .. } = self;
+        let Self { survivors, addresses, tags, finalists, pending_cells, .. } = self;
         let table = &view.layout.cross_tags;
         addresses.clear();
         addresses.resize(survivors.len(), (0, 0));
         for (address, survivor) in addresses.iter_mut().zip(&*survivors) {
             *address =
                 requests[survivor.request_index].read_address(survivor.candidate, term_index);
-            table.prefetch_bucket(&view.file, address.0);
         }
+        addresses.iter().for_each(|&(bucket, _)| table.prefetch_bucket(&view.file, bucket));
         // Whether a fingerprint matches is unpredictable, so this loop does not branch on it.
         let mut kept_count = 0;
         for (index, &(bucket, prefix)) in addresses.iter().enumerate() {
@@ -183,13 +185,12 @@ impl ProbeEvaluator {
                 survivors[open_count] = survivor;
                 open_count += 1;
             } else {
-                for tag in list_tags(tags, &survivor) {
-                    table.prefetch_cells(&view.file, tag.cells);
-                }
+                list_tags(tags, &survivor).for_each(|tag| pending_cells.push(tag.cells));
                 finalists.push(survivor);
             }
         }
         survivors.truncate(open_count);
+        pending_cells.drain(..).for_each(|cells| table.prefetch_cells(&view.file, cells));
         Ok(())
     }
 

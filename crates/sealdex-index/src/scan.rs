@@ -66,9 +66,12 @@ impl ScanEvaluator {
                 let start = positions.len();
                 filter.append_survivors(positions);
                 scan.survivors = Some(start..positions.len());
-                for &position in positions[start..].iter().take(PREFETCH_DISTANCE) {
-                    prefetch_posting(view, scan.postings, position);
-                }
+            }
+        }
+        for scan in scans.iter().flatten() {
+            let survivors = &positions[scan.survivors.clone().unwrap_or_default()];
+            for &position in survivors.iter().take(PREFETCH_DISTANCE) {
+                prefetch_posting(view, scan.postings, position);
             }
         }
         Ok(())

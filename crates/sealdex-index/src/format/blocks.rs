@@ -211,6 +211,9 @@ impl<'a> BlockReader<'a> {
 }
 
 /// Starts loading the cache line of `value`. Does nothing on processors other than x86-64.
+///
+/// A prefetch that misses the TLB stalls the processor within a few hundred instructions. So page
+/// walks overlap only if prefetches have a loop of their own (`journal/search-kernels.md`).
 #[inline]
 pub fn prefetch_value<T>(value: &T) {
     #[cfg(target_arch = "x86_64")]

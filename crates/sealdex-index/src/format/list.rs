@@ -22,7 +22,7 @@ pub const MATRIX_COLUMNS: usize = 1 << u8::BITS;
 
 /// With the fingerprint byte, a token opens a wrong list with probability below 2^-66.
 const CHECK_BYTES: usize = 8;
-pub(crate) const MAX_HEADER_BYTES: usize = CHECK_BYTES + 4;
+const MAX_HEADER_BYTES: usize = CHECK_BYTES + 4;
 
 /// In a folded column, a byte covers this many positions, or fewer.
 const FOLDED_POSITIONS_PER_BYTE: usize = 24;
