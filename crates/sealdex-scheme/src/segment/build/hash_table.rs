@@ -11,6 +11,7 @@ use sealdex_index::format::bits::decode_integer;
 use sealdex_index::format::blocks::PAYLOAD_BYTES;
 use sealdex_index::format::table::{HashTable, encode_bucket, select_bucket};
 
+use super::mapped_array::MappedArray;
 use super::partition::{count_tasks, divide_range, split_slice};
 use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::random::{Domain, get_stream_input};
@@ -75,7 +76,7 @@ pub(super) fn write_hash_table<const CELL_BYTES: usize>(
     let counts_by_task: Vec<Vec<usize>> = tasks.par_iter().map(count_entries).collect();
     let list_counts = |partition: usize| counts_by_task.iter().map(move |counts| counts[partition]);
 
-    let mut sort_keys = vec![SortKey::default(); cells.len()];
+    let mut sort_keys = MappedArray::<SortKey>::zeroed(cells.len());
     let lengths = (0..partition_count).flat_map(list_counts);
     let parts = split_slice(cells, lengths.clone()).into_iter();
     let mut outputs_by_task: Vec<Vec<_>> = tasks.iter().map(|_| Vec::new()).collect();

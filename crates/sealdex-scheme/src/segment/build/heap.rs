@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 
-use memmap2::MmapMut;
 use rayon::prelude::*;
 use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::layout::Layout;
@@ -10,6 +9,7 @@ use sealdex_index::format::list::{DICTIONARY_CELL_BYTES, encode_dictionary_entry
 
 use super::hash_table::{TableEntries, write_hash_table};
 use super::lists::{EncodedList, EncodedLists};
+use super::mapped_array::MappedArray;
 use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::random::{Domain, RandomStream, fill_bytes};
 
@@ -26,10 +26,10 @@ pub(super) fn write_lists(
     payload: &mut [u8],
 ) {
     let max_lists = layout.dictionary.cells.len() / DICTIONARY_CELL_BYTES;
-    let used_bytes = enforce_budget(&mut lists, budget_bytes, max_lists);
+    let (lists, used_bytes) = enforce_budget(&mut lists, budget_bytes, max_lists);
     let heap = &mut payload[layout.heap.clone()];
-    assign_offsets(ciphers, &mut lists, buffers.len(), heap.len() - used_bytes);
-    let (mut remaining_lists, mut start) = (lists.as_slice(), 0);
+    assign_offsets(ciphers, lists, buffers.len(), heap.len() - used_bytes);
+    let (mut remaining_lists, mut start) = (&*lists, 0);
     for (stripe, buffers) in (0..).zip(buffers) {
         let list_count = remaining_lists.partition_point(|list| list.stripe == stripe);
         let lists = remaining_lists.split_off(..list_count).expect("the count is in range");
@@ -50,8 +50,12 @@ pub(super) fn write_lists(
 }
 
 /// Drops the pair lists of lowest priority where the sampled size estimate was too low, or where
-/// the dictionary is full. Returns the size of the remaining lists.
-fn enforce_budget(lists: &mut Vec<EncodedList>, budget_bytes: usize, max_lists: usize) -> usize {
+/// the dictionary is full. Returns the remaining lists and their size.
+fn enforce_budget(
+    mut lists: &mut [EncodedList],
+    budget_bytes: usize,
+    max_lists: usize,
+) -> (&mut [EncodedList], usize) {
     let mut used_bytes: usize = lists.iter().map(|list| list.length as usize).sum();
     while used_bytes > budget_bytes || lists.len() > max_lists {
         let kept_count = lists.len() - lists.len().div_ceil(32);
@@ -59,10 +63,10 @@ fn enforce_budget(lists: &mut Vec<EncodedList>, budget_bytes: usize, max_lists: 
         lists[kept_count..].sort_unstable_by_key(|list| Reverse(list.sort_key));
         // Posting lists sort first and fit by themselves, so none is ever dropped.
         while lists.len() > kept_count && (used_bytes > budget_bytes || lists.len() > max_lists) {
-            used_bytes -= lists.pop().map_or(0, |list| list.length as usize);
+            used_bytes -= lists.split_off_last_mut().map_or(0, |list| list.length as usize);
         }
     }
-    used_bytes
+    (lists, used_bytes)
 }
 
 /// Shuffles the lists and spreads `free_bytes` between them at random, so that the offsets that
@@ -90,7 +94,7 @@ fn assign_offsets(
     }
 }
 
-fn copy_lists(buffers: &[MmapMut], lists: &[EncodedList], mut heap: &mut [u8]) {
+fn copy_lists(buffers: &[MappedArray<u8>], lists: &[EncodedList], mut heap: &mut [u8]) {
     let tasks = lists.chunks(TASK_LISTS).rev().map(|lists| {
         (lists, heap.split_off_mut(lists[0].sort_key as usize..).expect("offsets ascend"))
     });

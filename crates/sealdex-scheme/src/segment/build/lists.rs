@@ -1,6 +1,6 @@
 //! Encodes and encrypts the posting lists and the pair lists.
 
-use memmap2::MmapMut;
+use bytemuck::{Pod, Zeroable};
 use rayon::prelude::*;
 use sealdex_index::format::bits::{BitWriter, decode_integer, get_packed_length};
 use sealdex_index::format::list::{
@@ -9,6 +9,7 @@ use sealdex_index::format::list::{
 use sealdex_index::format::positions::PositionCodec;
 
 use super::inverted_index::InvertedIndex;
+use super::mapped_array::MappedArray;
 use super::matrix::append_matrix;
 use super::partition::split_slice;
 use super::threshold::Estimates;
@@ -23,14 +24,14 @@ const TASKS_PER_THREAD: usize = 32;
 
 /// Encrypted lists that have no heap offset yet.
 pub(super) struct EncodedLists {
-    /// By stripe, then by task. Anonymous mappings return their memory when dropped, whereas an
-    /// allocator keeps it a while.
-    pub buffers: Vec<Vec<MmapMut>>,
-    pub lists: Vec<EncodedList>,
+    /// By stripe, then by task.
+    pub buffers: Vec<Vec<MappedArray<u8>>>,
+    pub lists: MappedArray<EncodedList>,
 }
 
 /// A list in `EncodedLists::buffers`. It is small because a segment has tens of millions.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 pub(super) struct EncodedList {
     /// The 5 lowest and the 4 highest bytes of the label. The dictionary uses no others.
     label: [u8; 9],
@@ -68,7 +69,7 @@ pub(super) fn encode_lists(
         .collect();
     let count_lists = |counts: &[usize]| counts.len() + counts.iter().sum::<usize>();
     let tasks = index.postings.divide_rows(TASKS_PER_THREAD);
-    let mut lists = vec![EncodedList::default(); count_lists(&pair_list_counts)];
+    let mut lists = MappedArray::zeroed(count_lists(&pair_list_counts));
     let lengths = tasks.iter().map(|ranks| count_lists(&pair_list_counts[ranks.clone()]));
     let parts = split_slice(&mut lists, lengths);
     let tasks = tasks.into_par_iter().zip(parts).enumerate();
@@ -96,19 +97,13 @@ pub(super) fn encode_lists(
                 encoder.encode_pair_lists(rank, pair_list_counts[rank]);
             }
         }
-        encoder.output.buffers.iter().map(|buffer| copy_to_mapping(buffer)).collect()
+        encoder.output.buffers.iter().map(|buffer| MappedArray::from_slice(buffer)).collect()
     });
     let mut buffers = Vec::from_iter((0..stripe_count).map(|_| Vec::new()));
     for mappings in buffers_by_task.collect::<Vec<Vec<_>>>() {
         buffers.iter_mut().zip(mappings).for_each(|(stripe, mapping)| stripe.push(mapping));
     }
     EncodedLists { buffers, lists }
-}
-
-fn copy_to_mapping(bytes: &[u8]) -> MmapMut {
-    let mut mapping = MmapMut::map_anon(bytes.len()).expect("memory is available for the lists");
-    mapping.copy_from_slice(bytes);
-    mapping
 }
 
 struct ListOutput<'a> {

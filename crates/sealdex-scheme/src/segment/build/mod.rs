@@ -4,6 +4,7 @@ mod hash_table;
 mod heap;
 mod inverted_index;
 mod lists;
+mod mapped_array;
 mod matrix;
 mod partition;
 mod threshold;

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use super::mapped_array::MappedArray;
+
 /// Smaller tasks cost more to schedule and to merge than they gain.
 const MIN_TASK_ITEMS: usize = 8192;
 
@@ -28,7 +30,7 @@ pub(super) fn split_slice<T>(
 pub(super) struct Rows {
     /// The index in `values` at which each row starts, then the length of `values`.
     pub offsets: Vec<u32>,
-    pub values: Vec<u32>,
+    pub values: MappedArray<u32>,
 }
 
 impl Rows {
@@ -40,7 +42,7 @@ impl Rows {
             total
         });
         let offsets = std::iter::once(0).chain(ends).collect();
-        Self { offsets, values: vec![0; total as usize] }
+        Self { offsets, values: MappedArray::zeroed(total as usize) }
     }
 
     #[inline]
