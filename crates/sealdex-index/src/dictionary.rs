@@ -3,7 +3,8 @@
 use crate::IndexError;
 use crate::format::blocks::PAYLOAD_BYTES;
 use crate::format::list::{
-    MatrixKind, decode_dictionary_cell, decode_header, expand_tokens, get_header_length,
+    MATRIX_SALT_BYTES, MatrixKind, decode_dictionary_cell, decode_header, expand_tokens,
+    get_header_length,
 };
 use crate::format::table::{CellSet, select_bucket};
 use crate::segment::SegmentView;
@@ -13,7 +14,7 @@ use crate::segment::SegmentView;
 pub(crate) struct List {
     pub entry_count: u32,
     pub matrix: MatrixKind,
-    /// The payload offset of the first byte after the header.
+    /// The payload offset of the first byte after the header and any salt.
     pub offset: usize,
 }
 
@@ -67,7 +68,8 @@ impl DictionaryReader {
             let [_, header_mask] = masks[index];
             let header = decode_header(file.read_array(offset)?, header_mask);
             if let Some((entry_count, matrix)) = header {
-                let offset = offset + get_header_length(entry_count);
+                let salt_bytes = if matrix == MatrixKind::Absent { 0 } else { MATRIX_SALT_BYTES };
+                let offset = offset + get_header_length(entry_count) + salt_bytes;
                 lists[index] = Some(List { entry_count, matrix, offset });
             }
         }

@@ -12,6 +12,7 @@ pub mod format;
 mod cells;
 mod dictionary;
 mod error;
+mod pair_lists;
 mod probe;
 mod request;
 mod scan;

@@ -9,24 +9,14 @@ use crate::IndexError;
 use crate::dictionary::{DictionaryReader, List};
 use crate::format::bits::{BitWriter, get_packed_length, read_bits};
 use crate::format::blocks::PAYLOAD_BYTES;
-use crate::format::list::mask_positions;
 use crate::format::positions::PositionCodec;
 use crate::format::wire::{MalformedMessage, PairTerm, write_varint};
+use crate::pair_lists::{INVALID_PAIR_LIST, PairList, PositionFilter, open_column, open_list};
 use crate::request::ScanRequest;
 use crate::segment::{PREFETCH_DISTANCE, SegmentView};
 
-const INVALID_PAIR_LIST: IndexError =
-    IndexError::MalformedRequest(MalformedMessage("a pair token belongs to another posting list"));
 /// A posting list of at most this size is prefetched before its survivors are known.
 const SHORT_LIST_BYTES: usize = 240;
-
-/// The location of a term's masked positions.
-struct PairList {
-    codec: PositionCodec,
-    offset: usize,
-    /// Less than the codec's length for a folded column, which is repeated to fill that.
-    length: usize,
-}
 
 /// A request whose posting list exists.
 struct OpenScan {
@@ -110,21 +100,21 @@ impl ScanEvaluator {
         scans.clear();
         terms.clear();
         let tokens = requests.iter().flat_map(|request| {
-            let in_dictionary = request.list_terms().filter(|term| term.column.is_none());
+            let in_dictionary = request.list_terms().filter(|term| term.selector.is_none());
             std::iter::once(request.list_token).chain(in_dictionary.map(|term| term.token))
         });
         let mut lists = dictionary.find_lists(view, tokens)?.iter().copied();
         for request in requests {
             let Some(postings) = lists.next().flatten() else {
-                let in_dictionary = request.list_terms().filter(|term| term.column.is_none());
+                let in_dictionary = request.list_terms().filter(|term| term.selector.is_none());
                 in_dictionary.for_each(|_| _ = lists.next());
                 scans.push(None);
                 continue;
             };
             let start = terms.len();
             for term in request.list_terms() {
-                let list = match term.column {
-                    Some(column) => Some(open_column(view, postings, column)?),
+                let list = match term.selector {
+                    Some(selector) => open_column(view, postings, term.token, selector)?,
                     None => {
                         lists.next().flatten().map(|list| open_list(postings, list)).transpose()?
                     }
@@ -142,87 +132,6 @@ impl ScanEvaluator {
             scans.push(Some(OpenScan { postings, terms, settled_clauses: 0, survivors: None }));
         }
         Ok(())
-    }
-}
-
-fn open_list(postings: List, list: List) -> Result<PairList, IndexError> {
-    let codec =
-        PositionCodec::new(list.entry_count, postings.entry_count).ok_or(INVALID_PAIR_LIST)?;
-    Ok(PairList { codec, offset: list.offset, length: codec.get_encoded_length() })
-}
-
-fn open_column(view: &SegmentView, postings: List, column: u8) -> Result<PairList, IndexError> {
-    let List { entry_count, offset, matrix } = postings;
-    let length = matrix.count_column_bytes(entry_count);
-    if length == 0 {
-        return Err(MalformedMessage("a column is requested of a list without a matrix").into());
-    }
-    let matrix_offset = offset + get_packed_length(entry_count as usize, view.layout.slot_bits);
-    let offset = matrix_offset + usize::from(column) * length;
-    Ok(PairList { codec: PositionCodec::for_column(entry_count), offset, length })
-}
-
-/// Intersects pair lists as bitmaps over the positions of one posting list.
-#[derive(Default)]
-struct PositionFilter {
-    survivors: Vec<u64>,
-    clause: Vec<u64>,
-    pair_list: Vec<u8>,
-    keystream: Vec<u128>,
-}
-
-impl PositionFilter {
-    /// Computes `survivors` from the clauses whose pair lists all exist, if there are any. Returns
-    /// the mask of those without a folded column.
-    fn apply_clauses(
-        &mut self,
-        view: &mut SegmentView,
-        terms: &[(PairTerm, Option<PairList>)],
-        list_length: u32,
-    ) -> Result<Option<u32>, IndexError> {
-        let Self { survivors, clause, pair_list, keystream } = self;
-        let mut settled_clauses = None;
-        for alternatives in terms.chunk_by(|(left, _), (right, _)| left.clause == right.clause) {
-            if alternatives.iter().any(|(_, list)| list.is_none()) {
-                continue;
-            }
-            if settled_clauses.is_none() {
-                survivors.clear();
-                survivors.resize(list_length as usize / 64, u64::MAX);
-                survivors.push((1 << (list_length % 64)) - 1);
-            }
-            let (first_term, _) = &alternatives[0];
-            let mut is_settled = true;
-            clause.clear();
-            clause.resize(survivors.len(), 0);
-            for (term, list) in alternatives {
-                let Some(PairList { codec, offset, length }) = list else { continue };
-                view.file.read_bytes(*offset, *length)?.clone_into(pair_list);
-                mask_positions(view.hash, term.token, pair_list, keystream);
-                while pair_list.len() < codec.get_encoded_length() {
-                    pair_list.extend_from_within(..);
-                    is_settled = false;
-                }
-                // Padding keeps the decoder on its whole-word path.
-                pair_list.extend_from_slice(&[0; 8]);
-                if !codec.add_to_bitmap(pair_list, clause) {
-                    return Err(INVALID_PAIR_LIST);
-                }
-            }
-            let inversion = if first_term.is_excluded { u64::MAX } else { 0 };
-            survivors.iter_mut().zip(&*clause).for_each(|(word, mask)| *word &= mask ^ inversion);
-            *settled_clauses.get_or_insert(0) |= u32::from(is_settled) << first_term.clause;
-        }
-        Ok(settled_clauses)
-    }
-
-    fn append_survivors(&self, positions: &mut Vec<u32>) {
-        for (index, mut word) in self.survivors.iter().copied().enumerate() {
-            while word != 0 {
-                positions.push(64 * index as u32 + word.trailing_zeros());
-                word &= word - 1;
-            }
-        }
     }
 }
 

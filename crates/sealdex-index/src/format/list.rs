@@ -9,7 +9,8 @@
 //! | 2.. | the mask of a pair list's positions (postings are encrypted under a client-only key) |
 //!
 //! A short posting list can end in a *pair matrix*, whose columns are pair lists in bitmap form. A
-//! column needs no header and no dictionary entry, because the client sends its index.
+//! column needs no header and no dictionary entry, because the client sends its index. Such a list
+//! has a salt before its postings, without which a server cannot unmask that index.
 
 use super::bits::{decode_integer, get_packed_length};
 use super::cipher::{BATCH_BLOCKS, PublicHash, xor_keystream};
@@ -19,6 +20,10 @@ use super::wire::{take_varint, write_varint};
 pub const DICTIONARY_CELL_BYTES: usize = 4;
 /// The number of pair lists in a pair matrix.
 pub const MATRIX_COLUMNS: usize = 1 << u8::BITS;
+/// The size of the salt of a list with a pair matrix.
+pub const MATRIX_SALT_BYTES: usize = size_of::<u128>();
+/// The selector of an x-term without a column. Lower selectors are column indexes.
+pub const NO_COLUMN: u16 = MATRIX_COLUMNS as u16;
 
 /// With the fingerprint byte, a token opens a wrong list with probability below 2^-66.
 const CHECK_BYTES: usize = 8;
@@ -100,6 +105,14 @@ pub(crate) fn decode_header(
     let code = take_varint(&mut header.strip_prefix(&[0; CHECK_BYTES])?).ok()?;
     let kinds = [MatrixKind::Absent, MatrixKind::Exact, MatrixKind::Folded];
     Some((code >> 2, *kinds.get(code as usize % 4)?))
+}
+
+/// Masks or unmasks the column selector that accompanies the pair token `token`.
+#[inline]
+pub fn mask_selector(hash: &PublicHash, token: u128, salt: u128, selector: u16) -> u16 {
+    let mut mask = [0];
+    hash.hash_blocks(&mut mask, |_| token ^ salt);
+    (selector ^ mask[0] as u16) % (2 * NO_COLUMN)
 }
 
 /// Returns the hash input for block `block_index` of the mask of a pair list's positions.

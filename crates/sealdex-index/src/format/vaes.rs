@@ -8,6 +8,7 @@ use std::arch::x86_64::{
     _mm512_aesenclast_epi128, _mm512_broadcast_i32x4, _mm512_mask_storeu_epi64,
     _mm512_maskz_loadu_epi64, _mm512_setzero_si512, _mm512_xor_si512,
 };
+use std::sync::LazyLock;
 
 use bytemuck::cast;
 use zeroize::ZeroizeOnDrop;
@@ -22,13 +23,11 @@ const VECTOR_BLOCKS: usize = 4;
 pub(super) struct VectorAes([u128; 11]);
 
 impl VectorAes {
-    /// Expands `key`, unless the processor lacks an instruction.
+    /// Expands `key`, unless this module is unusable on this processor.
     pub fn new(key: &[u8; 16]) -> Option<Self> {
-        let is_supported = is_x86_feature_detected!("aes")
-            && is_x86_feature_detected!("vaes")
-            && is_x86_feature_detected!("avx512f");
+        static IS_USABLE: LazyLock<bool> = LazyLock::new(run_self_test);
         // SAFETY: the processor has the features.
-        is_supported.then(|| unsafe { expand_key(key) })
+        IS_USABLE.then(|| unsafe { expand_key(key) })
     }
 
     #[inline]
@@ -36,6 +35,27 @@ impl VectorAes {
         // SAFETY: `new` has detected the features.
         unsafe { encrypt_blocks(&self.0, blocks) }
     }
+}
+
+/// Returns whether the processor has the instructions. Panics if they do not reproduce the AES-128
+/// example of FIPS 197, because a wrong cipher would cause empty results instead of errors.
+fn run_self_test() -> bool {
+    if !(is_x86_feature_detected!("aes")
+        && is_x86_feature_detected!("vaes")
+        && is_x86_feature_detected!("avx512f"))
+    {
+        return false;
+    }
+    // SAFETY: the processor has the features.
+    let cipher = unsafe { expand_key(&std::array::from_fn(|index| index as u8)) };
+    let mut blocks = [0x00112233_44556677_8899aabb_ccddeeff_u128.swap_bytes(); 31];
+    cipher.encrypt_blocks(&mut blocks);
+    assert_eq!(
+        blocks,
+        [0x69c4e0d8_6a7b0430_d8cdb780_70b4c55a_u128.swap_bytes(); 31],
+        "the AES self-test failed"
+    );
+    true
 }
 
 /// The key expansion of FIPS 197.

@@ -20,7 +20,7 @@ pub mod opcode {
     pub const READ_LOOKUPS: u8 = 5;
 }
 
-/// An x-term of a scan, for which the client expects a pair list.
+/// An x-term of a scan.
 #[derive(Clone, Copy)]
 pub struct PairTerm {
     /// The pair token.
@@ -29,34 +29,37 @@ pub struct PairTerm {
     pub clause: u8,
     /// Whether a position must not satisfy the clause.
     pub is_excluded: bool,
-    /// The pair list's column in the s-term's pair matrix, or `None` if it is in the dictionary.
-    pub column: Option<u8>,
+    /// A masked 9-bit column selector, or `None` if the s-term's pair lists are in the dictionary.
+    pub selector: Option<u16>,
 }
 
 impl PairTerm {
     pub(crate) const ENCODED_BYTES: usize = 18;
-    const IS_EXCLUDED: u8 = 0x40;
-    const HAS_COLUMN: u8 = 0x80;
+    const IS_EXCLUDED: u16 = 1 << 5;
+    const HAS_SELECTOR: u16 = 1 << 6;
+    const SELECTOR_SHIFT: u32 = 7;
 
-    /// Returns a byte with the clause and the flags, then the column and the token.
+    /// Returns a `u16` of the clause, the flags and the selector, then the token.
     #[inline]
     pub fn encode(self) -> [u8; Self::ENCODED_BYTES] {
-        let mut bytes = [self.column.unwrap_or(0); Self::ENCODED_BYTES];
-        bytes[0] = self.clause
+        let fields = u16::from(self.clause)
             | if self.is_excluded { Self::IS_EXCLUDED } else { 0 }
-            | if self.column.is_some() { Self::HAS_COLUMN } else { 0 };
+            | self.selector.map_or(0, |value| Self::HAS_SELECTOR | value << Self::SELECTOR_SHIFT);
+        let mut bytes = [0; Self::ENCODED_BYTES];
+        bytes[..2].copy_from_slice(&fields.to_le_bytes());
         bytes[2..].copy_from_slice(&self.token.to_le_bytes());
         bytes
     }
 
     /// Reverses [`Self::encode`].
     #[inline]
-    pub fn decode(&[flags, column, token @ ..]: &[u8; Self::ENCODED_BYTES]) -> Self {
+    pub fn decode(&[low, high, token @ ..]: &[u8; Self::ENCODED_BYTES]) -> Self {
+        let fields = u16::from_le_bytes([low, high]);
         Self {
             token: u128::from_le_bytes(token),
-            clause: flags % MAX_SCAN_CLAUSES as u8,
-            is_excluded: flags & Self::IS_EXCLUDED != 0,
-            column: (flags & Self::HAS_COLUMN != 0).then_some(column),
+            clause: low % MAX_SCAN_CLAUSES as u8,
+            is_excluded: fields & Self::IS_EXCLUDED != 0,
+            selector: (fields & Self::HAS_SELECTOR != 0).then_some(fields >> Self::SELECTOR_SHIFT),
         }
     }
 }

@@ -68,6 +68,11 @@ impl Keyword {
         self.0
     }
 
+    /// The input of `token` for the salt of this s-term's pair matrix.
+    pub fn get_salt_input(self) -> u128 {
+        self.0 ^ 1
+    }
+
     /// The input of `token` for the pair list of this s-term and `x_term`.
     pub fn get_pair_input(self, x_term: Self) -> u128 {
         self.0 ^ x_term.0 << 1

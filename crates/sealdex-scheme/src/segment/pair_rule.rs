@@ -1,7 +1,7 @@
 //! Which pairs of keywords have a pair list. `journal/pair-list-budget.md` and
 //! `journal/pair-matrices.md` compare other rules.
 //!
-//! The rule takes the summary's estimates, so a reader knows which lists the builder made.
+//! The rule takes the summary's estimates, so a reader knows which s-terms have a pair matrix.
 
 use std::ops::Range;
 

@@ -7,12 +7,16 @@ use fixedbitset::FixedBitSet;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
+use sealdex_index::format::cipher::{BlockCipher, PublicHash};
+use sealdex_index::format::list::{NO_COLUMN, mask_selector};
 use sealdex_index::format::wire::PairTerm;
+use sealdex_scheme::keys::Purpose;
 use sealdex_scheme::segment::SegmentReader;
 
-use crate::corpus::{Corpus, PlainQuery, search_ids};
+use crate::corpus::{Corpus, PlainQuery, create_keys, format_keyword, search_ids};
 
 const X_TERMS: Range<u32> = 0..256;
+const OTHER_TERMS: Range<u32> = 1000..1300;
 const S_TERMS: Range<u32> = 256..296;
 /// The first three get folded columns. The others are around the sizes of a word and an AES block.
 const S_TERM_COUNTS: [usize; 9] = [9, 24, 40, 63, 64, 65, 127, 128, 129];
@@ -24,7 +28,7 @@ pub fn create_corpus() -> Corpus {
     let x_terms = X_TERMS.map(|keyword| (keyword, 256));
     let s_terms = S_TERMS.zip(S_TERM_COUNTS.into_iter().cycle());
     // These keywords use up the budget, which keeps the threshold above the scores of `S_TERMS`.
-    let other_terms = (1000..1300).zip((200..250).cycle());
+    let other_terms = OTHER_TERMS.zip((200..250).cycle());
     let mut documents = vec![Vec::new(); 2048];
     for (keyword, count) in x_terms.chain(s_terms).chain(other_terms) {
         sample(rng, 2048, count).iter().for_each(|number| documents[number].push(keyword));
@@ -32,12 +36,52 @@ pub fn create_corpus() -> Corpus {
     Corpus::from_fn(2048, |number| documents[number as usize].clone())
 }
 
-/// Returns the column that a server receives for a search of the two keywords.
-fn record_column(reader: &SegmentReader, s_term: u32, x_term: u32) -> u8 {
+/// Returns the pair term that a server receives for a search of the two keywords, if any.
+fn record_term(reader: &SegmentReader, s_term: u32, x_term: u32) -> Option<PairTerm> {
     let mut request = Vec::new();
     reader.begin_scan(&PlainQuery::from_keywords([s_term, x_term]).to_query(), &mut request);
-    let column = request[18..].first_chunk().and_then(|term| PairTerm::decode(term).column);
+    request[18..].first_chunk().map(PairTerm::decode)
+}
+
+/// Returns the selector that a server unmasks with the salt in the list of `s_term`.
+fn unmask_selector(term: PairTerm, s_term: u32) -> Option<u16> {
+    let (keys, segment_id) = (create_keys(), 1_u128.to_le_bytes());
+    let token_key = keys.derive_key(Purpose::ListToken, &segment_id);
+    let digest = u128::from_le_bytes(keys.digest_keyword(format_keyword(s_term).as_bytes()).0);
+    let salt = BlockCipher::new(token_key.as_bytes().first_chunk()?).encrypt_block(digest ^ 1);
+    Some(mask_selector(&PublicHash::new(&segment_id), term.token, salt, term.selector?))
+}
+
+fn record_column(reader: &SegmentReader, s_term: u32, x_term: u32) -> u8 {
+    let selector =
+        record_term(reader, s_term, x_term).and_then(|term| unmask_selector(term, s_term));
+    let column = selector.and_then(|selector| selector.try_into().ok());
     column.unwrap_or_else(|| panic!("keyword {s_term} has no column for {x_term} in {reader:?}"))
+}
+
+#[test]
+fn scan_of_an_absent_s_term_does_not_show_which_x_terms_have_a_column() {
+    let searcher = create_corpus().open_searcher(1, BUDGET);
+    let reader = searcher.reader();
+    let has_selector =
+        |&s_term: &u32| record_term(reader, s_term, 0).is_some_and(|term| term.selector.is_some());
+    let absent = (10_000..1_000_000).find(has_selector).expect("the sketch has a collision");
+    let get_column_fraction =
+        |x_terms: Range<u32>, get_selector: &dyn Fn(PairTerm) -> Option<u16>| {
+            let terms = x_terms.clone().map(|x_term| record_term(reader, absent, x_term).unwrap());
+            let columns = terms.filter_map(get_selector).filter(|&selector| selector < NO_COLUMN);
+            columns.count() as f64 / x_terms.len() as f64
+        };
+    for x_terms in [X_TERMS, OTHER_TERMS] {
+        assert!(
+            (0.35..0.65).contains(&get_column_fraction(x_terms.clone(), &|term| term.selector))
+        );
+        // Planted leak: selectors without their mask.
+        assert!(
+            !(0.35..0.65)
+                .contains(&get_column_fraction(x_terms, &|term| unmask_selector(term, absent)))
+        );
+    }
 }
 
 #[test]

@@ -157,6 +157,11 @@ impl ListEncoder<'_> {
         let [label, header_mask] = self.masks[0];
         self.output.append_list(label, f32::INFINITY, |buffer| {
             write_header(header_mask, ordinals.len() as u32, matrix, buffer);
+            if matrix != MatrixKind::Absent {
+                buffer.extend(
+                    self.ciphers.token.encrypt_block(keyword.get_salt_input()).to_le_bytes(),
+                );
+            }
             let mut writer = BitWriter::new(buffer);
             let pads: &[u32] = bytemuck::cast_slice(&self.blocks);
             for (ordinal, pad) in ordinals.iter().zip(pads) {

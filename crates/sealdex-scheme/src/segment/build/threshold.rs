@@ -4,7 +4,9 @@
 //! posting is charged for its share of its keyword's pair lists.
 
 use rayon::prelude::*;
-use sealdex_index::format::list::{MATRIX_COLUMNS, MatrixKind, get_header_length};
+use sealdex_index::format::list::{
+    MATRIX_COLUMNS, MATRIX_SALT_BYTES, MatrixKind, get_header_length,
+};
 use sealdex_index::format::positions::{LONG_LIST_LENGTH, is_bitmap_preferred};
 
 use super::inverted_index::InvertedIndex;
@@ -45,7 +47,8 @@ impl MatrixSizes {
         for (estimate, &count) in estimates.by_rank.iter().zip(&index.counts) {
             let Some(by_kind) = sizes.0.get_mut(estimate.count as usize) else { continue };
             for kind in [MatrixKind::Exact, MatrixKind::Folded] {
-                by_kind[kind as usize] += MATRIX_COLUMNS * kind.count_column_bytes(count);
+                by_kind[kind as usize] +=
+                    MATRIX_SALT_BYTES + MATRIX_COLUMNS * kind.count_column_bytes(count);
             }
         }
         sizes

@@ -3,9 +3,10 @@
 use fixedbitset::FixedBitSet;
 use sealdex_index::format::bits::{get_packed_length, read_bits};
 use sealdex_index::format::cipher::BATCH_BLOCKS;
+use sealdex_index::format::list::{NO_COLUMN, mask_selector};
 use sealdex_index::format::positions::PositionCodec;
 use sealdex_index::format::wire::{
-    MalformedMessage, PairTerm, opcode, take_packed, take_varint, write_varint,
+    MAX_SCAN_CLAUSES, MalformedMessage, PairTerm, opcode, take_packed, take_varint, write_varint,
 };
 use smallvec::SmallVec;
 
@@ -15,6 +16,7 @@ use crate::segment::SchemeError;
 use crate::segment::ciphers::{Keyword, PADS_PER_BLOCK, select_pad};
 use crate::segment::column_order::ColumnOrder;
 use crate::segment::counts::Estimate;
+use crate::segment::pair_rule::MIN_PAIRED_LIST_LENGTH;
 
 const INVALID_POSTINGS: MalformedMessage = MalformedMessage("a scan returned invalid postings");
 
@@ -38,32 +40,42 @@ impl SegmentReader {
         scan
     }
 
+    /// Sends a token even for an x-term without a pair list. Omitting it would reveal that the
+    /// x-term is rare, even to a segment that lacks the s-term.
     #[inline]
     fn write_scan(&self, s_term: Keyword, estimate: Estimate, plan: &Plan, request: &mut Vec<u8>) {
-        let mut paired_terms = SmallVec::<[_; 8]>::new();
-        let mut tokens = SmallVec::<[u128; 8]>::new();
-        tokens.push(s_term.get_list_input());
-        plan.visit_clauses(|clause| {
-            if self.has_pair_lists(estimate, clause) {
+        let has_matrix = self.summary.pair_rule.has_matrix(estimate);
+        let mut sent_terms = SmallVec::<[_; 8]>::new();
+        let mut blocks = SmallVec::<[u128; 8]>::new();
+        blocks.push(s_term.get_list_input());
+        blocks.push(s_term.get_salt_input());
+        if estimate.count >= MIN_PAIRED_LIST_LENGTH {
+            plan.visit_clauses(|clause| {
+                let has_columns = has_matrix && self.has_pair_lists(estimate, clause);
                 for (term, x_estimate) in clause {
-                    paired_terms.push((term, x_estimate.rank));
-                    tokens.push(s_term.get_pair_input(term.keyword));
+                    if usize::from(term.clause) < MAX_SCAN_CLAUSES {
+                        sent_terms.push((term, has_columns.then_some(x_estimate.rank)));
+                        blocks.push(s_term.get_pair_input(term.keyword));
+                    }
                 }
-            }
-        });
-        self.ciphers.token.encrypt_blocks(&mut tokens);
+            });
+        }
+        self.ciphers.token.encrypt_blocks(&mut blocks);
+        let (list_token, salt, pair_tokens) = (blocks[0], blocks[1], &blocks[2..]);
         request.push(opcode::SCAN);
-        request.extend_from_slice(&tokens[0].to_le_bytes());
-        write_varint(paired_terms.len() as u32, request);
-        let has_columns = !paired_terms.is_empty() && self.summary.pair_rule.has_matrix(estimate);
-        let order = match has_columns {
+        request.extend_from_slice(&list_token.to_le_bytes());
+        write_varint(sent_terms.len() as u32, request);
+        let order = match has_matrix {
             true => Some(&ColumnOrder::new(&self.ciphers.column_order, s_term)),
             false => None,
         };
-        for (&(term, rank), &token) in paired_terms.iter().zip(&tokens[1..]) {
+        for (&(term, rank), &token) in sent_terms.iter().zip(pair_tokens) {
+            let selector = order.map(|order| {
+                let selector = rank.map_or(NO_COLUMN, |rank| order.find_column(rank).into());
+                mask_selector(&self.ciphers.public_hash, token, salt, selector)
+            });
             let (clause, is_excluded) = (term.clause, term.is_excluded);
-            let column = order.map(|order| order.find_column(rank));
-            request.extend_from_slice(&PairTerm { token, clause, is_excluded, column }.encode());
+            request.extend_from_slice(&PairTerm { token, clause, is_excluded, selector }.encode());
         }
     }
 
