@@ -10,7 +10,7 @@ use crate::dictionary::{DictionaryReader, List};
 use crate::format::bits::{BitWriter, get_packed_length, read_bits};
 use crate::format::blocks::PAYLOAD_BYTES;
 use crate::format::positions::PositionCodec;
-use crate::format::wire::{MalformedMessage, PairTerm, write_varint};
+use crate::format::wire::{PairTerm, write_varint};
 use crate::pair_lists::{INVALID_PAIR_LIST, PairList, PositionFilter, open_column, open_list};
 use crate::request::ScanRequest;
 use crate::segment::{PREFETCH_DISTANCE, SegmentView};
