@@ -46,7 +46,7 @@ impl Candidates {
     #[inline]
     pub fn remove_hidden(&mut self, hidden: &FixedBitSet) {
         if !hidden.is_empty() {
-            self.ordinals.retain(|&ordinal| !hidden.contains(ordinal as usize));
+            retain_ordinals(&mut self.ordinals, |ordinal| !hidden.contains(ordinal as usize));
         }
     }
 
@@ -61,4 +61,16 @@ impl Candidates {
         let start = self.ordinals.len().saturating_sub(count);
         Self { ordinals: self.ordinals.drain(start..).collect(), x_terms: self.x_terms.clone() }
     }
+}
+
+/// `Vec::retain` without a branch on `is_kept`, which is often unpredictable.
+#[inline]
+pub(super) fn retain_ordinals(ordinals: &mut Vec<u32>, is_kept: impl Fn(u32) -> bool) {
+    let (values, mut kept_count) = (ordinals.as_mut_slice(), 0);
+    for index in 0..values.len() {
+        let ordinal = values[index];
+        values[kept_count] = ordinal;
+        kept_count += usize::from(is_kept(ordinal));
+    }
+    ordinals.truncate(kept_count);
 }

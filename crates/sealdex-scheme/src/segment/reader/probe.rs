@@ -7,6 +7,7 @@ use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::wire::{BATCH_CELLS, MalformedMessage, opcode, write_cell_request};
 use smallvec::SmallVec;
 
+use super::candidates::retain_ordinals;
 use super::{Candidates, SegmentReader};
 use crate::segment::SchemeError;
 use crate::segment::cells::CellBatch;
@@ -54,7 +55,7 @@ impl SegmentReader {
         }
         let mut ordinals = candidates.ordinals;
         let match_count = ordinals.len() as u64;
-        ordinals.retain(|ordinal| id_window.contains(ordinal));
+        retain_ordinals(&mut ordinals, |ordinal| id_window.contains(&ordinal));
         if !ordinals.is_empty() {
             let slots = ordinals.iter().map(|&ordinal| self.slots[ordinal as usize]);
             write_cell_request(opcode::READ_IDS, self.slots.len() as u32, slots, request);
