@@ -4,41 +4,22 @@ use aes::Aes128Enc;
 use aes::cipher::inout::InOutBuf;
 use aes::cipher::{BlockEncrypt, KeyInit};
 
-#[cfg(target_arch = "x86_64")]
-use super::vaes::VectorAes;
-
 /// The number of blocks in one call that keeps the AES units busy.
 pub const BATCH_BLOCKS: usize = 64;
 
 /// AES-128 with an expanded key, which is wiped on drop.
-pub struct BlockCipher(Backend);
-
-enum Backend {
-    #[cfg(target_arch = "x86_64")]
-    Vector(VectorAes),
-    Library(Box<Aes128Enc>),
-}
+pub struct BlockCipher(Aes128Enc);
 
 impl BlockCipher {
     /// Expands `key`.
     pub fn new(key: &[u8; 16]) -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(cipher) = VectorAes::new(key) {
-            return Self(Backend::Vector(cipher));
-        }
-        Self(Backend::Library(Box::new(Aes128Enc::new(key.into()))))
+        Self(Aes128Enc::new(key.into()))
     }
 
     /// Encrypts each block in place.
     pub fn encrypt_blocks(&self, blocks: &mut [u128]) {
-        match &self.0 {
-            #[cfg(target_arch = "x86_64")]
-            Backend::Vector(cipher) => cipher.encrypt_blocks(blocks),
-            Backend::Library(cipher) => {
-                let bytes: &mut [u8] = bytemuck::cast_slice_mut(blocks);
-                cipher.encrypt_blocks_inout(InOutBuf::from(bytes).into_chunks().0);
-            }
-        }
+        let bytes: &mut [u8] = bytemuck::cast_slice_mut(blocks);
+        self.0.encrypt_blocks_inout(InOutBuf::from(bytes).into_chunks().0);
     }
 
     /// Encrypts one block.
@@ -74,24 +55,4 @@ impl PublicHash {
 pub fn xor_keystream(bytes: &mut [u8], keystream: &[u128]) {
     let keystream: &[u8] = bytemuck::cast_slice(keystream);
     bytes.iter_mut().zip(keystream).for_each(|(byte, mask)| *byte ^= mask);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_batch_length_equals_the_library() {
-        let mut key = [0; 16];
-        for length in 0..100 {
-            let inputs = Vec::from_iter((0..=length as u128).map(|index| index << 100 | index));
-            let (mut actual, mut expected) = (inputs.clone(), inputs);
-            // The last block shows a write past the end.
-            BlockCipher::new(&key).encrypt_blocks(&mut actual[..length]);
-            let library = BlockCipher(Backend::Library(Box::new(Aes128Enc::new(&key.into()))));
-            library.encrypt_blocks(&mut expected[..length]);
-            assert_eq!(actual, expected, "{length} blocks");
-            key = expected[0].to_le_bytes();
-        }
-    }
 }

@@ -8,6 +8,3 @@ pub mod list;
 pub mod positions;
 pub mod table;
 pub mod wire;
-
-#[cfg(target_arch = "x86_64")]
-mod vaes;

@@ -5,6 +5,7 @@
 
 use rayon::prelude::*;
 use sealdex_index::format::wire::BATCH_CELLS;
+use wide::u8x16;
 
 use super::SegmentSource;
 use super::cells::{CellBatch, NONCE_BYTES};
@@ -98,11 +99,15 @@ pub(super) fn decode_id<'a>(
     ordinal: u32,
     text: &'a [u128],
 ) -> Result<&'a [u8], AuthenticationError> {
-    let (words, bytes): (&[u64], &[u8]) = (bytemuck::cast_slice(text), bytemuck::cast_slice(text));
-    let Some(last_word) = words.iter().rposition(|&word| word != 0) else {
+    let get_nonzero_mask =
+        |&block: &u128| !bytemuck::cast::<_, u8x16>(block).simd_eq(u8x16::ZERO).to_bitmask() as u16;
+    let Some((last_block, mask)) =
+        text.iter().map(get_nonzero_mask).enumerate().rfind(|&(_, mask)| mask != 0)
+    else {
         return find_long_id(long_ids, ordinal);
     };
-    let last_byte = 8 * last_word + words[last_word].ilog2() as usize / 8;
+    let last_byte = 16 * last_block + mask.ilog2() as usize;
+    let bytes: &[u8] = bytemuck::cast_slice(text);
     Ok(&bytes[..last_byte + usize::from(bytes[last_byte] != TERMINATOR)])
 }
 
