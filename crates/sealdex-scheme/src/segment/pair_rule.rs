@@ -84,7 +84,7 @@ impl PairRule {
     }
 
     /// Returns the count above which any two keywords have a pair list. It bounds the candidates
-    /// that a conjunction probes.
+    /// that a conjunction probes, unless lists were dropped to fit the budget.
     pub fn get_max_probed_candidates(&self) -> u32 {
         (self.min_score.sqrt() as u32).max(MIN_PAIRED_LIST_LENGTH)
     }

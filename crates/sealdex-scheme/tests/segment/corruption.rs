@@ -6,6 +6,7 @@ use fixedbitset::FixedBitSet;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sealdex_index::format::blocks::{BLOCK_BYTES, insert_checksums};
+use sealdex_index::format::wire::TAG_SUM_BYTES;
 use sealdex_index::{IndexError, Segment};
 use sealdex_scheme::keys::{DocumentHash, Keys, MasterKey};
 use sealdex_scheme::segment::{
@@ -113,6 +114,22 @@ fn modified_summaries_ids_and_lookups_are_rejected() {
         let lookup = reader.begin_lookup(&hashes, &mut Vec::new());
         assert!(is_forgery(reader.read_lookup(lookup, &mut &*flip_bit(&reply, index)).err()));
     }
+}
+
+#[test]
+fn equal_changes_to_a_repeated_cell_do_not_cancel_in_the_tag_sum() {
+    let corpus = Corpus::from_fn(3, |_| vec![0]);
+    let searcher = corpus.open_searcher(1, 10);
+    let (reader, hashes) = (searcher.reader(), [corpus.get_hash(1); 2]);
+    let (lookup, _, reply) =
+        exchange_messages(searcher.segment(), |request| reader.begin_lookup(&hashes, request));
+    let repeat_offset = (reply.len() - TAG_SUM_BYTES) / 2;
+    assert_eq!(reply[..repeat_offset], reply[repeat_offset..][..repeat_offset]);
+    let forged = flip_bit(&flip_bit(&reply, 0), repeat_offset);
+    assert!(matches!(
+        reader.read_lookup(lookup, &mut &*forged),
+        Err(SchemeError::Authentication(_))
+    ));
 }
 
 fn mutate_message(rng: &mut StdRng, message: &[u8]) -> Vec<u8> {

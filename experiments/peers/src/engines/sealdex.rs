@@ -60,9 +60,9 @@ impl Engine for SealdexEngine {
             u32::MAX
         };
         let length_limit = results.ids.len().saturating_add(limit);
-        let count = self
-            .searcher
-            .fetch_matches(candidates, 0..window_end, |id| results.ids.push_mut(PaddedId::default())[..id.len()].copy_from_slice(id))?;
+        let count = self.searcher.fetch_matches(candidates, 0..window_end, |id| {
+            results.ids.push_mut(PaddedId::default())[..id.len()].copy_from_slice(id)
+        })?;
         results.ids.truncate(length_limit);
         Ok(count as usize)
     }

@@ -54,7 +54,7 @@ impl<F: Fn(usize, &mut [u128])> TableEntries<'_, F> {
 }
 
 pub(super) fn write_hash_table<const CELL_BYTES: usize>(
-    entries: &TableEntries<impl Fn(usize, &mut [u128]) + Sync>,
+    entries: TableEntries<impl Fn(usize, &mut [u128]) + Sync>,
     table: &HashTable,
     payload: &mut [u8],
 ) {
@@ -93,6 +93,8 @@ pub(super) fn write_hash_table<const CELL_BYTES: usize>(
             *sort_key = [entry as u8, local_bucket as u8, (local_bucket >> 8) as u8];
         });
     });
+    // This frees the generator's input before the buckets take memory.
+    drop(entries);
 
     let lengths = (0..partition_count).map(|partition| list_counts(partition).sum());
     let mut end = 0;

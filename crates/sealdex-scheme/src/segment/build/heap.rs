@@ -46,7 +46,7 @@ pub(super) fn write_lists(
     };
     let count = lists.len();
     let entries = TableEntries { ciphers, count, generate, filler: Domain::DictionaryFiller };
-    write_hash_table::<DICTIONARY_CELL_BYTES>(&entries, &layout.dictionary, payload);
+    write_hash_table::<DICTIONARY_CELL_BYTES>(entries, &layout.dictionary, payload);
 }
 
 /// Drops the pair lists of lowest priority where the sampled size estimate was too low, or where

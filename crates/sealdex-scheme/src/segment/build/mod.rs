@@ -160,7 +160,8 @@ fn write_cross_tags(
     layout: &Layout,
     payload: &mut [u8],
 ) {
-    let generate = |start: usize, tags: &mut [u128]| {
+    let count = postings.values.len();
+    let generate = move |start: usize, tags: &mut [u128]| {
         let mut rank = postings.find_row(start);
         for (pair, tag) in (start..).zip(&mut *tags) {
             rank += usize::from(pair == postings.offsets[rank + 1] as usize);
@@ -168,9 +169,8 @@ fn write_cross_tags(
         }
         ciphers.cross_tag.encrypt_blocks(tags);
     };
-    let count = postings.values.len();
     let entries = TableEntries { ciphers, count, generate, filler: Domain::CrossTagFiller };
-    write_hash_table::<CROSS_TAG_CELL_BYTES>(&entries, &layout.cross_tags, payload);
+    write_hash_table::<CROSS_TAG_CELL_BYTES>(entries, &layout.cross_tags, payload);
 }
 
 /// Spreads the payload at the start of `file` over checksummed blocks, in place.
