@@ -6,6 +6,7 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::{RunId, Shard, codec};
+use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 use sealdex_scheme::segment::{RecordLocation, SegmentReader};
 use serde::{Deserialize, Serialize};
@@ -111,8 +112,9 @@ impl RunView {
         if let Some(manifest) = shared.upgrade() {
             return Ok(manifest);
         }
-        let extents = self.descriptor.data.slice(0, self.get_manifest_length());
-        let bytes = cluster.read_extents(&extents).await?;
+        let extents = self.descriptor.data.slice(0, self.get_padded_manifest_length());
+        let mut bytes = cluster.read_extents(&extents).await?;
+        bytes.truncate(self.get_manifest_length() as usize);
         let manifest = run_blocking(bytes.len(), move || {
             let hashes = bytes.as_chunks().0.iter().copied().map(u128::from_le_bytes);
             Arc::new(hashes.map(DocumentHash).collect())
@@ -149,6 +151,11 @@ impl RunView {
     pub async fn read_record(&self, cluster: &Cluster, location: RecordLocation) -> Result<Record> {
         let extents = self.descriptor.data.slice(location.offset, location.length.into());
         cluster.read_extents(&extents).await.map(Record)
+    }
+
+    /// Returns the length of a read of the manifest, which must not reveal the document count.
+    pub(super) fn get_padded_manifest_length(&self) -> u64 {
+        pad_length(self.get_manifest_length() as usize) as u64
     }
 
     fn get_manifest_length(&self) -> u64 {

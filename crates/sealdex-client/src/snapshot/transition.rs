@@ -25,9 +25,9 @@ const MIN_TRANSITION_TIME: Duration = Duration::from_millis(100);
 const MAX_TRANSITION_TIME: Duration = Duration::from_secs(1);
 /// How long manifests outlast a transition, for updates that were resolved before it ended.
 const MANIFEST_RETENTION: Duration = Duration::from_secs(1);
-/// The documents whose manifests one transition may load, at 16 bytes each. For the remaining
-/// runs, reads wait for one lookup of the tail's documents.
-const MAX_MANIFEST_DOCUMENTS: u32 = 1 << 18;
+/// The bytes of manifests that one transition may load, at 16 for each document. For the remaining
+/// runs, reads wait for a lookup of the tail's documents.
+const MAX_MANIFEST_BYTES: u64 = 4 << 20;
 
 impl Snapshot {
     /// Whether this snapshot can reach the index of `state` without a change of its catalog.
@@ -71,7 +71,7 @@ impl Snapshots {
         let snapshots = self.clone();
         self.cluster.spawn_task_on(get_large_runtime(), async move {
             let mut manifests = ManifestCache::default();
-            let budget = if needs_manifests { MAX_MANIFEST_DOCUMENTS } else { 0 };
+            let budget = if needs_manifests { MAX_MANIFEST_BYTES } else { 0 };
             let preparation = snapshots.prepare_catalog(&mut manifests, budget);
             let result = timeout(MAX_TRANSITION_TIME, preparation).await;
             tracing::debug!(?result, "prepared the catalog");
@@ -85,12 +85,12 @@ impl Snapshots {
         });
     }
 
-    /// Loads the deletion deltas, the summaries, and the manifests of new runs with up to
-    /// `document_budget` documents in all. Repeats that if another publication comes in between.
+    /// Loads the deletion deltas, the summaries, and the manifests of new runs up to
+    /// `byte_budget` in all. Repeats that if another publication comes in between.
     async fn prepare_catalog(
         self: &Arc<Self>,
         manifests: &mut ManifestCache,
-        mut document_budget: u32,
+        mut byte_budget: u64,
     ) -> Result<()> {
         let earliest_end = tokio::time::Instant::now() + MIN_TRANSITION_TIME;
         let mut prepared_version = self.get_cached_catalog().source.version;
@@ -99,8 +99,8 @@ impl Snapshots {
             let runs = Vec::from_iter(&catalog.runs);
             let mut reads = Vec::new();
             for run in runs.iter().filter(|run| run.run.version > prepared_version) {
-                if let Some(rest) = document_budget.checked_sub(run.descriptor.document_count) {
-                    document_budget = rest;
+                if let Some(rest) = byte_budget.checked_sub(run.get_padded_manifest_length()) {
+                    byte_budget = rest;
                     reads.push(async {
                         run.load_manifest(&self.cluster).await.map(|hashes| (run.run.id, hashes))
                     });

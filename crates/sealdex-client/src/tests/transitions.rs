@@ -113,8 +113,7 @@ async fn reads_succeed_after_a_purge_of_the_previous_runs() {
     let scanned: Vec<_> = fixture.reader.scan_documents().try_collect().await.unwrap();
     assert_eq!(scanned.len(), 4);
     replace_runs().await;
-    drop(fixture.transition_guard);
-    assert_eq!(search_ids(&fixture.reader, "all").await.len(), 4);
+    fixture.assert_documents("d0 d1 d2 d3", 4).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
