@@ -35,7 +35,7 @@ const MAX_CONCURRENT_BATCHES: usize = 128;
 const MAX_CONCURRENT_LARGE_SEARCHES: usize = 32;
 /// A search whose estimated cost in nanoseconds is higher, for each server in the cluster, runs by
 /// itself on its own connections. The messages that this adds grow with the cluster.
-const MAX_BATCHED_COST_PER_SERVER: u64 = 100_000;
+const MAX_BATCHED_COST_PER_SERVER: u64 = 200_000;
 /// A batch takes no more searches above this estimated cost in nanoseconds for each server.
 const MAX_BATCH_COST_PER_SERVER: u64 = 800_000;
 /// A batch starts when the previous one ends, or after this long for each server in the cluster.
