@@ -66,7 +66,7 @@ Sealdex runs one search at a time here, whereas a gateway batches them.
 
 Against Tantivy with IDs, Sealdex was 1.56 times as fast on `firm` (the target is 2), 10.6 times on
 `common` (2) and 0.67 times on `real` (1). OXT's figures rest on 41 `firm` queries and one `common` query,
-and are orders of magnitude only.
+and are orders of magnitude only. [The kernel's second pass](search-kernels.md#second-pass) has later ratios.
 
 ## Wrong guesses
 

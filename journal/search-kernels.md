@@ -83,3 +83,52 @@ Peak memory, output included and source excluded, on 8 threads:
 | Growing vectors, `MIMALLOC_PURGE_DELAY=0` | | 3,061 MiB |
 
 The last row shows that much of the peak is freed memory which the allocator has not yet returned.
+
+## Second pass
+
+This followed [pair matrices](pair-matrices.md). The machine's speed drifted: nine runs of one binary took 14.8 to 27.1 µs for `real`. So the experiment
+now counts each block of 256 searches with the fastest of nine passes, and its figures are lower than those above for the same code.
+Single changes compare the best of 3 to 16 runs of each side. `firm` x16 is on 1 million documents in 4 segments.
+
+| Change | Measured on | Before, µs | After, µs | Kept |
+|---|---|--:|--:|---|
+| **Prefetches in loops of their own** | `firm` x16 | 6.03 | 5.33 | yes |
+| A posting list with many survivors is read at once | `real`, server's scan | 1.50 | 1.09 | yes |
+| Fingerprints matched without a branch | `real`, server's last round | 6.48 | 5.95 | yes; within the noise, but shorter |
+| Shorter loops for ID cells | `real`, client's last step | 3.16 | 2.98 | yes; within the noise |
+| A prefetchable table of exact counts | `firm` x16 | 5.33 | 5.43 | no: the client gained 0.13 µs for 50 lines |
+| AES through VAES intrinsics | `real`, client's last step | 2.74 | 1.89 | no: `experiments/vector-aes` |
+| `aes` 0.9 for whole batches of 64 blocks, 0.8 for the rest | `real` | 12.3 | 13.1 | no |
+| 2 MiB pages for the segments (`--huge-pages`) | `firm` x16 | 5.33 | 4.89 | up to the server |
+
+- **Prefetches.** I had assumed that a prefetch is free. Two thirds of the dictionary lookup's samples were on two prefetch instructions inside loops that also check a
+  CRC, and 8% on as many prefetches in a tight loop. Evidently one that misses the TLB blocks retirement, so only neighbors overlap their page walks.
+- **VAES** cut the share of AES in `real` from 12% to 5%, and one run of the peers gave 0.86 of Tantivy's rate. It is AES of our own, and the product uses only
+  library primitives. The library's VAES code broadcasts its keys on each call, which consumes the gain.
+- **ID cells.** Four AES blocks instead of five did not make decryption faster: 2.67 µs before and 2.60 after, for 165 IDs. The loops around AES cost more than AES.
+
+All changes together, on a seed not used for tuning, three runs of each side at the same time:
+
+| Layout and mix | Before, µs | After, µs | Bytes before | Bytes after |
+|---|--:|--:|--:|--:|
+| 781,250 documents, `firm` x16 | 3.9, 4.0, 5.8 | 2.5, 2.6, 2.6 | 588 | 297 |
+| the same, `firm` alone | 5.5, 6.3, 7.5 | 4.8, 4.9, 5.2 | | |
+| the same, `common` x16 | 127, 127, 129 | 84, 85, 89 | 34,600 | 25,600 |
+| 1 million in 4 segments, `firm` x16 | 10.5, 11.0, 11.4 | 7.0, 7.1, 9.9 | 1,144 | 613 |
+| 20 segments of 2,000, `firm` x16 | 12.5, 16.4, 16.8 | 10.7, 11.4, 14.6 | 872 | 750 |
+| `real` alone | 15.7, 15.9, 21.9 | 12.7, 12.8, 12.9 | 5,525 | 4,994 |
+
+Against Tantivy, on three such seeds: `firm` 2.23, 2.27 and 2.42; `common` 12.5 to 14.5; `real` 0.73, 0.77 and 0.80, which **misses the target of 1**.
+The two have about the same median on `real`. Sealdex loses on the searches with hundreds of candidates, where each cross-tag costs two checked cache lines.
+The comparison's adapter for Sealdex now copies an ID once instead of twice; that was not measured by itself.
+
+The builder's peak at 64 million pairs, on 6 threads, with a file of 2,600 MiB (2,490 before):
+
+| Variant | Peak, MiB |
+|---|--:|
+| Before | 3,649; 3,650 |
+| The heap is written in stripes, and each stripe's buffers are freed | 3,160; 3,327 |
+| Large temporary arrays in anonymous mappings | 2,907; 2,935 |
+| **Postings freed before the cross-tag buckets are written** | 2,787; 2,809 |
+
+Its CPU time did not change measurably: 506 to 534 ns a pair for 781,250 documents, against 512 to 596.
