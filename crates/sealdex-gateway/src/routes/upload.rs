@@ -100,6 +100,8 @@ async fn read_form(
 
     let (mut file, mut keywords) = (None, Vec::new());
     while let Some(field) = multipart.next_field().await? {
+        // One chunk can hold thousands of fields, and searches share this thread.
+        tokio::task::coop::consume_budget().await;
         match field.name().unwrap_or_default() {
             "file" if file.is_none() => {
                 file = Some(spool_file(state, field, &unspooled_bytes).await?);
