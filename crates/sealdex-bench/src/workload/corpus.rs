@@ -97,17 +97,21 @@ impl DocumentId {
 
     /// Returns the document number in `id`, or `None` if no generated document has that ID.
     pub fn parse_number(id: &[u8]) -> Option<u32> {
-        let digits: &[u8; ID_LENGTH - ID_PREFIX.len()] =
-            id.strip_prefix(ID_PREFIX.as_bytes())?.try_into().ok()?;
-        // A reply has millions of IDs: one branch and three short dependency chains for each.
-        if !digits.iter().fold(true, |all, byte| all & byte.is_ascii_digit()) {
-            return None;
-        }
-        let parse_group = |group: &[u8; 5]| {
-            group.iter().fold(0, |number, digit| number * 10 + u64::from(digit - b'0'))
+        // A reply has millions of IDs, so the digits are tested and converted eight at a time.
+        const ONES: u64 = 0x0101_0101_0101_0101;
+        let parse_digits = |digits: u64| {
+            let values = digits ^ (u64::from(b'0') * ONES);
+            if (values | values.wrapping_add(6 * ONES)) & (0xF0 * ONES) != 0 {
+                return None;
+            }
+            let pairs = (values * 10 + (values >> 8)) & 0x00FF_00FF_00FF_00FF;
+            let quads = (pairs * 100 + (pairs >> 16)) & 0x0000_FFFF_0000_FFFF;
+            Some((quads & 0xFFFF) * 10_000 + (quads >> 32))
         };
-        let groups = digits.as_chunks().0.iter().map(parse_group);
-        groups.fold(0, |number, group| number * 100_000 + group).try_into().ok()
+        let digits = id.strip_prefix(ID_PREFIX.as_bytes()).filter(|_| id.len() == ID_LENGTH)?;
+        let first_seven = u64::from_le_bytes(*digits.first_chunk()?) << 8 | u64::from(b'0');
+        let last_eight = u64::from_le_bytes(*digits.last_chunk()?);
+        (parse_digits(first_seven)? * 100_000_000 + parse_digits(last_eight)?).try_into().ok()
     }
 
     /// The ID as bytes.
@@ -161,6 +165,15 @@ mod tests {
         }
         for id in ["case-123", "case-99999999999999x", "case-999999999999999", ""] {
             assert_eq!(DocumentId::parse_number(id.as_bytes()), None);
+        }
+        for index in ID_PREFIX.len()..ID_LENGTH {
+            for byte in 0..=u8::MAX {
+                let mut id = *DocumentId::new(123_456_789).as_bytes();
+                id[index] = byte;
+                let digits = str::from_utf8(&id[ID_PREFIX.len()..]).ok().filter(|_| byte != b'+');
+                let expected = digits.and_then(|digits| digits.parse().ok());
+                assert_eq!(DocumentId::parse_number(&id), expected);
+            }
         }
     }
 }
