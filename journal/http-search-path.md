@@ -26,8 +26,54 @@ jobs kept busy. It has no hardware counters.
   audit record 1.2% and the API key's hash 0.5%, each without callees. So the audit log and metrics have no off switch.
 
 **Result.** HTTP takes about 24 µs on this VM, half of the budget, and 14 µs of that is the floor. Only a
-hand-written HTTP parser or a route for many searches in one request could remove much more. Neither was built.
+hand-written HTTP parser or a route for many searches in one request could remove much more. The next section
+builds a loop over `httparse`.
 
 There is no middleware stack. One table (`endpoint.rs`) gives each route its scope and concurrency class, and one
 function applies them, so a new route cannot forget authentication. Updates run in a spawned task, because hyper
 drops a handler when its client disconnects. Searches do not need that, and skip the spawn.
+
+## A search loop in front of hyper
+
+**Problem.** In a real cluster the gateway spent 47 µs on a `firm` search, and the whole cluster may spend about 27.
+Its profile was still flat, but the top entries were trivial functions that first touch some memory: the allocator
+9%, `memmove` 4%, a cancellation token's lock 1%. We read that as cache misses, without counters to confirm it.
+So the aim became to touch less memory, not to run fewer instructions.
+
+**Design.** A loop parses each head with `httparse`. It answers a small keep-alive search from two reused buffers,
+with no header map, body channel or boxed future, and through the same admission, authentication, metrics and audit
+steps. Another small request, an error or a streamed reply goes to a hyper connection that sees only that request. Anything
+with other framing gives hyper the connection for good, so the loop never interprets an ambiguous request.
+
+**Method.** `firm` with 256 concurrent searches, 1,000,000 documents, 5 servers, all on 8 cores; no LTO. Gateways
+alternated on one cluster for 2 s each. Other jobs moved the servers' unchanged cost between 17 and 40 µs, so compare
+figures in the same position within a series.
+
+| Series | Gateway | Gateway µs a search |
+|---|---|---|
+| 1 | hyper, 2 threads | 52.3; 47.1; 50.8; 51.8 |
+| | **search loop, 2 threads (chosen)** | 41.4; 40.5; 42.2; 44.4 |
+| | hyper, 1 thread | 51.8; 50.0; 37.7; 39.5 |
+| | search loop, 1 thread | 39.0; 32.3; 37.8; 30.1 |
+| 2 | search loop, 2 threads | 51.4; 45.7; 38.0; 36.7 |
+| | one thread for HTTP and one for the client library | 50.5; 42.2; 41.6; 46.6 |
+| | 2 threads, and a last-in first-out cache of blocks up to 2 KiB in front of mimalloc | 51.1; 42.4; 35.7; 33.6 |
+| 3 | 2 threads, after the client library's batches got flat buffers | 28.6; 25.6; 23.6; 27.6; 29.0 |
+| | 1 thread | 26.6; 23.2; 24.0; 22.6; 23.8 |
+
+- The loop saves about 8 µs. What remains of the HTTP side in user space is about 3.5 µs by the profile.
+- The block cache gains about 6% of the gateway, too little for an unsafe allocator of our own.
+- One thread makes smaller batches, which cost the servers 2 µs more. The cluster gains 6% (medians of 26,300 and
+  24,800 searches per CPU-second) and loses a third of its peak rate, so `local` keeps two threads.
+
+**The floor.** 43% of the gateway's time is now in the kernel. `experiments/http-floor/server.c` only reads and writes,
+in batches, for 256 connections of `wrk`. Nine alternating runs:
+
+| Floor | µs a request, median (range) |
+|---|---|
+| epoll | 9.4 (7.8-9.9) |
+| io_uring, one submission for a whole batch | 9.3 (8.8-14.3) |
+| epoll, with Reno instead of BBR | 9.7 (7.5-11.2) |
+
+We had expected io_uring to win, but entering the kernel is not the cost. On loopback a send also runs the client's
+TCP input and wakes it, which was half of the gateway's time in `writev`.

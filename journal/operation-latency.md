@@ -49,3 +49,25 @@ were checked and none was wrong.
   allocator's huge pages off; `/bin/true` took 0.23 s.
 
 The number of keywords in a search, deletions and concurrent writes showed no gap.
+
+## Second pass
+
+On 8 cores of the same machine. [Large replies](large-replies.md) has the row for every ID of a term.
+
+| Change | Measurement, ms | Before | After |
+|---|---|---|---|
+| Client commands start no worker threads | an empty search by the CLI, median of 60 alternating runs | 9.9 | 7.8 |
+| `import` applies a file of up to 96 KiB as one batch | a batch of 1 by the CLI, two runs, with the change above | 38; 26 | 13; 11 |
+| | a batch of 100 | 88; 38 | 20; 11 |
+| A multipart form yields between its fields | `firm` p99 on one gateway thread beside uploads with 10,000 keywords | 17.9; 16.1; 16.5 | 3.9; 3.3; 4.3 |
+
+- The builds of the last row also differ in unrelated changes to segments and batches.
+- The gateway could log every small import by itself. It does so only with `?atomic=true`, because a retry is then safe
+  only with an `Idempotency-Key`, and because the fault tests rely on small imports that build segments.
+- Zeroing huge pages was 44% of the CLI's CPU time with four workers. Turning them off in the new CLI left the
+  median search at 7.6 ms instead of 7.8 and cut the worst from 32 to 10, but slowed 410,000 IDs from 30 to 37 ms. Not kept.
+- Relocations are 9% of the start. A binary at a fixed address would avoid them, but gateways run the same binary
+  and should keep address randomization. `/bin/true` takes 2 ms here.
+
+Still open: a batch of 10,000 takes 160 to 350 ms by HTTP, 390 to 480 ms as a CLI import and 100 to 150 ms by the Rust API.
+`add` with 10,000 keywords takes 45 ms or more against 6 ms as JSON, in argument parsing and multipart headers. Both profiles are flat.
