@@ -12,8 +12,8 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::Method;
 use hyper::body::Frame;
 use parking_lot::Mutex;
+use sealdex_protocol::runtimes::get_bulk_runtime;
 use serde::Serialize;
-use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -99,7 +99,7 @@ impl Importer {
         let frames = stream::iter(split_range(numbers, DOCUMENTS_PER_FRAME))
             .map(move |numbers| {
                 let importer = importer.clone();
-                spawn_blocking(move || importer.encode_documents(numbers))
+                get_bulk_runtime().spawn_blocking(move || importer.encode_documents(numbers))
             })
             .buffered(BUFFERED_FRAME_COUNT)
             .map(|lines| Ok(Frame::data(lines.expect("document generation does not panic"))));

@@ -62,6 +62,9 @@ fn main() -> ExitCode {
     let worker_threads = (!matches!(command, Command::Client(_)))
         .then(|| threads::choose_thread_count(requested_threads, thread_limit));
     let log_file = service.and_then(|service| service.log_file.clone());
+    if let Err(error) = process::reserve_file_descriptors() {
+        eprintln!("warning: cannot reserve file descriptors: {error}");
+    }
     if service.is_some() {
         allocator::start_purge_thread();
     }

@@ -27,10 +27,6 @@ pub fn run_main(
     main: impl Future<Output = Result<()>>,
 ) -> Result<()> {
     initialize_logging(log_file)?;
-    // A leader of 100 servers has more sockets than the usual soft limit of 1,024.
-    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
     let mut builder = tokio::runtime::Builder::new_current_thread();
     if let Some(thread_count) = worker_threads {
         builder = tokio::runtime::Builder::new_multi_thread();
@@ -44,6 +40,17 @@ pub fn run_main(
     // A blocked read of standard input or a running segment build must not delay the exit.
     runtime.shutdown_background();
     result
+}
+
+/// Raises the limit on open files, and grows the descriptor table for many connections.
+///
+/// Call it before the first thread starts. After that, each doubling of the table blocks the thread
+/// that opens a socket for tens of milliseconds (`journal/search-pauses.md`).
+pub fn reserve_file_descriptors() -> std::io::Result<()> {
+    const TABLE_SIZE: u64 = 1 << 16;
+    let limit = rlimit::increase_nofile_limit(u64::MAX)?;
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), limit.min(TABLE_SIZE) as i32 - 1)?;
+    Ok(())
 }
 
 /// Returns a token that SIGINT or SIGTERM cancels. A second signal ends the process at once.
