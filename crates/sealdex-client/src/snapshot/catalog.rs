@@ -46,14 +46,13 @@ impl CatalogView {
         let stored_document_count = sizes.iter().sum();
         let largest_run_index = (0..runs.len()).max_by_key(|&index| sizes[index]).unwrap_or(0);
         let mut view = Self { source, runs, stored_document_count, largest_run_index, run_indexes };
-        run_blocking(if deltas.is_empty() { 0 } else { usize::MAX }, move || {
-            for (run, ordinals) in deltas.iter().flat_map(DeletionDelta::decode_lists) {
-                if let Some(index) = view.get_run_index(run).filter(|_| !ordinals.is_empty()) {
-                    let run = &mut view.runs[index];
-                    let deleted = Arc::make_mut(&mut run.deleted);
-                    let new =
-                        ordinals.into_iter().filter(|&ordinal| !deleted.put(ordinal as usize));
-                    run.deleted_count += new.count() as u32;
+        let bitmap_bytes = if deltas.is_empty() { 0 } else { stored_document_count / 8 };
+        run_blocking(bitmap_bytes as usize, move || {
+            for run in &mut view.runs {
+                let previous = run.deleted.clone();
+                deltas.iter().for_each(|delta| delta.add_to_set(run.run.id, &mut run.deleted));
+                if !Arc::ptr_eq(&previous, &run.deleted) {
+                    run.deleted_count = run.deleted.count_ones(..) as u32;
                 }
             }
             view

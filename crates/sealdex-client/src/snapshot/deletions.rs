@@ -1,7 +1,9 @@
 //! Deletion deltas. The size of a delta does not depend on which or how many documents it deletes.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use fixedbitset::FixedBitSet;
+use fixedbitset::{Block, FixedBitSet};
 use sealdex_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
@@ -36,27 +38,29 @@ impl DeletionDelta {
         Self::Sparse { counts: counts.collect(), ordinals: ordinals.into() }
     }
 
-    /// Returns the deleted ordinals of each run.
-    pub fn decode_lists(&self) -> Vec<(RunId, Vec<u32>)> {
+    /// Adds the deleted ordinals of `run` to `deleted`, which is copied only if there are any.
+    pub fn add_to_set(&self, run: RunId, deleted: &mut Arc<FixedBitSet>) {
         match self {
             Self::Dense(bitmaps) => {
-                let list_bits = |bitmap: &Bytes| {
-                    let bytes = (0..).zip(bitmap.iter()).filter(|(_, byte)| **byte != 0);
-                    let ordinals = bytes.flat_map(|(index, &byte): (u32, _)| {
-                        (0..8)
-                            .filter(move |bit| byte >> bit & 1 == 1)
-                            .map(move |bit| index * 8 + bit)
-                    });
-                    ordinals.collect()
-                };
-                bitmaps.iter().map(|(run, bitmap)| (*run, list_bits(bitmap))).collect()
+                let Some((_, bitmap)) = bitmaps.iter().find(|(id, _)| *id == run) else { return };
+                if bitmap.iter().all(|&byte| byte == 0) {
+                    return;
+                }
+                let blocks = Arc::make_mut(deleted).as_mut_slice();
+                for (block, bytes) in blocks.iter_mut().zip(bitmap.chunks(size_of::<Block>())) {
+                    *block |= bytes.iter().rfold(0, |high, &byte| high << 8 | Block::from(byte));
+                }
             }
             Self::Sparse { counts, ordinals } => {
-                let mut ordinals = ordinals.as_chunks().0.iter().copied().map(u32::from_le_bytes);
-                let lists = counts.iter().map(|&(run, count)| {
-                    (run, ordinals.by_ref().take(u32::from_le_bytes(count) as usize).collect())
-                });
-                lists.collect()
+                let mut rest = ordinals.as_chunks().0;
+                for &(id, count) in counts {
+                    let list;
+                    (list, rest) = rest.split_at(u32::from_le_bytes(count) as usize);
+                    if id == run && !list.is_empty() {
+                        let ordinals = list.iter().map(|&bytes| u32::from_le_bytes(bytes) as usize);
+                        Arc::make_mut(deleted).extend(ordinals);
+                    }
+                }
             }
         }
     }
@@ -68,17 +72,24 @@ mod tests {
 
     use super::*;
 
+    fn list_ordinals(delta: &DeletionDelta, run: RunId) -> (RunId, Vec<u32>) {
+        let mut deleted = Arc::new(FixedBitSet::with_capacity(1000));
+        delta.add_to_set(run, &mut deleted);
+        (run, deleted.ones().map(|ordinal| ordinal as u32).collect())
+    }
+
     #[test]
     fn deltas_round_trip_and_their_size_hides_the_deletions() {
         let (first, second) = (RunId([1; 16]), RunId([2; 16]));
         let lists = vec![(first, (0..200).collect()), (second, vec![7, 999])];
         let sparse = DeletionDelta::from_lists(&lists, 300);
-        assert_eq!(sparse.decode_lists(), lists);
+        assert_eq!(lists, [first, second].map(|run| list_ordinals(&sparse, run)));
         let empty = DeletionDelta::from_lists(&[(first, vec![]), (second, vec![])], 300);
         assert_eq!(encode(&sparse).len(), encode(&empty).len());
 
         let dense = DeletionDelta::from_sets([(second, &FixedBitSet::from_iter([7, 999]))]);
-        assert_eq!(dense.decode_lists(), lists[1..]);
+        assert_eq!(list_ordinals(&dense, first), (first, vec![]));
+        assert_eq!(list_ordinals(&dense, second), lists[1]);
         let empty = DeletionDelta::from_sets([(second, &FixedBitSet::with_capacity(1000))]);
         assert_eq!(encode(&dense).len(), encode(&empty).len());
     }
