@@ -44,9 +44,6 @@ pub enum Command {
     Update(Update),
     /// Commits a seal, a merge or an import.
     Publish(Publication),
-    /// Names the segments that `session` is about to publish, so that gateways can load their
-    /// summaries in advance. It affects only latency.
-    AnnounceSegments { session: SessionId, segments: Vec<(RunId, SegmentLayout)> },
     /// Replaces the lost segment `previous` with one that was rebuilt from the run's records.
     ReplaceSegment { session: SessionId, previous: SegmentId, segment: SegmentLayout },
     /// Opens a session, whose ID is this command's index.
@@ -70,7 +67,6 @@ impl Command {
         match self {
             Self::Update(_)
             | Self::Publish(_)
-            | Self::AnnounceSegments { .. }
             | Self::ReplaceSegment { .. }
             | Self::PutSetting { .. } => is_gateway,
             Self::OpenSession(task) => is_gateway != (*task == Task::Repair),

@@ -146,8 +146,6 @@ async fn import_chunk(
             pending
                 .other_uploads
                 .extend(chunk.streamed.iter().flat_map(|stored| stored.uploads.clone()));
-            // A failed announcement affects only latency.
-            _ = indexer.announce_runs(&pending).await;
             indexer.publish_runs(pending, &mut manifests).await
         };
         match result.await {

@@ -79,18 +79,6 @@ impl Indexer {
         }
     }
 
-    /// Lets all clients load the summaries of an import's runs before their searches need them.
-    /// Clients that are answering searches take about as long as this one.
-    pub(super) async fn announce_runs(&self, pending: &PendingPublication) -> Result<()> {
-        let (cluster, session) = (&self.cluster, pending.session.id);
-        let segments = pending.runs.iter().map(|run| (run.id, run.segment.clone())).collect();
-        cluster.propose_command(Command::AnnounceSegments { session, segments }).await??;
-        cluster.run_barrier().await?;
-        self.snapshots.announced_readers.start_loading(cluster);
-        self.snapshots.announced_readers.wait_for_readers(cluster, session).await;
-        Ok(())
-    }
-
     async fn create_publication(
         &self,
         pending: &PendingPublication,

@@ -8,7 +8,7 @@ use sealdex_protocol::catalog::Catalog;
 use sealdex_scheme::keys::Purpose;
 use sealdex_scheme::segment::SegmentReader;
 
-use super::{AnnouncedReaders, DeletionDelta, RunView};
+use super::{DeletionDelta, RunView};
 use crate::Result;
 use crate::cluster::{Cluster, run_blocking, run_concurrently};
 
@@ -26,15 +26,13 @@ impl CatalogView {
     /// Builds the view of `source`, loading only the deletion deltas that `self` lacks.
     pub(super) async fn advance_to(
         &self,
-        cluster: &Cluster,
+        cluster: &Arc<Cluster>,
         source: Arc<Catalog>,
-        announced: &AnnouncedReaders,
     ) -> Result<Self> {
-        let runs = source
-            .runs
-            .iter()
-            .map(|run| RunView::open(cluster, run, self.get_run(run.id), announced));
+        let runs = source.runs.iter().map(|run| RunView::open(cluster, run, self.get_run(run.id)));
         let runs = runs.collect::<Result<Vec<_>>>()?;
+        let new_runs = runs.iter().filter(|run| run.run.version > self.source.version);
+        prefetch_readers(cluster, new_runs.cloned().collect());
         let new_versions = (self.source.version + 1..=source.version).rev();
         let loads =
             new_versions.zip(source.deletions.iter().rev()).map(|(version, delta)| async move {
@@ -67,6 +65,12 @@ impl CatalogView {
     pub fn get_run(&self, run: RunId) -> Option<&RunView> {
         self.get_run_index(run).map(|index| &self.runs[index])
     }
+}
+
+/// Starts to load the segment readers of `runs`. Their first user repeats a load that failed.
+fn prefetch_readers(cluster: &Arc<Cluster>, runs: Vec<RunView>) {
+    let shared = cluster.clone();
+    cluster.spawn_task(async move { _ = load_readers(&shared, &Vec::from_iter(&runs)).await });
 }
 
 /// Returns the segment reader of each of `runs`.

@@ -4,7 +4,6 @@ mod advance;
 mod catalog;
 mod deletions;
 mod lookup;
-mod readers;
 mod refusals;
 mod run;
 mod tail;
@@ -18,7 +17,6 @@ pub(crate) use catalog::{CatalogView, load_readers};
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 use fixedbitset::FixedBitSet;
 pub(crate) use lookup::{ManifestCache, Resolution, find_ordinals};
-use readers::AnnouncedReaders;
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use run::{HashedRecord, PurgePoint, RunDescriptor, RunView, encode_run_identity};
 use tail::Tail;
@@ -33,7 +31,6 @@ use crate::search::SearchActivity;
 pub(crate) struct Snapshots {
     pub cluster: Arc<Cluster>,
     pub search_activity: SearchActivity,
-    pub announced_readers: Arc<AnnouncedReaders>,
     /// Held while a transition to a new catalog runs.
     pub transition: Arc<Mutex<()>>,
     /// The last catalog view that was loaded. Held while the next one is loaded.
@@ -61,7 +58,6 @@ impl Snapshots {
         Self {
             cluster,
             search_activity: SearchActivity::default(),
-            announced_readers: Arc::default(),
             transition: Arc::default(),
             loaded_catalog: Mutex::default(),
             cached_catalog: parking_lot::Mutex::default(),
@@ -98,8 +94,7 @@ impl Snapshots {
         let mut loaded = self.loaded_catalog.lock().await;
         let source = self.cluster.read_state(|state| state.catalog.clone());
         if !Arc::ptr_eq(&loaded.source, &source) {
-            let view = loaded.advance_to(&self.cluster, source, &self.announced_readers).await?;
-            *loaded = Arc::new(view);
+            *loaded = Arc::new(loaded.advance_to(&self.cluster, source).await?);
         }
         Ok(loaded.clone())
     }
@@ -127,7 +122,6 @@ impl Snapshots {
     /// Moves `snapshot` to the replica's index, unless that turns out to need a newer catalog.
     async fn advance_snapshot(self: &Arc<Self>, snapshot: &mut Snapshot) -> Result<()> {
         let required_version = self.required_version.load(Ordering::Relaxed);
-        self.announced_readers.start_loading(&self.cluster);
         let read_changes = |catalog: &CatalogView, may_be_previous: bool| {
             self.cluster.read_state(|state| {
                 if state.catalog.version > snapshot.catalog.source.version.max(required_version) {

@@ -5,16 +5,16 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use sealdex_protocol::catalog::Run;
+use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{RunId, Shard, codec};
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 use sealdex_scheme::segment::{RecordLocation, SegmentReader};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell};
 
-use super::readers::{AnnouncedReaders, LazyReader};
 use crate::Result;
-use crate::cluster::{Cluster, Extents, run_blocking};
+use crate::cluster::{Cluster, Extents, Fanout, run_blocking};
 use crate::record::Record;
 
 pub(crate) const HASH_BYTES: usize = size_of::<DocumentHash>();
@@ -47,7 +47,7 @@ pub(crate) struct RunView {
     /// The ordinals of the documents that a seal or an import deleted or replaced.
     pub deleted: Arc<FixedBitSet>,
     pub deleted_count: u32,
-    reader: LazyReader,
+    reader: Arc<OnceCell<SegmentReader>>,
     /// Shared by imports and transitions, and freed after the last one.
     manifest: Arc<Mutex<Weak<Vec<DocumentHash>>>>,
 }
@@ -66,15 +66,10 @@ pub(crate) fn encode_run_identity(id: RunId, shard: Shard, version: u64) -> Vec<
 
 impl RunView {
     /// Opens `run`, reusing what is still valid of its view at an earlier catalog version.
-    pub(super) fn open(
-        cluster: &Cluster,
-        run: &Arc<Run>,
-        earlier: Option<&Self>,
-        announced: &AnnouncedReaders,
-    ) -> Result<Self> {
+    pub(super) fn open(cluster: &Cluster, run: &Arc<Run>, earlier: Option<&Self>) -> Result<Self> {
         if let Some(earlier) = earlier {
             let is_rebuilt = earlier.run.segment.id != run.segment.id;
-            let reader = if is_rebuilt { LazyReader::default() } else { earlier.reader.clone() };
+            let reader = if is_rebuilt { Arc::default() } else { earlier.reader.clone() };
             return Ok(Self { run: run.clone(), reader, ..earlier.clone() });
         }
         let identity = encode_run_identity(run.id, run.shard, run.version);
@@ -86,19 +81,29 @@ impl RunView {
             descriptor,
             deleted,
             deleted_count: 0,
-            reader: announced.get_reader(run.id, run.segment.id),
+            reader: Arc::default(),
             manifest: Arc::default(),
         })
     }
 
     /// Returns the segment's reader if its summary has been fetched.
     pub fn get_reader(&self) -> Option<&SegmentReader> {
-        self.reader.get_reader()
+        self.reader.get()
     }
 
     /// Returns the segment's reader, and fetches its summary on first use.
     pub async fn load_reader(&self, cluster: &Cluster) -> Result<&SegmentReader> {
-        self.reader.load_reader(cluster, self.run.id, &self.run.segment).await
+        let fetch_summary = || async {
+            let mut request = Vec::new();
+            SegmentReader::write_summary_request(&mut request);
+            let mut fanout = Fanout::new(cluster, Lane::Large);
+            fanout.add_request(&self.run.segment, request.into());
+            let summary = fanout.collect_replies().await?.remove(0).body;
+            let (keys, id) = (cluster.keys.derive_run_keys(self.run.id.0), self.run.segment.id.0);
+            Ok(run_blocking(summary.len(), move || SegmentReader::open(&keys, id, &summary))
+                .await??)
+        };
+        self.reader.get_or_try_init(fetch_summary).await
     }
 
     /// Returns the manifest if it is in memory.

@@ -14,9 +14,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use sealdex_testkit::InProcessCluster;
 
-use crate::cluster::Cluster;
 use crate::indexer::MergePlan;
-use crate::snapshot::Snapshots;
 use crate::*;
 
 fn create_config(servers: &InProcessCluster) -> ClientConfig {
@@ -32,13 +30,6 @@ fn create_config(servers: &InProcessCluster) -> ClientConfig {
 /// Connects a client that seals and merges only when the test tells it to.
 async fn connect_client(servers: &InProcessCluster) -> Client {
     Client::connect(create_config(servers)).await.unwrap()
-}
-
-/// Connects a client that reads the log only in its own operations.
-fn connect_without_following(servers: &InProcessCluster) -> Client {
-    let config = create_config(servers);
-    let (cluster, shutdown) = Cluster::start(&config).unwrap();
-    Client::assemble(Snapshots::new(cluster).into(), config.indexer, shutdown).unwrap()
 }
 
 async fn start_cluster(server_count: usize) -> (InProcessCluster, Client) {

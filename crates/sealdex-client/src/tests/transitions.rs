@@ -141,12 +141,3 @@ async fn transition_ends_by_itself_and_hides_the_documents_of_the_tail() {
     wait_until(async || get_catalog_version(&reader) == 2).await;
     assert_eq!(search_ids(&reader, "all").await, ["d0", "d1", "d3"]);
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn catalog_of_an_import_has_its_readers_without_a_request() {
-    let servers = InProcessCluster::start(3).await;
-    let client = connect_without_following(&servers);
-    import_documents(&client, create_corpus(4)).await;
-    let catalog = client.0.snapshots.load_catalog().await.unwrap();
-    assert_eq!(catalog.runs[0].get_reader().unwrap().document_count(), 4);
-}

@@ -75,11 +75,6 @@ impl ClusterState {
         match command {
             Command::Update(update) => self.append_update(index, update)?,
             Command::Publish(publication) => self.publish(index, publication, &mut removed)?,
-            Command::AnnounceSegments { session, segments } => {
-                let open =
-                    self.sessions.get_mut(session).ok_or(Rejection::SessionClosed(*session))?;
-                open.announced_segments = segments.clone();
-            }
             Command::ReplaceSegment { session, previous, segment } => {
                 self.check_session(*session)?;
                 *self.get_segment_mut(*previous)? = segment.clone();

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::ClusterState;
-use crate::catalog::{FileId, SegmentLayout};
+use crate::catalog::FileId;
 use crate::command::{Rejection, Task};
 use crate::limits::MAX_SESSIONS;
 use crate::{ObjectId, RunId, SessionId};
@@ -17,8 +17,6 @@ pub struct Session {
     pub task: Task,
     /// The objects that stay in the catalog at least until the session closes.
     pub pinned_objects: BTreeSet<ObjectId>,
-    /// The segments that the session is about to publish, each with its run.
-    pub announced_segments: Vec<(RunId, SegmentLayout)>,
 }
 
 impl ClusterState {
@@ -67,9 +65,7 @@ impl ClusterState {
             _ => {}
         }
         pinned_objects.iter().for_each(|&object| self.objects.add_reference(object));
-        let session =
-            Session { task: task.clone(), pinned_objects, announced_segments: Vec::new() };
-        self.sessions.insert(SessionId(index), session);
+        self.sessions.insert(SessionId(index), Session { task: task.clone(), pinned_objects });
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 
 const MAGIC: &[u8; 7] = b"SDEXLOG";
 /// Covers the write-ahead log too, which is opened only after the identity file.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const HEADER_BYTES: usize = MAGIC.len() + 1;
 
 /// Replaces the file at `path`, durably.
