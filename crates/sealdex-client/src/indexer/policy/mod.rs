@@ -12,6 +12,9 @@ use sealdex_protocol::{RunId, Shard};
 const MAX_LEAF_WEIGHT: u64 = 64_000_000;
 /// Data is spread over more leaves only while each keeps this weight.
 const MIN_LEAF_WEIGHT: u64 = 4096;
+/// Up to this many leaves, each replica group gets two, which balances the groups. Beyond it each
+/// gets one, because every leaf costs every search its tokens (`journal/full-scale.md`).
+const MAX_BALANCING_LEAVES: u64 = 16;
 /// Bounds the records that one merge holds in memory.
 const MAX_MERGE_WEIGHT: u64 = 2 * MAX_LEAF_WEIGHT;
 /// A split makes at most `2^SPLIT_BITS` runs.
@@ -48,12 +51,12 @@ pub(crate) fn get_weight(document_count: u64, pair_count: u64) -> u64 {
     pair_count + 16 * document_count
 }
 
-/// Returns the depth at which segments fit in memory and every replica group has two of them.
+/// Returns the depth at which segments fit in memory and every replica group has some.
 pub(crate) fn get_leaf_depth(total_weight: u64, server_count: usize) -> u8 {
     let get_depth = |leaf_count: u64| leaf_count.next_power_of_two().ilog2() as u8;
     let spread_depth = match server_count as u64 {
         ..=3 => 0,
-        count => get_depth((count / 3 * 2).max(4)),
+        count => get_depth((count / 3 * 2).clamp(4, MAX_BALANCING_LEAVES).max(count / 3)),
     };
     let max_spread_depth = (total_weight / MIN_LEAF_WEIGHT).max(1).ilog2() as u8;
     get_depth(total_weight.div_ceil(MAX_LEAF_WEIGHT)).max(spread_depth.min(max_spread_depth))

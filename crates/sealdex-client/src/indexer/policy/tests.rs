@@ -123,7 +123,7 @@ fn chunked_import_ends_with_one_run_for_each_leaf() {
 #[test]
 fn runs_follow_the_server_count() {
     let mut simulation = Simulation::new(100_000, 1, 3);
-    for (server_count, run_count) in [(3, 1), (40, 32), (5, 4)] {
+    for (server_count, run_count) in [(3, 1), (40, 16), (5, 4)] {
         simulation.server_count = server_count;
         simulation.run_merges();
         assert_eq!(simulation.runs.len(), run_count);
