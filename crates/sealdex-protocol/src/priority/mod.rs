@@ -6,13 +6,15 @@
 
 #[cfg(target_os = "linux")]
 mod affinity;
+#[cfg(target_os = "linux")]
+mod restriction;
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
 /// The reads since the last sample.
 static READ_COUNT: AtomicU32 = AtomicU32::new(0);
 
-/// Counts a batch of searches or a get. While they are frequent, bulk threads use fewer cores.
+/// Counts a batch of searches or a get. While they are frequent, bulk threads get separate cores.
 pub fn record_read() {
     READ_COUNT.fetch_add(1, Ordering::Relaxed);
 }
@@ -32,9 +34,7 @@ pub enum ThreadPriority {
 /// scheduling policy that the operator has chosen. A failure affects only latency.
 #[cfg(target_os = "linux")]
 pub fn set_thread_priority(priority: ThreadPriority) {
-    if let ThreadPriority::Bulk = priority {
-        affinity::register_bulk_thread();
-    }
+    affinity::register_thread(priority);
     let (nice_value, slice_microseconds) = match priority {
         ThreadPriority::Interactive => (i32::MIN, 300),
         ThreadPriority::Large => (5, 5_000),
