@@ -158,6 +158,8 @@ impl Step {
         scheduled: Instant,
         is_foreground: bool,
     ) -> bool {
+        // Keeps the generator's searches off the cores of builds, and its own imports on them.
+        sealdex_protocol::priority::record_read();
         let (gateway, start) = (self.context.search_pool.select_gateway(), Instant::now());
         let deadline = scheduled + self.context.arguments.timeout;
         let mut parser = AnswerParser::new(|id| self.context.model.find_number(id));
