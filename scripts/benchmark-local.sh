@@ -1,16 +1,17 @@
 #!/usr/bin/env bash
 # Starts a temporary local cluster, loads the generated corpus, runs the headline mixes with every
-# answer checked, and stops the cluster. The last line holds the headline figures.
+# answer checked, and stops the cluster. The last lines hold the headline figures.
 #
 # With arguments, runs them as a command against the loaded cluster instead of the headline mixes:
 #   scripts/benchmark-local.sh target/release/sealdex bench run --mix firm --rate 1000,10000
 #
 # Environment: SEALDEX_BIN (default: build the release binary), DOCUMENTS, SERVERS, GATEWAYS,
-# DURATION (seconds for each mix), SEED, REPORT_DIRECTORY (keeps the JSON reports). Needs python3.
+# DURATION (whole seconds for each run; twice that for `peak` and the compaction), SEED,
+# REPORT_DIRECTORY (keeps the JSON reports). Needs python3.
 set -euo pipefail
 
+repository=$(cd "$(dirname "$0")/.." && pwd)
 if [[ -z ${SEALDEX_BIN:-} ]]; then
-    repository=$(cd "$(dirname "$0")/.." && pwd)
     cargo build --release --quiet --manifest-path "$repository/Cargo.toml" --package sealdex
     SEALDEX_BIN=${CARGO_TARGET_DIR:-$repository/target}/release/sealdex
 fi
@@ -31,20 +32,10 @@ stop_cluster() {
 }
 trap stop_cluster EXIT
 
-# Prints the Python expression $2 over `data`, the parsed JSON file $1.
-query_json() {
-    python3 -c "import json, sys; data = json.load(sys.stdin); print($2)" <"$1"
-}
-
-# Runs mix $1 with the remaining arguments.
-run_mix() {
-    "$SEALDEX_BIN" bench run --seed "${SEED:-1}" --duration "${DURATION:-10}" \
-        --report "$report_directory/$1.json" --mix "$@"
-}
-
-# Prints the field with path $2 of the first step of mix $1.
-get_figure() {
-    query_json "$report_directory/$1.json" "round(data['steps'][0]$2, 2)"
+# Runs `bench run` for $2 seconds with the remaining arguments, and writes the report named $1.
+run_benchmark() {
+    "$SEALDEX_BIN" bench run --seed "${SEED:-1}" --report "$report_directory/$1.json" \
+        --duration "${@:2}"
 }
 
 until [[ -s $SEALDEX_CLUSTER_DIR/cluster.json ]]; do
@@ -61,11 +52,13 @@ if (($# > 0)); then
     "$@"
     exit
 fi
-run_mix firm --concurrency 256
-run_mix common --concurrency 8
-run_mix peak --rate 3000
-echo "firm_per_cpu_second=$(get_figure firm "['searches_per_cpu_second']")" \
-    "firm_per_second=$(get_figure firm "['searches_per_second']")" \
-    "common_per_cpu_second=$(get_figure common "['searches_per_cpu_second']")" \
-    "peak_search_p99_ms=$(get_figure peak "['measurements']['latencies']['search']['p99_ms']")" \
-    "peak_update_p99_ms=$(get_figure peak "['measurements']['latencies']['update']['p99_ms']")"
+duration=${DURATION:-10}
+run_benchmark firm "$duration" --mix firm --concurrency 256
+run_benchmark common "$duration" --mix common --concurrency 8
+run_benchmark quiet "$duration" --mix firm --rate 3000
+run_benchmark commonest "$duration" --mix firm --rate 3000 --background commonest
+# The deletes of `peak` make the compaction rewrite the whole index.
+run_benchmark peak $((2 * duration)) --mix peak --rate 3000
+run_benchmark compact $((2 * duration)) --mix firm --rate 3000 --background compact
+run_benchmark import "$duration" --mix firm --rate 3000 --background import
+"$repository/scripts/summarize_reports.py" "$report_directory"
