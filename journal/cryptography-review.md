@@ -80,3 +80,59 @@ The other findings come from reading the code.
 | Medium | The padding of compressed replies is deterministic. Someone who adds chosen IDs to a result and sees TLS lengths can move a frame to a padding boundary, and learn a bit about the other IDs from each repeat. The CLI asked for compression by default | The CLI now needs `--compress`. `docs/security.md` does not list the channel yet |
 | Low | A transition reads the manifest of a new run, whose blocks give its document count to 1,024. The segment pads that count in steps of up to 8,192 | Open. Read the padded length |
 | Low | Pages, counts and traced searches have a separate, later round 2, which identifies them. A batch that crosses a catalog switch scans both old and new runs, which links tokens even across a full compaction; that is not new | Open, for the docs |
+
+## Third model review: masked selectors and padded manifest reads
+
+This is a model review of commits `5a2a4d6` to `66ca380`, by a model that wrote none of that code.
+Timing and cache side channels were not examined.
+
+### The second review's findings
+
+| Finding | State at `66ca380` |
+|---|---|
+| The choice of tokens describes x-terms although the s-term is absent | Closed for dictionary lists. Selectors left two channels, which are below |
+| A token without a list bounds a count from both sides | Closed: the tokens no longer depend on the x-terms' counts |
+| The docs describe the previous format | Closed |
+| The length of compressed replies | Documented, and compression is off by default |
+| A manifest's read gives the document count to 1,024 | Closed for transitions: each padding boundary is also one of the segment's. Merges and exports still reveal it |
+| A separate round 2; a batch that crosses a catalog switch | Documented |
+
+### What held
+
+- The salt has its own PRF input, so it is pseudorandom at rest, and an absent s-term's salt is not in the file.
+- The rewritten cell loop still authenticates the ciphertext and the nonce at a fixed length, before any
+  plaintext is used. It masks out the previous content of its scratch blocks.
+- The builder's new arrays change neither the order of the lists nor the filler.
+
+### What the matrix kind reveals
+
+The author wrote that the kind bounds the s-term's estimate even when that term is absent, and that
+many searches reveal `M`, the threshold divided by the 256th keyword's count. Both are true, except that
+an absent term shows only whether it would have a matrix: the kind is in the list's header.
+
+`M` is acceptable. It is one number for a segment, and follows from which pair lists exist. But the bound
+is not only about the s-term: that has the query's lowest estimate, so a lower bound holds for each required
+x-term too. At `946af51` a request gave only the bound 8.
+
+### Experiment
+
+Each row is one segment of a Zipf corpus, with 60 draws a document and a budget of 17, and 20,000 absent
+s-terms. `x` is about the fourth commonest keyword, and `y` about the 500th. With about the 400th as `x`, no selector differed.
+
+| Documents, vocabulary | Estimates with a matrix | Tokens with a selector | Tokens without | Selector of `x` differs in `x OR y` | In `NOT x` |
+|---|---|--:|--:|--:|--:|
+| 30,000, 100,000 | 10 to 98 | 1,735 | 1,095 | 1,735 | 1,454 |
+| 200,000, 100,000 | 8 to 149 | 3,877 | 25 | 3,877 | 3,519 |
+| 200,000, 1,000,000 | 12 to 195 | 2,527 | 3,099 | 2,527 | 2,408 |
+
+In the second row, each of the 25 requests without a selector shows that the estimate of `x` is at least 150.
+
+### Findings
+
+| Severity | Finding | State |
+|---|---|---|
+| Medium | A pair has one selector mask, but its selector depends on the rest of the query. Two selectors for one token show that the x-term is among the 256 commonest, even to a segment that lacks the s-term | Open. Always send the pair's column, and let the server skip an excluded folded one |
+| Low | The flag that marks a selector bounds the x-terms' estimates although the s-term is absent | Open. Send a selector with every token |
+| Low | A short list with an overestimate has the matrix kind of a longer one, which bounds the x-terms' estimates | Documented. A fix must choose the kind by the exact count, which changes stored files |
+| Low | Pair tokens show that all required keywords have estimates of at least 8, as they did at `946af51` | Documented. Sending them always would cost 18 bytes for each x-term of the remaining scans |
+| Low | A merge or an export reads records from the manifest's exact end, whose block gives the document count to 1,024, as it did at `946af51` | Documented. Reading from offset 0 would cost 16 bytes a document |
