@@ -114,7 +114,7 @@ impl ScanEvaluator {
             let start = terms.len();
             for term in request.list_terms() {
                 let list = match term.selector {
-                    Some(selector) => open_column(view, postings, term.token, selector)?,
+                    Some(selector) => open_column(view, postings, term, selector)?,
                     None => {
                         lists.next().flatten().map(|list| open_list(postings, list)).transpose()?
                     }

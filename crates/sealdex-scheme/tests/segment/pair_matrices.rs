@@ -38,8 +38,12 @@ pub fn create_corpus() -> Corpus {
 
 /// Returns the pair term that a server receives for a search of the two keywords, if any.
 fn record_term(reader: &SegmentReader, s_term: u32, x_term: u32) -> Option<PairTerm> {
+    record_first_term(reader, &PlainQuery::from_keywords([s_term, x_term]))
+}
+
+fn record_first_term(reader: &SegmentReader, query: &PlainQuery) -> Option<PairTerm> {
     let mut request = Vec::new();
-    reader.begin_scan(&PlainQuery::from_keywords([s_term, x_term]).to_query(), &mut request);
+    reader.begin_scan(&query.to_query(), &mut request);
     request[18..].first_chunk().map(PairTerm::decode)
 }
 
@@ -81,6 +85,21 @@ fn scan_of_an_absent_s_term_does_not_show_which_x_terms_have_a_column() {
             !(0.35..0.65)
                 .contains(&get_column_fraction(x_terms, &|term| unmask_selector(term, absent)))
         );
+    }
+}
+
+#[test]
+fn selector_of_a_pair_is_the_same_in_every_query() {
+    let searcher = create_corpus().open_searcher(1, BUDGET);
+    for (s_term, x_term) in S_TERMS.zip(X_TERMS) {
+        let expected = record_term(searcher.reader(), s_term, x_term).unwrap();
+        let groups = vec![vec![s_term], vec![x_term, OTHER_TERMS.start]];
+        let exclusion = PlainQuery { groups: vec![vec![s_term]], excluded: vec![x_term] };
+        for query in [PlainQuery { groups, excluded: vec![] }, exclusion] {
+            let term = record_first_term(searcher.reader(), &query).unwrap();
+            assert_eq!(term.token, expected.token, "{query:?}");
+            assert_eq!(term.selector, expected.selector, "{query:?}");
+        }
     }
 }
 

@@ -104,7 +104,7 @@ impl SegmentReader {
 
     /// Returns whether a scan of `s_term` can apply `clause`.
     #[inline]
-    pub(super) fn has_pair_lists(&self, s_term: Estimate, clause: &[(Term, Estimate)]) -> bool {
+    fn has_pair_lists(&self, s_term: Estimate, clause: &[(Term, Estimate)]) -> bool {
         let (rule, (first, _)) = (&self.summary.pair_rule, clause[0]);
         clause.iter().all(|&(_, x_term)| rule.has_list(s_term, x_term))
             && usize::from(first.clause) < MAX_SCAN_CLAUSES

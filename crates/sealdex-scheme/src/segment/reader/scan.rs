@@ -51,10 +51,9 @@ impl SegmentReader {
         blocks.push(s_term.get_salt_input());
         if estimate.count >= MIN_PAIRED_LIST_LENGTH {
             plan.visit_clauses(|clause| {
-                let has_columns = has_matrix && self.has_pair_lists(estimate, clause);
                 for (term, x_estimate) in clause {
                     if usize::from(term.clause) < MAX_SCAN_CLAUSES {
-                        sent_terms.push((term, has_columns.then_some(x_estimate.rank)));
+                        sent_terms.push((term, x_estimate.rank));
                         blocks.push(s_term.get_pair_input(term.keyword));
                     }
                 }
@@ -71,7 +70,9 @@ impl SegmentReader {
         };
         for (&(term, rank), &token) in sent_terms.iter().zip(pair_tokens) {
             let selector = order.map(|order| {
-                let selector = rank.map_or(NO_COLUMN, |rank| order.find_column(rank).into());
+                // A pair has one mask, so its selector must not depend on the rest of the query.
+                let has_column = rank < NO_COLUMN.into();
+                let selector = if has_column { order.find_column(rank).into() } else { NO_COLUMN };
                 mask_selector(&self.ciphers.public_hash, token, salt, selector)
             });
             let (clause, is_excluded) = (term.clause, term.is_excluded);
