@@ -25,22 +25,19 @@ pub(crate) fn open_list(postings: List, list: List) -> Result<PairList, IndexErr
     Ok(PairList { codec, offset: list.offset, length: codec.get_encoded_length() })
 }
 
+/// Locates the column of `term` in the pair matrix that `postings` must have.
 pub(crate) fn open_column(
     view: &SegmentView,
     postings: List,
     term: PairTerm,
-    selector: u16,
 ) -> Result<Option<PairList>, IndexError> {
     let List { entry_count, offset, matrix } = postings;
-    if matrix == MatrixKind::Absent {
-        return Err(MalformedMessage("a column is requested of a list without a matrix").into());
-    }
     // A folded column is a superset, so excluding it would lose matches.
     if term.is_excluded && matrix == MatrixKind::Folded {
         return Ok(None);
     }
     let salt = u128::from_le_bytes(view.file.read_array(offset - MATRIX_SALT_BYTES)?);
-    let Ok(column) = u8::try_from(mask_selector(view.hash, term.token, salt, selector)) else {
+    let Ok(column) = u8::try_from(mask_selector(view.hash, term.token, salt, term.selector)) else {
         return Ok(None);
     };
     let length = matrix.count_column_bytes(entry_count);

@@ -9,6 +9,7 @@ use crate::IndexError;
 use crate::dictionary::{DictionaryReader, List};
 use crate::format::bits::{BitWriter, get_packed_length, read_bits};
 use crate::format::blocks::PAYLOAD_BYTES;
+use crate::format::list::MatrixKind;
 use crate::format::positions::PositionCodec;
 use crate::format::wire::{PairTerm, write_varint};
 use crate::pair_lists::{INVALID_PAIR_LIST, PairList, PositionFilter, open_column, open_list};
@@ -32,7 +33,8 @@ struct OpenScan {
 /// Evaluates scan requests. The fields are buffers that are reused between requests.
 #[derive(Default)]
 pub(crate) struct ScanEvaluator {
-    dictionary: DictionaryReader,
+    posting_reader: DictionaryReader,
+    pair_reader: DictionaryReader,
     scans: Vec<Option<OpenScan>>,
     terms: Vec<(PairTerm, Option<PairList>)>,
     filter: PositionFilter,
@@ -96,28 +98,27 @@ impl ScanEvaluator {
         view: &mut SegmentView,
         requests: &[&ScanRequest],
     ) -> Result<(), IndexError> {
-        let Self { dictionary, scans, terms, .. } = self;
+        let Self { posting_reader, pair_reader, scans, terms, .. } = self;
         scans.clear();
         terms.clear();
-        let tokens = requests.iter().flat_map(|request| {
-            let in_dictionary = request.list_terms().filter(|term| term.selector.is_none());
-            std::iter::once(request.list_token).chain(in_dictionary.map(|term| term.token))
-        });
-        let mut lists = dictionary.find_lists(view, tokens)?.iter().copied();
-        for request in requests {
-            let Some(postings) = lists.next().flatten() else {
-                let in_dictionary = request.list_terms().filter(|term| term.selector.is_none());
-                in_dictionary.for_each(|_| _ = lists.next());
+        let list_tokens = requests.iter().map(|request| request.list_token);
+        let opened = requests.iter().zip(posting_reader.find_lists(view, list_tokens)?);
+        let pair_tokens = (opened.clone())
+            .filter(|(_, postings)| postings.is_some_and(|list| list.matrix == MatrixKind::Absent))
+            .flat_map(|(request, _)| request.list_terms().map(|term| term.token));
+        let mut lists = pair_reader.find_lists(view, pair_tokens)?.iter().copied();
+        for (request, &postings) in opened {
+            let Some(postings) = postings else {
                 scans.push(None);
                 continue;
             };
             let start = terms.len();
             for term in request.list_terms() {
-                let list = match term.selector {
-                    Some(selector) => open_column(view, postings, term, selector)?,
-                    None => {
+                let list = match postings.matrix {
+                    MatrixKind::Absent => {
                         lists.next().flatten().map(|list| open_list(postings, list)).transpose()?
                     }
+                    MatrixKind::Exact | MatrixKind::Folded => open_column(view, postings, term)?,
                 };
                 if let Some(PairList { offset, length, .. }) = list {
                     view.file.prefetch_range(offset, length);

@@ -29,14 +29,13 @@ pub struct PairTerm {
     pub clause: u8,
     /// Whether a position must not satisfy the clause.
     pub is_excluded: bool,
-    /// A masked 9-bit column selector, or `None` if the s-term's pair lists are in the dictionary.
-    pub selector: Option<u16>,
+    /// A masked 9-bit column selector, which is ignored unless the s-term has a pair matrix.
+    pub selector: u16,
 }
 
 impl PairTerm {
     pub(crate) const ENCODED_BYTES: usize = 18;
     const IS_EXCLUDED: u16 = 1 << 5;
-    const HAS_SELECTOR: u16 = 1 << 6;
     const SELECTOR_SHIFT: u32 = 7;
 
     /// Returns a `u16` of the clause, the flags and the selector, then the token.
@@ -44,7 +43,7 @@ impl PairTerm {
     pub fn encode(self) -> [u8; Self::ENCODED_BYTES] {
         let fields = u16::from(self.clause)
             | if self.is_excluded { Self::IS_EXCLUDED } else { 0 }
-            | self.selector.map_or(0, |value| Self::HAS_SELECTOR | value << Self::SELECTOR_SHIFT);
+            | self.selector << Self::SELECTOR_SHIFT;
         let mut bytes = [0; Self::ENCODED_BYTES];
         bytes[..2].copy_from_slice(&fields.to_le_bytes());
         bytes[2..].copy_from_slice(&self.token.to_le_bytes());
@@ -59,7 +58,7 @@ impl PairTerm {
             token: u128::from_le_bytes(token),
             clause: low % MAX_SCAN_CLAUSES as u8,
             is_excluded: fields & Self::IS_EXCLUDED != 0,
-            selector: (fields & Self::HAS_SELECTOR != 0).then_some(fields >> Self::SELECTOR_SHIFT),
+            selector: fields >> Self::SELECTOR_SHIFT,
         }
     }
 }

@@ -48,17 +48,17 @@ fn record_first_term(reader: &SegmentReader, query: &PlainQuery) -> Option<PairT
 }
 
 /// Returns the selector that a server unmasks with the salt in the list of `s_term`.
-fn unmask_selector(term: PairTerm, s_term: u32) -> Option<u16> {
+fn unmask_selector(term: PairTerm, s_term: u32) -> u16 {
     let (keys, segment_id) = (create_keys(), 1_u128.to_le_bytes());
     let token_key = keys.derive_key(Purpose::ListToken, &segment_id);
     let digest = u128::from_le_bytes(keys.digest_keyword(format_keyword(s_term).as_bytes()).0);
-    let salt = BlockCipher::new(token_key.as_bytes().first_chunk()?).encrypt_block(digest ^ 1);
-    Some(mask_selector(&PublicHash::new(&segment_id), term.token, salt, term.selector?))
+    let salt =
+        BlockCipher::new(token_key.as_bytes().first_chunk().unwrap()).encrypt_block(digest ^ 1);
+    mask_selector(&PublicHash::new(&segment_id), term.token, salt, term.selector)
 }
 
 fn record_column(reader: &SegmentReader, s_term: u32, x_term: u32) -> u8 {
-    let selector =
-        record_term(reader, s_term, x_term).and_then(|term| unmask_selector(term, s_term));
+    let selector = record_term(reader, s_term, x_term).map(|term| unmask_selector(term, s_term));
     let column = selector.and_then(|selector| selector.try_into().ok());
     column.unwrap_or_else(|| panic!("keyword {s_term} has no column for {x_term} in {reader:?}"))
 }
@@ -67,15 +67,15 @@ fn record_column(reader: &SegmentReader, s_term: u32, x_term: u32) -> u8 {
 fn scan_of_an_absent_s_term_does_not_show_which_x_terms_have_a_column() {
     let searcher = create_corpus().open_searcher(1, BUDGET);
     let reader = searcher.reader();
-    let has_selector =
-        |&s_term: &u32| record_term(reader, s_term, 0).is_some_and(|term| term.selector.is_some());
-    let absent = (10_000..1_000_000).find(has_selector).expect("the sketch has a collision");
-    let get_column_fraction =
-        |x_terms: Range<u32>, get_selector: &dyn Fn(PairTerm) -> Option<u16>| {
-            let terms = x_terms.clone().map(|x_term| record_term(reader, absent, x_term).unwrap());
-            let columns = terms.filter_map(get_selector).filter(|&selector| selector < NO_COLUMN);
-            columns.count() as f64 / x_terms.len() as f64
-        };
+    let has_column = |&s_term: &u32| {
+        record_term(reader, s_term, 0).is_some_and(|term| unmask_selector(term, s_term) < NO_COLUMN)
+    };
+    let absent = (10_000..1_000_000).find(has_column).expect("the sketch has a collision");
+    let get_column_fraction = |x_terms: Range<u32>, get_selector: &dyn Fn(PairTerm) -> u16| {
+        let terms = x_terms.clone().map(|x_term| record_term(reader, absent, x_term).unwrap());
+        let columns = terms.map(get_selector).filter(|&selector| selector < NO_COLUMN);
+        columns.count() as f64 / x_terms.len() as f64
+    };
     for x_terms in [X_TERMS, OTHER_TERMS] {
         assert!(
             (0.35..0.65).contains(&get_column_fraction(x_terms.clone(), &|term| term.selector))

@@ -69,12 +69,11 @@ impl SegmentReader {
             false => None,
         };
         for (&(term, rank), &token) in sent_terms.iter().zip(pair_tokens) {
-            let selector = order.map(|order| {
-                // A pair has one mask, so its selector must not depend on the rest of the query.
-                let has_column = rank < NO_COLUMN.into();
-                let selector = if has_column { order.find_column(rank).into() } else { NO_COLUMN };
-                mask_selector(&self.ciphers.public_hash, token, salt, selector)
-            });
+            // A pair has one mask, so its selector must not depend on the rest of the query.
+            // Omitting it would bound the s-term's estimate, and so the x-terms' counts.
+            let order = order.filter(|_| rank < NO_COLUMN.into());
+            let selector = order.map_or(NO_COLUMN, |order| order.find_column(rank).into());
+            let selector = mask_selector(&self.ciphers.public_hash, token, salt, selector);
             let (clause, is_excluded) = (term.clause, term.is_excluded);
             request.extend_from_slice(&PairTerm { token, clause, is_excluded, selector }.encode());
         }
