@@ -131,8 +131,8 @@ In the second row, each of the 25 requests without a selector shows that the est
 
 | Severity | Finding | State |
 |---|---|---|
-| Medium | A pair has one selector mask, but its selector depends on the rest of the query. Two selectors for one token show that the x-term is among the 256 commonest, even to a segment that lacks the s-term | Open. Always send the pair's column, and let the server skip an excluded folded one |
-| Low | The flag that marks a selector bounds the x-terms' estimates although the s-term is absent | Open. Send a selector with every token |
+| Medium | A pair has one selector mask, but its selector depends on the rest of the query. Two selectors for one token show that the x-term is among the 256 commonest, even to a segment that lacks the s-term | Fixed by the reviewing model: the client always sends the pair's column, and the server skips an excluded folded one |
+| Low | The flag that marks a selector bounds the x-terms' estimates although the s-term is absent | Fixed by the reviewing model: every token has a selector, at no cost in bytes |
 | Low | A short list with an overestimate has the matrix kind of a longer one, which bounds the x-terms' estimates | Documented. A fix must choose the kind by the exact count, which changes stored files |
 | Low | Pair tokens show that all required keywords have estimates of at least 8, as they did at `946af51` | Documented. Sending them always would cost 18 bytes for each x-term of the remaining scans |
 | Low | A merge or an export reads records from the manifest's exact end, whose block gives the document count to 1,024, as it did at `946af51` | Documented. Reading from offset 0 would cost 16 bytes a document |
