@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::transport::Lane;
@@ -135,8 +134,8 @@ impl RunView {
         cluster: &Cluster,
     ) -> Result<Vec<(HashedRecord, RecordLocation)>> {
         let mut offset = self.get_manifest_length();
-        let extents = self.descriptor.data.slice(offset, u64::MAX);
-        let mut bytes: Bytes = cluster.read_extents(&extents).await?;
+        // A read that skipped the manifest would reveal its length, and so the document count.
+        let mut bytes = cluster.read_extents(&self.descriptor.data).await?.slice(offset as usize..);
         let keys = cluster.keys.clone();
         let mut records = Vec::with_capacity(self.descriptor.document_count as usize);
         run_blocking(bytes.len(), move || {
