@@ -1,6 +1,6 @@
 //! Cuts a request body into blocks of whole lines, which can be parsed independently.
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 
 use crate::admission::{Admission, MemoryReservation};
 use crate::error::ApiError;
@@ -10,6 +10,8 @@ pub(crate) struct LineBlockReader {
     body: Body,
     block_bytes: usize,
     max_line_bytes: usize,
+    max_body_bytes: u64,
+    read_bytes: u64,
     /// The start of the line that follows the last returned block.
     partial_line: Vec<u8>,
     next_line_number: u64,
@@ -29,10 +31,17 @@ impl LineBlockReader {
             body,
             block_bytes,
             max_line_bytes,
+            max_body_bytes: u64::MAX,
+            read_bytes: 0,
             partial_line,
             next_line_number: 1,
             has_ended: false,
         }
+    }
+
+    /// Makes a body of more than `max_body_bytes` an error.
+    pub fn limit_body(self, max_body_bytes: usize) -> Self {
+        Self { max_body_bytes: max_body_bytes as u64, ..self }
     }
 
     /// Returns about `block_bytes` of lines, or more if one line is longer.
@@ -46,7 +55,11 @@ impl LineBlockReader {
         bytes.append(&mut self.partial_line);
         let mut line_start = 0;
         while !self.has_ended && (line_start == 0 || bytes.len() < self.block_bytes) {
+            if self.read_bytes.saturating_add(self.body.size_hint().lower()) > self.max_body_bytes {
+                return Err(ApiError::too_large("the request body", self.max_body_bytes));
+            }
             let chunk = read_chunk(&mut self.body).await?;
+            self.read_bytes += chunk.as_ref().map_or(0, |chunk| chunk.len() as u64);
             self.has_ended = chunk.is_none();
             let chunk = chunk.as_deref().unwrap_or(b"\n");
             for offset in memchr::memchr_iter(b'\n', chunk) {
@@ -108,6 +121,16 @@ mod tests {
             lines.extend(block.lines().map(format_line));
         }
         Ok(lines)
+    }
+
+    #[tokio::test]
+    async fn body_limit_is_exact_for_a_body_of_unknown_length() {
+        for (max_body_bytes, is_accepted) in [(3, false), (4, true)] {
+            let chunks = futures::stream::iter(["a\n", "b\n"].map(std::io::Result::Ok));
+            let mut reader =
+                LineBlockReader::new(Body::from_stream(chunks), 8, 8).limit_body(max_body_bytes);
+            assert_eq!(reader.read_block(&Admission::new()).await.is_ok(), is_accepted);
+        }
     }
 
     #[tokio::test]

@@ -30,25 +30,32 @@ pub(crate) async fn read_path_parameter(request: &mut Request) -> Result<String,
 ///
 /// Most URL libraries resolve the path segments `.` and `..`, even if they are percent-encoded.
 pub(crate) async fn read_document_id(request: &mut Request) -> Result<String, ApiError> {
-    match (read_path_parameter(request).await?, find_query_parameter(request, "id")) {
+    match (read_path_parameter(request).await?, read_query_parameter(request, "id")?) {
         (id, None) => Ok(id),
-        (placeholder, Some(id)) if placeholder == "-" => id,
+        (placeholder, Some(id)) if placeholder == "-" => Ok(id),
         _ => {
             Err(ApiError::invalid_input("the query parameter id requires - as the ID in the path"))
         }
     }
 }
 
-/// Returns the percent-decoded value of the first query parameter with `name`.
-pub(crate) fn find_query_parameter(
+/// Returns the percent-decoded value of `name`, the route's only query parameter. Any other is an
+/// error, because ignoring a misspelled one would change the operation.
+pub(crate) fn read_query_parameter(
     request: &Request,
     name: &str,
-) -> Option<Result<String, ApiError>> {
-    let mut parameters = request.uri().query()?.split('&');
-    let value = parameters.find_map(|parameter| parameter.strip_prefix(name)?.strip_prefix('='))?;
+) -> Result<Option<String>, ApiError> {
+    let Some(query) = request.uri().query().filter(|query| !query.is_empty()) else {
+        return Ok(None);
+    };
+    let Some((_, value)) =
+        query.split_once('=').filter(|&(key, value)| key == name && !value.contains('&'))
+    else {
+        return Err(ApiError::invalid_input(format!("the query string may only be {name}=VALUE")));
+    };
     // `form_urlencoded` would replace invalid UTF-8, and so name another document.
     let value = percent_decode_str(&value.replace('+', " ")).decode_utf8().map(String::from);
-    Some(value.map_err(|error| ApiError::invalid_input(error).with_location(name)))
+    value.map(Some).map_err(|error| ApiError::invalid_input(error).with_location(name))
 }
 
 /// Returns the next bytes of `body`, or `None` at its end. A truncated body is an error.

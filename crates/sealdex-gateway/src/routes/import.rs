@@ -20,7 +20,7 @@ use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_DOCUMENT_JSON_BYTES;
 use crate::line_blocks::{LineBlock, LineBlockReader};
-use crate::request::{find_query_parameter, parse_json_object};
+use crate::request::{parse_json_object, read_query_parameter};
 use crate::response::respond_with_json;
 
 const BLOCK_BYTES: usize = 1 << 20;
@@ -62,7 +62,7 @@ pub(crate) async fn import_documents(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
-    let is_atomic = match find_query_parameter(&request, "atomic").transpose()?.as_deref() {
+    let is_atomic = match read_query_parameter(&request, "atomic")?.as_deref() {
         Some("true") => true,
         Some("false") | None => false,
         Some(_) => return Err(ApiError::invalid_input("atomic must be true or false")),
@@ -70,7 +70,8 @@ pub(crate) async fn import_documents(
     let (head, body) = request.into_parts();
     let reader = LineBlockReader::new(body, BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
     let imported = if is_atomic {
-        import_as_one_batch(context, &head.headers, reader).await?
+        import_as_one_batch(context, &head.headers, reader.limit_body(MAX_DOCUMENT_JSON_BYTES))
+            .await?
     } else if context.api_key.rule.is_restricted() {
         import_as_checked_batches(context, reader).await?
     } else {

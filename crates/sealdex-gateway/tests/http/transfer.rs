@@ -150,6 +150,8 @@ async fn atomic_import_applies_all_or_nothing_and_once() {
 
     assert_eq!(import(2, "").expect_json().await["imported"], 2);
     api.request("DELETE /v1/documents/1?id=0").expect_error(400, "requires -").await;
+    api.request("DELETE /v1/documents/-?ID=0").expect_error(400, "id=VALUE").await;
+    api.request("POST /v1/import?atomic").expect_error(400, "atomic=VALUE").await;
     api.request("DELETE /v1/documents/-?id=%30").expect_json().await;
     import(2, "").expect_json().await;
     assert_eq!(api.search_ids("all").await, ["1"]);
