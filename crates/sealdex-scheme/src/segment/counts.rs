@@ -3,11 +3,11 @@
 //! They select the s-term and the pair lists. An estimate that is too high costs time, never a
 //! right answer.
 
-use foldhash::HashMap;
 use sealdex_index::format::blocks::prefetch_value;
 use serde::{Deserialize, Serialize};
 
 use super::ciphers::Keyword;
+use super::exact_counts::ExactCounts;
 use super::pair_rule::MIN_PAIRED_LIST_LENGTH;
 
 /// Bounds the encoded size of an exact count with its keyword and its rank.
@@ -30,7 +30,7 @@ pub(super) struct KeywordCounts {
     /// The smallest count in `exact_counts`.
     min_exact_count: u32,
     /// The keywords that can be the x-term of a pair list.
-    exact_counts: HashMap<Keyword, Estimate>,
+    exact_counts: ExactCounts,
     /// Each byte is the largest count code of the keywords that map to it.
     sketch: Vec<[u8; SKETCH_ROW_BYTES]>,
 }
@@ -62,20 +62,21 @@ impl KeywordCounts {
         let estimates = (0..).zip(x_counts).map(|(rank, &count)| Estimate { count, rank });
         Self {
             min_exact_count: x_counts.last().copied().unwrap_or(u32::MAX),
-            exact_counts: keywords.iter().copied().zip(estimates).collect(),
+            exact_counts: Vec::from_iter(keywords.iter().copied().zip(estimates)).into(),
             sketch,
         }
     }
 
     /// Returns the number of keywords with an exact count. They have the lowest ranks.
     pub fn count_x_terms(&self) -> usize {
-        self.exact_counts.len()
+        self.exact_counts.count_keywords()
     }
 
-    /// Prefetches what `estimate_count` reads first.
+    /// Prefetches what `estimate_count` reads.
     #[inline]
     pub fn prefetch_count(&self, keyword: Keyword) {
         prefetch_value(&self.sketch[locate_counters(keyword, self.sketch.len()).0]);
+        self.exact_counts.prefetch_count(keyword);
     }
 
     #[inline]
@@ -84,7 +85,7 @@ impl KeywordCounts {
         let [first, second, third] = columns.map(|column| self.sketch[row][column]);
         let upper_bound = decode_count(first.min(second).min(third));
         if upper_bound >= self.min_exact_count
-            && let Some(&exact) = self.exact_counts.get(&keyword)
+            && let Some(exact) = self.exact_counts.get_count(keyword)
         {
             return exact;
         }

@@ -9,6 +9,7 @@ mod cells;
 mod ciphers;
 mod column_order;
 mod counts;
+mod exact_counts;
 mod id_table;
 mod in_process;
 mod lookup_table;
