@@ -89,10 +89,9 @@ pub(super) async fn run_batch(
         tokio::try_join!(biased; early_groups, remainder)?;
     matches.extend(other_matches);
 
-    let found = searches.iter().zip(collect_by_search(&matches, searches.len())).enumerate();
+    let found = searches.iter().zip(collect_by_search(&matches, searches.len())?).enumerate();
     let mut results = Vec::with_capacity(searches.len());
-    for (search_index, (search, found)) in found {
-        let (count, ids) = found?;
+    for (search_index, (search, (count, ids))) in found {
         let (ids, cursor) = match search.page {
             Some(page) => page.select_ids(&cluster.keys, &ids),
             None => (ids, None),

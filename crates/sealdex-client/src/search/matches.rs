@@ -25,6 +25,14 @@ struct Span {
     ids: Range<usize>,
 }
 
+/// The sums over the spans of one search.
+#[derive(Clone, Default)]
+struct SearchTotal {
+    match_count: u64,
+    byte_count: usize,
+    id_count: usize,
+}
+
 impl Matches {
     pub fn with_capacity(span_count: usize, reply_bytes: usize) -> Self {
         Self {
@@ -59,24 +67,34 @@ impl Matches {
 pub(super) fn collect_by_search(
     parts: &[Matches],
     search_count: usize,
-) -> impl Iterator<Item = Result<(u64, IdBatch)>> + use<> {
-    let mut sizes = vec![(0, 0); search_count];
-    for span in parts.iter().flat_map(|part| &part.spans) {
-        let (byte_count, id_count) = &mut sizes[span.search_index];
-        *byte_count += span.bytes.len();
-        *id_count += span.ids.len();
+) -> Result<impl Iterator<Item = (u64, IdBatch)> + use<>> {
+    let list_spans =
+        || parts.iter().flat_map(|part| part.spans.iter().map(move |span| (part, span)));
+    let mut totals = vec![SearchTotal::default(); search_count];
+    for (_, span) in list_spans() {
+        let total = &mut totals[span.search_index];
+        total.match_count += span.match_count;
+        total.byte_count += span.bytes.len();
+        total.id_count += span.ids.len();
     }
-    let mut searches = Vec::from_iter(sizes.into_iter().map(|(byte_count, id_count)| {
-        (0, Vec::with_capacity(byte_count), Vec::with_capacity(id_count))
-    }));
-    for part in parts {
-        for span in &part.spans {
-            let (count, bytes, ends) = &mut searches[span.search_index];
-            let span_ends = part.id_ends[span.ids.clone()].iter();
-            ends.extend(span_ends.map(|end| end - span.bytes.start + bytes.len()));
-            bytes.extend_from_slice(&part.id_bytes[span.bytes.clone()]);
-            *count += span.match_count;
+    let (mut byte_count, mut id_count) = (0, 0);
+    let mut offsets = Vec::with_capacity(search_count);
+    for total in &totals {
+        offsets.push((byte_count, id_count));
+        byte_count += total.byte_count;
+        id_count += total.id_count;
+    }
+    let (mut bytes, mut ends) = (vec![0; byte_count], vec![0; id_count]);
+    for (part, span) in list_spans() {
+        let (byte_offset, id_offset) = &mut offsets[span.search_index];
+        bytes[*byte_offset..][..span.bytes.len()]
+            .copy_from_slice(&part.id_bytes[span.bytes.clone()]);
+        for (end, part_end) in ends[*id_offset..].iter_mut().zip(&part.id_ends[span.ids.clone()]) {
+            *end = part_end - span.bytes.start + *byte_offset;
         }
+        *byte_offset += span.bytes.len();
+        *id_offset += span.ids.len();
     }
-    searches.into_iter().map(|(count, bytes, ends)| Ok((count, IdBatch::from_parts(bytes, ends)?)))
+    let mut ids = IdBatch::from_parts(bytes, ends)?;
+    Ok(totals.into_iter().map(move |total| (total.match_count, ids.take_ids(total.id_count))))
 }

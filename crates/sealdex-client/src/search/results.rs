@@ -1,5 +1,6 @@
 //! The results of a search, which are in memory or are streamed from the servers.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
@@ -22,8 +23,16 @@ const MIN_CONCURRENT_CHUNKS: usize = 8;
 const MAX_CONCURRENT_CHUNKS: usize = 48;
 
 /// Some of the matching IDs.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct IdBatch {
+    /// The searches of a batch share one buffer, which saves two allocations for each.
+    buffer: Arc<IdBuffer>,
+    /// Indexes of `IdBuffer::ends`.
+    indexes: Range<usize>,
+}
+
+#[derive(Default)]
+struct IdBuffer {
     text: String,
     /// The end offset of each ID in `text`.
     ends: Vec<usize>,
@@ -32,35 +41,55 @@ pub struct IdBatch {
 impl IdBatch {
     /// Iterates over the IDs.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &str> {
-        let mut start = 0;
-        self.ends.iter().map(move |&end| &self.text[std::mem::replace(&mut start, end)..end])
+        let IdBuffer { text, ends } = &*self.buffer;
+        let mut start = ends[..self.indexes.start].last().copied().unwrap_or(0);
+        let ends = ends[self.indexes.clone()].iter();
+        ends.map(move |&end| &text[std::mem::replace(&mut start, end)..end])
     }
 
     /// Returns the number of IDs.
     pub fn len(&self) -> usize {
-        self.ends.len()
+        self.indexes.len()
     }
 
     /// Whether there are no IDs.
     pub fn is_empty(&self) -> bool {
-        self.ends.is_empty()
+        self.indexes.is_empty()
     }
 
     pub(super) fn from_parts(bytes: Vec<u8>, ends: Vec<usize>) -> Result<Self> {
         let text = String::from_utf8(bytes);
         let text = text.map_err(|_| Error::Corrupt("a document ID is not UTF-8".into()))?;
-        Ok(Self { text, ends })
+        Ok(Self::from_buffer(IdBuffer { text, ends }))
+    }
+
+    /// Removes the first `id_count` IDs and returns them.
+    pub(super) fn take_ids(&mut self, id_count: usize) -> Self {
+        let indexes = self.indexes.start..self.indexes.start + id_count;
+        self.indexes.start = indexes.end;
+        Self { buffer: self.buffer.clone(), indexes }
+    }
+
+    fn from_buffer(buffer: IdBuffer) -> Self {
+        Self { indexes: 0..buffer.ends.len(), buffer: Arc::new(buffer) }
+    }
+}
+
+/// Omits the IDs of the other searches in the buffer.
+impl std::fmt::Debug for IdBatch {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_list().entries(self.iter()).finish()
     }
 }
 
 impl<'a> FromIterator<&'a str> for IdBatch {
     fn from_iter<I: IntoIterator<Item = &'a str>>(ids: I) -> Self {
-        let mut batch = Self::default();
+        let mut buffer = IdBuffer::default();
         for id in ids {
-            batch.text.push_str(id);
-            batch.ends.push(batch.text.len());
+            buffer.text.push_str(id);
+            buffer.ends.push(buffer.text.len());
         }
-        batch
+        Self::from_buffer(buffer)
     }
 }
 

@@ -2,16 +2,20 @@
 
 use fixedbitset::FixedBitSet;
 use sealdex_index::format::blocks::prefetch_value;
+use smallvec::SmallVec;
 
 use super::query::Terms;
 
 /// The processor overlaps the loads for further ordinals by itself.
 const MAX_PREFETCHED_ORDINALS: usize = 32;
 
+/// A selective search has few candidates in each segment, and they need no allocation.
+pub(super) type Ordinals = SmallVec<[u32; 7]>;
+
 /// The documents that may match a query, and the x-terms that are still to be tested.
 #[derive(Clone, Default)]
 pub struct Candidates {
-    pub(super) ordinals: Vec<u32>,
+    pub(super) ordinals: Ordinals,
     pub(super) x_terms: Terms,
 }
 
@@ -65,7 +69,7 @@ impl Candidates {
 
 /// `Vec::retain` without a branch on `is_kept`, which is often unpredictable.
 #[inline]
-pub(super) fn retain_ordinals(ordinals: &mut Vec<u32>, is_kept: impl Fn(u32) -> bool) {
+pub(super) fn retain_ordinals(ordinals: &mut Ordinals, is_kept: impl Fn(u32) -> bool) {
     let (values, mut kept_count) = (ordinals.as_mut_slice(), 0);
     for index in 0..values.len() {
         let ordinal = values[index];

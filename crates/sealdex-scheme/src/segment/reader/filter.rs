@@ -3,6 +3,7 @@
 //! A slot can be masked so that only the presence of cross-tags opens it, but not their absence.
 //! So this round sends no slots: the server tests each cross-tag by itself.
 
+use super::tags::Confirmations;
 use super::{Candidates, SegmentReader};
 use crate::segment::SchemeError;
 
@@ -10,7 +11,7 @@ use crate::segment::SchemeError;
 pub struct Filter {
     candidates: Candidates,
     /// For each x-term, the confirmation of each candidate.
-    confirmations: Vec<Vec<u64>>,
+    confirmations: Vec<Confirmations>,
 }
 
 impl SegmentReader {

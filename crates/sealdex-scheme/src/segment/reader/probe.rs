@@ -7,7 +7,8 @@ use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::wire::{BATCH_CELLS, MalformedMessage, opcode, write_cell_request};
 use smallvec::SmallVec;
 
-use super::candidates::retain_ordinals;
+use super::candidates::{Ordinals, retain_ordinals};
+use super::tags::Confirmations;
 use super::{Candidates, SegmentReader};
 use crate::segment::SchemeError;
 use crate::segment::cells::CellBatch;
@@ -20,11 +21,11 @@ enum ProbeState {
     /// Every candidate matched, and the IDs of `ordinals` were requested.
     Exact {
         match_count: u64,
-        ordinals: Vec<u32>,
+        ordinals: Ordinals,
     },
     CrossTags {
-        ordinals: Vec<u32>,
-        confirmations: Vec<u64>,
+        ordinals: Ordinals,
+        confirmations: Confirmations,
         id_window: Range<u32>,
     },
 }

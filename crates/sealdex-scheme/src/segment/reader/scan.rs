@@ -10,6 +10,7 @@ use sealdex_index::format::wire::{
 };
 use smallvec::SmallVec;
 
+use super::candidates::Ordinals;
 use super::query::{Plan, Query, Terms};
 use super::{Candidates, SegmentReader};
 use crate::segment::SchemeError;
@@ -88,7 +89,7 @@ impl SegmentReader {
         hidden: &FixedBitSet,
     ) -> Result<Candidates, SchemeError> {
         let Scan { s_terms, mut x_terms } = scan;
-        let mut ordinals = Vec::new();
+        let mut ordinals = Ordinals::new();
         let (mut settled_clauses, mut contributing_lists) = (u32::MAX, 0);
         for &s_term in &s_terms {
             let previous_count = ordinals.len();
@@ -105,7 +106,7 @@ impl SegmentReader {
         if contributing_lists > 1 {
             // Sorting would let the order of the next request hint at the ordinals.
             let mut seen = FixedBitSet::with_capacity(self.document_count() as usize);
-            ordinals.retain(|&ordinal| !seen.put(ordinal as usize));
+            ordinals.retain(|ordinal| !seen.put(*ordinal as usize));
         }
         let mut candidates = Candidates { ordinals, x_terms };
         candidates.remove_hidden(hidden);
@@ -117,7 +118,7 @@ impl SegmentReader {
         &self,
         s_term: Keyword,
         reply: &mut &[u8],
-        ordinals: &mut Vec<u32>,
+        ordinals: &mut Ordinals,
     ) -> Result<u32, MalformedMessage> {
         let list_length = take_varint(reply)?;
         if list_length == 0 {
@@ -129,13 +130,17 @@ impl SegmentReader {
         let settled_clauses = take_varint(reply)?;
         let count = take_varint(reply)?;
         if count == list_length {
-            ordinals.extend(0..list_length);
+            append_zeros(ordinals, count)
+                .iter_mut()
+                .zip(0..)
+                .for_each(|(value, position)| *value = position);
             self.decrypt_postings::<PADS_PER_BLOCK>(s_term, reply, &mut ordinals[start..])?;
         } else {
             let codec = PositionCodec::new(count, list_length).ok_or(INVALID_POSTINGS)?;
             let encoded = take_packed(reply, codec.get_encoded_length())?;
-            ordinals.reserve(count as usize);
-            if !codec.decode_positions(encoded, |position| ordinals.push(position)) {
+            let mut values = append_zeros(ordinals, count).iter_mut();
+            let store_position = |position| _ = values.next().map(|value| *value = position);
+            if !codec.decode_positions(encoded, store_position) {
                 return Err(INVALID_POSTINGS);
             }
             self.decrypt_postings::<1>(s_term, reply, &mut ordinals[start..])?;
@@ -169,4 +174,12 @@ impl SegmentReader {
         }
         is_in_range.then_some(()).ok_or(INVALID_POSTINGS)
     }
+}
+
+/// Appends `count` zeros and returns them. Filling a slice is faster than pushing to a `SmallVec`.
+#[inline]
+fn append_zeros(ordinals: &mut Ordinals, count: u32) -> &mut [u32] {
+    let start = ordinals.len();
+    ordinals.resize(start + count as usize, 0);
+    &mut ordinals[start..]
 }

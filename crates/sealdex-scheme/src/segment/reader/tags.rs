@@ -11,6 +11,7 @@ use sealdex_index::format::wire::{
     MalformedMessage, add_cross_tag, count_prefix_bits, opcode, probe_flag, split_probe_hash,
     take_array, take_bytes, take_varint, write_varint,
 };
+use smallvec::SmallVec;
 
 use super::SegmentReader;
 use super::query::Term;
@@ -21,6 +22,9 @@ use crate::segment::scratch::with_scratch_blocks;
 /// The slot of a candidate whose ID is not requested. It is above every real slot.
 const NO_SLOT: u32 = u32::MAX;
 
+/// The value that identifies a true hit of each candidate.
+pub(super) type Confirmations = SmallVec<[u64; 4]>;
+
 impl SegmentReader {
     /// Appends a request that tests each of `ordinals` for all of `x_terms`, and that asks for the
     /// IDs of the matches in `id_window`. Returns the confirmation of each ordinal.
@@ -30,7 +34,7 @@ impl SegmentReader {
         x_terms: &[Term],
         id_window: &Range<u32>,
         request: &mut Vec<u8>,
-    ) -> Vec<u64> {
+    ) -> Confirmations {
         let has_slots = !id_window.is_empty();
         let nonce = self.derive_nonce(id_window);
         let flags = if has_slots { probe_flag::HAS_SLOTS } else { 0 }
@@ -45,7 +49,7 @@ impl SegmentReader {
         let nonce = u128::from(nonce.unwrap_or(0));
         let prefix_bits = count_prefix_bits(x_terms.len());
         let address_bits = count_bits(self.bucket_count) + prefix_bits;
-        let mut confirmations = Vec::with_capacity(ordinals.len());
+        let mut confirmations = Confirmations::with_capacity(ordinals.len());
         let mut writer = BitWriter::new(request);
         let batch_length = ordinals.len().min(BATCH_BLOCKS);
         with_scratch_blocks(batch_length * (2 + x_terms.len()), |blocks| {
