@@ -91,9 +91,11 @@ impl Client {
         let (searcher, snapshots) = (&self.0.searcher, &self.0.snapshots);
         let search = Arc::new(PreparedSearch::new(&self.0.cluster.keys, request)?);
         let cost = search.estimate_cost(&snapshots.get_cached_catalog());
-        if cost <= MAX_BATCHED_COST_PER_SERVER * u64::from(self.0.cluster.count_scaling_servers())
-            && !search.is_traced
-        {
+        // The first test spares most searches the lock of the cluster state.
+        let is_small = cost <= MAX_BATCHED_COST_PER_SERVER
+            || cost
+                <= MAX_BATCHED_COST_PER_SERVER * u64::from(self.0.cluster.count_scaling_servers());
+        if is_small && !search.is_traced {
             let (reply, receiver) = oneshot::channel();
             // The clone lets the caller's thread free what it allocated.
             let queued =

@@ -18,8 +18,8 @@ use crate::Result;
 use crate::cluster::{Cluster, Fanout, SegmentReply};
 use crate::snapshot::RunView;
 
-/// The number of searches by which a prefetch precedes the use of its data.
-const PREFETCH_DISTANCE: usize = 2;
+/// The number of searches whose data is prefetched in one loop, so that the cache misses overlap.
+const PREFETCHED_SEARCHES: usize = 16;
 /// The typical size of one search's request to one segment.
 const EXPECTED_REQUEST_BYTES: usize = 128;
 
@@ -98,12 +98,12 @@ impl<'a> Rounds<'a> {
         let mut requests = Requests::with_capacity(scans.capacity());
         for run in runs {
             requests.add_request(run, |reader, request| {
-                scans.extend(searches.iter().enumerate().map(|(index, search)| {
-                    if let Some(later) = searches.get(index + PREFETCH_DISTANCE) {
-                        reader.prefetch_counts(&later.query);
-                    }
-                    reader.begin_scan(&search.query, request)
-                }));
+                for chunk in searches.chunks(PREFETCHED_SEARCHES) {
+                    chunk.iter().for_each(|search| reader.prefetch_counts(&search.query));
+                    scans.extend(
+                        chunk.iter().map(|search| reader.begin_scan(&search.query, request)),
+                    );
+                }
             });
         }
         Ok(ScanReplies { replies: self.send_requests(requests).await?, scans })
@@ -159,15 +159,14 @@ impl<'a> Rounds<'a> {
             let run = &runs[items[0].run_index];
             readers.push((get_reader(run), items.len()));
             requests.add_request(run, |reader, request| {
-                probes.extend((0..items.len()).map(|index| {
-                    if let Some(later) = items.get(index + PREFETCH_DISTANCE) {
-                        reader.prefetch_slots(&later.candidates);
-                    }
-                    let item = &mut items[index];
-                    let (candidates, window) =
-                        (std::mem::take(&mut item.candidates), item.id_window.clone());
-                    (item.search_index, reader.begin_probe(candidates, window, request))
-                }));
+                for chunk in items.chunks_mut(PREFETCHED_SEARCHES) {
+                    chunk.iter().for_each(|item| reader.prefetch_slots(&item.candidates));
+                    probes.extend(chunk.iter_mut().map(|item| {
+                        let (candidates, window) =
+                            (std::mem::take(&mut item.candidates), item.id_window.clone());
+                        (item.search_index, reader.begin_probe(candidates, window, request))
+                    }));
+                }
             });
         }
         drop(items);
