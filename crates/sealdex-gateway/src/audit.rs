@@ -3,6 +3,7 @@
 //! A request only appends to a buffer. A thread writes the buffer out, so no request waits for
 //! the disk.
 
+use std::cell::Cell;
 use std::fs::OpenOptions;
 use std::io::{self, Write};
 use std::net::IpAddr;
@@ -17,6 +18,7 @@ use crate::limits::MAX_AUDIT_BUFFER_BYTES;
 use crate::response::append_json;
 
 const FORMAT_VERSION: u8 = 1;
+const MAX_RETAINED_LINE_BYTES: usize = 4 << 10;
 const FLUSH_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct AuditRecord<'a> {
@@ -62,7 +64,11 @@ impl AuditLog {
     }
 
     pub fn append_record(&self, record: &AuditRecord) {
-        let mut line = Vec::with_capacity(192 + record.target_json.len());
+        thread_local! {
+            static SPARE_LINE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+        }
+        let mut line = SPARE_LINE.take();
+        line.clear();
         begin_line(&mut line);
         append_field(&mut line, br#","api_key":"#, &record.api_key);
         append_field(&mut line, br#","peer":"#, &record.peer);
@@ -79,6 +85,9 @@ impl AuditLog {
             pending.lines.extend_from_slice(&line);
         } else {
             pending.dropped_count += 1;
+        }
+        if line.capacity() <= MAX_RETAINED_LINE_BYTES {
+            SPARE_LINE.set(line);
         }
     }
 

@@ -19,7 +19,9 @@ use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::response::append_json;
 
-/// State that all requests of a gateway share.
+/// State that all requests of a gateway share. The alignment keeps it off the cache line of its
+/// reference count, which every request writes.
+#[repr(align(64))]
 pub(crate) struct GatewayState {
     pub client: Client,
     pub key_store: KeyStore,

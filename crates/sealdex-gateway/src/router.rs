@@ -45,19 +45,19 @@ impl Dispatcher {
     }
 
     /// Runs a search whose whole `body` has arrived. Returns its response, or `None` after it has
-    /// appended a small result to `json`.
-    pub async fn dispatch_search(
+    /// appended a small result to the buffer from `start_json`.
+    pub async fn dispatch_search<'a>(
         &self,
         peer: SocketAddr,
         headers: SearchHeaders<'_>,
         body: &[u8],
-        json: &mut Vec<u8>,
+        start_json: impl FnOnce() -> &'a mut Vec<u8>,
     ) -> Option<Response> {
         let mut steps = RequestSteps::start(&self.state, SEARCH, peer);
         let context = steps.authorize_request(headers.authorization).await;
         let result = match context.and_then(|context| Ok((context, parse_json_object(body)?))) {
             Ok((context, body)) => {
-                search::run_search(context, body, headers.accept_encoding, json).await
+                search::run_search(context, body, headers.accept_encoding, start_json).await
             }
             Err(error) => Err(error),
         };
@@ -148,8 +148,8 @@ impl<'a> RequestSteps<'a> {
     }
 
     /// Withholds the `result` of a read from a revoked key, and records the request.
-    fn finish_request<T>(self, mut result: Result<T, ApiError>) -> Result<T, ApiError> {
-        let Self { state, endpoint, peer, start_time, context } = &self;
+    fn finish_request<T>(&self, mut result: Result<T, ApiError>) -> Result<T, ApiError> {
+        let Self { state, endpoint, peer, start_time, context } = self;
         if let Some(context) = context
             && endpoint.class == RequestClass::Read
         {

@@ -10,6 +10,8 @@ use futures::future::BoxFuture;
 use sealdex_protocol::runtimes::get_large_runtime;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::prefetch::prefetch_for_writing;
+
 const MAX_SMALL_BODY_BYTES: u64 = 256 << 10;
 
 /// Whether a connection's latest request or response has a large body.
@@ -37,9 +39,13 @@ impl Migration {
         is_large: bool,
         mut connection: BoxFuture<'static, ()>,
     ) -> Option<BoxFuture<'static, ()>> {
-        let is_unfinished = poll_fn(|context| match connection.as_mut().poll(context) {
-            Poll::Pending if self.0.load(Ordering::Relaxed) == is_large => Poll::Pending,
-            poll => Poll::Ready(poll.is_pending()),
+        let is_unfinished = poll_fn(|context| {
+            prefetch_for_writing(&*connection);
+            prefetch_for_writing(&*self.0);
+            match connection.as_mut().poll(context) {
+                Poll::Pending if self.0.load(Ordering::Relaxed) == is_large => Poll::Pending,
+                poll => Poll::Ready(poll.is_pending()),
+            }
         });
         is_unfinished.await.then_some(connection)
     }

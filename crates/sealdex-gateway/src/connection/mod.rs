@@ -6,6 +6,7 @@
 
 mod general;
 mod migration;
+mod prefetch;
 mod small_message;
 
 use std::io;
@@ -68,13 +69,14 @@ impl Connection {
     async fn serve_tcp(&self, mut stream: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let Some(tls) = tls else { return self.serve_requests(&mut stream).await };
-        let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(stream)).await??;
+        // Boxing keeps the large TLS state out of what `Migration` prefetches.
+        let handshake = Box::pin(async { tls.accept(stream).await.map(Box::new) });
+        let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
         self.serve_requests(&mut stream).await
     }
 
     async fn serve_requests(&self, stream: &mut impl Stream) -> io::Result<()> {
         let mut input = Vec::with_capacity(SmallRequest::MAX_BYTES);
-        let mut output = ResponseBuffer::default();
         let mut shutdown = pin!(self.shutdown.cancelled());
         let mut idle_timer = pin!(sleep(REQUEST_HEAD_TIMEOUT));
         loop {
@@ -99,8 +101,7 @@ impl Connection {
                 }
                 continue;
             }
-            self.answer_small_request(stream, request, &input[..request_length], &mut output)
-                .await?;
+            self.answer_small_request(stream, request, &input[..request_length]).await?;
             input.drain(..request_length);
         }
         Box::pin(self.serve_remaining_requests(stream, &input)).await
@@ -111,16 +112,17 @@ impl Connection {
         stream: &mut impl Stream,
         request: SmallRequest<'_>,
         request_bytes: &[u8],
-        output: &mut ResponseBuffer,
     ) -> io::Result<()> {
         let mut response = None;
         if request.is_search {
-            let (body, json) = (&request_bytes[request.body], output.start_response());
-            response =
-                self.dispatcher.dispatch_search(self.peer, request.headers, body, json).await;
+            let (body, mut output) = (&request_bytes[request.body], ResponseBuffer::default());
+            response = self
+                .dispatcher
+                .dispatch_search(self.peer, request.headers, body, || output.start_response())
+                .await;
             if response.is_none() {
                 stream.write_all(output.finish_response()).await?;
-                output.release_large_buffer();
+                output.release_buffer();
                 return stream.flush().await;
             }
         }

@@ -1,6 +1,6 @@
 //! The subset of HTTP/1.1 that the gateway frames without hyper.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -64,7 +64,12 @@ fn parse_length(digits: &[u8]) -> Option<usize> {
     digits.parse::<u16>().ok().map(usize::from)
 }
 
-/// A response with status 200 and a JSON body, in a buffer that its connection reuses.
+thread_local! {
+    /// The buffer of this thread's last response. Unlike a connection's own, it is in the CPU cache.
+    static SPARE_BYTES: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// A response with status 200 and a JSON body, in a buffer that its thread reuses.
 #[derive(Default)]
 pub(super) struct ResponseBuffer {
     bytes: Vec<u8>,
@@ -80,6 +85,7 @@ impl ResponseBuffer {
         }
         let time = SystemTime::now().max(UNIX_EPOCH);
         let second = time.duration_since(UNIX_EPOCH).ok().map(|elapsed| elapsed.as_secs());
+        self.bytes = SPARE_BYTES.take();
         self.bytes.clear();
         HEAD.with_borrow_mut(|(cached_second, head)| {
             if std::mem::replace(cached_second, second) != second {
@@ -105,10 +111,10 @@ impl ResponseBuffer {
         &self.bytes
     }
 
-    /// Bounds the memory of an idle connection.
-    pub fn release_large_buffer(&mut self) {
-        if self.bytes.capacity() > MAX_RETAINED_RESPONSE_BYTES {
-            self.bytes = Vec::new();
+    /// Keeps a small buffer for this thread's next response.
+    pub fn release_buffer(self) {
+        if self.bytes.capacity() <= MAX_RETAINED_RESPONSE_BYTES {
+            SPARE_BYTES.set(self.bytes);
         }
     }
 }

@@ -71,16 +71,17 @@ pub(crate) async fn search_documents(
     let accept_encoding = head.headers.get(ACCEPT_ENCODING).map(HeaderValue::as_bytes);
     let body = read_json(&context.state.admission, body).await?;
     let mut json = Vec::with_capacity(1024);
-    let large_response = run_search(context, body, accept_encoding, &mut json).await?;
+    let large_response = run_search(context, body, accept_encoding, || &mut json).await?;
     Ok(large_response.unwrap_or_else(|| respond_with_body(JSON_MEDIA_TYPE, json)))
 }
 
-/// Appends a small result to `json` and returns `None`, or returns the response for a large one.
-pub(crate) async fn run_search(
+/// Appends a small result to the buffer from `start_json` and returns `None`, or returns the
+/// response for a large one.
+pub(crate) async fn run_search<'a>(
     context: &mut RequestContext,
     body: SearchBody,
     accept_encoding: Option<&[u8]>,
-    json: &mut Vec<u8>,
+    start_json: impl FnOnce() -> &'a mut Vec<u8>,
 ) -> Result<Option<Response>, ApiError> {
     context.set_audit_target(&body);
     let mut search = body.into_search_request()?;
@@ -92,6 +93,7 @@ pub(crate) async fn run_search(
     let (is_traced, limit) = (search.trace, search.limit.unwrap_or(usize::MAX));
     let mut results = context.state.client.search(search).await?;
     if results.is_complete() && limit.min(results.count() as usize) <= MAX_INLINE_IDS {
+        let json = start_json();
         let mut encoder = ReplyEncoder::start_reply(json);
         while let Some(ids) = results.next_ids().await? {
             encoder.append_ids(json, || ids.iter());
