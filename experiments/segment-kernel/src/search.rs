@@ -16,8 +16,8 @@ const PASSES: usize = 9;
 const BLOCK_SEARCHES: usize = 256;
 /// A full scan is slow, so only this many searches of a mix are compared with one.
 const CHECKED_SEARCHES: usize = 8;
-/// The number of searches by which a prefetch precedes its use, as in a gateway.
-const PREFETCH_DISTANCE: usize = 2;
+/// The number of searches whose data is prefetched in one loop, as in a gateway.
+const PREFETCHED_SEARCHES: usize = 16;
 
 type Searcher = InProcessSearcher<memmap2::MmapMut>;
 
@@ -115,11 +115,9 @@ fn run_batch(
     };
 
     for (searcher, (request, _)) in searchers.iter().zip(&mut *messages) {
-        for (index, query) in queries.iter().enumerate() {
-            if let Some(later) = queries.get(index + PREFETCH_DISTANCE) {
-                searcher.reader().prefetch_counts(later);
-            }
-            scans.push(searcher.reader().begin_scan(query, request));
+        for chunk in queries.chunks(PREFETCHED_SEARCHES) {
+            chunk.iter().for_each(|query| searcher.reader().prefetch_counts(query));
+            scans.extend(chunk.iter().map(|query| searcher.reader().begin_scan(query, request)));
         }
     }
     end_phase(0);
@@ -136,9 +134,11 @@ fn run_batch(
     let mut candidates = candidates.into_iter();
     for (searcher, (request, _)) in searchers.iter().zip(&mut *messages) {
         let document_count = searcher.reader().document_count() as usize;
-        for remaining in (1..=queries.len()).rev() {
-            if let Some(later) = candidates.as_slice()[..remaining].get(PREFETCH_DISTANCE) {
-                searcher.reader().prefetch_slots(later);
+        for index in 0..queries.len() {
+            if index % PREFETCHED_SEARCHES == 0 {
+                let chunk =
+                    &candidates.as_slice()[..PREFETCHED_SEARCHES.min(queries.len() - index)];
+                chunk.iter().for_each(|later| searcher.reader().prefetch_slots(later));
             }
             let candidates = candidates.next().expect("each scan has candidates");
             let count = candidates.ordinals().len();
