@@ -147,3 +147,63 @@ Six runs on 9 servers killed (one: paused) a whole replica group, which held 3 o
 
 The 40-server outage that prompted the fix and the interface checks were not repeated. The list of what
 the first review did not check applies here too.
+
+## Model audit of transitions, pipelines and the search loop
+
+A model audit of commit 66ca380, by another model that wrote none of the product. It read the changes since
+946af51 to snapshots, searches and connections, and part of those to the segment format. It checked the promises
+of the [guarantees](../docs/guarantees.md), the [HTTP API](../docs/http-api.md) and
+[access control](../docs/access-control.md) on real processes, with several clusters at once on eight cores.
+**It found no wrong answer, lost update, hang, panic or plaintext.**
+
+| Promise | Evidence | Result |
+|---|---|---|
+| Durable, atomic, exact and at most once, under faults | the earlier campaign on six new seeds, with 3, 5 and 9 servers: 201,490 reads, 75,726 updates, 266 faults | held |
+| Results are the same before and after a seal or a merge | four histories with frequent seals, compactions, imports and restricted writers, on three gateways: 88,783 reads, 30,552 updates, 2,231 transitions, 166 kills and pauses of up to 18 s | held |
+| Checkpoints keep deletions | 1,465 updates, each with a seal, under 24 faults; 4,350 searches | held |
+| `compact` purges, also beside a paused gateway | 16 compactions: the files were gone on return, and the resumed gateway answered exactly | held |
+| Conjunctions, alternatives, exclusions, counts, pages and streams are exact | 16,000 queries from 32 threads, on ten corpora of 1 to 70,000 documents with IDs of 1 to 1,024 bytes, with a tail and during a compaction | held |
+| A corrupt or lost segment gives no wrong answer | 98 segment files with flipped bits, misplaced or zeroed pages or a truncated end, up to all replicas; a killed replica group | held; searches resumed 10.5 s after that kill |
+| The search loop behaves like hyper | two requests split at every offset, 60 mixed pipelines, 54 unusual or malformed requests sent to both, 3,657 replies over TLS | held |
+| Revocation, keyword rules, limits and the audit log apply to it | 150 revocations through another gateway on an open connection; audit records counted by status | held |
+| A silent connection closes after 300 s | five connection states | held |
+| A failed stream, compressed or not, is never valid JSON | 36 streams; 24 were aborted by killed servers, a killed or stopped gateway, or a compaction | held |
+| An atomic import is one batch | invalid last lines, truncated bodies, keyword rules, replays, and the four histories | held, except for findings 2 and 3 |
+
+The checker rejected both planted errors in each of the ten histories. Of the 244 interface checks, only those of
+the two documented limits still differ.
+
+### Findings of that audit
+
+1. **A pipelining client delayed a gateway's shutdown.** The loop saw the signal only while it had no input. It sent
+   up to 13,718 replies after SIGTERM, where an earlier build sent at most 59.
+2. **Unknown query parameters were ignored.** `?atomc=true` gave an import that was not atomic, and
+   `DELETE /v1/documents/-?ID=x` deleted the document `-`. Both returned 200.
+3. **An atomic import had no limit on its total size.** One of 2.2 GiB took the gateway's whole budget for bodies, and got
+   429, which asks for a retry, instead of 413.
+
+At 3dfc6bc, only the HTTP, stream and shutdown checks were repeated: 2 and 3 were fixed, and 1 remained.
+
+Two of the audit's own checks failed without a broken promise:
+
+- One run without injected faults returned 504 for two restricted updates, at the moment when an overloaded leader
+  transferred its leadership. Their retries applied once. The check is unchanged.
+- The first TLS check expected an open connection after a 401 for a request whose body had not arrived. hyper
+  closes it, also in the earlier build. The check no longer splits such a body.
+
+### Tests that changed since 946af51
+
+Seven bugs were planted in `sealdex-client`, one at a time, against its 41 library tests only. The four in
+transitions were caught: ignoring an import, a missed seal or a newer resolution, and scanning the previous catalog.
+The three in this table were not.
+
+| Test | Judgement at 66ca380 |
+|---|---|
+| The checkpoint test, with 134 seals instead of 70 | **Weaker.** It also passes with a threshold of 128 deltas instead of 64. It no longer covers a checkpoint that a merge writes: one that dropped all earlier deletions passed. |
+| Rebuilt segments | **A gap.** No test fails if `find_segment` ignores the segment ID. |
+| The policy test, with 16 runs on 40 servers instead of 32 | As strict: still an exact equality, for an intended change. |
+| Deletion deltas, privacy at rest, corruption | As strict or stricter. |
+| `crates/sealdex/tests/cluster`, `sealdex-faults` | Unchanged. |
+
+Not checked: leakage, latency, partitions, power loss, full disks, the limits on concurrent requests, the web page,
+and clusters of more than ten servers.
