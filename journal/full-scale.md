@@ -70,12 +70,6 @@ and 99 ms on one that lost 148%.
 | The generator picks the gateway with the fewest requests in flight, and three of the most contended gateway machines were replaced | 20,000/s went from p99 6,200 ms to 105 ms. This is a change of the test, not of the product |
 | Deletion checkpoints in a publication of their own | The first 10-minute run stalled four times for 250 to 750 ms, twice at an interval that matched the checkpoints. Every gateway loaded 6 MB while its searches waited; now gateways that are up to date skip it. **A wrong guess:** the second run stalled at the same seconds, 173 and 348. Those are 2^19 and 2^20 searches, where the generator's vector of answers doubled, and its start delay reached 530 ms. The change has no measured gain |
 
-## Not tried
-
-- A larger pair-list budget. The index has 41 of the permitted 50 bytes a pair, and cross-tags are most
-  of the gateway's profile and of its 40 to 50 KB a search.
-- Importing in one pass. Each document is built twice, in a chunk and then in a merge.
-
 ## Tests that were set up wrongly
 
 The first power-loss run ended with a liveness violation, and no server restarted. The test had copied
@@ -95,5 +89,60 @@ The third stopped the servers first and left 2.4 GB.
 
 Searches returned after 154 s, but the run showed two faults. If one segment was unavailable, a lookup read
 the manifests of all runs, so a seal took 39 s. And `status` waited behind that work for most of a minute.
-Both are fixed, and checked on 9 servers, but the 40-server run was not repeated. Still open: single searches
-took 5 to 6 s afterwards, and a server that starts with a cold cache locks its segments at only 45 MB/s.
+Both are fixed. Single searches also took 5 to 6 s afterwards, when the survivors held more segments than memory.
+
+## Segments that are not in memory
+
+A server with a cold cache locked its segments at 45 MB/s, because the mapping for searches disables read-ahead. It now
+reads each file through a second mapping first. After the guest's cache was dropped, 10 to 11 GB were locked within 8 s,
+over 90% of them in huge pages. The host may have cached the disk.
+
+When the index exceeds memory, a request used to fault its pages in one at a time. Each of its prefetches now also starts a disk read.
+The table is `peak` on 5 servers with 7,000,000 documents: 10.1 to 11.4 GB of segments each, with 2.8 GB of memory left available by
+another process. One run of 4 or 5 s for each cell; the first column follows a restart of the servers.
+
+| p99, ms | 50 a second | 600 | 1,500 | 3,000 |
+|---|--:|--:|--:|--:|
+| Page faults | 356 (33 when repeated) | 100 (40) | 208 | 258 |
+| `MADV_WILLNEED` for each prefetch | 40 | 44 | 39 | 147 |
+
+At 3,000 a second each server reads 30,000 to 60,000 pages a second, so the disk decides the rate.
+
+## Scaling from 5 to 40 servers
+
+Servers were never the limit: at 160,000 searches a second the 40 servers used 19 of their 160 cores. Each gateway's
+tunnel saturates at about 80,000 packets a second, so what counts is the traffic that a larger cluster adds for each search.
+Above 40 ms of latency, TCP also acknowledges each request by itself, which adds 15,000 packets a second and makes the knee sharp.
+
+| 40 servers, 8 gateways, 7,000,000 documents | p99 at 160,000 a second, ms | At 200,000 | Gateway cores at 160,000 |
+|---|---|---|--:|
+| 32 shards | 98; 104 | 162 | 23 to 24 |
+| Twice the batch interval (rejected) | 128 | 221 | 24 |
+| 4 threads instead of 8 (rejected) | 103 | 281 | 22 |
+| Searches of twice the cost join batches | 96; 82; 94 | 132; 137; 133 | 23 |
+| **and 16 shards** | 76; 73 | 92; 95 | 18.5 |
+
+Sixteen shards over 13 replica groups is a real trade-off: by calculation, the fullest group holds 1.6 times the mean
+instead of 1.2 times. It applies only below 13,000,000 documents, where that group holds at most 4.3 GB, so throughput won.
+
+Not built: fewer and wider replica groups while the index is small, such as 8 groups of 5 servers. That would remove 10 of a batch's 37
+messages and balance 16 shards exactly, for five copies of the index instead of three.
+
+## Many processes on one machine
+
+`sealdex local` with 1,000,000 documents on 8 cores, with 300 searches and 800 updates a second. The machine was saturated with 100 servers,
+so only the counts are of use. This was before the shards were halved.
+
+| Servers | Segments | Servers asked in round 1 | Files on one server | Gateway, MiB | Leader's cores | Wrong answers of about 4,200 |
+|--:|--:|--:|--:|--:|--:|--:|
+| 5 | 5 | 2 | 33 | 294 | 0.60 | 0 |
+| 40 | 33 | 13 | 44 | 435 | 0.58 | 0 |
+| 100 | 136 | 33 | 147 | 356 | 0.68 | 0 |
+
+The leader's column is that of the busiest server. Four of the 100 servers could not listen: that machine's ephemeral ports start at 16,384, and
+outgoing connections had taken their ports. My first guess was a fault in the verification of their logs. Ports are now chosen outside the
+configured range.
+
+## Not tried
+
+Importing in one pass. Each document is built twice, in a chunk and then in a merge.
