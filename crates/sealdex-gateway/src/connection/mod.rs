@@ -103,6 +103,10 @@ impl Connection {
             }
             self.answer_small_request(stream, request, &input[..request_length]).await?;
             input.drain(..request_length);
+            // A client that pipelines its requests never makes this loop wait for `shutdown`.
+            if self.shutdown.is_cancelled() {
+                return stream.shutdown().await;
+            }
         }
         Box::pin(self.serve_remaining_requests(stream, &input)).await
     }

@@ -73,3 +73,18 @@ async fn pipelined_requests_are_answered_in_order_wherever_they_are_split() {
     let expected_count = write_lengths.len() * (exchanges.len() - 1);
     wait_until(async || read_audit_records(&system).len() == expected_count).await;
 }
+
+/// On one thread, the gateway cannot run ahead of the test between its first response and `cancel`.
+#[tokio::test]
+async fn shutdown_starts_no_further_pipelined_request() {
+    const REQUEST_COUNT: usize = 20;
+    let (system, api) = start_single_server().await;
+    let requests = format_request("POST /v1/search", ADMIN_KEY, SEARCH_BODY).repeat(REQUEST_COUNT);
+    let mut stream = TcpStream::connect(api.address).await.unwrap();
+    stream.write_all(requests.as_bytes()).await.unwrap();
+    stream.peek(&mut [0]).await.unwrap();
+    system.shutdown.cancel();
+    let mut responses = String::new();
+    stream.read_to_string(&mut responses).await.unwrap();
+    assert!((1..REQUEST_COUNT).contains(&responses.matches("200 OK").count()), "{responses}");
+}

@@ -21,7 +21,7 @@ pub struct TestSystem {
     pub cluster: InProcessCluster,
     pub master_key: MasterKey,
     pub directory: TempDir,
-    shutdown: CancellationToken,
+    pub shutdown: CancellationToken,
 }
 
 impl TestSystem {
