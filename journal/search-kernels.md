@@ -97,7 +97,7 @@ Single changes compare the best of 3 to 16 runs of each side. `firm` x16 is on 1
 | Fingerprints matched without a branch | `real`, server's last round | 6.48 | 5.95 | yes; within the noise, but shorter |
 | Shorter loops for ID cells | `real`, client's last step | 3.16 | 2.98 | yes; within the noise |
 | A prefetchable table of exact counts | `firm` x16 | 5.33 | 5.43 | no: the client gained 0.13 µs for 50 lines |
-| AES through VAES intrinsics | `real`, client's last step | 2.74 | 1.89 | no: `experiments/vector-aes` |
+| AES through VAES intrinsics | `real`, client's last step | 2.74 | 1.89 | no; the library [later matched it](search-cpu.md) |
 | `aes` 0.9 for whole batches of 64 blocks, 0.8 for the rest | `real` | 12.3 | 13.1 | no |
 | 2 MiB pages for the segments (`--huge-pages`) | `firm` x16 | 5.33 | 4.89 | up to the server |
 

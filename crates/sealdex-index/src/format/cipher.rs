@@ -2,7 +2,7 @@
 
 use aes::Aes128Enc;
 use aes::cipher::inout::InOutBuf;
-use aes::cipher::{BlockEncrypt, KeyInit};
+use aes::cipher::{BlockCipherEncrypt, KeyInit};
 
 /// The number of blocks in one call that keeps the AES units busy.
 pub const BATCH_BLOCKS: usize = 64;
@@ -17,6 +17,10 @@ impl BlockCipher {
     }
 
     /// Encrypts each block in place.
+    ///
+    /// The library's vector code is fast only when it is compiled in one codegen unit. So it must
+    /// stay in this crate, which the release profile gives a single unit (`journal/search-cpu.md`).
+    #[inline(never)]
     pub fn encrypt_blocks(&self, blocks: &mut [u128]) {
         let bytes: &mut [u8] = bytemuck::cast_slice_mut(blocks);
         self.0.encrypt_blocks_inout(InOutBuf::from(bytes).into_chunks().0);
