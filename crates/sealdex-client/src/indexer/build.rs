@@ -1,5 +1,6 @@
 //! Builds runs: uploads their records, then builds and uploads their segments.
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::SegmentLayout;
@@ -157,7 +158,7 @@ impl Indexer {
 
 /// Lays out [`RunDescriptor::data`]. The records are shuffled, so that the range that a get reads
 /// says nothing about the document's hash.
-fn serialize_records(records: Vec<HashedRecord>) -> (Vec<u8>, LocatedRecords) {
+fn serialize_records(records: Vec<HashedRecord>) -> (Bytes, LocatedRecords) {
     let lengths = records.iter().map(|hashed| size_of_val(&hashed.hash) + hashed.record.0.len());
     let mut data = Vec::with_capacity(lengths.sum());
     records.iter().for_each(|hashed| data.extend(hashed.hash.0.to_le_bytes()));
@@ -168,6 +169,12 @@ fn serialize_records(records: Vec<HashedRecord>) -> (Vec<u8>, LocatedRecords) {
     for (HashedRecord { record, .. }, location) in order {
         *location = RecordLocation { offset: data.len() as u64, length: record.0.len() as u32 };
         data.extend_from_slice(&record.0);
+    }
+    // This frees the input buffers of a merge, so that a build holds each record only once.
+    let data = Bytes::from(data);
+    for (HashedRecord { record, .. }, location) in &mut located {
+        let start = location.offset as usize;
+        record.0 = data.slice(start..start + record.0.len());
     }
     (data, LocatedRecords(located))
 }
