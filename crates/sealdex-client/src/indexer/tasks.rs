@@ -13,7 +13,7 @@ use super::publish::{PendingPublication, Replaced};
 use super::{Indexer, get_purge_point};
 use crate::Result;
 use crate::cluster::{Session, run_blocking, run_concurrently};
-use crate::snapshot::{HashedRecord, LatestVersions, ManifestCache};
+use crate::snapshot::{HashedRecord, LatestVersions, ManifestCache, RunView};
 use crate::snapshot::{clear_refused_updates, load_updates, record_refusals};
 
 impl Indexer {
@@ -127,14 +127,24 @@ impl Indexer {
         let Some(run) = catalog.get_run(id).filter(|run| self.is_segment_lost(run)) else {
             return Ok(false);
         };
+        self.replace_segment(&session, run).await.map(|()| true)
+    }
+
+    pub async fn replace_segment(&self, session: &Session, run: &RunView) -> Result<()> {
         let records = LocatedRecords(run.read_records(&self.cluster).await?);
         let segment = self
-            .write_segment(session.id, id, run.run.shard, records, run.descriptor.pair_count)
+            .write_segment(
+                session.id,
+                run.run.id,
+                run.run.shard,
+                records,
+                run.descriptor.pair_count,
+            )
             .await?;
         let command =
             Command::ReplaceSegment { session: session.id, previous: run.run.segment.id, segment };
         self.cluster.propose_command(command).await??;
-        Ok(true)
+        Ok(())
     }
 
     pub async fn publish_if_claimed(&self, pending: Option<PendingPublication>) -> Result<bool> {

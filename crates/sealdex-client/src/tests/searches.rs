@@ -50,7 +50,32 @@ async fn checkpoint_replaces_the_deletion_deltas_and_keeps_their_deletions() {
         client.delete_document(&format!("d{index}")).await.unwrap();
         client.seal().await.unwrap();
         assert_eq!(search_ids(&client, "all").await.len(), 999 - index);
+        assert!(count_deltas(&client) <= 64);
     }
-    assert!(client.0.cluster.read_state(|state| state.catalog.deletions.len()) < 10);
+    assert!(count_deltas(&client) < 10);
     assert_eq!(search_ids(&connect_client(&servers).await, "all").await.len(), 866);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn checkpoint_of_a_merge_keeps_the_deletions_of_other_runs() {
+    let (servers, client) = start_cluster(1).await;
+    import_documents(&client, create_corpus(1000)).await;
+    client.put_document(create_document("new", "other")).await.unwrap();
+    let mut deleted_count = 0;
+    while count_deltas(&client) < 64 {
+        client.delete_document(&format!("d{deleted_count}")).await.unwrap();
+        client.seal().await.unwrap();
+        client.synchronize().await.unwrap();
+        deleted_count += 1;
+    }
+    let mut plan = plan_full_merge(&client, 0).await;
+    plan.inputs.remove(0);
+    assert!(client.0.indexer.merge_runs(&plan).await.unwrap());
+    let fresh = connect_client(&servers).await;
+    assert_eq!(search_ids(&fresh, "all").await.len(), 1000 - deleted_count);
+    assert_eq!(count_deltas(&fresh), 1);
+}
+
+fn count_deltas(client: &Client) -> usize {
+    client.0.cluster.read_state(|state| state.catalog.deletions.len())
 }

@@ -1,5 +1,6 @@
 //! Reads on the previous catalog, after a publication and before the end of its transition.
 
+use sealdex_protocol::command::Task;
 use tokio::sync::OwnedMutexGuard;
 
 use super::*;
@@ -140,4 +141,15 @@ async fn transition_ends_by_itself_and_hides_the_documents_of_the_tail() {
     reader.delete_document("d2").await.unwrap();
     wait_until(async || get_catalog_version(&reader) == 2).await;
     assert_eq!(search_ids(&reader, "all").await, ["d0", "d1", "d3"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scan_of_a_segment_is_discarded_when_the_barrier_reveals_its_rebuild() {
+    let Fixture { writer, reader, .. } = &Fixture::start().await;
+    let run = reader.0.snapshots.get_cached_catalog().runs[0].clone();
+    let session = writer.0.cluster.open_session(Task::Rebuild(run.run.id)).await.unwrap();
+    writer.0.indexer.replace_segment(&session, &run).await.unwrap();
+    reader.0.cluster.run_barrier().await.unwrap();
+    reader.0.snapshots.require_latest_catalog();
+    assert_eq!(search_ids(reader, "half0").await, ["d0", "d2"]);
 }
