@@ -146,10 +146,14 @@ async fn transition_ends_by_itself_and_hides_the_documents_of_the_tail() {
 #[tokio::test(flavor = "multi_thread")]
 async fn scan_of_a_segment_is_discarded_when_the_barrier_reveals_its_rebuild() {
     let Fixture { writer, reader, .. } = &Fixture::start().await;
-    let run = reader.0.snapshots.get_cached_catalog().runs[0].clone();
+    // At this size, one posting under the wrong key is mostly a valid ordinal and causes no retry.
+    import_documents(writer, [create_corpus(960), vec![create_document("x", "rare")]].concat())
+        .await;
+    assert_eq!(search_ids(reader, "rare").await, ["x"]);
+    let run = reader.0.snapshots.get_cached_catalog().runs[1].clone();
     let session = writer.0.cluster.open_session(Task::Rebuild(run.run.id)).await.unwrap();
     writer.0.indexer.replace_segment(&session, &run).await.unwrap();
     reader.0.cluster.run_barrier().await.unwrap();
     reader.0.snapshots.require_latest_catalog();
-    assert_eq!(search_ids(reader, "half0").await, ["d0", "d2"]);
+    assert_eq!(search_ids(reader, "rare").await, ["x"]);
 }
