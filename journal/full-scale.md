@@ -143,6 +143,19 @@ The leader's column is that of the busiest server. Four of the 100 servers could
 outgoing connections had taken their ports. My first guess was a fault in the verification of their logs. Ports are now chosen outside the
 configured range.
 
+## Stalls every two seconds
+
+Several runs began with stalls of about 200 ms, two seconds apart, for up to 20 s. I first suspected the first seal, and then
+the leader, because one series ended when the leader was cut off. But each series began just after a gateway had finished large
+merges, or after the generator's machine had finished checking 1.8 million answers. Linux reports free pages to its host every two
+seconds, which fits. This was not confirmed by a trace.
+
+## Merging the whole index under load
+
+All shards grow at the same rate, so their largest merges are due together. With all 8 gateways compacting 50,000,000 documents,
+search p99 was 170 ms for 4.6 minutes. With one gateway compacting 7,000,000, it was 55 ms in the first 50 s. Letting only one gateway
+merge at a time would give roughly that figure for 35 minutes of every two hours. It is not clearly better, and was not built.
+
 ## Not tried
 
 Importing in one pass. Each document is built twice, in a chunk and then in a merge.
