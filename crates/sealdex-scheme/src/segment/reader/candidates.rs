@@ -33,6 +33,9 @@ impl Candidates {
     /// Returns whether alternatives or exclusions remain, which need
     /// [`SegmentReader::begin_filter`] before [`SegmentReader::begin_probe`]. It is never true for
     /// a plain conjunction.
+    ///
+    /// [`SegmentReader::begin_filter`]: super::SegmentReader::begin_filter
+    /// [`SegmentReader::begin_probe`]: super::SegmentReader::begin_probe
     pub fn needs_filter(&self) -> bool {
         !self.is_exact() && self.x_terms.iter().any(|term| term.is_excluded || term.is_alternative)
     }
