@@ -207,3 +207,32 @@ The three in this table were not.
 
 Not checked: leakage, latency, partitions, power loss, full disks, the limits on concurrent requests, the web page,
 and clusters of more than ten servers.
+
+## Model audit after the selector and AES changes
+
+A model audit of commit b98aa0f, by another model that wrote none of the product. It ran the previous audit's scripts
+unchanged, once, on new seeds, and then two [fault campaigns](../docs/testing.md#results). **No promise was broken.**
+
+| Promise | Evidence |
+|---|---|
+| Durability, atomicity, exact results, at most once, definite errors | five histories on 3 to 9 servers: 188,829 reads, 50,790 updates, 180 faults, both planted errors rejected in each; the two campaigns: 292,852 operations, 229 faults |
+| No partial results | ten corpora, 48 corrupt segment files, and 18 streams, of which 12 were aborted |
+| Availability | recovery after every round; searches resumed 10.6 s after a replica group was killed |
+| Confidentiality | no marker in a server's requests, files or logs |
+| Purge | files were gone when `compact` returned; without it, deleted content was gone after 27 s, with a deadline of 32 s |
+
+The previous audit's three findings are fixed: a gateway now sent at most 50 replies after SIGTERM. The two interface
+checks that exceed documented limits still get 413.
+
+Reading every change to the crates since 66ca380 found no wrong answer, data loss or undocumented leakage:
+
+- The only new `unsafe` is a `prefetchw` instruction, which changes no memory.
+- Every pair token now has a selector. So a server can also open the column of an alternative or an exclusion
+  that it does not apply, which the [leakage table](../docs/scheme.md#leakage) covers.
+- `aes` went from 0.8 to 0.9, and a search of the crates found no known-answer test for it. As a check, the current build
+  answered 1,500 queries exactly from a segment of 40,000 documents that a build with 0.8 had written.
+- No changed test is weaker. The three planted bugs that the previous audit's tests missed now each fail a test,
+  and so does applying the folded column of an excluded keyword.
+
+Not checked: power loss, separate machines, latency, and the restriction of interactive threads, which needs
+12 cores where the audit had eight.
