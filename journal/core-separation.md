@@ -40,8 +40,14 @@ compaction. The previous commit was not run on that machine, so the change's eff
 My trials had two gaps besides the machine. No updates preceded their compactions, and their searches
 ended 7 to 10 s before the compaction did. The final runs include its end, where servers delete the
 old segments and the next compaction starts. One run that should have located the slow seconds was too
-disturbed to read (8.7 ms alone, 20 ms during the compaction). The next step is the timeline in
-`compact.json` from an idle machine.
+disturbed to read (8.7 ms alone, 20 ms during the compaction).
+
+## Timelines of three compactions
+
+Three more runs on an idle machine, with the tuning seed, had a p99 of 1.68, 1.84 and 1.80 ms alone, and 14.1, 3.57 and 3.25 ms during
+the compaction. `peak` had 2.30, 2.38 and 2.42 ms. **The compaction's end was a wrong guess.** In the slow run, seconds 8 to 15 of 17 each had a
+p99 of 8 to 26 ms, while p50 stayed within 1.6 ms and the virtual CPUs did not wait for the host. The other two runs had no second above 6.6 ms.
+So the cause comes and goes between runs, and is not known. A scheduler trace of a slow run is the next step.
 
 ## Memory of two builds
 
