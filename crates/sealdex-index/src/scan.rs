@@ -58,6 +58,9 @@ impl ScanEvaluator {
                 let start = positions.len();
                 filter.append_survivors(positions);
                 scan.survivors = Some(start..positions.len());
+            } else if !terms.is_empty() {
+                view.file
+                    .prefetch_range(scan.postings.offset, get_postings_length(view, scan.postings));
             }
         }
         for scan in scans.iter().flatten() {
@@ -87,7 +90,7 @@ impl ScanEvaluator {
             return write_survivors(view, postings, &self.positions[survivors], reply);
         }
         write_varint(postings.entry_count, reply);
-        let length = get_packed_length(postings.entry_count as usize, view.layout.slot_bits);
+        let length = get_postings_length(view, postings);
         reply.extend_from_slice(view.file.read_bytes(postings.offset, length)?);
         Ok(())
     }
@@ -125,7 +128,7 @@ impl ScanEvaluator {
                 }
                 terms.push((term, list));
             }
-            let length = get_packed_length(postings.entry_count as usize, view.layout.slot_bits);
+            let length = get_postings_length(view, postings);
             if start == terms.len() || length <= SHORT_LIST_BYTES {
                 view.file.prefetch_range(postings.offset, length);
             }
@@ -134,6 +137,11 @@ impl ScanEvaluator {
         }
         Ok(())
     }
+}
+
+#[inline]
+fn get_postings_length(view: &SegmentView, postings: List) -> usize {
+    get_packed_length(postings.entry_count as usize, view.layout.slot_bits)
 }
 
 /// Returns the payload offset of the posting at `position`, and its first bit in that byte.
@@ -160,7 +168,7 @@ fn write_survivors(
         .ok_or(INVALID_PAIR_LIST)?
         .encode_positions(positions, reply);
     let (mut writer, width) = (BitWriter::new(reply), view.layout.slot_bits);
-    let length = get_packed_length(postings.entry_count as usize, width);
+    let length = get_postings_length(view, postings);
     if positions.len() > length / PAYLOAD_BYTES + 1 {
         // Reading the whole list checks fewer blocks.
         view.file.prefetch_range(postings.offset, length);

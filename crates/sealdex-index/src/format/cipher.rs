@@ -60,3 +60,21 @@ pub fn xor_keystream(bytes: &mut [u8], keystream: &[u128]) {
     let keystream: &[u8] = bytemuck::cast_slice(keystream);
     bytes.iter_mut().zip(keystream).for_each(|(byte, mask)| *byte ^= mask);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_batch_size_reproduces_the_example_of_fips_197() {
+        let cipher = BlockCipher::new(&std::array::from_fn(|index| index as u8));
+        for block_count in 1..=2 * BATCH_BLOCKS + 1 {
+            let mut blocks = vec![0x00112233_44556677_8899aabb_ccddeeff_u128.to_be(); block_count];
+            cipher.encrypt_blocks(&mut blocks);
+            assert_eq!(
+                blocks,
+                vec![0x69c4e0d8_6a7b0430_d8cdb780_70b4c55a_u128.to_be(); block_count]
+            );
+        }
+    }
+}
