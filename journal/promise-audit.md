@@ -236,3 +236,6 @@ Reading every change to the crates since 66ca380 found no wrong answer, data los
 
 Not checked: power loss, separate machines, latency, and the restriction of interactive threads, which needs
 12 cores where the audit had eight.
+
+One later commit, `41e1cce`, adds a prefetch. A model review of its diff found nothing, but the repetition of the
+fault checks on it was interrupted before any history was checked.
