@@ -108,7 +108,7 @@ fn run_batch(
     let mut scans = Vec::with_capacity(state_count);
     let mut candidates = Vec::with_capacity(state_count);
     let mut probes = Vec::with_capacity(state_count);
-    let (hidden, mut phase_start) = (FixedBitSet::new(), Instant::now());
+    let mut phase_start = Instant::now();
     let mut end_phase = |phase: usize| {
         let now = Instant::now();
         totals.phases[phase] += now - std::mem::replace(&mut phase_start, now);
@@ -127,7 +127,7 @@ fn run_batch(
     for (searcher, (_, reply)) in searchers.iter().zip(&*messages) {
         let reply = &mut reply.as_slice();
         for scan in scans.by_ref().take(queries.len()) {
-            candidates.push(searcher.reader().read_candidates(scan, reply, &hidden)?);
+            candidates.push(searcher.reader().read_candidates(scan, reply)?);
         }
     }
     end_phase(2);

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use fixedbitset::FixedBitSet;
 use sealdex_protocol::message::Witness;
 use tokio::sync::{mpsc, oneshot};
 
@@ -109,7 +108,7 @@ async fn read_candidates(
         let hidden = &snapshot.hidden[run_index];
         // Hidden ordinals are removed in a second pass, after their cache misses have overlapped.
         for scan in scans {
-            let candidates = reader.read_candidates(scan, &mut unread, &FixedBitSet::new())?;
+            let candidates = reader.read_candidates(scan, &mut unread)?;
             candidates.prefetch_hidden(hidden);
             decrypted.push(candidates);
         }

@@ -92,7 +92,8 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
     ) -> Result<Candidates, InProcessError> {
         let Self { reader, channel } = self;
         let scan = reader.begin_scan(query, &mut channel.request);
-        let candidates = reader.read_candidates(scan, &mut channel.exchange_messages()?, hidden)?;
+        let mut candidates = reader.read_candidates(scan, &mut channel.exchange_messages()?)?;
+        candidates.remove_hidden(hidden);
         if !candidates.needs_filter() {
             return Ok(candidates);
         }

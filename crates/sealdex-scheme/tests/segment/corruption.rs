@@ -154,8 +154,7 @@ fn malformed_messages_neither_panic_nor_blame_the_file() {
         let (reader, segment) = (searcher.reader(), searcher.segment());
         let (scan, scan_request, reply) =
             exchange_messages(segment, |request| reader.begin_scan(&query, request));
-        if let Ok(forged) = reader.read_candidates(scan, &mut &*mutate_message(rng, &reply), hidden)
-        {
+        if let Ok(forged) = reader.read_candidates(scan, &mut &*mutate_message(rng, &reply)) {
             assert!(forged.ordinals().iter().all(|&ordinal| ordinal < 500));
         }
         let (probe, probe_request, reply) =

@@ -185,7 +185,7 @@ fn concatenated_and_split_requests_equal_the_model() {
     request.clear();
     let (mut input, mut probes) = (reply.as_slice(), Vec::new());
     for (index, scan) in scans.into_iter().enumerate() {
-        let mut candidates = reader.read_candidates(scan, &mut input, &FixedBitSet::new()).unwrap();
+        let mut candidates = reader.read_candidates(scan, &mut input).unwrap();
         while !candidates.ordinals().is_empty() {
             let part = candidates.split_off(100);
             probes.push((index, reader.begin_probe(part, 0..3000, &mut request)));

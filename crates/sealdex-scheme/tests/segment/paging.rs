@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use fixedbitset::FixedBitSet;
 use sealdex_index::Segment;
 
 use crate::corpus::{Corpus, PlainQuery, exchange_messages};
@@ -28,7 +27,7 @@ fn prefetched_pages_suffice_for_a_search() {
         let (scan, request, reply) =
             exchange_messages(segment, |request| reader.begin_scan(&query, request));
         check_pages(&request, &reply);
-        let candidates = reader.read_candidates(scan, &mut &*reply, &FixedBitSet::new()).unwrap();
+        let candidates = reader.read_candidates(scan, &mut &*reply).unwrap();
         let (_, request, reply) = exchange_messages(segment, |request| {
             reader.begin_probe(candidates, 0..u32::MAX, request)
         });

@@ -99,7 +99,7 @@ fn requests_for_one_segment_find_nothing_in_another() {
     let query = PlainQuery::from_keywords([2, 0, 1]).to_query();
     let (scan, scan_request, reply) =
         exchange_messages(segment, |request| reader.begin_scan(&query, request));
-    let candidates = reader.read_candidates(scan, &mut &*reply, &FixedBitSet::new()).unwrap();
+    let candidates = reader.read_candidates(scan, &mut &*reply).unwrap();
     let (_, probe_request, _) =
         exchange_messages(segment, |request| reader.begin_probe(candidates, 0..0, request));
 
@@ -185,7 +185,7 @@ fn messages_hold_no_keyword_id_or_keyed_hash() {
     let query = PlainQuery::from_keywords([2, 3]).to_query();
     let (scan, scan_request, scan_reply) =
         exchange_messages(segment, |request| reader.begin_scan(&query, request));
-    let candidates = reader.read_candidates(scan, &mut &*scan_reply, &FixedBitSet::new()).unwrap();
+    let candidates = reader.read_candidates(scan, &mut &*scan_reply).unwrap();
     let (_, request, reply) = exchange_messages(segment, |request| {
         reader.begin_probe(candidates, 0..u32::MAX, request);
         reader.begin_lookup(&[corpus.get_hash(0)], request)

@@ -80,13 +80,12 @@ impl SegmentReader {
         }
     }
 
-    /// Consumes the reply to `scan` from `reply`, and drops the ordinals that are set in `hidden`,
-    /// which may be shorter than the document count.
+    /// Consumes the reply to `scan` from `reply`. The caller must apply
+    /// [`Candidates::remove_hidden`] before the next round.
     pub fn read_candidates(
         &self,
         scan: Scan,
         reply: &mut &[u8],
-        hidden: &FixedBitSet,
     ) -> Result<Candidates, SchemeError> {
         let Scan { s_terms, mut x_terms } = scan;
         let mut ordinals = Ordinals::new();
@@ -108,9 +107,7 @@ impl SegmentReader {
             let mut seen = FixedBitSet::with_capacity(self.document_count() as usize);
             ordinals.retain(|ordinal| !seen.put(*ordinal as usize));
         }
-        let mut candidates = Candidates { ordinals, x_terms };
-        candidates.remove_hidden(hidden);
-        Ok(candidates)
+        Ok(Candidates { ordinals, x_terms })
     }
 
     /// Appends the ordinals in the reply for `s_term`, and returns the mask of settled clauses.
