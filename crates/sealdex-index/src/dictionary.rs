@@ -3,9 +3,10 @@
 use crate::IndexError;
 use crate::format::blocks::PAYLOAD_BYTES;
 use crate::format::list::{
-    MATRIX_SALT_BYTES, MatrixKind, decode_dictionary_cell, decode_header, expand_tokens,
-    get_header_length,
+    DICTIONARY_CELL_BYTES, MATRIX_SALT_BYTES, MAX_HEADER_BYTES, MatrixKind, decode_dictionary_cell,
+    decode_header, expand_tokens, get_header_length,
 };
+use crate::format::loops::compact_values;
 use crate::format::table::{CellSet, select_bucket};
 use crate::segment::SegmentView;
 
@@ -24,55 +25,73 @@ pub(crate) struct DictionaryReader {
     tokens: Vec<u128>,
     /// The label and the header mask of each token.
     masks: Vec<[u128; 2]>,
-    /// The dictionary cells that may belong to each token.
-    cells: Vec<CellSet>,
+    /// The index of a token, and the dictionary cells that may belong to it.
+    cells: Vec<(usize, CellSet)>,
     /// The token index and the payload offset of each list header that may belong to the token.
     headers: Vec<(usize, usize)>,
     lists: Vec<Option<List>>,
 }
 
 impl DictionaryReader {
-    /// Returns the list of each of `new_tokens`, where it exists. The lookups run in lockstep, so
-    /// that their cache misses overlap.
-    pub fn find_lists(
-        &mut self,
-        view: &SegmentView,
-        new_tokens: impl Iterator<Item = u128>,
-    ) -> Result<&[Option<List>], IndexError> {
+    /// Discards all tokens and their lists.
+    pub fn clear(&mut self) {
+        self.tokens.clear();
+        self.lists.clear();
+    }
+
+    /// Queues `tokens` for the next `find_lists`.
+    #[inline]
+    pub fn add_tokens(&mut self, tokens: impl Iterator<Item = u128>) {
+        self.tokens.extend(tokens);
+    }
+
+    /// Returns the list of each token that `find_lists` has looked up, where it exists.
+    pub fn get_lists(&self) -> &[Option<List>] {
+        &self.lists
+    }
+
+    /// Looks up the queued tokens in lockstep, so that their cache misses overlap.
+    pub fn find_lists(&mut self, view: &SegmentView) -> Result<(), IndexError> {
         let Self { tokens, masks, cells, headers, lists } = self;
+        let start = lists.len();
+        if start == tokens.len() {
+            return Ok(());
+        }
+        lists.resize(tokens.len(), None);
+        let (tokens, lists) = (&tokens[start..], &mut lists[start..]);
         let (file, dictionary, heap) = (&view.file, &view.layout.dictionary, &view.layout.heap);
-        tokens.clear();
-        new_tokens.for_each(|token| tokens.push(token));
         expand_tokens(view.hash, tokens.len(), |index| tokens[index], masks);
         let get_bucket = |label| select_bucket(label, dictionary.bucket_count);
-        masks.iter().for_each(|&[label, _]| dictionary.prefetch_bucket(file, get_bucket(label)));
+        dictionary.prefetch_buckets(file, masks.iter().map(|&[label, _]| get_bucket(label)));
         cells.clear();
-        for &[label, _] in masks.iter() {
-            cells.push(dictionary.find_cells(file, get_bucket(label), label as u8)?);
+        for (index, &[label, _]) in masks.iter().enumerate() {
+            cells.push((index, dictionary.find_cells(file, get_bucket(label), label as u8)?));
         }
-        cells.iter().for_each(|&found| dictionary.prefetch_cells(file, found));
+        let found_count = compact_values(cells, |(_, found)| found.count > 0);
+        let cells = &cells[..found_count];
+        file.prefetch_short_ranges(cells.iter().map(|&(_, found)| dictionary.get_range(found)));
         headers.clear();
-        for (index, (&found, &[label, _])) in cells.iter().zip(&*masks).enumerate() {
+        for &(index, found) in cells {
+            let [label, _] = masks[index];
             for offset in dictionary.list_offsets(found) {
-                let offset = decode_dictionary_cell(label, file.read_array(offset)?);
+                let cell = file.read_integer(offset, DICTIONARY_CELL_BYTES)?;
+                let offset = decode_dictionary_cell(label, cell);
                 // Another list's cell can have the same fingerprint. It unmasks to a random offset.
                 if offset < heap.len() {
                     headers.push((index, heap.start + offset));
                 }
             }
         }
-        headers.iter().for_each(|&(_, offset)| file.prefetch_bytes(offset, PAYLOAD_BYTES));
-        lists.clear();
-        lists.resize(tokens.len(), None);
+        file.prefetch_short_ranges(headers.iter().map(|&(_, start)| start..start + PAYLOAD_BYTES));
         for &(index, offset) in headers.iter() {
             let [_, header_mask] = masks[index];
-            let header = decode_header(file.read_array(offset)?, header_mask);
+            let header = decode_header(file.read_integer(offset, MAX_HEADER_BYTES)?, header_mask);
             if let Some((entry_count, matrix)) = header {
                 let salt_bytes = if matrix == MatrixKind::Absent { 0 } else { MATRIX_SALT_BYTES };
                 let offset = offset + get_header_length(entry_count) + salt_bytes;
                 lists[index] = Some(List { entry_count, matrix, offset });
             }
         }
-        Ok(lists)
+        Ok(())
     }
 }

@@ -10,9 +10,11 @@ compile_error!("the segment format treats an AES block as a little-endian u128")
 pub mod format;
 
 mod cells;
+mod cross_tags;
 mod dictionary;
 mod error;
 mod pair_lists;
+mod position_filter;
 mod probe;
 mod request;
 mod scan;

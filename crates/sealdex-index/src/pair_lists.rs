@@ -1,9 +1,11 @@
-//! Locates, unmasks and intersects the pair lists of one posting list.
+//! Locates and unmasks pair lists.
+
+use bytemuck::{cast_slice_mut, pod_read_unaligned};
 
 use crate::IndexError;
 use crate::dictionary::List;
 use crate::format::bits::get_packed_length;
-use crate::format::list::{MATRIX_SALT_BYTES, MatrixKind, mask_positions, mask_selector};
+use crate::format::list::{FOLD_COUNT, MatrixKind, get_mask_input, mask_selector};
 use crate::format::positions::PositionCodec;
 use crate::format::wire::{MalformedMessage, PairTerm};
 use crate::segment::SegmentView;
@@ -11,101 +13,128 @@ use crate::segment::SegmentView;
 pub(crate) const INVALID_PAIR_LIST: IndexError =
     IndexError::MalformedRequest(MalformedMessage("a pair token belongs to another posting list"));
 
+/// Lists are unmasked together until they fill this many AES blocks, which fit the L1 cache.
+const UNMASKED_BLOCKS: usize = 256;
+
 /// The location of a term's masked positions.
 pub(crate) struct PairList {
-    codec: PositionCodec,
+    pub codec: PositionCodec,
     pub offset: usize,
-    /// Less than the codec's length for a folded column, which is repeated to fill that.
     pub length: usize,
+    /// Whether the list is a column that must be repeated to cover the posting list.
+    pub is_folded: bool,
 }
 
+/// An x-term, and its pair list if it has one.
+pub(crate) type OpenTerm = (PairTerm, Option<PairList>);
+
+impl PairList {
+    /// Returns the number of AES blocks that the list occupies once it is unmasked and unfolded.
+    #[inline]
+    fn count_blocks(&self) -> usize {
+        (self.length * if self.is_folded { FOLD_COUNT } else { 1 }).div_ceil(16)
+    }
+}
+
+#[inline]
 pub(crate) fn open_list(postings: List, list: List) -> Result<PairList, IndexError> {
     let codec =
         PositionCodec::new(list.entry_count, postings.entry_count).ok_or(INVALID_PAIR_LIST)?;
-    Ok(PairList { codec, offset: list.offset, length: codec.get_encoded_length() })
+    Ok(PairList {
+        codec,
+        offset: list.offset,
+        length: codec.get_encoded_length(),
+        is_folded: false,
+    })
 }
 
 /// Locates the column of `term` in the pair matrix that `postings` must have.
+#[inline]
 pub(crate) fn open_column(
     view: &SegmentView,
     postings: List,
     term: PairTerm,
-) -> Result<Option<PairList>, IndexError> {
+    selector_mask: u128,
+) -> Option<PairList> {
     let List { entry_count, offset, matrix } = postings;
     // A folded column is a superset, so excluding it would lose matches.
     if term.is_excluded && matrix == MatrixKind::Folded {
-        return Ok(None);
+        return None;
     }
-    let salt = u128::from_le_bytes(view.file.read_array(offset - MATRIX_SALT_BYTES)?);
-    let Ok(column) = u8::try_from(mask_selector(view.hash, term.token, salt, term.selector)) else {
-        return Ok(None);
-    };
-    let length = matrix.count_column_bytes(entry_count);
+    let column = u8::try_from(mask_selector(term.selector, selector_mask)).ok()?;
+    let (codec, length) =
+        (PositionCodec::for_column(entry_count), matrix.count_column_bytes(entry_count));
     let matrix_offset = offset + get_packed_length(entry_count as usize, view.layout.slot_bits);
     let offset = matrix_offset + usize::from(column) * length;
-    Ok(Some(PairList { codec: PositionCodec::for_column(entry_count), offset, length }))
+    Some(PairList { codec, offset, length, is_folded: length < codec.get_encoded_length() })
 }
 
-/// Intersects pair lists as bitmaps over the positions of one posting list.
+/// Unmasks the pair lists of many terms together, because each call of AES has a fixed cost.
 #[derive(Default)]
-pub(crate) struct PositionFilter {
-    survivors: Vec<u64>,
-    clause: Vec<u64>,
-    pair_list: Vec<u8>,
-    keystream: Vec<u128>,
+pub(crate) struct PairListReader {
+    /// The index of the first term in `first_blocks`.
+    first_term: usize,
+    /// The index in `blocks` at which the list of each consecutive term starts.
+    first_blocks: Vec<usize>,
+    inputs: Vec<u128>,
+    blocks: Vec<u128>,
 }
 
-impl PositionFilter {
-    /// Computes `survivors` from the clauses whose pair lists all exist, if there are any. Returns
-    /// the mask of those without a folded column.
-    pub(crate) fn apply_clauses(
-        &mut self,
-        view: &mut SegmentView,
-        terms: &[(PairTerm, Option<PairList>)],
-        list_length: u32,
-    ) -> Result<Option<u32>, IndexError> {
-        let Self { survivors, clause, pair_list, keystream } = self;
-        let mut settled_clauses = None;
-        for alternatives in terms.chunk_by(|(left, _), (right, _)| left.clause == right.clause) {
-            if alternatives.iter().any(|(_, list)| list.is_none()) {
-                continue;
-            }
-            if settled_clauses.is_none() {
-                survivors.clear();
-                survivors.resize(list_length as usize / 64, u64::MAX);
-                survivors.push((1 << (list_length % 64)) - 1);
-            }
-            let (first_term, _) = &alternatives[0];
-            let mut is_settled = true;
-            clause.clear();
-            clause.resize(survivors.len(), 0);
-            for (term, list) in alternatives {
-                let Some(PairList { codec, offset, length }) = list else { continue };
-                view.file.read_bytes(*offset, *length)?.clone_into(pair_list);
-                mask_positions(view.hash, term.token, pair_list, keystream);
-                while pair_list.len() < codec.get_encoded_length() {
-                    pair_list.extend_from_within(..);
-                    is_settled = false;
-                }
-                // Padding keeps the decoder on its whole-word path.
-                pair_list.extend_from_slice(&[0; 8]);
-                if !codec.add_to_bitmap(pair_list, clause) {
-                    return Err(INVALID_PAIR_LIST);
-                }
-            }
-            let inversion = if first_term.is_excluded { u64::MAX } else { 0 };
-            survivors.iter_mut().zip(&*clause).for_each(|(word, mask)| *word &= mask ^ inversion);
-            *settled_clauses.get_or_insert(0) |= u32::from(is_settled) << first_term.clause;
-        }
-        Ok(settled_clauses)
+impl PairListReader {
+    /// Discards the lists of the previous batch of terms.
+    pub fn clear(&mut self) {
+        self.first_blocks.clear();
     }
 
-    pub(crate) fn append_survivors(&self, positions: &mut Vec<u32>) {
-        for (index, mut word) in self.survivors.iter().copied().enumerate() {
-            while word != 0 {
-                positions.push(64 * index as u32 + word.trailing_zeros());
-                word &= word - 1;
+    /// Returns the encoded positions of `terms[index]`, followed by arbitrary blocks.
+    #[inline]
+    pub fn read_list(
+        &mut self,
+        view: &mut SegmentView,
+        terms: &[OpenTerm],
+        index: usize,
+    ) -> Result<&[u128], IndexError> {
+        if index.wrapping_sub(self.first_term) >= self.first_blocks.len() {
+            self.first_term = index;
+            self.unmask_lists(view, &terms[index..])?;
+        }
+        Ok(&self.blocks[self.first_blocks[index - self.first_term]..])
+    }
+
+    /// Unmasks the lists of a non-empty prefix of `terms`.
+    #[inline(never)]
+    fn unmask_lists(
+        &mut self,
+        view: &mut SegmentView,
+        terms: &[OpenTerm],
+    ) -> Result<(), IndexError> {
+        let Self { first_blocks, inputs, blocks, .. } = self;
+        first_blocks.clear();
+        inputs.clear();
+        for (term, list) in terms {
+            first_blocks.push(inputs.len());
+            let block_count = list.as_ref().map_or(0, PairList::count_blocks);
+            inputs.extend((0..block_count).map(|index| get_mask_input(term.token, index)));
+            if inputs.len() >= UNMASKED_BLOCKS {
+                break;
             }
         }
+        // One more block keeps the decoder of the last list on its whole-word path.
+        inputs.push(0);
+        view.hash.hash_inputs(inputs, blocks);
+        for ((_, list), &first_block) in terms.iter().zip(&*first_blocks) {
+            let &Some(PairList { offset, length, is_folded, .. }) = list else { continue };
+            let masked = view.file.read_padded(offset, length)?.chunks_exact(16);
+            for (block, masked) in
+                blocks[first_block..][..length.div_ceil(16)].iter_mut().zip(masked)
+            {
+                *block ^= pod_read_unaligned::<u128>(masked);
+            }
+            if is_folded {
+                let bytes: &mut [u8] = cast_slice_mut(&mut blocks[first_block..]);
+                (1..FOLD_COUNT).for_each(|fold| bytes.copy_within(..length, fold * length));
+            }
+        }
+        Ok(())
     }
 }

@@ -44,11 +44,16 @@ impl<'a> ScanRequest<'a> {
         Ok(Self { list_token, terms })
     }
 
-    pub fn list_terms(&self) -> impl Iterator<Item = PairTerm> {
+    pub fn list_terms(&self) -> impl ExactSizeIterator<Item = PairTerm> {
         self.terms.iter().map(PairTerm::decode)
+    }
+
+    pub fn list_pair_tokens(&self) -> impl Iterator<Item = u128> {
+        self.list_terms().map(|term| term.token)
     }
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct ProbeRequest<'a> {
     pub term_count: usize,
     pub candidate_count: u32,
@@ -91,9 +96,9 @@ impl<'a> ProbeRequest<'a> {
 
     /// Returns the bucket and the prefix of a candidate's cross-tag.
     #[inline]
-    pub fn read_address(&self, candidate: u32, term_index: usize) -> (usize, u16) {
+    pub fn read_address(&self, candidate: u32, term_index: usize) -> (u32, u16) {
         let address = self.read_field(candidate, term_index, self.address_bits);
-        ((address >> self.prefix_bits) as usize, (address % (1 << self.prefix_bits)) as u16)
+        ((address >> self.prefix_bits) as u32, (address % (1 << self.prefix_bits)) as u16)
     }
 
     #[inline]
@@ -121,13 +126,11 @@ impl<'a> CellRequest<'a> {
         Ok(Self { array, cell_count, indexes: take_packed(input, length)? })
     }
 
-    /// Returns the payload offset of each requested cell, if that cell exists.
+    /// Returns the index of each requested cell, which may be out of range.
     #[inline]
-    pub fn list_offsets(&self) -> impl Iterator<Item = Option<usize>> {
-        let (array, indexes) = (self.array.clone(), self.indexes);
-        let width = count_bits(array.cell_count);
-        (0..self.cell_count).map(move |index| {
-            array.get_cell_offset(read_bits(indexes, index * width as usize, width))
-        })
+    pub fn list_indexes(&self) -> impl Iterator<Item = u32> {
+        let (indexes, width) = (self.indexes, count_bits(self.array.cell_count));
+        (0..self.cell_count)
+            .map(move |index| read_bits(indexes, index * width as usize, width) as u32)
     }
 }

@@ -7,17 +7,19 @@ use std::ops::Range;
 
 use crate::IndexError;
 use crate::dictionary::{DictionaryReader, List};
-use crate::format::bits::{BitWriter, get_packed_length, read_bits};
+use crate::format::bits::{append_bits, append_packed, get_packed_length, read_bits};
 use crate::format::blocks::PAYLOAD_BYTES;
-use crate::format::list::MatrixKind;
+use crate::format::list::{MATRIX_SALT_BYTES, MatrixKind, get_selector_input};
 use crate::format::positions::PositionCodec;
-use crate::format::wire::{PairTerm, write_varint};
-use crate::pair_lists::{INVALID_PAIR_LIST, PairList, PositionFilter, open_column, open_list};
+use crate::format::wire::write_varint;
+use crate::pair_lists::{INVALID_PAIR_LIST, OpenTerm, PairList, open_column, open_list};
+use crate::position_filter::PositionFilter;
 use crate::request::ScanRequest;
 use crate::segment::{PREFETCH_DISTANCE, SegmentView};
 
-/// A posting list of at most this size is prefetched before its survivors are known.
-const SHORT_LIST_BYTES: usize = 240;
+/// A batch of at most this many scans is bound by latency. So it looks up its pair tokens together
+/// with its list tokens, although those of a list with a matrix find nothing.
+const SMALL_BATCH_SCANS: usize = 2;
 
 /// A request whose posting list exists.
 struct OpenScan {
@@ -33,10 +35,12 @@ struct OpenScan {
 /// Evaluates scan requests. The fields are buffers that are reused between requests.
 #[derive(Default)]
 pub(crate) struct ScanEvaluator {
-    posting_reader: DictionaryReader,
-    pair_reader: DictionaryReader,
+    dictionary: DictionaryReader,
+    selector_inputs: Vec<u128>,
+    /// For each x-term of the posting lists that have a matrix.
+    selector_masks: Vec<u128>,
     scans: Vec<Option<OpenScan>>,
-    terms: Vec<(PairTerm, Option<PairList>)>,
+    terms: Vec<OpenTerm>,
     filter: PositionFilter,
     positions: Vec<u32>,
 }
@@ -51,28 +55,27 @@ impl ScanEvaluator {
         self.open_lists(view, requests)?;
         let Self { scans, terms, filter, positions, .. } = self;
         positions.clear();
+        filter.clear();
         for scan in scans.iter_mut().flatten() {
-            let terms = &terms[scan.terms.clone()];
-            if let Some(settled) = filter.apply_clauses(view, terms, scan.postings.entry_count)? {
-                scan.settled_clauses = settled;
-                let start = positions.len();
-                filter.append_survivors(positions);
-                scan.survivors = Some(start..positions.len());
-            } else if !terms.is_empty() {
-                view.file
-                    .prefetch_range(scan.postings.offset, get_postings_length(view, scan.postings));
-            }
+            let (start, list_length) = (positions.len(), scan.postings.entry_count);
+            let settled =
+                filter.apply_clauses(view, terms, scan.terms.clone(), list_length, positions)?;
+            scan.settled_clauses = settled.unwrap_or(0);
+            scan.survivors = settled.map(|_| start..positions.len());
         }
-        for scan in scans.iter().flatten() {
-            let survivors = &positions[scan.survivors.clone().unwrap_or_default()];
-            for &position in survivors.iter().take(PREFETCH_DISTANCE) {
-                prefetch_posting(view, scan.postings, position);
+        for &OpenScan { postings, ref survivors, .. } in scans.iter().flatten() {
+            match survivors.clone().map(|survivors| &positions[survivors]) {
+                Some(positions) if are_sparse(view, postings, positions) => {
+                    prefetch_postings(view, postings, positions.iter().take(PREFETCH_DISTANCE));
+                }
+                _ => view.file.prefetch_range(postings.offset, get_postings_length(view, postings)),
             }
         }
         Ok(())
     }
 
     /// Appends the reply to the request that `find_survivors` received at `request_index`.
+    #[inline(never)]
     pub fn write_reply(
         &self,
         view: &mut SegmentView,
@@ -95,45 +98,64 @@ impl ScanEvaluator {
         Ok(())
     }
 
-    /// Sets `scans` and `terms` to the lists of `requests`, and prefetches them.
+    /// Sets `scans` and `terms` to the lists of `requests`, and prefetches the pair lists.
+    #[inline(never)]
     fn open_lists(
         &mut self,
-        view: &mut SegmentView,
+        view: &SegmentView,
         requests: &[&ScanRequest],
     ) -> Result<(), IndexError> {
-        let Self { posting_reader, pair_reader, scans, terms, .. } = self;
+        let Self { dictionary, selector_inputs, selector_masks, scans, terms, .. } = self;
+        let is_small = requests.len() <= SMALL_BATCH_SCANS && !view.file.is_paged();
+        dictionary.clear();
+        dictionary.add_tokens(requests.iter().map(|request| request.list_token));
+        if is_small {
+            requests.iter().for_each(|request| dictionary.add_tokens(request.list_pair_tokens()));
+        }
+        dictionary.find_lists(view)?;
+
+        selector_inputs.clear();
+        for (index, request) in requests.iter().enumerate() {
+            let Some(postings) = dictionary.get_lists()[index] else { continue };
+            let tokens = request.list_pair_tokens();
+            if postings.matrix != MatrixKind::Absent {
+                let salt = view
+                    .file
+                    .read_integer(postings.offset - MATRIX_SALT_BYTES, MATRIX_SALT_BYTES)?;
+                selector_inputs.extend(tokens.map(|token| get_selector_input(token, salt)));
+            } else if !is_small {
+                dictionary.add_tokens(tokens);
+            }
+        }
+        view.hash.hash_inputs(selector_inputs, selector_masks);
+        dictionary.find_lists(view)?;
+        let lists = dictionary.get_lists();
+
         scans.clear();
         terms.clear();
-        let list_tokens = requests.iter().map(|request| request.list_token);
-        let opened = requests.iter().zip(posting_reader.find_lists(view, list_tokens)?);
-        let pair_tokens = (opened.clone())
-            .filter(|(_, postings)| postings.is_some_and(|list| list.matrix == MatrixKind::Absent))
-            .flat_map(|(request, _)| request.list_terms().map(|term| term.token));
-        let mut lists = pair_reader.find_lists(view, pair_tokens)?.iter().copied();
-        for (request, &postings) in opened {
+        let (mut list_index, mut mask_index) = (requests.len(), 0);
+        for (request, &postings) in requests.iter().zip(lists) {
+            let (start, term_count) = (terms.len(), request.list_terms().len());
             let Some(postings) = postings else {
+                list_index += if is_small { term_count } else { 0 };
                 scans.push(None);
                 continue;
             };
-            let start = terms.len();
+            let has_matrix = postings.matrix != MatrixKind::Absent;
             for term in request.list_terms() {
-                let list = match postings.matrix {
-                    MatrixKind::Absent => {
-                        lists.next().flatten().map(|list| open_list(postings, list)).transpose()?
-                    }
-                    MatrixKind::Exact | MatrixKind::Folded => open_column(view, postings, term)?,
+                let list = match has_matrix {
+                    true => open_column(view, postings, term, selector_masks[mask_index]),
+                    false => lists[list_index].map(|list| open_list(postings, list)).transpose()?,
                 };
-                if let Some(PairList { offset, length, .. }) = list {
-                    view.file.prefetch_range(offset, length);
-                }
+                mask_index += usize::from(has_matrix);
+                list_index += usize::from(is_small || !has_matrix);
                 terms.push((term, list));
-            }
-            let length = get_postings_length(view, postings);
-            if start == terms.len() || length <= SHORT_LIST_BYTES {
-                view.file.prefetch_range(postings.offset, length);
             }
             let terms = start..terms.len();
             scans.push(Some(OpenScan { postings, terms, settled_clauses: 0, survivors: None }));
+        }
+        for PairList { offset, length, .. } in terms.iter().filter_map(|(_, list)| list.as_ref()) {
+            view.file.prefetch_range(*offset, *length);
         }
         Ok(())
     }
@@ -151,9 +173,20 @@ fn locate_posting(view: &SegmentView, postings: List, position: u32) -> (usize, 
     (postings.offset + bit_offset / 8, bit_offset % 8)
 }
 
+/// Returns whether reading only the postings at `positions` checks fewer blocks than reading all.
 #[inline]
-fn prefetch_posting(view: &SegmentView, postings: List, position: u32) {
-    view.file.prefetch_bytes(locate_posting(view, postings, position).0, size_of::<u32>());
+fn are_sparse(view: &SegmentView, postings: List, positions: &[u32]) -> bool {
+    positions.len() <= get_postings_length(view, postings) / PAYLOAD_BYTES + 1
+}
+
+#[inline]
+fn prefetch_postings<'a>(
+    view: &SegmentView,
+    postings: List,
+    positions: impl Iterator<Item = &'a u32>,
+) {
+    let offsets = positions.map(|&position| locate_posting(view, postings, position).0);
+    view.file.prefetch_short_ranges(offsets.map(|offset| offset..offset + size_of::<u32>()));
 }
 
 /// Appends the number of survivors, their `positions` and their encrypted postings.
@@ -164,27 +197,29 @@ fn write_survivors(
     reply: &mut Vec<u8>,
 ) -> Result<(), IndexError> {
     write_varint(positions.len() as u32, reply);
+    if positions.is_empty() {
+        return Ok(());
+    }
     PositionCodec::new(positions.len() as u32, postings.entry_count)
         .ok_or(INVALID_PAIR_LIST)?
         .encode_positions(positions, reply);
-    let (mut writer, width) = (BitWriter::new(reply), view.layout.slot_bits);
-    let length = get_postings_length(view, postings);
-    if positions.len() > length / PAYLOAD_BYTES + 1 {
-        // Reading the whole list checks fewer blocks.
-        view.file.prefetch_range(postings.offset, length);
-        let list = view.file.read_bytes(postings.offset, length)?;
-        for &position in positions {
-            writer.write_bits(read_bits(list, position as usize * width as usize, width), width);
-        }
+    let width = view.layout.slot_bits;
+    if !are_sparse(view, postings, positions) {
+        let list = view.file.read_padded(postings.offset, get_postings_length(view, postings))?;
+        let read_posting =
+            |&position| read_bits(list, position as usize * width as usize, width) as u32;
+        append_packed(reply, width, positions.iter().map(read_posting));
         return Ok(());
     }
-    for (index, &position) in positions.iter().enumerate() {
-        if let Some(&later) = positions.get(index + PREFETCH_DISTANCE) {
-            prefetch_posting(view, postings, later);
+    append_bits(reply, positions.len() * width as usize, |writer| {
+        for (index, &position) in positions.iter().enumerate() {
+            prefetch_postings(view, postings, positions.get(index + PREFETCH_DISTANCE).into_iter());
+            let (offset, first_bit) = locate_posting(view, postings, position);
+            writer.write_bits(
+                view.file.read_integer(offset, size_of::<u32>())? as u64 >> first_bit,
+                width,
+            );
         }
-        let (offset, first_bit) = locate_posting(view, postings, position);
-        let word = u32::from_le_bytes(view.file.read_array(offset)?);
-        writer.write_bits((word >> first_bit).into(), width);
-    }
-    Ok(())
+        Ok(())
+    })
 }

@@ -53,39 +53,49 @@ fn read_partial_word(bytes: &[u8], offset: usize) -> u64 {
     }
 }
 
-/// Appends bit-packed integers to a buffer. Dropping it writes the last, zero-padded bytes.
+/// Appends the `bit_count` bits that `write_fields` writes to `output`, zero-padded to whole bytes.
+#[inline(always)]
+pub fn append_bits<T>(
+    output: &mut Vec<u8>,
+    bit_count: usize,
+    write_fields: impl FnOnce(&mut BitWriter) -> T,
+) -> T {
+    let (start, end) = (output.len(), output.len() + bit_count.div_ceil(8));
+    output.resize(end + size_of::<u64>(), 0);
+    let result = write_fields(&mut BitWriter {
+        unwritten: &mut output[start..],
+        pending: 0,
+        pending_bits: 0,
+    });
+    output.truncate(end);
+    result
+}
+
+/// Appends the lowest `width` bits of each of `values` to `output`, zero-padded to whole bytes.
+#[inline(always)]
+pub fn append_packed(output: &mut Vec<u8>, width: u32, values: impl ExactSizeIterator<Item = u32>) {
+    append_bits(output, values.len() * width as usize, |writer| {
+        values.for_each(|value| writer.write_bits(value.into(), width));
+    });
+}
+
+/// Writes bit-packed integers. It stores a whole word for each, which needs no branch.
 pub struct BitWriter<'a> {
-    output: &'a mut Vec<u8>,
+    /// Starts with the byte that holds the `pending` bits.
+    unwritten: &'a mut [u8],
     pending: u64,
     pending_bits: u32,
 }
 
-impl<'a> BitWriter<'a> {
-    /// Starts at the end of `output`.
-    #[inline]
-    pub fn new(output: &'a mut Vec<u8>) -> Self {
-        Self { output, pending: 0, pending_bits: 0 }
-    }
-
+impl BitWriter<'_> {
     /// Appends the lowest `width` bits of `value`.
-    #[inline]
+    #[inline(always)]
     pub fn write_bits(&mut self, value: u64, width: u32) {
-        let value = truncate_bits(value, width);
-        self.pending |= value << self.pending_bits;
-        self.pending_bits += width;
-        if self.pending_bits >= 64 {
-            self.output.extend_from_slice(&self.pending.to_le_bytes());
-            self.pending_bits -= 64;
-            self.pending = value >> (width - self.pending_bits);
-        }
-    }
-}
-
-impl Drop for BitWriter<'_> {
-    #[inline]
-    fn drop(&mut self) {
-        let length = self.output.len() + self.pending_bits.div_ceil(8) as usize;
-        self.output.extend_from_slice(&self.pending.to_le_bytes());
-        self.output.truncate(length);
+        let word = self.pending | truncate_bits(value, width) << self.pending_bits;
+        let bit_count = (self.pending_bits + width) % u64::BITS;
+        self.unwritten[..8].copy_from_slice(&word.to_le_bytes());
+        self.unwritten = &mut std::mem::take(&mut self.unwritten)[bit_count as usize / 8..];
+        self.pending = word >> (bit_count / 8 * 8);
+        self.pending_bits = bit_count % 8;
     }
 }

@@ -12,8 +12,9 @@ use crate::IndexError;
 /// The size of a block in the file: one cache line.
 pub const BLOCK_BYTES: usize = 64;
 /// The size of a block without its checksum.
-pub const PAYLOAD_BYTES: usize = BLOCK_BYTES - 4;
+pub const PAYLOAD_BYTES: usize = BLOCK_BYTES - CHECKSUM_BYTES;
 
+const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// The processor detects longer sequential reads by itself.
 const MAX_PREFETCHED_BLOCKS: usize = 16;
 /// The smallest page size of the supported systems.
@@ -28,31 +29,51 @@ pub const fn get_file_length(payload_length: usize) -> usize {
 /// Converts `blocks`, which starts with its contiguous payload, into checksummed blocks.
 /// `first_index` is the index of its first block in the file.
 pub fn insert_checksums(blocks: &mut [u8], first_index: usize) {
+    let crc = Crc::detect();
     for index in (0..blocks.len() / BLOCK_BYTES).rev() {
         blocks.copy_within(index * PAYLOAD_BYTES..(index + 1) * PAYLOAD_BYTES, index * BLOCK_BYTES);
         let block = blocks[index * BLOCK_BYTES..][..BLOCK_BYTES].split_first_chunk_mut();
         let (payload, checksum) = block.expect("a block starts with its payload");
-        checksum.copy_from_slice(&compute_checksum(payload, first_index + index));
+        checksum
+            .copy_from_slice(&compute_checksum(payload, first_index + index, crc).to_le_bytes());
     }
 }
 
 /// Includes `block_index`, so that a block at the wrong offset is detected too.
 #[inline(always)]
-fn compute_checksum(payload: &[u8; PAYLOAD_BYTES], block_index: usize) -> [u8; 4] {
-    (compute_crc(payload) ^ block_index as u32).to_le_bytes()
+fn compute_checksum(payload: &[u8; PAYLOAD_BYTES], block_index: usize, crc: Crc) -> u32 {
+    crc.compute_crc(payload) ^ block_index as u32
 }
 
-/// At this length the library's dispatch costs more than the CRC (`journal/search-kernels.md`).
-#[inline(always)]
-fn compute_crc(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
+/// Selects the CRC implementation once. At the length of a block, the library's dispatch costs more
+/// than the CRC (`journal/search-kernels.md`).
+#[derive(Clone, Copy)]
+struct Crc {
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("sse4.2") {
-        // SAFETY: the processor has SSE 4.2.
-        return unsafe { compute_crc_sse(payload) };
-    }
-    compute_crc_portable(payload)
+    has_sse: bool,
 }
 
+impl Crc {
+    #[inline]
+    fn detect() -> Self {
+        Self {
+            #[cfg(target_arch = "x86_64")]
+            has_sse: is_x86_feature_detected!("sse4.2"),
+        }
+    }
+
+    #[inline(always)]
+    fn compute_crc(self, payload: &[u8; PAYLOAD_BYTES]) -> u32 {
+        #[cfg(target_arch = "x86_64")]
+        if self.has_sse {
+            // SAFETY: the processor has SSE 4.2.
+            return unsafe { compute_crc_sse(payload) };
+        }
+        compute_crc_portable(payload)
+    }
+}
+
+#[cfg_attr(target_arch = "x86_64", cold)]
 #[inline(never)]
 fn compute_crc_portable(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
     crc_fast::crc32_iscsi(payload)
@@ -65,15 +86,18 @@ fn compute_crc_portable(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 unsafe fn compute_crc_sse(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
-    use std::arch::asm;
     let mut crc = u64::from(u32::MAX);
-    let last = u32::from_le_bytes(*payload.last_chunk().expect("4 bytes follow the words"));
-    // SAFETY: the instructions exist, and they access registers only.
+    // SAFETY: the instructions exist, and they read only the 60 bytes of `payload`.
     unsafe {
-        for word in payload.as_chunks().0.iter().copied().map(u64::from_le_bytes) {
-            asm!("crc32 {}, {}", inout(reg) crc, in(reg) word, options(pure, nomem, nostack));
-        }
-        asm!("crc32 {:e}, {:e}", inout(reg) crc, in(reg) last, options(pure, nomem, nostack));
+        std::arch::asm!(
+            ".irp start, 0, 8, 16, 24, 32, 40, 48",
+            "crc32 {crc}, qword ptr [{payload} + \\start]",
+            ".endr",
+            "crc32 {crc:e}, dword ptr [{payload} + 56]",
+            crc = inout(reg) crc,
+            payload = in(reg) payload.as_ptr(),
+            options(pure, readonly, nostack),
+        );
     }
     !(crc as u32)
 }
@@ -85,6 +109,7 @@ pub type PagePrefetcher<'a> = &'a dyn Fn(Range<usize>);
 /// Reads checked ranges of a file's payload.
 pub struct BlockReader<'a> {
     blocks: &'a [[u8; BLOCK_BYTES]],
+    crc: Crc,
     buffer: &'a mut Vec<u8>,
     page_prefetcher: Option<PagePrefetcher<'a>>,
     /// The start and the end of the range that `page_prefetcher` received last.
@@ -97,6 +122,7 @@ impl<'a> BlockReader<'a> {
     pub fn new(file: &'a [u8], buffer: &'a mut Vec<u8>) -> Self {
         Self {
             blocks: file.as_chunks().0,
+            crc: Crc::detect(),
             buffer,
             page_prefetcher: None,
             last_pages: Cell::default(),
@@ -109,77 +135,90 @@ impl<'a> BlockReader<'a> {
         Self { page_prefetcher, ..self }
     }
 
+    /// Returns whether a prefetch can cost a disk read.
+    #[inline]
+    pub fn is_paged(&self) -> bool {
+        self.page_prefetcher.is_some()
+    }
+
     /// Returns `length` bytes at `offset` of the payload.
     #[inline(always)]
     pub fn read_bytes(&mut self, offset: usize, length: usize) -> Result<&[u8], IndexError> {
-        let start = offset % PAYLOAD_BYTES;
-        if start + length > PAYLOAD_BYTES {
-            self.copy_blocks(offset / PAYLOAD_BYTES..(offset + length).div_ceil(PAYLOAD_BYTES))?;
-            return Ok(&self.buffer[start..][..length]);
-        }
-        Ok(&self.read_block(offset / PAYLOAD_BYTES)?[start..][..length])
+        Ok(&self.read_padded(offset, length)?[..length])
     }
 
-    /// Returns `N` bytes at `offset` of the payload. `N` must not exceed the size of a block's.
-    #[inline(always)]
-    pub fn read_array<const N: usize>(&self, offset: usize) -> Result<[u8; N], IndexError> {
-        let (index, start) = (offset / PAYLOAD_BYTES, offset % PAYLOAD_BYTES);
-        let first = self.read_block(index)?;
-        if let Some(array) = first[start..].first_chunk() {
-            return Ok(*array);
+    /// Returns `length` bytes at `offset` of the payload, then at least 16 arbitrary bytes. So even
+    /// the last bytes can be loaded as whole words.
+    pub fn read_padded(&mut self, offset: usize, length: usize) -> Result<&[u8], IndexError> {
+        let indexes = get_block_indexes(offset, length);
+        if indexes.end > self.blocks.len() {
+            return Err(PAST_THE_END);
+        } else if self.buffer.len() < (indexes.len() + 2) * PAYLOAD_BYTES {
+            self.buffer.resize((indexes.len() + 2) * PAYLOAD_BYTES, 0);
         }
-        let parts = [first.last_chunk::<N>(), self.read_block(index + 1)?.first_chunk()];
-        let parts = parts.map(|part| *part.expect("a block has N bytes"));
-        Ok(*parts.as_flattened()[start + N - PAYLOAD_BYTES..]
-            .first_chunk()
-            .expect("N bytes remain"))
+        for (copy, index) in self.buffer.as_chunks_mut().0.iter_mut().zip(indexes) {
+            *copy = *check_block(self.blocks, index, self.crc)?;
+        }
+        Ok(&self.buffer[offset % PAYLOAD_BYTES..])
+    }
+
+    /// Returns the little-endian integer of 1 to 16 bytes at `offset` of the payload. It must not
+    /// start in the last block.
+    #[inline(always)]
+    pub fn read_integer(&self, offset: usize, length: usize) -> Result<u128, IndexError> {
+        let (index, start) = (offset / PAYLOAD_BYTES, offset % PAYLOAD_BYTES);
+        let bytes = self.blocks.get(index..index + 2).ok_or(PAST_THE_END)?.as_flattened();
+        let load_word = |start: usize| bytemuck::pod_read_unaligned::<u128>(&bytes[start..][..16]);
+        self.read_block(index)?;
+        let mut value = load_word(start);
+        if start + length > PAYLOAD_BYTES {
+            self.read_block(index + 1)?;
+            let second_block_mask = u128::MAX << (8 * (PAYLOAD_BYTES - start));
+            value ^= (value ^ load_word(start + CHECKSUM_BYTES)) & second_block_mask;
+        }
+        Ok(value & u128::MAX >> (8 * (16 - length)))
     }
 
     /// Returns the payload of the block at `index`, without a copy.
     #[inline(always)]
     pub fn read_block(&self, index: usize) -> Result<&'a [u8; PAYLOAD_BYTES], IndexError> {
-        let block = self.blocks.get(index).ok_or(PAST_THE_END)?;
-        let (payload, checksum) = block.split_first_chunk().expect("a block has a payload");
-        if compute_checksum(payload, index) != checksum {
-            return Err(IndexError::Corrupt("a block does not match its checksum"));
-        }
-        Ok(payload)
+        check_block(self.blocks, index, self.crc)
     }
 
-    /// Starts loading the block at `index` into the CPU cache.
+    /// Starts loading the blocks at `indexes` into the CPU cache.
     #[inline(always)]
-    pub fn prefetch_block(&self, index: usize) {
-        self.prefetch_pages(index..index + 1);
-        self.prefetch_line(index);
+    pub fn prefetch_blocks(&self, indexes: impl Iterator<Item = usize>) {
+        self.prefetch_spans(indexes.map(|index| [index]));
     }
 
-    /// Prefetches the first and the last block of a later, non-empty `read_bytes(offset, length)`.
+    /// Prefetches the first and the last block of each of the non-empty payload `ranges`.
     #[inline(always)]
-    pub fn prefetch_bytes(&self, offset: usize, length: usize) {
-        let (first, last) = (offset / PAYLOAD_BYTES, (offset + length - 1) / PAYLOAD_BYTES);
-        self.prefetch_pages(first..last + 1);
-        self.prefetch_line(first);
-        self.prefetch_line(last);
+    pub fn prefetch_short_ranges(&self, ranges: impl Iterator<Item = Range<usize>>) {
+        let get_span =
+            |range: Range<_>| [range.start / PAYLOAD_BYTES, (range.end - 1) / PAYLOAD_BYTES];
+        self.prefetch_spans(ranges.map(get_span));
     }
 
     /// Prefetches the leading blocks of a later `read_bytes(offset, length)`.
     #[inline]
     pub fn prefetch_range(&self, offset: usize, length: usize) {
-        let indexes = offset / PAYLOAD_BYTES..(offset + length).div_ceil(PAYLOAD_BYTES);
-        self.prefetch_pages(indexes.clone());
-        indexes.take(MAX_PREFETCHED_BLOCKS).for_each(|index| self.prefetch_line(index));
-    }
-
-    #[inline(always)]
-    fn prefetch_line(&self, index: usize) {
-        self.blocks.get(index).into_iter().for_each(prefetch_value);
-    }
-
-    #[inline(always)]
-    fn prefetch_pages(&self, indexes: Range<usize>) {
+        let indexes = get_block_indexes(offset, length);
         if let Some(page_prefetcher) = self.page_prefetcher {
-            self.call_page_prefetcher(page_prefetcher, indexes);
+            self.call_page_prefetcher(page_prefetcher, indexes.clone());
         }
+        indexes.take(MAX_PREFETCHED_BLOCKS).for_each(|index| prefetch_element(self.blocks, index));
+    }
+
+    /// Each of `spans` has ascending block indexes.
+    #[inline(always)]
+    fn prefetch_spans<const N: usize>(&self, spans: impl Iterator<Item = [usize; N]>) {
+        let Self { blocks, page_prefetcher, .. } = *self;
+        spans.for_each(|span| {
+            if let Some(page_prefetcher) = page_prefetcher {
+                self.call_page_prefetcher(page_prefetcher, span[0]..span[N - 1] + 1);
+            }
+            span.into_iter().for_each(|index| prefetch_element(blocks, index));
+        });
     }
 
     /// Skips a range inside the previous one, as that of a list's next posting often is.
@@ -194,20 +233,26 @@ impl<'a> BlockReader<'a> {
             page_prefetcher(start..end);
         }
     }
+}
 
-    fn copy_blocks(&mut self, indexes: Range<usize>) -> Result<(), IndexError> {
-        if indexes.end > self.blocks.len() {
-            return Err(PAST_THE_END);
-        } else if self.buffer.len() < indexes.len() * PAYLOAD_BYTES {
-            self.buffer.resize(indexes.len() * PAYLOAD_BYTES, 0);
-        }
+#[inline(always)]
+fn get_block_indexes(offset: usize, length: usize) -> Range<usize> {
+    offset / PAYLOAD_BYTES..(offset + length).div_ceil(PAYLOAD_BYTES)
+}
 
-        for (copy_index, index) in indexes.clone().enumerate() {
-            self.buffer.as_chunks_mut().0[copy_index] = *self.read_block(index)?;
-        }
-
-        Ok(())
+#[inline(always)]
+fn check_block(
+    blocks: &[[u8; BLOCK_BYTES]],
+    index: usize,
+    crc: Crc,
+) -> Result<&[u8; PAYLOAD_BYTES], IndexError> {
+    let block = blocks.get(index).ok_or(PAST_THE_END)?;
+    let (payload, checksum) = block.split_first_chunk().expect("a block has a payload");
+    if compute_checksum(payload, index, crc).to_le_bytes() != checksum {
+        std::hint::cold_path();
+        return Err(IndexError::Corrupt("a block does not match its checksum"));
     }
+    Ok(payload)
 }
 
 /// Starts loading the cache line of `value`. Does nothing on processors other than x86-64.
@@ -216,14 +261,20 @@ impl<'a> BlockReader<'a> {
 /// walks overlap only if prefetches have a loop of their own (`journal/search-kernels.md`).
 #[inline]
 pub fn prefetch_value<T>(value: &T) {
+    prefetch_element(std::slice::from_ref(value), 0);
+}
+
+/// Like [`prefetch_value`] for `values[index]`, but `index` may be out of bounds.
+#[inline(always)]
+pub fn prefetch_element<T>(values: &[T], index: usize) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has SSE, and a prefetch has no visible effect.
+    // SAFETY: every x86-64 processor has SSE, and a prefetch of any address has no visible effect.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
+        _mm_prefetch::<_MM_HINT_T0>(values.as_ptr().wrapping_add(index).cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
+    let _ = (values, index);
 }
 
 #[cfg(test)]
@@ -233,6 +284,6 @@ mod tests {
     #[test]
     fn crc_equals_that_of_the_portable_library() {
         let payload = std::array::from_fn(|index| (index * 37) as u8);
-        assert_eq!(compute_crc(&payload), compute_crc_portable(&payload));
+        assert_eq!(Crc::detect().compute_crc(&payload), compute_crc_portable(&payload));
     }
 }

@@ -52,6 +52,13 @@ impl PublicHash {
         self.0.encrypt_blocks(outputs);
         outputs.iter_mut().enumerate().for_each(|(index, output)| *output ^= get_input(index));
     }
+
+    /// Sets `outputs` to the hashes of `inputs`.
+    #[inline]
+    pub fn hash_inputs(&self, inputs: &[u128], outputs: &mut Vec<u128>) {
+        outputs.resize(inputs.len(), 0);
+        self.hash_blocks(&mut outputs[..inputs.len()], |index| inputs[index]);
+    }
 }
 
 /// XORs the start of `keystream` into `bytes`.

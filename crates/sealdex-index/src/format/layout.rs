@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::bits::count_bits;
-use super::blocks::{PAYLOAD_BYTES, get_file_length};
+use super::blocks::{BlockReader, PAYLOAD_BYTES, get_file_length};
 use super::list::DICTIONARY_CELL_BYTES;
 use super::table::HashTable;
 use super::wire::{take_array, take_u32};
@@ -94,18 +94,38 @@ pub struct CellArray {
 impl CellArray {
     fn new(min_start: usize, cell_count: u32, cell_bytes: u32) -> Self {
         let cell_bytes = (cell_bytes as usize).max(CELL_TAG_BYTES + 1);
-        let mut strides = cell_bytes..=PAYLOAD_BYTES;
-        let stride = strides.find(|&stride| PAYLOAD_BYTES.is_multiple_of(stride));
-        let stride = stride.unwrap_or(cell_bytes);
+        let stride = PAYLOAD_BYTES.checked_div(PAYLOAD_BYTES / cell_bytes).unwrap_or(cell_bytes);
         let start = min_start.checked_next_multiple_of(PAYLOAD_BYTES).unwrap_or(usize::MAX);
         let end = start.saturating_add(cell_count as usize * stride);
         Self { range: start..end, cell_count, cell_bytes, stride }
     }
 
-    /// Returns the payload offset of the cell at `index`, if it exists.
-    #[inline]
-    pub(crate) fn get_cell_offset(&self, index: u64) -> Option<usize> {
-        (index < self.cell_count.into()).then(|| self.range.start + index as usize * self.stride)
+    /// Prefetches the cells at `indexes`.
+    #[inline(always)]
+    pub(crate) fn prefetch_cells(&self, file: &BlockReader, indexes: impl Iterator<Item = u32>) {
+        let Self { range: Range { start, .. }, cell_bytes, stride, .. } = *self;
+        let offsets = indexes.map(|index| start + index as usize * stride);
+        if cell_bytes <= PAYLOAD_BYTES {
+            file.prefetch_blocks(offsets.map(|offset| offset / PAYLOAD_BYTES));
+        } else {
+            file.prefetch_short_ranges(offsets.map(|offset| offset..offset + cell_bytes));
+        }
+    }
+
+    /// Returns the cell at `index`. `cell_bytes` must equal the field; a constant is faster.
+    #[inline(always)]
+    pub(crate) fn read_cell<'a>(
+        &self,
+        file: &'a mut BlockReader,
+        index: u32,
+        cell_bytes: usize,
+    ) -> Result<&'a [u8], IndexError> {
+        let (index, block_cells) = (index as usize, PAYLOAD_BYTES / cell_bytes);
+        let Some(block_index) = index.checked_div(block_cells) else {
+            return file.read_bytes(self.range.start + index * cell_bytes, cell_bytes);
+        };
+        let block = file.read_block(self.range.start / PAYLOAD_BYTES + block_index)?;
+        Ok(&block[index % block_cells * (PAYLOAD_BYTES / block_cells)..][..cell_bytes])
     }
 }
 

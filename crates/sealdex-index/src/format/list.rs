@@ -12,7 +12,7 @@
 //! column needs no header and no dictionary entry, because the client sends its index. Such a list
 //! has a salt before its postings, without which a server cannot unmask that index.
 
-use super::bits::{decode_integer, get_packed_length};
+use super::bits::get_packed_length;
 use super::cipher::{BATCH_BLOCKS, PublicHash, xor_keystream};
 use super::wire::{take_varint, write_varint};
 
@@ -27,10 +27,10 @@ pub const NO_COLUMN: u16 = MATRIX_COLUMNS as u16;
 
 /// With the fingerprint byte, a token opens a wrong list with probability below 2^-66.
 const CHECK_BYTES: usize = 8;
-const MAX_HEADER_BYTES: usize = CHECK_BYTES + 4;
+pub(crate) const MAX_HEADER_BYTES: usize = CHECK_BYTES + 4;
 
-/// In a folded column, a byte covers this many positions, or fewer.
-const FOLDED_POSITIONS_PER_BYTE: usize = 24;
+/// In a folded column, a bit covers this many positions, or fewer.
+pub(crate) const FOLD_COUNT: usize = 3;
 
 /// The form of a list's pair matrix. The discriminants are part of the stored format.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -51,7 +51,7 @@ impl MatrixKind {
         match self {
             Self::Absent => 0,
             Self::Exact => get_packed_length(list_length as usize, 1),
-            Self::Folded => (list_length as usize).div_ceil(FOLDED_POSITIONS_PER_BYTE),
+            Self::Folded => (list_length as usize).div_ceil(8 * FOLD_COUNT),
         }
     }
 }
@@ -76,8 +76,8 @@ pub fn encode_dictionary_entry(label: u128, heap_offset: u32) -> u128 {
 
 /// Returns the heap offset in `cell`, which is random unless the cell belongs to `label`.
 #[inline]
-pub(crate) fn decode_dictionary_cell(label: u128, cell: [u8; DICTIONARY_CELL_BYTES]) -> usize {
-    (u32::from_le_bytes(cell) ^ (label >> 8) as u32) as usize
+pub(crate) fn decode_dictionary_cell(label: u128, cell: u128) -> usize {
+    (cell ^ label >> 8) as u32 as usize
 }
 
 /// Returns the size of the header of a list of `entry_count` entries.
@@ -95,24 +95,25 @@ pub fn write_header(mask: u128, entry_count: u32, matrix: MatrixKind, output: &m
     xor_keystream(&mut output[start..], &[mask]);
 }
 
-/// Returns the entry count and the kind of pair matrix, if `bytes` is a header under `mask`.
+/// Returns the entry count and the kind of pair matrix, if `masked` starts with a header under `mask`.
 #[inline]
-pub(crate) fn decode_header(
-    bytes: [u8; MAX_HEADER_BYTES],
-    mask: u128,
-) -> Option<(u32, MatrixKind)> {
-    let header = (decode_integer(bytes) ^ mask).to_le_bytes();
+pub(crate) fn decode_header(masked: u128, mask: u128) -> Option<(u32, MatrixKind)> {
+    let header = (masked ^ mask).to_le_bytes();
     let code = take_varint(&mut header.strip_prefix(&[0; CHECK_BYTES])?).ok()?;
     let kinds = [MatrixKind::Absent, MatrixKind::Exact, MatrixKind::Folded];
     Some((code >> 2, *kinds.get(code as usize % 4)?))
 }
 
-/// Masks or unmasks the column selector that accompanies the pair token `token`.
+/// Returns the hash input for the mask of the column selector that accompanies `pair_token`.
 #[inline]
-pub fn mask_selector(hash: &PublicHash, token: u128, salt: u128, selector: u16) -> u16 {
-    let mut mask = [0];
-    hash.hash_blocks(&mut mask, |_| token ^ salt);
-    (selector ^ mask[0] as u16) % (2 * NO_COLUMN)
+pub fn get_selector_input(pair_token: u128, salt: u128) -> u128 {
+    pair_token ^ salt
+}
+
+/// Masks or unmasks a column `selector`, given the hash of [`get_selector_input`].
+#[inline]
+pub fn mask_selector(selector: u16, mask: u128) -> u16 {
+    (selector ^ mask as u16) % (2 * NO_COLUMN)
 }
 
 /// Returns the hash input for block `block_index` of the mask of a pair list's positions.
@@ -121,7 +122,7 @@ pub fn get_mask_input(token: u128, block_index: usize) -> u128 {
     token ^ (2 + block_index) as u128
 }
 
-/// Masks or unmasks the encoded positions of a pair list. `keystream` is scratch space.
+/// Masks the encoded positions of a pair list. `keystream` is scratch space.
 #[inline]
 pub fn mask_positions(
     hash: &PublicHash,

@@ -5,6 +5,7 @@ pub mod blocks;
 pub mod cipher;
 pub mod layout;
 pub mod list;
+pub mod loops;
 pub mod positions;
 pub mod table;
 pub mod wire;

@@ -1,6 +1,8 @@
 //! The encoding of a set of positions in a posting list: Elias-Fano, or a bitmap when dense.
 
-use super::bits::{BitWriter, MAX_WIDTH, read_bits, read_word};
+use bytemuck::{cast_slice, cast_slice_mut};
+
+use super::bits::{MAX_WIDTH, append_packed, read_bits};
 
 /// The length from which a posting list's pair lists favor decoding speed over size.
 pub const LONG_LIST_LENGTH: u32 = 8192;
@@ -72,8 +74,7 @@ impl PositionCodec {
     pub fn encode_positions(&self, positions: &[u32], output: &mut Vec<u8>) {
         let start = output.len();
         if let Encoding::EliasFano { low_bits } = self.encoding {
-            let mut writer = BitWriter::new(output);
-            positions.iter().for_each(|&position| writer.write_bits(position.into(), low_bits));
+            append_packed(output, low_bits, positions.iter().copied());
         }
         output.resize(start + self.get_encoded_length(), 0);
         let encoded = &mut output[start..];
@@ -118,17 +119,22 @@ impl PositionCodec {
         is_in_range && decoded_count == self.position_count
     }
 
-    /// Sets the bit of each encoded position in `bitmap`, which must cover the list. Returns
-    /// whether the encoding is valid.
+    /// Sets the bit of each encoded position in `bitmap`, which must cover the list. It may also
+    /// set bits past the end of the list. Returns whether the encoding is valid.
+    #[inline]
     #[must_use]
-    pub(crate) fn add_to_bitmap(&self, encoded: &[u8], bitmap: &mut [u64]) -> bool {
+    pub(crate) fn add_to_bitmap(&self, encoded: &[u128], bitmap: &mut [u128]) -> bool {
         if let Encoding::Bitmap = self.encoding {
-            for (index, word) in bitmap.iter_mut().enumerate() {
-                *word |= read_word(encoded, 8 * index);
-            }
+            bitmap.iter_mut().zip(encoded).for_each(|(word, bits)| *word |= bits);
             return true;
         }
-        self.decode_positions(encoded, |bit| bitmap[bit as usize / 64] |= 1 << (bit % 64))
+        self.decode_to_bitmap(cast_slice(encoded), cast_slice_mut(bitmap))
+    }
+
+    /// A function of its own keeps the state of the loop in registers.
+    #[inline(never)]
+    fn decode_to_bitmap(&self, encoded: &[u8], bitmap: &mut [u32]) -> bool {
+        self.decode_positions(encoded, |bit| bitmap[bit as usize / 32] |= 1 << (bit % 32))
     }
 }
 

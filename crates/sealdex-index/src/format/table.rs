@@ -64,8 +64,13 @@ impl HashTable {
 
     /// Prefetches what `find_cells` reads.
     #[inline]
-    pub(crate) fn prefetch_bucket(&self, file: &BlockReader, bucket: usize) {
-        file.prefetch_block(self.first_block + bucket);
+    pub(crate) fn prefetch_buckets(
+        &self,
+        file: &BlockReader,
+        buckets: impl Iterator<Item = usize>,
+    ) {
+        let first_block = self.first_block;
+        file.prefetch_blocks(buckets.map(|bucket| first_block + bucket));
     }
 
     /// Returns the cells of `bucket` that may have `fingerprint`.
@@ -83,6 +88,7 @@ impl HashTable {
         let start = (matches | 1 << fingerprint_count).trailing_zeros();
         let mut count = (matches >> start).trailing_ones() as u8;
         if cell_count > MAX_FINGERPRINTS && fingerprint >= bucket[MAX_FINGERPRINTS - 1] {
+            std::hint::cold_path();
             count += (cell_count - MAX_FINGERPRINTS) as u8;
         }
         let first_cell = u32::from_le_bytes(*bucket.last_chunk().expect("a bucket ends in a u32"));
@@ -90,28 +96,22 @@ impl HashTable {
     }
 
     /// Returns the payload offset of each of `cells`.
-    #[inline]
-    pub(crate) fn list_offsets(&self, cells: CellSet) -> impl Iterator<Item = usize> {
-        (0..usize::from(cells.count))
-            .map(move |index| self.get_offset(cells) + index * self.cell_bytes)
-    }
-
-    /// Returns the payload offset of the first of `cells`.
-    #[inline]
-    pub(crate) fn get_offset(&self, cells: CellSet) -> usize {
-        self.cells.start + cells.first_cell as usize * self.cell_bytes
-    }
-
     #[inline(always)]
-    pub(crate) fn prefetch_cells(&self, file: &BlockReader, cells: CellSet) {
-        if cells.count > 0 {
-            file.prefetch_bytes(self.get_offset(cells), usize::from(cells.count) * self.cell_bytes);
-        }
+    pub(crate) fn list_offsets(&self, cells: CellSet) -> impl Iterator<Item = usize> {
+        let start = self.get_range(cells).start;
+        (0..usize::from(cells.count)).map(move |index| start + index * self.cell_bytes)
+    }
+
+    /// Returns the payload range of `cells`.
+    #[inline(always)]
+    pub(crate) fn get_range(&self, cells: CellSet) -> Range<usize> {
+        let start = self.cells.start + cells.first_cell as usize * self.cell_bytes;
+        start..start + usize::from(cells.count) * self.cell_bytes
     }
 }
 
 /// Consecutive cells of one bucket.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct CellSet {
     first_cell: u32,
     pub count: u8,

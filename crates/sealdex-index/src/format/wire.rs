@@ -3,7 +3,7 @@
 //! Each request starts with an [`opcode`]. Requests and replies are self-delimiting, so any number
 //! of them can be concatenated. Their version is that of the segment that they address.
 
-use super::bits::{BitWriter, count_bits};
+use super::bits::{append_packed, count_bits};
 use super::layout::{CELL_TAG_BYTES, CROSS_TAG_CELL_BYTES};
 
 /// The first byte of a request.
@@ -107,8 +107,7 @@ pub fn write_cell_request(
 ) {
     request.push(opcode);
     write_varint(indexes.len() as u32, request);
-    let mut writer = BitWriter::new(request);
-    indexes.for_each(|index| writer.write_bits(index.into(), count_bits(cell_count)));
+    append_packed(request, count_bits(cell_count), indexes);
 }
 
 /// Splits the hash of a candidate's cross-tags into the confirmation and the mask of its slot.

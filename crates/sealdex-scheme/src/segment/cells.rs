@@ -39,6 +39,14 @@ impl CellBatch<'_> {
     fn count_cell_blocks(self) -> usize {
         (self.text_bytes + NONCE_BYTES).div_ceil(16)
     }
+
+    /// Consumes this batch of the reply to a cell request. Returns the ciphertexts, followed by the
+    /// rest of `reply`, and the sum of their tags.
+    #[inline]
+    pub fn take_cells<'a>(self, reply: &mut &'a [u8]) -> Result<(&'a [u8], u128), SchemeError> {
+        let texts = take_packed(reply, self.nonces.len() * self.text_bytes)?;
+        Ok((texts, decode_integer(take_array::<TAG_SUM_BYTES>(reply)?)))
+    }
 }
 
 impl CellCipher {
@@ -58,53 +66,43 @@ impl CellCipher {
         }
     }
 
-    /// Consumes one batch of the reply to a cell request, and opens it as [`Self::open_cells`] does.
-    #[inline]
-    pub fn read_cells(
-        &self,
-        batch: CellBatch,
-        reply: &mut &[u8],
-        on_text: &mut impl FnMut(u32, &[u128]) -> Result<(), SchemeError>,
-    ) -> Result<(), SchemeError> {
-        let texts = take_packed(reply, batch.nonces.len() * batch.text_bytes)?;
-        let tag_sum = decode_integer(take_array::<TAG_SUM_BYTES>(reply)?);
-        self.open_cells(batch, texts, |index| index * batch.text_bytes, tag_sum, on_text)
-    }
-
     /// Checks that the tags of the cells add up to `tag_sum`, then passes the nonce and the
     /// zero-padded plaintext of each to `on_text`. `get_offset(index)` returns the offset of a
     /// cell in `ciphertexts`.
-    #[inline]
+    #[inline(always)]
     pub fn open_cells(
         &self,
         batch: CellBatch,
         ciphertexts: &[u8],
         get_offset: impl Fn(usize) -> usize,
         tag_sum: u128,
-        on_text: &mut impl FnMut(u32, &[u128]) -> Result<(), SchemeError>,
+        mut on_text: impl FnMut(u32, &[u128]) -> Result<(), SchemeError>,
     ) -> Result<(), SchemeError> {
         let (nonces, block_count) = (batch.nonces, batch.count_cell_blocks());
-        with_scratch_blocks(nonces.len() * (1 + block_count), |blocks| {
-            let (tags, blocks) = blocks.split_at_mut(nonces.len());
-            self.generate_keystream(nonces, block_count, blocks);
-            self.absorb_ciphertexts(batch, ciphertexts, get_offset, blocks, tags);
-            if tags.iter().map(|&tag| u128::from(tag as u64)).sum::<u128>() != tag_sum {
-                return Err(AuthenticationError.into());
-            }
-            for (&nonce, text) in nonces.iter().zip(blocks.chunks_exact(block_count)) {
-                on_text(nonce, text)?;
-            }
-            Ok(())
-        })
+        with_scratch_blocks(
+            nonces.len() * (1 + block_count),
+            #[inline(always)]
+            |blocks| {
+                let (tags, blocks) = blocks.split_at_mut(nonces.len());
+                self.generate_keystream(nonces, block_count, blocks);
+                self.absorb_ciphertexts(batch, ciphertexts, get_offset, blocks, tags);
+                if tags.iter().map(|&tag| u128::from(tag as u64)).sum::<u128>() != tag_sum {
+                    return Err(AuthenticationError.into());
+                }
+                for (&nonce, text) in nonces.iter().zip(blocks.chunks_exact(block_count)) {
+                    on_text(nonce, text)?;
+                }
+                Ok(())
+            },
+        )
     }
 
     /// Fills `keystream` with the `block_count` blocks of each cell in turn.
     #[inline(always)]
     fn generate_keystream(&self, nonces: &[u32], block_count: usize, keystream: &mut [u128]) {
-        for counter in 0..block_count {
-            for (index, &nonce) in nonces.iter().enumerate() {
-                keystream[index * block_count + counter] =
-                    (counter as u128) << 64 | u128::from(nonce);
+        for (blocks, &nonce) in keystream.chunks_exact_mut(block_count).zip(nonces) {
+            for (counter, block) in (0..).zip(blocks) {
+                *block = counter << 64 | u128::from(nonce);
             }
         }
         self.encryption.encrypt_blocks(keystream);
@@ -131,11 +129,13 @@ impl CellCipher {
             let state_mask = to_vector(if counter > 0 { u128::MAX } else { 0 });
             let nonce_mask =
                 to_vector(if counter + 1 == block_count { u128::MAX << 96 } else { 0 });
-            for (index, (state, &nonce)) in states.iter_mut().zip(batch.nonces).enumerate() {
+            let cells =
+                states.iter_mut().zip(batch.nonces).zip(blocks.chunks_exact_mut(block_count));
+            for (index, ((state, &nonce), blocks)) in cells.enumerate() {
                 let ciphertext = load_block(ciphertexts, get_offset(index) + offset);
                 let message = ciphertext & text_mask | u32x4::splat(nonce) & nonce_mask;
                 *state = cast(to_vector(*state) & state_mask ^ message);
-                let block = &mut blocks[index * block_count + counter];
+                let block = &mut blocks[counter];
                 *block = cast((to_vector(*block) ^ ciphertext) & text_mask);
             }
             self.authentication.encrypt_blocks(states);

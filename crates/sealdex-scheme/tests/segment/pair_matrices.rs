@@ -54,7 +54,9 @@ fn unmask_selector(term: PairTerm, s_term: u32) -> u16 {
     let digest = u128::from_le_bytes(keys.digest_keyword(format_keyword(s_term).as_bytes()).0);
     let salt =
         BlockCipher::new(token_key.as_bytes().first_chunk().unwrap()).encrypt_block(digest ^ 1);
-    mask_selector(&PublicHash::new(&segment_id), term.token, salt, term.selector)
+    let mut mask = [0];
+    PublicHash::new(&segment_id).hash_blocks(&mut mask, |_| term.token ^ salt);
+    mask_selector(term.selector, mask[0])
 }
 
 fn record_column(reader: &SegmentReader, s_term: u32, x_term: u32) -> u8 {

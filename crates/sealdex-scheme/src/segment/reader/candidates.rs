@@ -2,6 +2,7 @@
 
 use fixedbitset::FixedBitSet;
 use sealdex_index::format::blocks::prefetch_value;
+use sealdex_index::format::loops::compact_values;
 use smallvec::SmallVec;
 
 use super::query::Terms;
@@ -70,14 +71,11 @@ impl Candidates {
     }
 }
 
-/// `Vec::retain` without a branch on `is_kept`, which is often unpredictable.
+/// Like `Vec::retain`, but branches on `is_kept` only until it is first false.
 #[inline]
 pub(super) fn retain_ordinals(ordinals: &mut Ordinals, is_kept: impl Fn(u32) -> bool) {
-    let (values, mut kept_count) = (ordinals.as_mut_slice(), 0);
-    for index in 0..values.len() {
-        let ordinal = values[index];
-        values[kept_count] = ordinal;
-        kept_count += usize::from(is_kept(ordinal));
+    if let Some(start) = ordinals.iter().position(|&ordinal| !is_kept(ordinal)) {
+        let kept_count = start + compact_values(&mut ordinals[start..], is_kept);
+        ordinals.truncate(kept_count);
     }
-    ordinals.truncate(kept_count);
 }

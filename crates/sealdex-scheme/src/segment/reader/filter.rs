@@ -39,10 +39,11 @@ impl SegmentReader {
         for clause in x_terms.chunk_by(|_, next| next.is_alternative) {
             let mut has_keyword = vec![false; ordinals.len()];
             for confirmations in confirmations.by_ref().take(clause.len()) {
-                self.read_hits(confirmations, reply, |index, _| {
+                let mut hits = self.read_hits(confirmations, reply);
+                while let Some((index, _)) = hits.read_match()? {
                     has_keyword[index] = true;
-                    Ok(())
-                })?;
+                }
+                *reply = hits.unread;
             }
             for (is_match, has_keyword) in is_match.iter_mut().zip(has_keyword) {
                 *is_match &= has_keyword != clause[0].is_excluded;

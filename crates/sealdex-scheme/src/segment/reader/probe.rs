@@ -5,7 +5,7 @@ use std::ops::Range;
 use sealdex_index::format::bits::read_word;
 use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::wire::{BATCH_CELLS, MalformedMessage, opcode, write_cell_request};
-use smallvec::SmallVec;
+use sealdex_index::specialize_text_bytes;
 
 use super::candidates::{Ordinals, retain_ordinals};
 use super::tags::Confirmations;
@@ -56,9 +56,12 @@ impl SegmentReader {
         }
         let mut ordinals = candidates.ordinals;
         let match_count = ordinals.len() as u64;
-        retain_ordinals(&mut ordinals, |ordinal| id_window.contains(&ordinal));
+        if !self.is_full_window(&id_window) {
+            retain_ordinals(&mut ordinals, |ordinal| id_window.contains(&ordinal));
+        }
         if !ordinals.is_empty() {
-            let slots = ordinals.iter().map(|&ordinal| self.slots[ordinal as usize]);
+            let all_slots = &self.slots[..];
+            let slots = ordinals.iter().map(move |&ordinal| all_slots[ordinal as usize]);
             write_cell_request(opcode::READ_IDS, self.slots.len() as u32, slots, request);
         }
         Probe(ProbeState::Exact { match_count, ordinals })
@@ -74,48 +77,74 @@ impl SegmentReader {
         reply: &mut &[u8],
         mut on_id: impl FnMut(&[u8]),
     ) -> Result<u64, SchemeError> {
-        let (cipher, text_bytes) = (&self.ciphers.id_cell, self.summary.id_text_bytes);
-        let mut on_text = |ordinal, text: &[u128]| {
-            on_id(decode_id(&self.summary.long_ids, ordinal, text)?);
-            Ok(())
-        };
-        let (ordinals, confirmations, id_window) = match probe.0 {
+        let text_bytes = self.summary.id_text_bytes;
+        match &probe.0 {
             ProbeState::Exact { match_count, ordinals } => {
-                for nonces in ordinals.chunks(BATCH_CELLS) {
-                    cipher.read_cells(CellBatch { nonces, text_bytes }, reply, &mut on_text)?;
+                for ordinals in ordinals.chunks(BATCH_CELLS) {
+                    let (texts, tag_sum) =
+                        CellBatch { nonces: ordinals, text_bytes }.take_cells(reply)?;
+                    self.open_ids(
+                        ordinals,
+                        texts,
+                        move |index| index * text_bytes,
+                        tag_sum,
+                        &mut on_id,
+                    )?;
                 }
-                return Ok(match_count);
+                Ok(*match_count)
             }
             ProbeState::CrossTags { ordinals, confirmations, id_window } => {
-                (ordinals, confirmations, id_window)
+                let (ordinals, mut hits) = (&ordinals[..], self.read_hits(confirmations, reply));
+                let (mut nonces, mut offsets) = ([0; BATCH_CELLS], [0; BATCH_CELLS]);
+                let mut match_count = 0;
+                loop {
+                    let (mut cell_count, mut tag_sum) = (0, 0);
+                    while cell_count < BATCH_CELLS
+                        && let Some((index, offset)) = hits.read_match()?
+                    {
+                        match_count += 1;
+                        if id_window.contains(&ordinals[index]) {
+                            let offset = offset.ok_or(MalformedMessage("a match lacks its ID"))?;
+                            (nonces[cell_count], offsets[cell_count]) = (ordinals[index], offset);
+                            tag_sum += u128::from(read_word(reply, offset + text_bytes));
+                            cell_count += 1;
+                        }
+                    }
+                    if cell_count > 0 {
+                        self.open_ids(
+                            &nonces[..cell_count],
+                            reply,
+                            |index| offsets[index],
+                            tag_sum,
+                            &mut on_id,
+                        )?;
+                    }
+                    if cell_count < BATCH_CELLS {
+                        *reply = hits.unread;
+                        return Ok(match_count);
+                    }
+                }
             }
-        };
-        let cells = *reply;
-        let mut open_cells = |nonces: &[u32], offsets: &[usize]| {
-            let tags =
-                offsets.iter().map(|offset| u128::from(read_word(cells, offset + text_bytes)));
-            let batch = CellBatch { nonces, text_bytes };
-            cipher.open_cells(batch, cells, |index| offsets[index], tags.sum(), &mut on_text)
-        };
-        let mut match_count = 0;
-        let mut nonces = SmallVec::<[u32; BATCH_CELLS]>::new();
-        let mut offsets = SmallVec::<[usize; BATCH_CELLS]>::new();
-        self.read_hits(&confirmations, reply, |index, cell_offset| {
-            match_count += 1;
-            if id_window.contains(&ordinals[index]) {
-                offsets.push(cell_offset.ok_or(MalformedMessage("a match lacks its ID"))?);
-                nonces.push(ordinals[index]);
-            }
-            if nonces.len() == BATCH_CELLS {
-                open_cells(&nonces, &offsets)?;
-                nonces.clear();
-                offsets.clear();
-            }
-            Ok(())
-        })?;
-        if !nonces.is_empty() {
-            open_cells(&nonces, &offsets)?;
         }
-        Ok(match_count)
+    }
+
+    /// Authenticates the ID cells of `ordinals`, which are in `cells` at `get_offset(index)`, and
+    /// passes their IDs to `on_id`.
+    #[inline(never)]
+    fn open_ids(
+        &self,
+        ordinals: &[u32],
+        cells: &[u8],
+        get_offset: impl Fn(usize) -> usize,
+        tag_sum: u128,
+        on_id: &mut impl FnMut(&[u8]),
+    ) -> Result<(), SchemeError> {
+        specialize_text_bytes!(self.summary.id_text_bytes, |text_bytes| {
+            let batch = CellBatch { nonces: ordinals, text_bytes };
+            self.ciphers.id_cell.open_cells(batch, cells, get_offset, tag_sum, |ordinal, text| {
+                on_id(decode_id(&self.summary.long_ids, ordinal, text)?);
+                Ok(())
+            })
+        })
     }
 }

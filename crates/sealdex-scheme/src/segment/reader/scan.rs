@@ -1,9 +1,9 @@
 //! Round 1: fetches the s-terms' postings, filtered by the pair lists that exist.
 
 use fixedbitset::FixedBitSet;
-use sealdex_index::format::bits::{get_packed_length, read_bits};
+use sealdex_index::format::bits::{get_packed_length, read_word, truncate_bits};
 use sealdex_index::format::cipher::BATCH_BLOCKS;
-use sealdex_index::format::list::{NO_COLUMN, mask_selector};
+use sealdex_index::format::list::{NO_COLUMN, get_selector_input, mask_selector};
 use sealdex_index::format::positions::PositionCodec;
 use sealdex_index::format::wire::{
     MAX_SCAN_CLAUSES, MalformedMessage, PairTerm, opcode, take_packed, take_varint, write_varint,
@@ -18,6 +18,7 @@ use crate::segment::ciphers::{Keyword, PADS_PER_BLOCK, select_pad};
 use crate::segment::column_order::ColumnOrder;
 use crate::segment::counts::Estimate;
 use crate::segment::pair_rule::MIN_PAIRED_LIST_LENGTH;
+use crate::segment::scratch::with_scratch_blocks;
 
 const INVALID_POSTINGS: MalformedMessage = MalformedMessage("a scan returned invalid postings");
 
@@ -69,12 +70,16 @@ impl SegmentReader {
             true => Some(&ColumnOrder::new(&self.ciphers.column_order, s_term)),
             false => None,
         };
-        for (&(term, rank), &token) in sent_terms.iter().zip(pair_tokens) {
+        let masks = &mut SmallVec::<[u128; 8]>::from_elem(0, pair_tokens.len())[..];
+        self.ciphers
+            .public_hash
+            .hash_blocks(masks, |index| get_selector_input(pair_tokens[index], salt));
+        for ((&(term, rank), &token), &mask) in sent_terms.iter().zip(pair_tokens).zip(&*masks) {
             // A pair has one mask, so its selector must not depend on the rest of the query.
             // Omitting it would bound the s-term's estimate, and so the x-terms' counts.
             let order = order.filter(|_| rank < NO_COLUMN.into());
             let selector = order.map_or(NO_COLUMN, |order| order.find_column(rank).into());
-            let selector = mask_selector(&self.ciphers.public_hash, token, salt, selector);
+            let selector = mask_selector(selector, mask);
             let (clause, is_excluded) = (term.clause, term.is_excluded);
             request.extend_from_slice(&PairTerm { token, clause, is_excluded, selector }.encode());
         }
@@ -91,9 +96,11 @@ impl SegmentReader {
         let mut ordinals = Ordinals::new();
         let (mut settled_clauses, mut contributing_lists) = (u32::MAX, 0);
         for &s_term in &s_terms {
-            let previous_count = ordinals.len();
-            let settled = self.read_postings(s_term, reply, &mut ordinals)?;
-            if ordinals.len() > previous_count {
+            if let Some((settled, list)) = self.read_postings(s_term, reply)? {
+                match contributing_lists {
+                    0 => ordinals = list,
+                    _ => ordinals.extend_from_slice(&list),
+                }
                 settled_clauses &= settled;
                 contributing_lists += 1;
             }
@@ -110,73 +117,88 @@ impl SegmentReader {
         Ok(Candidates { ordinals, x_terms })
     }
 
-    /// Appends the ordinals in the reply for `s_term`, and returns the mask of settled clauses.
+    /// Consumes the reply for `s_term`. Returns the mask of settled clauses and the ordinals, unless
+    /// there are none.
+    #[inline(always)]
     fn read_postings(
         &self,
         s_term: Keyword,
         reply: &mut &[u8],
-        ordinals: &mut Ordinals,
-    ) -> Result<u32, MalformedMessage> {
+    ) -> Result<Option<(u32, Ordinals)>, MalformedMessage> {
         let list_length = take_varint(reply)?;
         if list_length == 0 {
-            return Ok(0);
-        } else if list_length > self.document_count() {
-            return Err(INVALID_POSTINGS);
+            return Ok(None);
         }
-        let start = ordinals.len();
-        let settled_clauses = take_varint(reply)?;
-        let count = take_varint(reply)?;
+        let (settled_clauses, count) = (take_varint(reply)?, take_varint(reply)?);
+        if list_length > self.document_count() {
+            return Err(INVALID_POSTINGS);
+        } else if count == 0 {
+            return Ok(None);
+        }
+        let codec = PositionCodec::new(count, list_length).ok_or(INVALID_POSTINGS)?;
+        let positions = take_packed(reply, codec.get_encoded_length())?;
+        let postings = take_packed(reply, get_packed_length(count as usize, self.slot_bits))?;
+        let mut ordinals = Ordinals::from_elem(0, count as usize);
+        let values = ordinals.as_mut_slice();
         if count == list_length {
-            append_zeros(ordinals, count)
-                .iter_mut()
-                .zip(0..)
-                .for_each(|(value, position)| *value = position);
-            self.decrypt_postings::<PADS_PER_BLOCK>(s_term, reply, &mut ordinals[start..])?;
+            self.decrypt_list(s_term, postings, values);
         } else {
-            let codec = PositionCodec::new(count, list_length).ok_or(INVALID_POSTINGS)?;
-            let encoded = take_packed(reply, codec.get_encoded_length())?;
-            let mut values = append_zeros(ordinals, count).iter_mut();
-            let store_position = |position| _ = values.next().map(|value| *value = position);
-            if !codec.decode_positions(encoded, store_position) {
+            let mut unset = values.iter_mut();
+            if !codec.decode_positions(positions, |position| {
+                _ = unset.next().map(|value| *value = position)
+            }) {
                 return Err(INVALID_POSTINGS);
             }
-            self.decrypt_postings::<1>(s_term, reply, &mut ordinals[start..])?;
+            self.decrypt_survivors(s_term, postings, values);
         }
-        Ok(settled_clauses)
+        // Without an early exit, this loop is vectorized.
+        let is_in_range =
+            values.iter().fold(true, |all, &ordinal| all & (ordinal < self.document_count()));
+        is_in_range.then_some(Some((settled_clauses, ordinals))).ok_or(INVALID_POSTINGS)
     }
 
-    /// Consumes one posting for each of `positions`, and replaces the position by its ordinal. Each
-    /// run of `SHARING` positions must have its pads in one AES block.
-    fn decrypt_postings<const SHARING: u32>(
-        &self,
-        s_term: Keyword,
-        reply: &mut &[u8],
-        positions: &mut [u32],
-    ) -> Result<(), MalformedMessage> {
-        let (width, sharing) = (self.slot_bits, SHARING as usize);
-        let postings = take_packed(reply, get_packed_length(positions.len(), width))?;
-        let mut blocks = SmallVec::<[u128; BATCH_BLOCKS]>::new();
-        let (mut bit_offset, mut is_in_range) = (0, true);
-        for batch in positions.chunks_mut(BATCH_BLOCKS * sharing) {
-            blocks.clear();
-            blocks.extend(batch.chunks(sharing).map(|run| s_term.get_pad_input(run[0])));
-            let blocks = blocks.as_mut_slice();
-            self.ciphers.posting.encrypt_blocks(blocks);
-            for (index, value) in batch.iter_mut().enumerate() {
-                let pad = select_pad(&blocks[index / sharing], *value) & ((1 << width) - 1);
-                *value = read_bits(postings, bit_offset, width) as u32 ^ pad;
-                is_in_range &= *value < self.document_count();
-                bit_offset += width as usize;
+    /// Decrypts the `postings` of every position into `ordinals`.
+    #[inline(never)]
+    fn decrypt_list(&self, s_term: Keyword, postings: &[u8], ordinals: &mut [u32]) {
+        const BATCH_POSTINGS: usize = BATCH_BLOCKS * PADS_PER_BLOCK as usize;
+        with_scratch_blocks(BATCH_BLOCKS, |blocks| {
+            for (batch_index, batch) in ordinals.chunks_mut(BATCH_POSTINGS).enumerate() {
+                let start = batch_index * BATCH_POSTINGS;
+                let blocks = &mut blocks[..batch.len().div_ceil(PADS_PER_BLOCK as usize)];
+                for (index, block) in (0..).zip(&mut *blocks) {
+                    *block = s_term.get_pad_input(start as u32 + index * PADS_PER_BLOCK);
+                }
+                self.ciphers.posting.encrypt_blocks(blocks);
+                let pads: &[u32] = bytemuck::cast_slice(blocks);
+                for (index, (ordinal, &pad)) in batch.iter_mut().zip(pads).enumerate() {
+                    *ordinal = self.unmask_posting(postings, start + index, pad);
+                }
             }
-        }
-        is_in_range.then_some(()).ok_or(INVALID_POSTINGS)
+        });
     }
-}
 
-/// Appends `count` zeros and returns them. Filling a slice is faster than pushing to a `SmallVec`.
-#[inline]
-fn append_zeros(ordinals: &mut Ordinals, count: u32) -> &mut [u32] {
-    let start = ordinals.len();
-    ordinals.resize(start + count as usize, 0);
-    &mut ordinals[start..]
+    /// Replaces each of `positions` by its ordinal, given one of `postings` for each.
+    #[inline(never)]
+    fn decrypt_survivors(&self, s_term: Keyword, postings: &[u8], positions: &mut [u32]) {
+        with_scratch_blocks(BATCH_BLOCKS, |blocks| {
+            for (batch_index, batch) in positions.chunks_mut(BATCH_BLOCKS).enumerate() {
+                let (start, blocks) = (batch_index * BATCH_BLOCKS, &mut blocks[..batch.len()]);
+                for (block, &position) in blocks.iter_mut().zip(&*batch) {
+                    *block = s_term.get_pad_input(position);
+                }
+                self.ciphers.posting.encrypt_blocks(blocks);
+                for (index, (value, block)) in batch.iter_mut().zip(&*blocks).enumerate() {
+                    *value =
+                        self.unmask_posting(postings, start + index, select_pad(block, *value));
+                }
+            }
+        });
+    }
+
+    #[inline(always)]
+    fn unmask_posting(&self, postings: &[u8], index: usize, pad: u32) -> u32 {
+        let bit_offset = index * self.slot_bits as usize;
+        let word = read_word(postings, bit_offset / 8) >> (bit_offset % 8);
+        truncate_bits(word ^ u64::from(pad), self.slot_bits) as u32
+    }
 }

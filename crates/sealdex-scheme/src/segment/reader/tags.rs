@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use sealdex_index::format::bits::{BitWriter, count_bits, truncate_bits};
-use sealdex_index::format::blocks::prefetch_value;
+use sealdex_index::format::bits::{append_bits, count_bits, truncate_bits};
+use sealdex_index::format::blocks::prefetch_element;
 use sealdex_index::format::cipher::BATCH_BLOCKS;
 use sealdex_index::format::layout::CELL_TAG_BYTES;
 use sealdex_index::format::table::select_bucket;
@@ -11,11 +11,11 @@ use sealdex_index::format::wire::{
     MalformedMessage, add_cross_tag, count_prefix_bits, opcode, probe_flag, split_probe_hash,
     take_array, take_bytes, take_varint, write_varint,
 };
+use sealdex_index::specialize_value;
 use smallvec::SmallVec;
 
 use super::SegmentReader;
 use super::query::Term;
-use crate::segment::SchemeError;
 use crate::segment::random::{Domain, get_stream_input};
 use crate::segment::scratch::with_scratch_blocks;
 
@@ -24,6 +24,16 @@ const NO_SLOT: u32 = u32::MAX;
 
 /// The value that identifies a true hit of each candidate.
 pub(super) type Confirmations = SmallVec<[u64; 4]>;
+
+/// At most [`BATCH_BLOCKS`] candidates of one request.
+struct TagBatch<'a> {
+    ordinals: &'a [u32],
+    x_terms: &'a [Term],
+    id_window: Range<u32>,
+    nonce: u64,
+    /// 0 if the request has no slots.
+    slot_bits: u32,
+}
 
 impl SegmentReader {
     /// Appends a request that tests each of `ordinals` for all of `x_terms`, and that asks for the
@@ -46,84 +56,141 @@ impl SegmentReader {
             request.extend_from_slice(&nonce.to_le_bytes());
         }
 
-        let nonce = u128::from(nonce.unwrap_or(0));
-        let prefix_bits = count_prefix_bits(x_terms.len());
-        let address_bits = count_bits(self.bucket_count) + prefix_bits;
-        let mut confirmations = Confirmations::with_capacity(ordinals.len());
-        let mut writer = BitWriter::new(request);
+        let nonce = nonce.unwrap_or(0);
+        let slot_bits = if has_slots { self.slot_bits } else { 0 };
+        let mut confirmations = Confirmations::from_elem(0, ordinals.len());
         let batch_length = ordinals.len().min(BATCH_BLOCKS);
         with_scratch_blocks(batch_length * (2 + x_terms.len()), |blocks| {
-            for batch in ordinals.chunks(BATCH_BLOCKS) {
-                let (sums, blocks) = blocks.split_at_mut(batch.len());
-                let (hashes, blocks) = blocks.split_at_mut(batch.len());
-                let tags = &mut blocks[..batch.len() * x_terms.len()];
-                for (tags, &ordinal) in tags.chunks_exact_mut(x_terms.len()).zip(batch) {
-                    prefetch_value(&self.slots[ordinal as usize]);
-                    for (tag, term) in tags.iter_mut().zip(x_terms) {
-                        *tag = term.keyword.get_cross_tag_input(ordinal);
-                    }
-                }
-                self.ciphers.cross_tag.encrypt_blocks(tags);
-                for (sum, tags) in sums.iter_mut().zip(tags.chunks_exact(x_terms.len())) {
-                    *sum = tags.iter().copied().fold(0, add_cross_tag);
-                }
-                self.ciphers.public_hash.hash_blocks(hashes, |index| sums[index] ^ nonce);
-                for ((tags, &hash), ordinal) in
-                    tags.chunks_exact(x_terms.len()).zip(&*hashes).zip(batch)
-                {
-                    for &tag in tags {
-                        let bucket = select_bucket(tag, self.bucket_count) as u64;
-                        let address =
-                            bucket << prefix_bits | truncate_bits(tag as u64, prefix_bits);
-                        writer.write_bits(address, address_bits);
-                    }
-                    let (confirmation, slot_mask) = split_probe_hash(hash);
-                    confirmations.push(confirmation);
-                    if has_slots {
-                        let is_requested = id_window.contains(ordinal);
-                        let slot =
-                            if is_requested { self.slots[*ordinal as usize] } else { NO_SLOT };
-                        writer.write_bits(u64::from(slot) ^ slot_mask, self.slot_bits);
-                    }
-                }
+            // The bits of a whole batch fill whole bytes, so the batches form one packed array.
+            for (ordinals, confirmations) in
+                ordinals.chunks(BATCH_BLOCKS).zip(confirmations.chunks_mut(BATCH_BLOCKS))
+            {
+                let batch =
+                    TagBatch { ordinals, x_terms, id_window: id_window.clone(), nonce, slot_bits };
+                self.write_batch(batch, blocks, confirmations, request);
             }
         });
         confirmations
     }
 
+    /// Appends the addresses and the masked slot of each candidate, and sets its confirmation.
+    #[inline(never)]
+    fn write_batch(
+        &self,
+        batch: TagBatch,
+        blocks: &mut [u128],
+        confirmations: &mut [u64],
+        request: &mut Vec<u8>,
+    ) {
+        let TagBatch { ordinals, x_terms, id_window, nonce, slot_bits } = batch;
+        let (count, slots, bucket_count) = (ordinals.len(), &self.slots[..], self.bucket_count);
+        let (sums, blocks) = blocks.split_at_mut(count);
+        let (hashes, blocks) = blocks.split_at_mut(count);
+        let confirmations = &mut confirmations[..count];
+        specialize_value!(x_terms.len(), [1, 2, 3], |term_count| {
+            let tags = &mut blocks[..count * term_count];
+            for (tags, &ordinal) in tags.chunks_exact_mut(term_count).zip(ordinals) {
+                prefetch_element(slots, ordinal as usize);
+                for (tag, term) in tags.iter_mut().zip(x_terms) {
+                    *tag = term.keyword.get_cross_tag_input(ordinal);
+                }
+            }
+            self.ciphers.cross_tag.encrypt_blocks(tags);
+            for (sum, tags) in sums.iter_mut().zip(tags.chunks_exact(term_count)) {
+                *sum = tags.iter().copied().fold(0, add_cross_tag) ^ u128::from(nonce);
+            }
+            self.ciphers.public_hash.hash_blocks(hashes, |index| sums[index]);
+            let prefix_bits = count_prefix_bits(term_count);
+            let address_bits = count_bits(bucket_count) + prefix_bits;
+            let candidate_bits = term_count * address_bits as usize + slot_bits as usize;
+            append_bits(request, count * candidate_bits, |writer| {
+                for (tags, index) in tags.chunks_exact(term_count).zip(0..count) {
+                    for &tag in tags {
+                        let bucket = select_bucket(tag, bucket_count) as u64;
+                        let prefix = truncate_bits(tag as u64, prefix_bits);
+                        writer.write_bits(bucket << prefix_bits | prefix, address_bits);
+                    }
+                    let (ordinal, (confirmation, slot_mask)) =
+                        (ordinals[index], split_probe_hash(hashes[index]));
+                    confirmations[index] = confirmation;
+                    let slot = if id_window.contains(&ordinal) {
+                        slots[ordinal as usize]
+                    } else {
+                        NO_SLOT
+                    };
+                    writer.write_bits(u64::from(slot) ^ slot_mask, slot_bits);
+                }
+            });
+        });
+    }
+
+    /// Returns whether `id_window` contains every ordinal.
+    #[inline]
+    pub(super) fn is_full_window(&self, id_window: &Range<u32>) -> bool {
+        id_window.start == 0 && id_window.end >= self.document_count()
+    }
+
     /// Returns the nonce of a partial `id_window`. Without it, two pages would send a slot and
     /// `NO_SLOT` under the same mask, and so reveal the slot of a non-matching document.
     fn derive_nonce(&self, id_window: &Range<u32>) -> Option<u64> {
-        let is_full = id_window.start == 0 && id_window.end >= self.document_count();
-        (!is_full && !id_window.is_empty()).then(|| {
+        (!self.is_full_window(id_window) && !id_window.is_empty()).then(|| {
             let (start, end) = (id_window.start as usize, id_window.end.into());
             let input = get_stream_input(Domain::ProbeNonce, start, end);
             self.ciphers.randomness.encrypt_block(input) as u64
         })
     }
 
-    /// Consumes the reply to `write_cross_tags`, and calls `on_match` with the index of each
-    /// matching ordinal, in ascending order, and with the offset in `reply` of its ID cell, if one
-    /// was returned.
-    pub(super) fn read_hits(
+    /// Returns a reader of the `reply` to the `write_cross_tags` that returned `confirmations`.
+    #[inline]
+    pub(super) fn read_hits<'a, 'b>(
         &self,
-        confirmations: &[u64],
-        reply: &mut &[u8],
-        mut on_match: impl FnMut(usize, Option<usize>) -> Result<(), SchemeError>,
-    ) -> Result<(), SchemeError> {
-        let (mut index, mut min_index, reply_length) = (0, 0, reply.len());
-        while let Some(code) = take_varint(reply)?.checked_sub(1) {
-            index += code as usize >> 1;
-            let expected = confirmations.get(index);
+        confirmations: &'a [u64],
+        reply: &'b [u8],
+    ) -> HitReader<'a, 'b> {
+        let cell_bytes = self.summary.id_text_bytes + CELL_TAG_BYTES;
+        HitReader {
+            confirmations,
+            unread: reply,
+            reply_length: reply.len(),
+            cell_bytes,
+            index: 0,
+            min_index: 0,
+        }
+    }
+}
+
+/// Yields the hits of a reply that have the right confirmation.
+pub(super) struct HitReader<'a, 'b> {
+    confirmations: &'a [u64],
+    pub unread: &'b [u8],
+    reply_length: usize,
+    cell_bytes: usize,
+    /// The candidate of the latest hit.
+    index: usize,
+    /// The lowest candidate that has not matched yet.
+    min_index: usize,
+}
+
+impl HitReader<'_, '_> {
+    /// Returns the index of the next matching ordinal, and the offset in the reply of its ID cell, if
+    /// one was returned. Returns `None` once, when it has consumed the whole reply.
+    #[inline(always)]
+    pub fn read_match(&mut self) -> Result<Option<(usize, Option<usize>)>, MalformedMessage> {
+        let unread = &mut self.unread;
+        while let Some(code) = take_varint(unread)?.checked_sub(1) {
+            self.index += code as usize >> 1;
+            let expected = self.confirmations.get(self.index);
             let expected = expected.ok_or(MalformedMessage("a hit has no candidate"))?;
-            let confirmation = u64::from_le_bytes(take_array(reply)?);
-            let cell = (code & 1 == 1).then_some(reply_length - reply.len());
-            take_bytes(reply, cell.map_or(0, |_| self.summary.id_text_bytes + CELL_TAG_BYTES))?;
-            if confirmation == *expected && index >= min_index {
-                min_index = index + 1;
-                on_match(index, cell)?;
+            let confirmation = u64::from_le_bytes(take_array(unread)?);
+            let cell = (code & 1 == 1).then_some(self.reply_length - unread.len());
+            if cell.is_some() {
+                take_bytes(unread, self.cell_bytes)?;
+            }
+            if confirmation == *expected && self.index >= self.min_index {
+                self.min_index = self.index + 1;
+                return Ok(Some((self.index, cell)));
             }
         }
-        Ok(())
+        Ok(None)
     }
 }
