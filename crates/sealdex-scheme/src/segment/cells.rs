@@ -11,6 +11,7 @@ use sealdex_index::format::bits::{decode_integer, read_word};
 use sealdex_index::format::cipher::{BlockCipher, xor_keystream};
 use sealdex_index::format::layout::CELL_TAG_BYTES;
 use sealdex_index::format::wire::{BATCH_CELLS, TAG_SUM_BYTES, take_array, take_packed};
+use sealdex_index::specialize_value;
 use wide::u32x4;
 
 use super::SchemeError;
@@ -102,7 +103,7 @@ impl CellCipher {
     fn generate_keystream(&self, nonces: &[u32], block_count: usize, keystream: &mut [u128]) {
         for (blocks, &nonce) in keystream.chunks_exact_mut(block_count).zip(nonces) {
             for (counter, block) in (0..).zip(blocks) {
-                *block = counter << 64 | u128::from(nonce);
+                *block = cast(u32x4::from([nonce, 0, 0, 0]) | u32x4::from([0, 0, counter, 0]));
             }
         }
         self.encryption.encrypt_blocks(keystream);
@@ -122,32 +123,44 @@ impl CellCipher {
         let block_count = batch.count_cell_blocks();
         // A `u128` would occupy two general registers.
         let to_vector = cast::<u128, u32x4>;
-        for counter in 0..block_count {
-            let offset = (16 * counter).min(batch.text_bytes);
-            let text_mask =
-                to_vector(!u128::MAX.unbounded_shl(8 * (batch.text_bytes - offset) as u32));
-            let state_mask = to_vector(if counter > 0 { u128::MAX } else { 0 });
-            let nonce_mask =
-                to_vector(if counter + 1 == block_count { u128::MAX << 96 } else { 0 });
-            let cells =
-                states.iter_mut().zip(batch.nonces).zip(blocks.chunks_exact_mut(block_count));
-            for (index, ((state, &nonce), blocks)) in cells.enumerate() {
-                let ciphertext = load_block(ciphertexts, get_offset(index) + offset);
-                let message = ciphertext & text_mask | u32x4::splat(nonce) & nonce_mask;
-                *state = cast(to_vector(*state) & state_mask ^ message);
-                let block = &mut blocks[counter];
-                *block = cast((to_vector(*block) ^ ciphertext) & text_mask);
-            }
-            self.authentication.encrypt_blocks(states);
-        }
+        visit_unrolled(
+            block_count,
+            #[inline(always)]
+            |counter| {
+                let offset = (16 * counter).min(batch.text_bytes);
+                let text_mask =
+                    to_vector(!u128::MAX.unbounded_shl(8 * (batch.text_bytes - offset) as u32));
+                let cells =
+                    states.iter_mut().zip(batch.nonces).zip(blocks.chunks_exact_mut(block_count));
+                for (index, ((state, &nonce), blocks)) in cells.enumerate() {
+                    let ciphertext = load_block(ciphertexts, get_offset(index) + offset);
+                    let mut message = ciphertext & text_mask;
+                    if counter + 1 == block_count {
+                        message |= u32x4::from([0, 0, 0, nonce]);
+                    }
+                    *state = cast(if counter == 0 { message } else { to_vector(*state) ^ message });
+                    blocks[counter] = cast((to_vector(blocks[counter]) ^ ciphertext) & text_mask);
+                }
+                self.authentication.encrypt_blocks(states);
+            },
+        );
+    }
+}
+
+/// Calls `visit` with each index below `count`. The first three are constants to the compiler.
+#[inline(always)]
+fn visit_unrolled(count: usize, mut visit: impl FnMut(usize)) {
+    for index in 0..count {
+        specialize_value!(index, [0, 1, 2], |index| visit(index));
     }
 }
 
 /// Reads 16 bytes at `offset`. Bytes past the end of `bytes` are zero.
 #[inline(always)]
 fn load_block(bytes: &[u8], offset: usize) -> u32x4 {
-    match bytes.get(offset..offset + 16) {
-        Some(block) => bytemuck::pod_read_unaligned(block),
-        None => cast([read_word(bytes, offset), read_word(bytes, offset + 8)]),
+    if let Some(block) = bytes.array_windows::<16>().nth(offset) {
+        return cast(*block);
     }
+    std::hint::cold_path();
+    cast([read_word(bytes, offset), read_word(bytes, offset + 8)])
 }

@@ -99,16 +99,18 @@ pub(super) fn decode_id<'a>(
     ordinal: u32,
     text: &'a [u128],
 ) -> Result<&'a [u8], AuthenticationError> {
-    let get_nonzero_mask =
-        |&block: &u128| !bytemuck::cast::<_, u8x16>(block).simd_eq(u8x16::ZERO).to_bitmask() as u16;
-    let Some((last_block, mask)) =
-        text.iter().map(get_nonzero_mask).enumerate().rfind(|&(_, mask)| mask != 0)
-    else {
-        return find_long_id(long_ids, ordinal);
-    };
-    let last_byte = 16 * last_block + mask.ilog2() as usize;
     let bytes: &[u8] = bytemuck::cast_slice(text);
-    Ok(&bytes[..last_byte + usize::from(bytes[last_byte] != TERMINATOR)])
+    for (index, blocks) in text.chunks(4).enumerate().rev() {
+        let nonzero_mask = blocks.iter().rev().fold(0, |mask, &block| {
+            let zeros = bytemuck::cast::<_, u8x16>(block).simd_eq(u8x16::ZERO).to_bitmask();
+            mask << 16 | u64::from(zeros ^ 0xffff)
+        });
+        if let Some(bit) = nonzero_mask.checked_ilog2() {
+            let last_byte = 64 * index + bit as usize;
+            return Ok(&bytes[..last_byte + usize::from(bytes[last_byte] != TERMINATOR)]);
+        }
+    }
+    find_long_id(long_ids, ordinal)
 }
 
 #[cold]
