@@ -15,7 +15,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
-use sealdex_protocol::priority::ThreadPriority;
+use sealdex_protocol::priority::{ThreadPriority, separate_cores_permanently};
 
 /// Multi-keyword search over encrypted documents on untrusted, sharded servers.
 #[derive(Parser)]
@@ -67,6 +67,9 @@ fn main() -> ExitCode {
     }
     if service.is_some() {
         allocator::start_purge_thread();
+    }
+    if matches!(command, Command::Server(_)) {
+        separate_cores_permanently();
     }
     // A load generator that waits for a core would report that time as the cluster's latency.
     let is_latency_sensitive = service.is_some() || matches!(command, Command::Bench { .. });

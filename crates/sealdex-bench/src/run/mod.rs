@@ -44,6 +44,8 @@ pub(crate) async fn run_workload(
     arguments: RunArguments,
     settings: &GatewaySettings,
 ) -> Result<(), BenchError> {
+    // Started later by a blocking thread, the pool would inherit that thread's restricted cores.
+    _ = rayon::ThreadPoolBuilder::new().build_global();
     match &arguments.file {
         None => run_on_generated_corpus(arguments, settings).await,
         Some(path) if arguments.mix == Mix::Real => {

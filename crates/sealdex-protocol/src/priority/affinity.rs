@@ -1,4 +1,4 @@
-//! Gives bulk and interactive threads separate cores while the process answers many reads.
+//! Keeps interactive threads and threads of lower priority on separate cores.
 //!
 //! A low priority is not enough. Linux often wakes a thread on a busy core although others are
 //! idle, and a bulk thread that is zeroing a huge page may not be preempted for milliseconds.
@@ -13,12 +13,14 @@ use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 
 use super::restriction::{Restriction, RestrictionPolicy};
-use super::{READ_COUNT, ThreadPriority};
+use super::{IS_ALWAYS_SEPARATED, READ_COUNT, ThreadPriority};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// Fewer reads than this in a sample end the restriction.
+const MIN_READS_PER_SAMPLE: u32 = 40;
 
 static REGISTRY: Mutex<Registry> =
-    Mutex::new(Registry { threads: Vec::new(), restriction: Restriction::None });
+    Mutex::new(Registry { threads: Vec::new(), restriction: Restriction::NONE });
 
 struct Registry {
     threads: Vec<(Pid, ThreadPriority)>,
@@ -50,10 +52,15 @@ fn monitor_load() {
     let mut policy = RestrictionPolicy::default();
     loop {
         std::thread::sleep(SAMPLE_INTERVAL);
-        let read_count = READ_COUNT.swap(0, Ordering::Relaxed);
-        let restriction = policy.choose_restriction(read_count, &list_allowed_cores(), || {
-            std::fs::read_to_string("/proc/stat").unwrap_or_default()
-        });
+        let is_separated = READ_COUNT.swap(0, Ordering::Relaxed) >= MIN_READS_PER_SAMPLE
+            || IS_ALWAYS_SEPARATED.load(Ordering::Relaxed);
+        let restriction = if is_separated {
+            let statistics = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+            policy.choose_restriction(&list_allowed_cores(), &statistics)
+        } else {
+            policy = RestrictionPolicy::default();
+            Restriction::NONE
+        };
         let mut registry = REGISTRY.lock();
         if std::mem::replace(&mut registry.restriction, restriction) != restriction {
             set_affinities(&registry.threads, restriction);

@@ -9,14 +9,21 @@ mod affinity;
 #[cfg(target_os = "linux")]
 mod restriction;
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 /// The reads since the last sample.
 static READ_COUNT: AtomicU32 = AtomicU32::new(0);
+static IS_ALWAYS_SEPARATED: AtomicBool = AtomicBool::new(false);
 
-/// Counts a batch of searches or a get. While they are frequent, bulk threads get separate cores.
+/// Counts a batch of searches or a get. While they are frequent, they get cores of their own.
 pub fn record_read() {
     READ_COUNT.fetch_add(1, Ordering::Relaxed);
+}
+
+/// Separates the cores as if reads were always frequent. A server needs this, because it cannot
+/// count the reads of the other servers and gateways on its machine.
+pub fn separate_cores_permanently() {
+    IS_ALWAYS_SEPARATED.store(true, Ordering::Relaxed);
 }
 
 /// The kind of work that a thread does.

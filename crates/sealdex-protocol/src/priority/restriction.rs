@@ -2,135 +2,156 @@
 
 use super::ThreadPriority;
 
-/// Fewer reads than this in a sample, such as the polls of idle gateways, end the restriction.
-const MIN_READS_PER_SAMPLE: u32 = 40;
-/// Bulk threads keep a third of the cores, and at least this many.
-const MIN_BULK_CORES: usize = 4;
+/// Low-priority threads keep half of the cores, and at least this many.
+const MIN_BACKGROUND_CORES: usize = 4;
 /// Interactive threads keep at least this many cores: one for each request thread of a gateway.
 const MIN_INTERACTIVE_CORES: usize = 8;
-/// The bulk cores are busy if low-priority threads use this many 10 ms ticks of them in a sample.
-const MIN_BUSY_TICKS: u64 = 10;
-/// They count as busy for this many samples, which covers the idle periods within an import.
-const BUSY_SAMPLE_COUNT: u32 = 8;
+/// Cores are saturated if they are idle for less than this percentage of a sample.
+const MIN_IDLE_PERCENT: u64 = 15;
+/// They count as saturated for this many samples, because lifting a restriction unloads them.
+const SATURATED_SAMPLE_COUNT: u32 = 4;
 
-/// The threads that may use only some of the process's cores.
+/// The kinds of threads that may use only their own cores.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Restriction {
-    None,
-    Bulk,
-    BulkAndInteractive,
+pub(super) struct Restriction {
+    has_interactive: bool,
+    has_large: bool,
+    has_bulk: bool,
 }
 
 impl Restriction {
+    pub const NONE: Self = Self { has_interactive: false, has_large: false, has_bulk: false };
+
     pub fn select_cores(self, allowed_cores: &[usize], priority: ThreadPriority) -> &[usize] {
-        let (interactive_cores, bulk_cores) = split_cores(allowed_cores);
-        match (priority, self) {
-            (ThreadPriority::Bulk, Self::Bulk | Self::BulkAndInteractive) => bulk_cores,
-            (ThreadPriority::Interactive, Self::BulkAndInteractive) => interactive_cores,
+        let [interactive_cores, background_cores] = split_cores(allowed_cores);
+        match priority {
+            ThreadPriority::Interactive if self.has_interactive => interactive_cores,
+            ThreadPriority::Large if self.has_large => background_cores,
+            ThreadPriority::Bulk if self.has_bulk => background_cores,
             _ => allowed_cores,
         }
     }
 }
 
+/// Has a detector for the interactive cores and one for the background cores.
 #[derive(Default)]
-pub(super) struct RestrictionPolicy {
-    previous_ticks: Option<u64>,
-    remaining_busy_samples: u32,
-}
+pub(super) struct RestrictionPolicy([SaturationDetector; 2]);
 
 impl RestrictionPolicy {
-    /// Returns the restriction that follows a sample with `read_count` reads. `read_statistics`
-    /// returns the text of `/proc/stat`, which also shows the builds of other processes.
-    pub fn choose_restriction(
-        &mut self,
-        read_count: u32,
-        allowed_cores: &[usize],
-        read_statistics: impl FnOnce() -> String,
-    ) -> Restriction {
-        if read_count < MIN_READS_PER_SAMPLE {
-            *self = Self::default();
-            return Restriction::None;
-        }
-        let (interactive_cores, bulk_cores) = split_cores(allowed_cores);
-        if interactive_cores.len() < MIN_INTERACTIVE_CORES {
-            return Restriction::Bulk;
-        }
-        let ticks = sum_nice_ticks(&read_statistics(), bulk_cores);
-        self.remaining_busy_samples = match self.previous_ticks.replace(ticks) {
-            Some(previous) if ticks >= previous + MIN_BUSY_TICKS => BUSY_SAMPLE_COUNT,
-            _ => self.remaining_busy_samples.saturating_sub(1),
-        };
-        match self.remaining_busy_samples {
-            0 => Restriction::Bulk,
-            _ => Restriction::BulkAndInteractive,
-        }
+    /// Restricts bulk threads, and each kind of search thread whose cores are not saturated.
+    /// `statistics` is the text of `/proc/stat`, which includes the load of other processes.
+    pub fn choose_restriction(&mut self, allowed_cores: &[usize], statistics: &str) -> Restriction {
+        let groups = split_cores(allowed_cores);
+        let [has_interactive, has_large] = [0, 1].map(|index| {
+            groups[0].len() >= MIN_INTERACTIVE_CORES
+                && !self.0[index].detect_saturation(sum_ticks(statistics, groups[index]))
+        });
+        Restriction { has_interactive, has_large, has_bulk: true }
     }
 }
 
-/// Returns the interactive cores and the bulk cores. All processes on a machine choose the same.
-fn split_cores(allowed_cores: &[usize]) -> (&[usize], &[usize]) {
-    let bulk_count = (allowed_cores.len() / 3).max(MIN_BULK_CORES);
-    allowed_cores.split_at(allowed_cores.len().saturating_sub(bulk_count))
+#[derive(Clone, Copy, Default)]
+struct Ticks {
+    idle: u64,
+    total: u64,
 }
 
-/// Returns the time that `cores` have spent in the user code of threads with a positive nice value.
-fn sum_nice_ticks(statistics: &str, cores: &[usize]) -> u64 {
+#[derive(Default)]
+struct SaturationDetector {
+    previous_ticks: Option<Ticks>,
+    remaining_samples: u32,
+}
+
+impl SaturationDetector {
+    fn detect_saturation(&mut self, ticks: Ticks) -> bool {
+        let previous = self.previous_ticks.replace(ticks).unwrap_or(ticks);
+        let is_saturated = 100 * ticks.idle.saturating_sub(previous.idle)
+            < MIN_IDLE_PERCENT * ticks.total.saturating_sub(previous.total);
+        self.remaining_samples = match is_saturated {
+            true => SATURATED_SAMPLE_COUNT,
+            false => self.remaining_samples.saturating_sub(1),
+        };
+        self.remaining_samples > 0
+    }
+}
+
+/// Returns the interactive and the background cores. All processes on a machine choose the same.
+fn split_cores(allowed_cores: &[usize]) -> [&[usize]; 2] {
+    let max_count = allowed_cores.len().saturating_sub(MIN_BACKGROUND_CORES);
+    let interactive_count = (allowed_cores.len() / 2).max(MIN_INTERACTIVE_CORES).min(max_count);
+    allowed_cores.split_at(interactive_count).into()
+}
+
+fn sum_ticks(statistics: &str, cores: &[usize]) -> Ticks {
     let parse_line = |line: &str| {
         let mut fields = line.strip_prefix("cpu")?.split(' ');
-        let core = fields.next()?.parse().ok()?;
-        fields.nth(1)?.parse::<u64>().ok().filter(|_| cores.contains(&core))
+        fields.next()?.parse().ok().filter(|core| cores.contains(core))?;
+        let counts: Vec<u64> = fields.map_while(|field| field.parse().ok()).collect();
+        let [user, nice, system, idle, iowait, irq, softirq] = *counts.first_chunk()?;
+        Some((idle + iowait, user + nice + system + irq + softirq))
     };
-    statistics.lines().filter_map(parse_line).sum()
+    statistics.lines().filter_map(parse_line).fold(Ticks::default(), |sum, (idle, busy)| Ticks {
+        idle: sum.idle + idle,
+        total: sum.total + idle + busy,
+    })
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
 
-    /// Takes a sample in which core 0 and core 11 have the given nice ticks.
+    /// Returns the cores of interactive, large and bulk threads after a sample of `statistics`.
     fn take_sample(
         policy: &mut RestrictionPolicy,
-        read_count: u32,
-        core_count: usize,
-        [first, last]: [u64; 2],
-    ) -> Restriction {
-        policy.choose_restriction(read_count, &Vec::from_iter(12 - core_count..12), || {
-            format!("cpu  9 {} 9\ncpu0 5 {first} 5\ncpu11 4 {last} 4\nintr 7 7 7\n", first + last)
+        allowed_cores: Range<usize>,
+        statistics: &str,
+    ) -> [Range<usize>; 3] {
+        let allowed_cores = Vec::from_iter(allowed_cores);
+        let restriction = policy.choose_restriction(&allowed_cores, statistics);
+        [ThreadPriority::Interactive, ThreadPriority::Large, ThreadPriority::Bulk].map(|priority| {
+            let cores = restriction.select_cores(&allowed_cores, priority);
+            cores[0]..cores[0] + cores.len()
         })
     }
 
     #[test]
-    fn bulk_cores_are_the_last_third_of_the_allowed_cores_or_the_last_four() {
-        for (allowed, expected) in [(2..6, 2..6), (0..16, 8..16), (10..46, 34..46)] {
-            let allowed = Vec::from_iter(allowed.step_by(2));
-            let selected = Restriction::Bulk.select_cores(&allowed, ThreadPriority::Bulk);
-            assert_eq!(selected, Vec::from_iter(expected.step_by(2)));
+    fn search_threads_are_restricted_only_with_twelve_or_more_cores() {
+        for (allowed_cores, expected) in [
+            (2..4, [2..4, 2..4, 2..4]),
+            (0..11, [0..11, 0..11, 7..11]),
+            (0..12, [0..8, 8..12, 8..12]),
+            (10..46, [10..28, 28..46, 28..46]),
+        ] {
+            assert_eq!(take_sample(&mut RestrictionPolicy::default(), allowed_cores, ""), expected);
         }
     }
 
     #[test]
-    fn interactive_threads_avoid_the_bulk_cores_only_while_those_are_busy() {
-        let (mut policy, allowed) = (RestrictionPolicy::default(), Vec::from_iter(0..12));
-        let mut select_cores = |ticks| {
-            take_sample(&mut policy, 100, 12, ticks)
-                .select_cores(&allowed, ThreadPriority::Interactive)
-        };
-        assert_eq!(select_cores([500, 500]), allowed);
-        assert_eq!(select_cores([525, 501]), allowed);
-        for _ in 0..BUSY_SAMPLE_COUNT {
-            assert_eq!(select_cores([525, 526]), &allowed[..8]);
-        }
-        assert_eq!(select_cores([525, 526]), allowed);
-    }
-
-    #[test]
-    fn few_reads_or_few_cores_leave_interactive_threads_unrestricted() {
-        for (read_count, core_count, expected) in
-            [(39, 12, Restriction::None), (40, 11, Restriction::Bulk)]
-        {
+    fn search_threads_use_all_cores_after_their_own_were_saturated() {
+        let restricted = [0..8, 8..16, 8..16];
+        for (busy_cores, expected) in [
+            (0..8, [0..16, 8..16, 8..16]),
+            (8..20, [0..8, 0..16, 8..16]),
+            (2..14, restricted.clone()),
+        ] {
+            // `busy_cores` are busy for the first 25 ticks.
+            let format_statistics = |total_ticks: u32| {
+                let format_line = |core| {
+                    let busy = if busy_cores.contains(&core) { total_ticks.min(25) } else { 0 };
+                    format!("cpu{core} 0 0 {busy} {} 0 0 0 900 0 0\n", total_ticks - busy)
+                };
+                format!(
+                    "cpu  1 2 3 4 5 6 7 8\n{}intr 7\n",
+                    String::from_iter((0..20).map(format_line))
+                )
+            };
             let mut policy = RestrictionPolicy::default();
-            for ticks in [0, 25, 50] {
-                assert_eq!(take_sample(&mut policy, read_count, core_count, [0, ticks]), expected);
+            for index in 0..SATURATED_SAMPLE_COUNT + 2 {
+                let is_saturated = (1..=SATURATED_SAMPLE_COUNT).contains(&index);
+                let actual = take_sample(&mut policy, 0..16, &format_statistics(25 * index));
+                assert_eq!(&actual, if is_saturated { &expected } else { &restricted }, "{index}");
             }
         }
     }

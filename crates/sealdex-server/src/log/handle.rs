@@ -83,7 +83,6 @@ impl LogHandle {
 
     /// Answers this server's part of a read barrier.
     pub(crate) fn get_witness(&self) -> Witness {
-        sealdex_protocol::priority::record_read();
         Witness { server: self.server_id(), term: self.0.store.get_term() }
     }
 

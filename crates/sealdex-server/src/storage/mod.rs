@@ -23,6 +23,7 @@ use directory::Directory;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::message::ServerError;
+use sealdex_protocol::runtimes::get_bulk_runtime;
 use sealdex_protocol::storage::message::{
     ChunkSource, FileKey, NewFile, StorageRequest, StorageResponse,
 };
@@ -91,12 +92,19 @@ impl Storage {
             tasks: TaskTracker::new(),
         });
         let maintained = storage.clone();
-        storage.tasks.spawn(shutdown.run_until_cancelled_owned(async move {
+        // Mapping, verifying or deleting a segment occupies a core for many milliseconds.
+        let file_maintenance = shutdown.clone().run_until_cancelled_owned(async move {
             tokio::join!(
                 maintained.keep_segments_resident(),
-                maintained.monitor_page_faults(),
                 maintained.run_garbage_collector(),
                 maintained.run_scrubber(),
+            )
+        });
+        storage.tasks.spawn_on(file_maintenance, get_bulk_runtime());
+        let maintained = storage.clone();
+        storage.tasks.spawn(shutdown.run_until_cancelled_owned(async move {
+            tokio::join!(
+                maintained.monitor_page_faults(),
                 maintained.run_segment_repair(),
                 maintained.run_object_repair(),
             )

@@ -17,6 +17,7 @@ use openraft::type_config::TypeConfigExt;
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Condvar, Mutex};
 use sealdex_protocol::message::ServerError;
+use sealdex_protocol::priority::{ThreadPriority, set_thread_priority};
 
 use super::is_disk_full;
 use super::wal::{Records, Wal};
@@ -59,7 +60,10 @@ impl LogStore {
         store.memory.lock().records = records;
         let writer = store.clone();
         let thread = thread::Builder::new().name("log-writer".into());
-        *store.writer.lock() = Some(thread.spawn(move || writer.run_writer(&path, wal))?);
+        *store.writer.lock() = Some(thread.spawn(move || {
+            set_thread_priority(ThreadPriority::Interactive);
+            writer.run_writer(&path, wal)
+        })?);
         Ok(store)
     }
 
