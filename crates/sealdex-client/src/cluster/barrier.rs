@@ -4,6 +4,7 @@
 //! state that they have voted in no later term. So no later leader existed when the barrier began,
 //! and the reply contains every command acknowledged before then. No clock is involved.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -159,6 +160,7 @@ impl Cluster {
                 is_successor
             }
         };
+        self.member_count.store(state.membership.members.len() as u32, Ordering::Relaxed);
         if !is_applied || (state.index <= reply.index && state.digest != reply.digest) {
             _ = self.divergence.set(Error::LogDiverged { seen_index, server_index: reply.index });
         }

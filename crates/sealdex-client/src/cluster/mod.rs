@@ -10,6 +10,7 @@ mod leader;
 mod objects;
 mod sessions;
 
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -44,6 +45,8 @@ pub(crate) struct Cluster {
     seeds: Vec<ServerAddress>,
     /// A replica of the servers' state machine. It has no members until the first sync.
     state: RwLock<ClusterState>,
+    /// The number of members in `state`, which every search reads without that lock.
+    member_count: AtomicU32,
     /// Set when `state` no longer matches the servers' log.
     divergence: OnceLock<Error>,
     /// The voters that confirmed the last barrier.
@@ -69,6 +72,7 @@ impl Cluster {
                 .map_err(|error| Error::from_input("tls", format!("is invalid: {error}")))?,
             seeds: config.seeds.clone(),
             state: RwLock::default(),
+            member_count: AtomicU32::new(0),
             divergence: OnceLock::new(),
             voter_sets: Mutex::default(),
             transfer_bytes: Semaphore::new(objects::MAX_TRANSFER_BYTES),
@@ -115,7 +119,7 @@ impl Cluster {
 
     /// Returns the server count by which batches and messages scale. Smaller clusters count as 5.
     pub fn count_scaling_servers(&self) -> u32 {
-        self.read_state(|state| state.membership.members.len().max(5) as u32)
+        self.member_count.load(Ordering::Relaxed).max(5)
     }
 }
 

@@ -27,7 +27,7 @@ const MIN_PARALLEL_SCANS: usize = 256;
 /// What the tasks of a batch share.
 pub(super) struct Batch {
     pub snapshots: Arc<Snapshots>,
-    pub searches: Arc<[Arc<PreparedSearch>]>,
+    pub searches: Arc<[PreparedSearch]>,
     pub lane: Lane,
     /// Set after the read barrier.
     pub snapshot: SetOnce<BatchSnapshot>,
@@ -45,7 +45,7 @@ type DeferredReceiver = oneshot::Receiver<Vec<RunCandidates>>;
 /// Returns the results of each search. All searches must have started before the call.
 pub(super) async fn run_batch(
     snapshots: &Arc<Snapshots>,
-    searches: &Arc<[Arc<PreparedSearch>]>,
+    searches: &Arc<[PreparedSearch]>,
     lane: Lane,
 ) -> Result<Vec<SearchResults>> {
     let cluster = &snapshots.cluster;

@@ -5,8 +5,8 @@ use std::ops::Range;
 use super::IdBatch;
 use crate::Result;
 
-/// An ID takes at least this many bytes of a reply.
-const MIN_REPLY_BYTES_PER_ID: usize = 16;
+/// Predicts the number of IDs in a reply, to reserve memory for them.
+const EXPECTED_REPLY_BYTES_PER_ID: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Matches {
@@ -37,7 +37,7 @@ impl Matches {
     pub fn with_capacity(span_count: usize, reply_bytes: usize) -> Self {
         Self {
             id_bytes: Vec::with_capacity(reply_bytes),
-            id_ends: Vec::with_capacity(reply_bytes / MIN_REPLY_BYTES_PER_ID),
+            id_ends: Vec::with_capacity(reply_bytes / EXPECTED_REPLY_BYTES_PER_ID),
             spans: Vec::with_capacity(span_count),
         }
     }

@@ -68,7 +68,7 @@ impl SearchActivity {
 }
 
 struct QueuedSearch {
-    search: Arc<PreparedSearch>,
+    search: PreparedSearch,
     cost: u64,
     reply: oneshot::Sender<Result<SearchResults>>,
 }
@@ -89,17 +89,12 @@ impl Client {
     /// before the call.
     pub async fn search(&self, request: SearchRequest) -> Result<SearchResults> {
         let (searcher, snapshots) = (&self.0.searcher, &self.0.snapshots);
-        let search = Arc::new(PreparedSearch::new(&self.0.cluster.keys, request)?);
+        let search = PreparedSearch::new(&self.0.cluster.keys, request)?;
         let cost = search.estimate_cost(&snapshots.get_cached_catalog());
-        // The first test spares most searches the lock of the cluster state.
-        let is_small = cost <= MAX_BATCHED_COST_PER_SERVER
-            || cost
-                <= MAX_BATCHED_COST_PER_SERVER * u64::from(self.0.cluster.count_scaling_servers());
-        if is_small && !search.is_traced {
+        let server_count = self.0.cluster.count_scaling_servers();
+        if cost <= MAX_BATCHED_COST_PER_SERVER * u64::from(server_count) && !search.is_traced {
             let (reply, receiver) = oneshot::channel();
-            // The clone lets the caller's thread free what it allocated.
-            let queued =
-                searcher.queue.try_send(QueuedSearch { search: search.clone(), cost, reply });
+            let queued = searcher.queue.try_send(QueuedSearch { search, cost, reply });
             queued.map_err(|_| {
                 Error::Overloaded(format!("{MAX_QUEUED_SEARCHES} searches are waiting"))
             })?;
@@ -108,7 +103,7 @@ impl Client {
         Box::pin(self.run_large_search(search)).await
     }
 
-    async fn run_large_search(&self, search: Arc<PreparedSearch>) -> Result<SearchResults> {
+    async fn run_large_search(&self, search: PreparedSearch) -> Result<SearchResults> {
         let (searcher, snapshots) = (&self.0.searcher, &self.0.snapshots);
         let permit =
             timeout(OPERATION_TIMEOUT, searcher.large_search_permits.clone().acquire_owned());

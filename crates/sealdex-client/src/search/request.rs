@@ -1,7 +1,6 @@
 //! Validates a search and turns it into a query.
 
-use std::borrow::Cow;
-
+use compact_str::CompactString;
 use sealdex_protocol::limits::{MAX_PAGE_IDS, MAX_SEARCH_KEYWORDS};
 use sealdex_scheme::keys::{Keys, KeywordDigest};
 use sealdex_scheme::segment::Query;
@@ -29,11 +28,14 @@ pub struct SearchRequest {
     pub trace: bool,
 }
 
+type Keywords = SmallVec<[CompactString; 4]>;
+
+/// A typical search owns no heap memory, so the thread of its batch reads and frees none.
 pub(super) struct PreparedSearch {
     /// Normalized keywords, for the tail.
-    keywords: Vec<String>,
-    any_of: Vec<Vec<String>>,
-    pub exclude: Vec<String>,
+    keywords: Keywords,
+    any_of: Vec<Keywords>,
+    pub exclude: Vec<CompactString>,
     /// Their digests, for the segments.
     pub query: Query,
     pub page: Option<Page>,
@@ -46,13 +48,16 @@ impl PreparedSearch {
         let keyword_count = request.keywords.len() + alternative_count + request.exclude.len();
         check_limit("keywords", keyword_count, MAX_SEARCH_KEYWORDS)?;
         check_limit("limit", request.limit.unwrap_or(0), MAX_PAGE_IDS)?;
-        let SearchRequest { mut keywords, mut any_of, mut exclude, limit, cursor, trace } = request;
-        let mut query = Query::from_keywords(digest_keywords(keys, "keywords", &mut keywords)?);
-        for group in &mut any_of {
+        let keywords = normalize_keywords("keywords", &request.keywords)?;
+        let mut query = Query::from_keywords(digest_keywords(keys, &keywords));
+        let mut any_of = Vec::with_capacity(request.any_of.len());
+        for group in &request.any_of {
             if group.is_empty() {
                 return Err(Error::from_input("any_of", "must not contain an empty group"));
             }
-            query.groups.push(digest_keywords(keys, "any_of", group)?[..].into());
+            let group = normalize_keywords("any_of", group)?;
+            query.groups.push(digest_keywords(keys, &group)[..].into());
+            any_of.push(group);
         }
         if query.groups.is_empty() {
             return Err(Error::from_input(
@@ -61,14 +66,22 @@ impl PreparedSearch {
             ));
         }
         query.groups.sort_unstable();
-        query.excluded = digest_keywords(keys, "exclude", &mut exclude)?.to_vec();
-        let page = Page::parse(keys, limit, cursor.as_deref())?;
-        Ok(Self { keywords, any_of, exclude, query, page, is_traced: trace })
+        let exclude = normalize_keywords("exclude", &request.exclude)?;
+        query.excluded = digest_keywords(keys, &exclude).into_vec();
+        let page = Page::parse(keys, request.limit, request.cursor.as_deref())?;
+        Ok(Self {
+            keywords,
+            any_of,
+            exclude: exclude.into_vec(),
+            query,
+            page,
+            is_traced: request.trace,
+        })
     }
 
     /// Returns the groups of which a match has at least one keyword each.
-    pub fn list_groups(&self) -> impl Iterator<Item = &[String]> {
-        self.keywords.chunks(1).chain(self.any_of.iter().map(Vec::as_slice))
+    pub fn list_groups(&self) -> impl Iterator<Item = &[CompactString]> {
+        self.keywords.chunks(1).chain(self.any_of.iter().map(SmallVec::as_slice))
     }
 
     /// Estimates the search's CPU time in nanoseconds. Shards are random samples of the documents,
@@ -81,24 +94,18 @@ impl PreparedSearch {
     }
 }
 
-/// Normalizes `keywords` in place, and returns their distinct digests.
-fn digest_keywords(
-    keys: &Keys,
-    field: &str,
-    keywords: &mut [String],
-) -> Result<SmallVec<[KeywordDigest; 4]>> {
-    let mut digests = SmallVec::<[_; 4]>::new();
-    for keyword in keywords {
-        match validate_keyword(field, keyword)? {
-            Cow::Borrowed(normalized) if normalized.len() == keyword.len() => {}
-            normalized => *keyword = normalized.into_owned(),
-        }
-        digests.push(keys.digest_keyword(keyword.as_bytes()));
-    }
+fn normalize_keywords(field: &str, keywords: &[String]) -> Result<Keywords> {
+    keywords.iter().map(|keyword| Ok(validate_keyword(field, keyword)?.into())).collect()
+}
+
+/// Returns the distinct digests of the normalized `keywords`.
+fn digest_keywords(keys: &Keys, keywords: &Keywords) -> SmallVec<[KeywordDigest; 4]> {
+    let mut digests: SmallVec<_> =
+        keywords.iter().map(|keyword| keys.digest_keyword(keyword.as_bytes())).collect();
     // Servers see the order of the tokens, so it must not depend on the plaintext.
     digests.sort_unstable();
     digests.dedup();
-    Ok(digests)
+    digests
 }
 
 #[cfg(test)]

@@ -1,7 +1,6 @@
 //! The rounds of a batch. Each sends one request to each segment, which holds a part for each search.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -92,7 +91,7 @@ impl<'a> Rounds<'a> {
     pub async fn scan_runs(
         &mut self,
         runs: &[&RunView],
-        searches: &[Arc<PreparedSearch>],
+        searches: &[PreparedSearch],
     ) -> Result<ScanReplies> {
         let mut scans = Vec::with_capacity(runs.len() * searches.len());
         let mut requests = Requests::with_capacity(scans.capacity());

@@ -1,6 +1,7 @@
 //! An in-memory inverted index of the updates that are not sealed yet.
 
 use bytes::Bytes;
+use compact_str::CompactString;
 use foldhash::HashMap;
 use sealdex_scheme::keys::DocumentHash;
 use smallvec::SmallVec;
@@ -54,11 +55,11 @@ impl Tail {
     /// Calls `on_id` for each document with a keyword of every group and none of `excluded`.
     pub fn find_matches<'a>(
         &self,
-        groups: impl Iterator<Item = &'a [String]>,
-        excluded: &[String],
+        groups: impl Iterator<Item = &'a [CompactString]>,
+        excluded: &[CompactString],
         mut on_id: impl FnMut(&[u8]),
     ) {
-        let get_lists = |keywords: &[String]| -> SmallVec<[&[u32]; 2]> {
+        let get_lists = |keywords: &[CompactString]| -> SmallVec<[&[u32]; 2]> {
             let lists = keywords.iter().filter_map(|keyword| self.postings.get(keyword.as_bytes()));
             lists.map(SmallVec::as_slice).collect()
         };
