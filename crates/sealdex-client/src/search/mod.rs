@@ -2,6 +2,7 @@
 
 mod batch;
 mod deferred;
+mod dispatch;
 mod group;
 mod matches;
 mod paging;
@@ -13,6 +14,7 @@ mod trace;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use dispatch::{QueuedSearch, dispatch_batches};
 use request::PreparedSearch;
 pub use request::SearchRequest;
 pub use results::{IdBatch, SearchResults};
@@ -28,24 +30,10 @@ use crate::snapshot::Snapshots;
 use crate::{Client, Error, Result};
 
 const MAX_QUEUED_SEARCHES: usize = 4096;
-const MAX_BATCH_SEARCHES: usize = 256;
-/// With this many searches queued, a batch starts although more are arriving.
-const MAX_AWAITED_SEARCHES: usize = 128;
-const MAX_CONCURRENT_BATCHES: usize = 128;
 const MAX_CONCURRENT_LARGE_SEARCHES: usize = 32;
 /// A search whose estimated cost in nanoseconds is higher, for each server in the cluster, runs by
 /// itself on its own connections. The messages that this adds grow with the cluster.
 const MAX_BATCHED_COST_PER_SERVER: u64 = 200_000;
-/// A batch takes no more searches above this estimated cost in nanoseconds for each server.
-const MAX_BATCH_COST_PER_SERVER: u64 = 800_000;
-/// A batch starts when the previous one ends, or after this long for each server in the cluster.
-/// That bounds the message rate of a gateway at any cluster size.
-const BATCH_INTERVAL_PER_SERVER: Duration = Duration::from_micros(100);
-
-/// After a batch of this many searches, the interval doubles: under load, fewer messages gain more
-/// than an earlier start.
-const BUSY_BATCH_SEARCHES: usize = 8;
-
 pub(crate) struct Searcher {
     queue: mpsc::Sender<QueuedSearch>,
     large_search_permits: Arc<Semaphore>,
@@ -65,12 +53,6 @@ impl SearchActivity {
     fn record_batch(&self) {
         *self.0.lock() = Some(Instant::now());
     }
-}
-
-struct QueuedSearch {
-    search: PreparedSearch,
-    cost: u64,
-    reply: oneshot::Sender<Result<SearchResults>>,
 }
 
 impl Searcher {
@@ -115,58 +97,5 @@ impl Client {
             snapshots.retry_read(|| batch::run_batch(&snapshots, &searches, Lane::Large)).await
         }));
         Ok(results.await??.remove(0).hold_permit(permit))
-    }
-}
-
-async fn dispatch_batches(snapshots: Arc<Snapshots>, mut queue: mpsc::Receiver<QueuedSearch>) {
-    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BATCHES));
-    while let Ok(permit) = permits.clone().acquire_owned().await
-        && let Some(first) = queue.recv().await
-    {
-        wait_for_ready_searches(&queue).await;
-        let (mut searches, mut replies, mut cost) =
-            (vec![first.search], vec![first.reply], first.cost);
-        let server_count = snapshots.cluster.count_scaling_servers();
-        let max_cost = MAX_BATCH_COST_PER_SERVER * u64::from(server_count);
-        while searches.len() < MAX_BATCH_SEARCHES
-            && cost < max_cost
-            && let Ok(next) = queue.try_recv()
-        {
-            searches.push(next.search);
-            replies.push(next.reply);
-            cost += next.cost;
-        }
-        let interval = BATCH_INTERVAL_PER_SERVER
-            * server_count
-            * if searches.len() < BUSY_BATCH_SEARCHES { 1 } else { 2 };
-        let is_full = searches.len() == MAX_BATCH_SEARCHES || cost >= max_cost;
-        let (snapshots, searches) = (snapshots.clone(), Arc::from(searches));
-        let batch = tokio::spawn(async move {
-            let run_batch = || batch::run_batch(&snapshots, &searches, Lane::Interactive);
-            let results = snapshots.retry_read(run_batch).await;
-            drop(searches);
-            match results {
-                Ok(all) => {
-                    snapshots.search_activity.record_batch();
-                    replies.into_iter().zip(all).for_each(|(reply, one)| _ = reply.send(Ok(one)))
-                }
-                Err(error) => {
-                    replies.into_iter().for_each(|reply| _ = reply.send(Err(error.clone())))
-                }
-            }
-            drop(permit);
-        });
-        if !is_full {
-            _ = timeout(interval, batch).await;
-        }
-    }
-}
-
-/// Lets the runnable tasks queue their searches. An idle runtime returns at once.
-async fn wait_for_ready_searches(queue: &mpsc::Receiver<QueuedSearch>) {
-    let mut previous_length = None;
-    while queue.len() < MAX_AWAITED_SEARCHES && previous_length != Some(queue.len()) {
-        previous_length = Some(queue.len());
-        tokio::task::yield_now().await;
     }
 }
