@@ -29,7 +29,7 @@ impl CellEvaluator {
         for request in requests {
             let (start, array) = (self.indexes.len(), request.array);
             check_reply_length((start + request.cell_count) * array.cell_bytes)?;
-            self.indexes.extend(request.list_indexes());
+            request.append_indexes(&mut self.indexes);
             array.prefetch_cells(
                 &view.file,
                 self.indexes[start..].iter().take(BATCH_CELLS).copied(),

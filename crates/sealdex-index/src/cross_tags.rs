@@ -2,169 +2,191 @@
 //!
 //! Each step runs for all candidates, after a loop that prefetches what it reads.
 
-use std::hint::cold_path;
 use std::ops::Range;
 
+use wide::u8x16;
+
+use crate::IndexError;
 use crate::format::layout::CROSS_TAG_CELL_BYTES;
-use crate::format::loops::compact_values;
 use crate::format::table::CellSet;
 use crate::format::wire::{MalformedMessage, add_cross_tag};
 use crate::request::ProbeRequest;
 use crate::segment::SegmentView;
-use crate::{IndexError, specialize_value};
 
 /// Bounds the work for a request that is crafted from ambiguous prefixes.
 const MAX_CANDIDATE_SUMS: usize = 4096;
-/// A batch of at most this many tags is bound by latency. So it prefetches all their buckets at
-/// once, although most candidates fail on the first.
-const SMALL_BATCH_TAGS: usize = 32;
+/// The number of candidates that are probed in lockstep, so that their cache misses overlap.
+pub(crate) const BATCH_CANDIDATES: usize = u128::BITS as usize;
+/// So few survivors are bound by latency. The buckets of all their remaining tags are prefetched at
+/// once, although most candidates fail on the next.
+const MAX_EAGER_SURVIVORS: usize = 32;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Candidate {
-    pub request_index: u16,
-    /// Selects the bits of a tag that its address holds.
-    prefix_mask: u16,
+    pub request_index: u32,
     /// The index among the candidates of the request.
     pub number: u32,
-    /// With `last_tag`, the inclusive range of the candidate's indexes in `CrossTagReader::tags`.
-    first_tag: u32,
-    last_tag: u32,
 }
 
+/// A candidate whose tags have all matched a fingerprint so far, and its next tag.
 #[derive(Clone, Copy, Default)]
-struct Tag {
+struct Survivor {
     bucket: u32,
     prefix: u16,
-    /// Whether the next tag belongs to the same candidate.
-    has_successor: bool,
-    /// The cells with the tag's fingerprint. It is empty until the bucket is read.
-    cells: CellSet,
+    /// The index among the candidates of the batch.
+    index: u8,
+    is_last_tag: bool,
 }
+
+/// A tag's prefix, and the cells with its fingerprint.
+#[derive(Clone, Copy, Default)]
+struct Tag {
+    cells: CellSet,
+    prefix: u16,
+}
+
+/// A further cell that matches a tag: the tag's term index, and the difference from its first cell.
+type Alternative = (usize, u128);
 
 /// The fields are buffers that are reused between batches.
 #[derive(Default)]
 pub(crate) struct CrossTagReader {
     candidates: Vec<Candidate>,
-    /// The elements from `tag_count` are unused, and spare the next batch their initialization.
-    tags: Vec<Tag>,
-    tag_count: usize,
-    /// The index of the next tag of each candidate whose tags have all matched a fingerprint so far.
-    open_tags: Vec<u32>,
-    /// For each further cell that matches a tag of the current candidate: the index of the tag, and
-    /// the difference from its first cell.
-    alternatives: Vec<(usize, u128)>,
+    survivors: Vec<Survivor>,
+    /// By term, then by candidate. Only the elements that a survivor has reached are valid.
+    tags: Vec<[Tag; BATCH_CANDIDATES]>,
+    /// The index of each candidate whose tags have all matched a fingerprint.
+    finalists: Vec<u8>,
+    alternatives: Vec<Alternative>,
     /// A candidate for each way to choose a cell with the right prefix for all of its tags.
     pub matches: Vec<Candidate>,
     /// The sum of the chosen cross-tags of each of `matches`.
     pub sums: Vec<u128>,
 }
 
-impl Candidate {
-    #[inline(always)]
-    fn get_tags(self, tags: &[Tag]) -> &[Tag] {
-        &tags[self.first_tag as usize..self.last_tag as usize + 1]
-    }
-}
-
 impl CrossTagReader {
     /// Discards the queued candidates.
     pub fn clear(&mut self) {
         self.candidates.clear();
-        self.tag_count = 0;
     }
 
     pub fn count_candidates(&self) -> usize {
         self.candidates.len()
     }
 
-    /// Queues the candidates of `request` that have the given `numbers`.
-    #[inline(never)]
-    pub fn add_candidates(
-        &mut self,
-        request_index: u16,
-        request: ProbeRequest,
-        numbers: Range<u32>,
-    ) {
-        let (start, term_count) = (self.tag_count, request.term_count as u32);
-        self.tag_count += numbers.len() * request.term_count;
-        self.tags.resize(self.tags.len().max(self.tag_count), Tag::default());
-        let prefix_mask = ((1_u32 << request.prefix_bits) - 1) as u16;
-        self.candidates.extend(numbers.clone().map(|number| {
-            let first_tag = start as u32 + (number - numbers.start) * term_count;
-            let last_tag = first_tag + term_count - 1;
-            Candidate { request_index, prefix_mask, number, first_tag, last_tag }
-        }));
-        specialize_value!(request.term_count, [1, 2, 3], |term_count| {
-            for (tags, number) in self.tags[start..].chunks_exact_mut(term_count).zip(numbers) {
-                for (term_index, tag) in tags.iter_mut().enumerate() {
-                    let (bucket, prefix) = request.read_address(number, term_index);
-                    let has_successor = term_index + 1 < term_count;
-                    *tag = Tag { bucket, prefix, has_successor, cells: CellSet::default() };
-                }
-            }
-        });
+    /// Queues the candidates of the request at `request_index` that have the given `numbers`.
+    pub fn add_candidates(&mut self, request_index: u32, numbers: Range<u32>) {
+        self.candidates.extend(numbers.map(|number| Candidate { request_index, number }));
     }
 
-    /// Consumes the queued candidates, and sets `matches` and `sums`.
-    pub fn find_matches(&mut self, view: &SegmentView) -> Result<(), IndexError> {
-        let (file, table) = (&view.file, &view.layout.cross_tags);
-        let Self { candidates, open_tags, .. } = self;
-        let tags = &mut self.tags[..self.tag_count];
-        let is_small = tags.len() <= SMALL_BATCH_TAGS;
-        if is_small {
-            table.prefetch_buckets(file, tags.iter().map(|tag| tag.bucket as usize));
+    /// Consumes the queued candidates of `requests`, and sets `matches` and `sums`.
+    #[inline(never)]
+    pub fn find_matches(
+        &mut self,
+        view: &SegmentView,
+        requests: &[&ProbeRequest],
+    ) -> Result<(), IndexError> {
+        let mut finalists = self.find_finalists(view, requests)?;
+        self.finalists.clear();
+        while finalists != 0 {
+            let index = finalists.trailing_zeros() as usize;
+            finalists &= finalists - 1;
+            self.finalists.push(index as u8);
+            let terms =
+                &self.tags[..requests[self.candidates[index].request_index as usize].term_count];
+            let ranges =
+                terms.iter().map(|tags| view.layout.cross_tags.get_range(tags[index].cells));
+            view.file.prefetch_short_ranges(ranges);
         }
-        open_tags.clear();
-        open_tags.extend(candidates.iter().map(|candidate| candidate.first_tag));
-        while !open_tags.is_empty() {
-            if !is_small {
-                table.prefetch_buckets(
-                    file,
-                    open_tags.iter().map(|&index| tags[index as usize].bucket as usize),
-                );
-            }
-            let open_count = match_fingerprints(view, tags, open_tags)?;
-            open_tags.truncate(open_count);
-        }
-        let finalist_count = compact_values(candidates, |candidate| {
-            tags[candidate.last_tag as usize].cells.count > 0
-        });
-        candidates.truncate(finalist_count);
-        for candidate in candidates {
-            file.prefetch_short_ranges(
-                candidate.get_tags(tags).iter().map(|tag| table.get_range(tag.cells)),
-            );
-        }
-        self.sum_cells(view)?;
+        self.sum_cells(view, requests)?;
         self.clear();
         Ok(())
     }
 
+    /// Sets `tags`, and returns a bit for each candidate whose tags all match a fingerprint.
     #[inline(never)]
-    fn sum_cells(&mut self, view: &SegmentView) -> Result<(), IndexError> {
-        let Self { candidates, tags, alternatives, matches, sums, .. } = self;
+    fn find_finalists(
+        &mut self,
+        view: &SegmentView,
+        requests: &[&ProbeRequest],
+    ) -> Result<u128, IndexError> {
+        let (file, table, candidates) = (&view.file, &view.layout.cross_tags, &self.candidates[..]);
+        self.survivors.clear();
+        self.survivors.extend(
+            (0..candidates.len() as u8).map(|index| Survivor { index, ..Survivor::default() }),
+        );
+        let (mut survivors, mut term_index) = (&mut self.survivors[..], 0);
+        let (mut is_finalist, mut is_prefetched) = ([0; BATCH_CANDIDATES], false);
+        while !survivors.is_empty() {
+            for survivor in &mut *survivors {
+                let Candidate { request_index, number } = candidates[usize::from(survivor.index)];
+                let request = requests[request_index as usize];
+                (survivor.bucket, survivor.prefix) = request.read_address(number, term_index);
+                survivor.is_last_tag = term_index + 1 == request.term_count;
+            }
+            if !is_prefetched {
+                table.prefetch_buckets(
+                    file,
+                    survivors.iter().map(|survivor| survivor.bucket as usize),
+                );
+                is_prefetched = survivors.len() <= MAX_EAGER_SURVIVORS;
+                for survivor in if is_prefetched { &*survivors } else { &[] } {
+                    let Candidate { request_index, number } =
+                        candidates[usize::from(survivor.index)];
+                    let request = requests[request_index as usize];
+                    let later_terms = term_index + 1..request.term_count;
+                    table.prefetch_buckets(
+                        file,
+                        later_terms.map(|term| request.read_address(number, term).0 as usize),
+                    );
+                }
+            }
+            if term_index == self.tags.len() {
+                self.tags.push([Tag::default(); _]);
+            }
+            let (tags, mut open_count) = (&mut self.tags[term_index], 0);
+            match_fingerprints(view, survivors, tags)?;
+            // Whether a fingerprint matches is unpredictable, so this loop does not branch on it.
+            for survivor_index in 0..survivors.len() {
+                let Survivor { index, is_last_tag, .. } = survivors[survivor_index];
+                let is_found = tags[usize::from(index) % BATCH_CANDIDATES].cells.count > 0;
+                is_finalist[usize::from(index) % BATCH_CANDIDATES] =
+                    u8::from(is_found & is_last_tag).wrapping_neg();
+                survivors[open_count].index = index;
+                open_count += usize::from(is_found & !is_last_tag);
+            }
+            (survivors, term_index) = (&mut survivors[..open_count], term_index + 1);
+        }
+        let masks = is_finalist.as_chunks().0.iter().map(|&flags| u8x16::from(flags).to_bitmask());
+        Ok(masks.rev().fold(0, |finalists, mask| finalists << 16 | u128::from(mask)))
+    }
+
+    #[inline(never)]
+    fn sum_cells(
+        &mut self,
+        view: &SegmentView,
+        requests: &[&ProbeRequest],
+    ) -> Result<(), IndexError> {
+        let Self { candidates, tags, finalists, alternatives, matches, sums, .. } = self;
         matches.clear();
         sums.clear();
-        'candidates: for &candidate in &*candidates {
-            let mut sum = 0;
+        'finalists: for index in
+            finalists.iter().map(|&index| usize::from(index) % BATCH_CANDIDATES)
+        {
+            let (candidate, mut sum) = (candidates[index], 0);
+            let request = requests[candidate.request_index as usize];
             alternatives.clear();
-            for (index, tag) in candidate.get_tags(tags).iter().enumerate() {
-                let mut first_match = None;
-                for offset in view.layout.cross_tags.list_offsets(tag.cells) {
-                    let cell = view.file.read_integer(offset, CROSS_TAG_CELL_BYTES)?;
-                    let stored = cell << 8 | u128::from(tag.prefix as u8);
-                    if stored as u16 & candidate.prefix_mask != tag.prefix {
-                        continue;
-                    }
-                    match first_match {
-                        None => first_match = Some(stored),
-                        Some(first) => {
-                            cold_path();
-                            alternatives.push((index, stored.wrapping_sub(first)));
-                        }
-                    }
-                }
-                let Some(stored) = first_match else { continue 'candidates };
+            for (term_index, tags) in tags[..request.term_count].iter().enumerate() {
+                let tag = &tags[index];
+                let stored = match tag.cells.count {
+                    1 => tag.read_cell(
+                        view,
+                        view.layout.cross_tags.get_range(tag.cells).start,
+                        request,
+                    )?,
+                    _ => tag.read_cells(view, request, term_index, alternatives)?,
+                };
+                let Some(stored) = stored else { continue 'finalists };
                 sum = add_cross_tag(sum, stored);
             }
             sums.push(sum);
@@ -178,27 +200,57 @@ impl CrossTagReader {
     }
 }
 
-/// Sets the cells of each of `open_tags`. Moves the successors of those that have any to the start of
-/// `open_tags`, and returns their number.
+impl Tag {
+    /// Returns the stored bits of the tag in the cell at `offset`, if they have the right prefix.
+    #[inline(always)]
+    fn read_cell(
+        &self,
+        view: &SegmentView,
+        offset: usize,
+        request: &ProbeRequest,
+    ) -> Result<Option<u128>, IndexError> {
+        let stored = view.file.read_integer(offset, CROSS_TAG_CELL_BYTES)? << 8
+            | u128::from(self.prefix as u8);
+        Ok((stored as u16 & request.prefix_mask == self.prefix).then_some(stored))
+    }
+
+    /// Returns the first result of `read_cell` for all cells, and appends the others to `alternatives`.
+    #[inline(never)]
+    fn read_cells(
+        &self,
+        view: &SegmentView,
+        request: &ProbeRequest,
+        term_index: usize,
+        alternatives: &mut Vec<Alternative>,
+    ) -> Result<Option<u128>, IndexError> {
+        let mut first_match = None;
+        for offset in view.layout.cross_tags.list_offsets(self.cells) {
+            let stored = self.read_cell(view, offset, request)?;
+            if let (Some(first), Some(stored)) = (first_match, stored) {
+                alternatives.push((term_index, stored.wrapping_sub(first)));
+            }
+            first_match = first_match.or(stored);
+        }
+        Ok(first_match)
+    }
+}
+
+/// Sets the element of `tags` for each of `survivors`.
 #[inline(never)]
 fn match_fingerprints(
     view: &SegmentView,
-    tags: &mut [Tag],
-    open_tags: &mut [u32],
-) -> Result<usize, IndexError> {
-    let (table, mut open_count) = (&view.layout.cross_tags, 0);
-    // Whether a fingerprint matches is unpredictable, so this loop does not branch on it.
-    for index in 0..open_tags.len() {
-        let tag_index = open_tags[index];
-        let tag = &mut tags[tag_index as usize];
-        if tag.bucket >= table.bucket_count {
+    survivors: &[Survivor],
+    tags: &mut [Tag; BATCH_CANDIDATES],
+) -> Result<(), IndexError> {
+    let table = &view.layout.cross_tags;
+    for &Survivor { bucket, prefix, index, .. } in survivors {
+        if bucket >= table.bucket_count {
             return Err(MalformedMessage("a cross-tag's bucket is out of range").into());
         }
-        tag.cells = table.find_cells(&view.file, tag.bucket as usize, tag.prefix as u8)?;
-        open_tags[open_count] = tag_index + 1;
-        open_count += usize::from(tag.has_successor & (tag.cells.count > 0));
+        let cells = table.find_cells(&view.file, bucket as usize, prefix as u8)?;
+        tags[usize::from(index) % BATCH_CANDIDATES] = Tag { cells, prefix };
     }
-    Ok(open_count)
+    Ok(())
 }
 
 /// Appends each other sum that `alternatives` can make of the last of `sums`.

@@ -5,20 +5,16 @@
 //! of a candidate's tags yields the mask of its slot, and a confirmation with which the client
 //! discards the false hits that short prefixes cause.
 
-use crate::cross_tags::CrossTagReader;
-use crate::format::bits::truncate_bits;
+use crate::cross_tags::{BATCH_CANDIDATES, CrossTagReader};
 use crate::format::layout::CELL_TAG_BYTES;
 use crate::format::wire::{split_probe_hash, write_varint};
 use crate::request::ProbeRequest;
 use crate::segment::{PREFETCH_DISTANCE, SegmentView, check_reply_length};
 use crate::{IndexError, specialize_text_bytes};
 
-/// The number of candidates that are probed in lockstep, so that their cache misses overlap.
-const BATCH_CANDIDATES: u32 = 128;
-
 /// A candidate with one choice of a matching cell for every term.
 struct Hit {
-    request_index: u16,
+    request_index: u32,
     candidate: u32,
     confirmation: u64,
     slot: Option<u32>,
@@ -48,9 +44,9 @@ impl ProbeEvaluator {
         for (request_index, &request) in (0..).zip(requests) {
             let mut start = 0;
             while start < request.candidate_count {
-                let batch_end = start + BATCH_CANDIDATES - self.reader.count_candidates() as u32;
+                let batch_end = start + (BATCH_CANDIDATES - self.reader.count_candidates()) as u32;
                 let end = batch_end.min(request.candidate_count);
-                self.reader.add_candidates(request_index, *request, start..end);
+                self.reader.add_candidates(request_index, start..end);
                 if end == batch_end {
                     self.probe_batch(view, requests)?;
                 }
@@ -66,7 +62,7 @@ impl ProbeEvaluator {
     pub fn write_reply(
         &mut self,
         view: &mut SegmentView,
-        request_index: u16,
+        request_index: u32,
         reply: &mut Vec<u8>,
     ) -> Result<(), IndexError> {
         let (hits, ids) = (&self.hits[..], &view.layout.ids);
@@ -102,19 +98,17 @@ impl ProbeEvaluator {
         requests: &[&ProbeRequest],
     ) -> Result<(), IndexError> {
         let Self { reader, hashes, hits, .. } = self;
-        reader.find_matches(view)?;
+        reader.find_matches(view, requests)?;
         for (sum, candidate) in reader.sums.iter_mut().zip(&reader.matches) {
-            *sum ^= u128::from(requests[usize::from(candidate.request_index)].nonce);
+            *sum ^= u128::from(requests[candidate.request_index as usize].nonce);
         }
         view.hash.hash_inputs(&reader.sums, hashes);
         let ids = &view.layout.ids;
         hits.extend(reader.matches.iter().zip(&*hashes).map(|(candidate, &hash)| {
             let (request_index, candidate) = (candidate.request_index, candidate.number);
             let (request, (confirmation, mask)) =
-                (requests[usize::from(request_index)], split_probe_hash(hash));
-            let slot =
-                truncate_bits(request.read_masked_slot(candidate) ^ mask, request.slot_bits) as u32;
-            let slot = (request.slot_bits > 0 && slot < ids.cell_count).then_some(slot);
+                (requests[request_index as usize], split_probe_hash(hash));
+            let slot = request.unmask_slot(candidate, mask).filter(|&slot| slot < ids.cell_count);
             Hit { request_index, candidate, confirmation, slot }
         }));
         Ok(check_reply_length(hits.len() * ids.cell_bytes)?)

@@ -1,9 +1,9 @@
 //! Parses requests. `docs/scheme.md` gives the grammar.
 
-use crate::format::bits::{count_bits, get_packed_length, read_bits};
+use crate::format::bits::{count_bits, get_packed_length, read_word, truncate_bits, unpack_values};
 use crate::format::layout::{CellArray, Layout};
 use crate::format::wire::{
-    MalformedMessage, PairTerm, count_prefix_bits, opcode, probe_flag, take_array, take_bytes,
+    CandidateFormat, MalformedMessage, PairTerm, opcode, probe_flag, take_array, take_bytes,
     take_packed, take_varint,
 };
 
@@ -53,16 +53,14 @@ impl<'a> ScanRequest<'a> {
     }
 }
 
-#[derive(Clone, Copy)]
 pub(crate) struct ProbeRequest<'a> {
     pub term_count: usize,
     pub candidate_count: u32,
     pub nonce: u64,
-    pub prefix_bits: u32,
-    /// 0 if the client asks for no IDs.
-    pub slot_bits: u32,
-    address_bits: u32,
-    candidate_bits: usize,
+    pub format: CandidateFormat,
+    address_mask: u64,
+    /// Selects the bits of a tag that its address holds.
+    pub prefix_mask: u16,
     candidates: &'a [u8],
 }
 
@@ -76,40 +74,42 @@ impl<'a> ProbeRequest<'a> {
         }
         let has_nonce = flags & probe_flag::HAS_NONCE != 0;
         let nonce = if has_nonce { u64::from_le_bytes(take_array(input)?) } else { 0 };
-        let prefix_bits = count_prefix_bits(term_count);
-        let address_bits = count_bits(layout.cross_tags.bucket_count) + prefix_bits;
         let slot_bits = if flags & probe_flag::HAS_SLOTS != 0 { layout.slot_bits } else { 0 };
-        let candidate_bits = term_count * address_bits as usize + slot_bits as usize;
-        let candidates =
-            take_packed(input, (candidate_count as usize * candidate_bits).div_ceil(8))?;
+        let format = CandidateFormat::new(layout.cross_tags.bucket_count, term_count, slot_bits);
+        let candidates = take_packed(input, candidate_count as usize * format.candidate_bytes)?;
+        let address_mask = truncate_bits(u64::MAX, 8 * format.address_bytes as u32);
+        let prefix_mask = truncate_bits(u64::MAX, format.prefix_bits) as u16;
         Ok(Self {
             term_count,
             candidate_count,
             nonce,
-            prefix_bits,
-            slot_bits,
-            address_bits,
-            candidate_bits,
+            format,
+            address_mask,
+            prefix_mask,
             candidates,
         })
     }
 
     /// Returns the bucket and the prefix of a candidate's cross-tag.
-    #[inline]
+    #[inline(always)]
     pub fn read_address(&self, candidate: u32, term_index: usize) -> (u32, u16) {
-        let address = self.read_field(candidate, term_index, self.address_bits);
-        ((address >> self.prefix_bits) as u32, (address % (1 << self.prefix_bits)) as u16)
+        let address =
+            self.read_field(candidate, term_index * self.format.address_bytes) & self.address_mask;
+        ((address >> self.format.prefix_bits) as u32, address as u16 & self.prefix_mask)
     }
 
-    #[inline]
-    pub fn read_masked_slot(&self, candidate: u32) -> u64 {
-        self.read_field(candidate, self.term_count, self.slot_bits)
+    /// Returns the slot of a candidate, given its `mask`.
+    #[inline(always)]
+    pub fn unmask_slot(&self, candidate: u32, mask: u64) -> Option<u32> {
+        let CandidateFormat { slot_offset, slot_bits, .. } = self.format;
+        (slot_bits > 0).then(|| {
+            truncate_bits(self.read_field(candidate, slot_offset) ^ mask, slot_bits) as u32
+        })
     }
 
-    #[inline]
-    fn read_field(&self, candidate: u32, field_index: usize, width: u32) -> u64 {
-        let start = candidate as usize * self.candidate_bits;
-        read_bits(self.candidates, start + field_index * self.address_bits as usize, width)
+    #[inline(always)]
+    fn read_field(&self, candidate: u32, offset: usize) -> u64 {
+        read_word(self.candidates, candidate as usize * self.format.candidate_bytes + offset)
     }
 }
 
@@ -126,11 +126,11 @@ impl<'a> CellRequest<'a> {
         Ok(Self { array, cell_count, indexes: take_packed(input, length)? })
     }
 
-    /// Returns the index of each requested cell, which may be out of range.
+    /// Appends the index of each requested cell, which may be out of range, to `indexes`.
     #[inline]
-    pub fn list_indexes(&self) -> impl Iterator<Item = u32> {
-        let (indexes, width) = (self.indexes, count_bits(self.array.cell_count));
-        (0..self.cell_count)
-            .map(move |index| read_bits(indexes, index * width as usize, width) as u32)
+    pub fn append_indexes(&self, indexes: &mut Vec<u32>) {
+        let start = indexes.len();
+        indexes.resize(start + self.cell_count, 0);
+        unpack_values(self.indexes, count_bits(self.array.cell_count), &mut indexes[start..]);
     }
 }

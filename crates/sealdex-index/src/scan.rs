@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use crate::IndexError;
 use crate::dictionary::{DictionaryReader, List};
-use crate::format::bits::{append_bits, append_packed, get_packed_length, read_bits};
+use crate::format::bits::{append_packed, get_packed_length, read_bits};
 use crate::format::blocks::PAYLOAD_BYTES;
 use crate::format::list::{MATRIX_SALT_BYTES, MatrixKind, get_selector_input};
 use crate::format::positions::PositionCodec;
@@ -207,19 +207,16 @@ fn write_survivors(
     if !are_sparse(view, postings, positions) {
         let list = view.file.read_padded(postings.offset, get_postings_length(view, postings))?;
         let read_posting =
-            |&position| read_bits(list, position as usize * width as usize, width) as u32;
-        append_packed(reply, width, positions.iter().map(read_posting));
+            |position| read_bits(list, position as usize * width as usize, width) as u32;
+        append_packed(reply, width, positions, read_posting);
         return Ok(());
     }
-    append_bits(reply, positions.len() * width as usize, |writer| {
-        for (index, &position) in positions.iter().enumerate() {
-            prefetch_postings(view, postings, positions.get(index + PREFETCH_DISTANCE).into_iter());
-            let (offset, first_bit) = locate_posting(view, postings, position);
-            writer.write_bits(
-                view.file.read_integer(offset, size_of::<u32>())? as u64 >> first_bit,
-                width,
-            );
-        }
-        Ok(())
-    })
+    let (mut later_positions, mut result) = (positions.iter().skip(PREFETCH_DISTANCE), Ok(()));
+    append_packed(reply, width, positions, |position| {
+        prefetch_postings(view, postings, later_positions.next().into_iter());
+        let (offset, first_bit) = locate_posting(view, postings, position);
+        let word = view.file.read_integer(offset, size_of::<u32>());
+        word.inspect_err(|&error| result = Err(error)).map_or(0, |word| word as u32 >> first_bit)
+    });
+    result
 }

@@ -1,7 +1,12 @@
 //! Bit-packed integers, least significant bit first.
 
-/// The widest integer that [`read_bits`] and [`BitWriter`] accept.
+use bitpacking::{BitPacker, BitPacker1x};
+
+/// The widest integer that [`read_bits`] accepts.
 pub const MAX_WIDTH: u32 = 56;
+/// The library packs this many integers at a time, into whole bytes.
+const GROUP_LENGTH: usize = BitPacker1x::BLOCK_LEN;
+const MAX_GROUP_BYTES: usize = GROUP_LENGTH * size_of::<u32>();
 
 /// Returns the number of bits needed to store every value up to `maximum`.
 #[inline]
@@ -53,49 +58,64 @@ fn read_partial_word(bytes: &[u8], offset: usize) -> u64 {
     }
 }
 
-/// Appends the `bit_count` bits that `write_fields` writes to `output`, zero-padded to whole bytes.
+/// Appends the lowest `width` bits of `get_value` of each of `items` to `output`, zero-padded to whole
+/// bytes.
 #[inline(always)]
-pub fn append_bits<T>(
+pub fn append_packed<T: Copy>(
     output: &mut Vec<u8>,
-    bit_count: usize,
-    write_fields: impl FnOnce(&mut BitWriter) -> T,
-) -> T {
-    let (start, end) = (output.len(), output.len() + bit_count.div_ceil(8));
-    output.resize(end + size_of::<u64>(), 0);
-    let result = write_fields(&mut BitWriter {
-        unwritten: &mut output[start..],
-        pending: 0,
-        pending_bits: 0,
-    });
-    output.truncate(end);
-    result
+    width: u32,
+    items: &[T],
+    mut get_value: impl FnMut(T) -> u32,
+) {
+    let mask = truncate_bits(u64::MAX, width) as u32;
+    for items in items.chunks(GROUP_LENGTH) {
+        let mut group = [0; GROUP_LENGTH];
+        group.iter_mut().zip(items).for_each(|(value, &item)| *value = get_value(item) & mask);
+        append_group(output, width, &group, items.len());
+    }
 }
 
-/// Appends the lowest `width` bits of each of `values` to `output`, zero-padded to whole bytes.
-#[inline(always)]
-pub fn append_packed(output: &mut Vec<u8>, width: u32, values: impl ExactSizeIterator<Item = u32>) {
-    append_bits(output, values.len() * width as usize, |writer| {
-        values.for_each(|value| writer.write_bits(value.into(), width));
-    });
+fn append_group(output: &mut Vec<u8>, width: u32, group: &[u32; GROUP_LENGTH], count: usize) {
+    let start = output.len();
+    output.extend_from_slice(&[0; MAX_GROUP_BYTES]);
+    BitPacker1x::new().compress(group, &mut output[start..], width as u8);
+    output.truncate(start + get_packed_length(count, width));
 }
 
-/// Writes bit-packed integers. It stores a whole word for each, which needs no branch.
-pub struct BitWriter<'a> {
-    /// Starts with the byte that holds the `pending` bits.
-    unwritten: &'a mut [u8],
-    pending: u64,
-    pending_bits: u32,
+/// Fills `values` with the integers of `width` bits that `bytes` starts with. Bits past the end of
+/// `bytes` are zero.
+pub fn unpack_values(mut bytes: &[u8], width: u32, values: &mut [u32]) {
+    for group in values.chunks_mut(GROUP_LENGTH) {
+        let length = get_packed_length(GROUP_LENGTH, width);
+        if group.len() == GROUP_LENGTH && bytes.len() >= length {
+            BitPacker1x::new().decompress(bytes, group, width as u8);
+        } else {
+            for (index, value) in group.iter_mut().enumerate() {
+                *value = read_bits(bytes, index * width as usize, width) as u32;
+            }
+        }
+        bytes = bytes.get(length..).unwrap_or_default();
+    }
 }
 
-impl BitWriter<'_> {
-    /// Appends the lowest `width` bits of `value`.
-    #[inline(always)]
-    pub fn write_bits(&mut self, value: u64, width: u32) {
-        let word = self.pending | truncate_bits(value, width) << self.pending_bits;
-        let bit_count = (self.pending_bits + width) % u64::BITS;
-        self.unwritten[..8].copy_from_slice(&word.to_le_bytes());
-        self.unwritten = &mut std::mem::take(&mut self.unwritten)[bit_count as usize / 8..];
-        self.pending = word >> (bit_count / 8 * 8);
-        self.pending_bits = bit_count % 8;
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packed_values_are_contiguous_with_the_lowest_bit_first() {
+        let values = Vec::from_iter((1..=70_u32).map(|index| index.wrapping_mul(0x9e37_79b9)));
+        for (width, count) in
+            (0..=32).flat_map(|width| [0, 1, 31, 32, 33, 70].map(|count| (width, count)))
+        {
+            let (mut bytes, mut unpacked) = (Vec::new(), vec![1; count]);
+            append_packed(&mut bytes, width, &values[..count], |value| value);
+            assert_eq!(bytes.len(), get_packed_length(count, width));
+            unpack_values(&bytes, width, &mut unpacked);
+            for (index, &value) in unpacked.iter().enumerate() {
+                assert_eq!(u64::from(value), truncate_bits(values[index].into(), width));
+                assert_eq!(u64::from(value), read_bits(&bytes, index * width as usize, width));
+            }
+        }
     }
 }

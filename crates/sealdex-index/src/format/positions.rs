@@ -74,7 +74,7 @@ impl PositionCodec {
     pub fn encode_positions(&self, positions: &[u32], output: &mut Vec<u8>) {
         let start = output.len();
         if let Encoding::EliasFano { low_bits } = self.encoding {
-            append_packed(output, low_bits, positions.iter().copied());
+            append_packed(output, low_bits, positions, |position| position);
         }
         output.resize(start + self.get_encoded_length(), 0);
         let encoded = &mut output[start..];

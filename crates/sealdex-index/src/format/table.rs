@@ -9,7 +9,7 @@ use std::ops::Range;
 use super::blocks::{BlockReader, PAYLOAD_BYTES};
 use crate::IndexError;
 
-/// A bucket's fingerprints are followed by a `u8` cell count and a `u32` cell index.
+/// A bucket's fingerprints, padded with 255, are followed by a `u8` cell count and a `u32` cell index.
 const MAX_FINGERPRINTS: usize = PAYLOAD_BYTES - 5;
 /// With this mean, one bucket in 800 has cells without a fingerprint.
 const MEAN_BUCKET_CELLS: u32 = 36;
@@ -31,7 +31,7 @@ pub fn encode_bucket(
     first_cell: u32,
     fingerprints: impl ExactSizeIterator<Item = u8>,
 ) -> [u8; PAYLOAD_BYTES] {
-    let mut bucket = [0; PAYLOAD_BYTES];
+    let mut bucket = [u8::MAX; PAYLOAD_BYTES];
     bucket[MAX_FINGERPRINTS] = fingerprints.len().try_into().expect("entries are pseudorandom");
     bucket[MAX_FINGERPRINTS + 1..].copy_from_slice(&first_cell.to_le_bytes());
     bucket[..MAX_FINGERPRINTS].iter_mut().zip(fingerprints).for_each(|(byte, value)| *byte = value);
@@ -82,14 +82,13 @@ impl HashTable {
         fingerprint: u8,
     ) -> Result<CellSet, IndexError> {
         let bucket = file.read_block(self.first_block + bucket)?;
-        let cell_count = usize::from(bucket[MAX_FINGERPRINTS]);
-        let fingerprint_count = cell_count.min(MAX_FINGERPRINTS);
-        let matches = compare_bytes(bucket, fingerprint) & ((1 << fingerprint_count) - 1);
-        let start = (matches | 1 << fingerprint_count).trailing_zeros();
+        let matches = compare_bytes(bucket, fingerprint) & ((1 << MAX_FINGERPRINTS) - 1);
+        let start = (matches | 1 << MAX_FINGERPRINTS).trailing_zeros();
         let mut count = (matches >> start).trailing_ones() as u8;
-        if cell_count > MAX_FINGERPRINTS && fingerprint >= bucket[MAX_FINGERPRINTS - 1] {
+        if fingerprint >= bucket[MAX_FINGERPRINTS - 1] {
+            // The matches end in padding, or they may continue in cells without a fingerprint.
             std::hint::cold_path();
-            count += (cell_count - MAX_FINGERPRINTS) as u8;
+            count = bucket[MAX_FINGERPRINTS].saturating_sub(start as u8);
         }
         let first_cell = u32::from_le_bytes(*bucket.last_chunk().expect("a bucket ends in a u32"));
         Ok(CellSet { first_cell: first_cell.wrapping_add(start), count })

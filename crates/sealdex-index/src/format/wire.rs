@@ -78,16 +78,38 @@ pub const BATCH_CELLS: usize = 64;
 /// The size of the sum of [`BATCH_CELLS`] tags. It never wraps, so repeated cells cannot cancel.
 pub const TAG_SUM_BYTES: usize = CELL_TAG_BYTES + 1;
 
-/// Returns how many of each cross-tag's lowest bits a probe of `term_count` terms sends.
-///
-/// With a single term every false hit costs a reply entry. With many terms, ambiguous prefixes
-/// multiply the combinations that the server must try. Both call for a longer prefix.
-#[inline]
-pub fn count_prefix_bits(term_count: usize) -> u32 {
-    match term_count {
-        1 => 13,
-        2..=4 => 10,
-        _ => 16,
+/// The fields of one candidate of a probe: the address of each cross-tag, then any masked slot. An
+/// *address* is a tag's bucket above a *prefix*, its lowest bits. Each field fills whole bytes.
+#[derive(Clone, Copy)]
+pub struct CandidateFormat {
+    /// The width of a prefix: from 11 to 16 bits.
+    pub prefix_bits: u32,
+    /// The size of an address: 4 or 5 bytes.
+    pub address_bytes: usize,
+    /// The offset of the masked slot.
+    pub slot_offset: usize,
+    /// The width of the masked slot, or 0 if the client asks for no IDs.
+    pub slot_bits: u32,
+    /// The size of all fields.
+    pub candidate_bytes: usize,
+}
+
+impl CandidateFormat {
+    /// Returns the format for `term_count` cross-tags of a table of `bucket_count` buckets.
+    #[inline]
+    pub fn new(bucket_count: u32, term_count: usize, slot_bits: u32) -> Self {
+        // With many terms, ambiguous prefixes multiply the combinations that the server must try.
+        let min_prefix_bits = if term_count <= 4 { 11 } else { u16::BITS };
+        let bucket_bits = count_bits(bucket_count);
+        let address_bytes = (bucket_bits + min_prefix_bits).div_ceil(8).max(4);
+        let slot_offset = term_count * address_bytes as usize;
+        Self {
+            prefix_bits: (8 * address_bytes - bucket_bits).min(u16::BITS),
+            address_bytes: address_bytes as usize,
+            slot_offset,
+            slot_bits,
+            candidate_bytes: slot_offset + slot_bits.div_ceil(8) as usize,
+        }
     }
 }
 
@@ -97,17 +119,18 @@ pub fn add_cross_tag(sum: u128, tag: u128) -> u128 {
     sum + tag % (1 << (8 * (1 + CROSS_TAG_CELL_BYTES)))
 }
 
-/// Appends a request for the cells at `indexes` of a table of `cell_count` cells.
+/// Appends a request for the cell at `get_index` of each of `items`, in a table of `cell_count` cells.
 #[inline]
 pub fn write_cell_request(
     opcode: u8,
     cell_count: u32,
-    indexes: impl ExactSizeIterator<Item = u32>,
+    items: &[u32],
+    get_index: impl Fn(u32) -> u32,
     request: &mut Vec<u8>,
 ) {
     request.push(opcode);
-    write_varint(indexes.len() as u32, request);
-    append_packed(request, count_bits(cell_count), indexes);
+    write_varint(items.len() as u32, request);
+    append_packed(request, count_bits(cell_count), items, get_index);
 }
 
 /// Splits the hash of a candidate's cross-tags into the confirmation and the mask of its slot.

@@ -7,11 +7,10 @@
 //! (`journal/search-kernels.md`).
 
 use bytemuck::cast;
-use sealdex_index::format::bits::{decode_integer, read_word};
+use sealdex_index::format::bits::decode_integer;
 use sealdex_index::format::cipher::{BlockCipher, xor_keystream};
 use sealdex_index::format::layout::CELL_TAG_BYTES;
 use sealdex_index::format::wire::{BATCH_CELLS, TAG_SUM_BYTES, take_array, take_packed};
-use sealdex_index::specialize_value;
 use wide::u32x4;
 
 use super::SchemeError;
@@ -54,16 +53,17 @@ impl CellCipher {
     /// Encrypts the text of each of the evenly spaced `cells` in place, and writes its tag.
     pub fn seal_cells(&self, batch: CellBatch, cells: &mut [u8]) {
         let (stride, block_count) = (cells.len() / batch.nonces.len(), batch.count_cell_blocks());
-        let mut keystream = vec![0; batch.nonces.len() * block_count];
-        self.generate_keystream(batch.nonces, block_count, &mut keystream);
-        let masks = keystream.chunks_exact(block_count);
-        for (cell, mask) in cells.chunks_exact_mut(stride).zip(masks) {
-            xor_keystream(&mut cell[..batch.text_bytes], mask);
+        let (nonces, text_bytes) = (batch.nonces, batch.text_bytes);
+        let mut blocks = vec![0; nonces.len() * block_count];
+        self.generate_keystream(nonces, block_count, &mut blocks);
+        for (cell, mask) in cells.chunks_exact_mut(stride).zip(blocks.chunks_exact(block_count)) {
+            xor_keystream(&mut cell[..text_bytes], mask);
         }
-        let tags = &mut [0; BATCH_CELLS][..batch.nonces.len()];
-        self.absorb_ciphertexts(batch, cells, |index| index * stride, &mut keystream, tags);
+        let tags = &mut [0; BATCH_CELLS][..nonces.len()];
+        load_messages(batch, cells, |index| index * stride, &mut blocks);
+        self.compute_tags(&blocks, block_count, tags);
         for (cell, &tag) in cells.chunks_exact_mut(stride).zip(&*tags) {
-            cell[batch.text_bytes..][..CELL_TAG_BYTES].copy_from_slice(&(tag as u64).to_le_bytes());
+            cell[text_bytes..][..CELL_TAG_BYTES].copy_from_slice(&(tag as u64).to_le_bytes());
         }
     }
 
@@ -81,16 +81,25 @@ impl CellCipher {
     ) -> Result<(), SchemeError> {
         let (nonces, block_count) = (batch.nonces, batch.count_cell_blocks());
         with_scratch_blocks(
-            nonces.len() * (1 + block_count),
+            nonces.len() * (1 + 2 * block_count),
             #[inline(always)]
             |blocks| {
                 let (tags, blocks) = blocks.split_at_mut(nonces.len());
-                self.generate_keystream(nonces, block_count, blocks);
-                self.absorb_ciphertexts(batch, ciphertexts, get_offset, blocks, tags);
+                let (messages, keystream) = blocks.split_at_mut(nonces.len() * block_count);
+                load_messages(batch, ciphertexts, get_offset, messages);
+                self.generate_keystream(nonces, block_count, keystream);
+                self.compute_tags(messages, block_count, tags);
                 if tags.iter().map(|&tag| u128::from(tag as u64)).sum::<u128>() != tag_sum {
                     return Err(AuthenticationError.into());
                 }
-                for (&nonce, text) in nonces.iter().zip(blocks.chunks_exact(block_count)) {
+                let cells =
+                    keystream.chunks_exact_mut(block_count).zip(messages.chunks_exact(block_count));
+                for ((text, message), &nonce) in cells.zip(nonces) {
+                    for (index, (block, &message)) in text.iter_mut().zip(message).enumerate() {
+                        let text_bits = 8 * batch.text_bytes.saturating_sub(16 * index) as u32;
+                        let text_mask = to_vector(!u128::MAX.unbounded_shl(text_bits));
+                        *block = cast((to_vector(*block) ^ to_vector(message)) & text_mask);
+                    }
                     on_text(nonce, text)?;
                 }
                 Ok(())
@@ -109,58 +118,41 @@ impl CellCipher {
         self.encryption.encrypt_blocks(keystream);
     }
 
-    /// Reads each ciphertext once, to set `states` to the CBC-MACs and to turn the keystream in
-    /// `blocks` into the plaintexts.
+    /// Sets `tags` to the untruncated CBC-MACs of `messages`, each of which has `block_count` blocks.
     #[inline(always)]
-    fn absorb_ciphertexts(
-        &self,
-        batch: CellBatch,
-        ciphertexts: &[u8],
-        get_offset: impl Fn(usize) -> usize,
-        blocks: &mut [u128],
-        states: &mut [u128],
-    ) {
-        let block_count = batch.count_cell_blocks();
-        // A `u128` would occupy two general registers.
-        let to_vector = cast::<u128, u32x4>;
-        visit_unrolled(
-            block_count,
-            #[inline(always)]
-            |counter| {
-                let offset = (16 * counter).min(batch.text_bytes);
-                let text_mask =
-                    to_vector(!u128::MAX.unbounded_shl(8 * (batch.text_bytes - offset) as u32));
-                let cells =
-                    states.iter_mut().zip(batch.nonces).zip(blocks.chunks_exact_mut(block_count));
-                for (index, ((state, &nonce), blocks)) in cells.enumerate() {
-                    let ciphertext = load_block(ciphertexts, get_offset(index) + offset);
-                    let mut message = ciphertext & text_mask;
-                    if counter + 1 == block_count {
-                        message |= u32x4::from([0, 0, 0, nonce]);
-                    }
-                    *state = cast(if counter == 0 { message } else { to_vector(*state) ^ message });
-                    blocks[counter] = cast((to_vector(blocks[counter]) ^ ciphertext) & text_mask);
-                }
-                self.authentication.encrypt_blocks(states);
-            },
-        );
+    fn compute_tags(&self, messages: &[u128], block_count: usize, tags: &mut [u128]) {
+        let messages = messages.chunks_exact(block_count);
+        tags.iter_mut().zip(messages.clone()).for_each(|(tag, message)| *tag = message[0]);
+        self.authentication.encrypt_blocks(tags);
+        for index in 1..block_count {
+            for (tag, message) in tags.iter_mut().zip(messages.clone()) {
+                *tag = cast(to_vector(*tag) ^ to_vector(message[index]));
+            }
+            self.authentication.encrypt_blocks(tags);
+        }
     }
 }
 
-/// Calls `visit` with each index below `count`. The first three are constants to the compiler.
+/// Fills `messages` with the MAC input of each cell: its ciphertext, zero padding and its nonce.
 #[inline(always)]
-fn visit_unrolled(count: usize, mut visit: impl FnMut(usize)) {
-    for index in 0..count {
-        specialize_value!(index, [0, 1, 2], |index| visit(index));
+fn load_messages(
+    batch: CellBatch,
+    ciphertexts: &[u8],
+    get_offset: impl Fn(usize) -> usize,
+    messages: &mut [u128],
+) {
+    let block_count = batch.count_cell_blocks();
+    let messages = messages[..batch.nonces.len() * block_count].chunks_exact_mut(block_count);
+    for (index, message) in messages.enumerate() {
+        message[batch.text_bytes / 16] = 0;
+        message[block_count - 1] = cast(u32x4::from([0, 0, 0, batch.nonces[index]]));
+        let ciphertext = &ciphertexts[get_offset(index)..][..batch.text_bytes];
+        bytemuck::cast_slice_mut(message)[..batch.text_bytes].copy_from_slice(ciphertext);
     }
 }
 
-/// Reads 16 bytes at `offset`. Bytes past the end of `bytes` are zero.
+/// A `u128` would occupy two general registers.
 #[inline(always)]
-fn load_block(bytes: &[u8], offset: usize) -> u32x4 {
-    if let Some(block) = bytes.array_windows::<16>().nth(offset) {
-        return cast(*block);
-    }
-    std::hint::cold_path();
-    cast([read_word(bytes, offset), read_word(bytes, offset + 8)])
+fn to_vector(block: u128) -> u32x4 {
+    cast(block)
 }

@@ -4,8 +4,10 @@
 //! counter or a shifted second digest into it gives distinct inputs, except with negligible
 //! probability, and every PRF costs one AES block.
 
+use bytemuck::cast;
 use sealdex_index::format::cipher::{BlockCipher, PublicHash};
 use serde::{Deserialize, Serialize};
+use wide::u32x4;
 
 use super::cells::CellCipher;
 use crate::keys::{Keys, KeywordDigest, Purpose};
@@ -79,18 +81,28 @@ impl Keyword {
     }
 
     /// The input of `posting` for the block that holds the pad of `position`.
+    #[inline]
     pub fn get_pad_input(self, position: u32) -> u128 {
-        self.0 ^ u128::from(position / PADS_PER_BLOCK)
+        self.xor_counter(position / PADS_PER_BLOCK)
     }
 
     /// The input of `column_order` for block `block_index` of this s-term's sort keys.
+    #[inline]
     pub fn get_column_order_input(self, block_index: usize) -> u128 {
-        self.0 ^ block_index as u128
+        self.xor_counter(block_index as u32)
     }
 
     /// The input of `cross_tag` for this keyword in the document `ordinal`.
+    #[inline]
     pub fn get_cross_tag_input(self, ordinal: u32) -> u128 {
-        self.0 ^ u128::from(ordinal)
+        self.xor_counter(ordinal)
+    }
+
+    /// Returns `self.0 ^ counter`. In a vector register that takes one store instead of two, and AES
+    /// can load it without a stall.
+    #[inline(always)]
+    fn xor_counter(self, counter: u32) -> u128 {
+        cast(cast::<_, u32x4>(self.0) ^ u32x4::from([counter, 0, 0, 0]))
     }
 }
 

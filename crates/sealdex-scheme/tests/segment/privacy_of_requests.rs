@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
-use sealdex_index::format::bits::{count_bits, read_bits};
+use sealdex_index::format::bits::read_bits;
 use sealdex_index::format::table::count_buckets;
-use sealdex_index::format::wire::{count_prefix_bits, opcode, probe_flag, take_varint};
+use sealdex_index::format::wire::{CandidateFormat, opcode, probe_flag, take_varint};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{InProcessSearcher, SegmentSource};
 
@@ -36,17 +36,18 @@ fn record_slot_fields(
     let (ordinals, mut request) = (candidates.ordinals().to_vec(), Vec::new());
     searcher.reader().begin_probe(candidates, id_window, &mut request);
     let (mut fields, mut tag_bits, mut nonce_bytes) = (&request[1..], 0, 0);
+    let mut candidate_bits = SLOT_BITS as usize;
     if request[0] == opcode::PROBE {
         nonce_bytes =
             if fields.split_off_first().unwrap() & probe_flag::HAS_NONCE != 0 { 8 } else { 0 };
         let term_count = take_varint(&mut fields).unwrap();
-        let bucket_bits = count_bits(count_buckets(searcher.segment().header().pair_count));
-        tag_bits = term_count * (bucket_bits + count_prefix_bits(term_count as usize));
+        let bucket_count = count_buckets(searcher.segment().header().pair_count);
+        let format = CandidateFormat::new(bucket_count, term_count as usize, SLOT_BITS);
+        (tag_bits, candidate_bits) = (8 * format.slot_offset, 8 * format.candidate_bytes);
     }
-    let offsets = (0..take_varint(&mut fields).unwrap())
-        .map(|index| index * (tag_bits + SLOT_BITS) + tag_bits);
-    let slots =
-        offsets.map(|offset| read_bits(&fields[nonce_bytes..], offset as usize, SLOT_BITS) as u32);
+    let offsets = (0..take_varint(&mut fields).unwrap() as usize)
+        .map(|index| index * candidate_bits + tag_bits);
+    let slots = offsets.map(|offset| read_bits(&fields[nonce_bytes..], offset, SLOT_BITS) as u32);
     (ordinals, slots.collect())
 }
 

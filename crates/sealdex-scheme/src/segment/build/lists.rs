@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, Zeroable};
 use rayon::prelude::*;
-use sealdex_index::format::bits::{append_bits, decode_integer, get_packed_length};
+use sealdex_index::format::bits::{append_packed, decode_integer, get_packed_length};
 use sealdex_index::format::list::{
     MatrixKind, expand_tokens, get_header_length, mask_positions, write_header,
 };
@@ -162,15 +162,14 @@ impl ListEncoder<'_> {
                     self.ciphers.token.encrypt_block(keyword.get_salt_input()).to_le_bytes(),
                 );
             }
-            let pads: &[u32] = bytemuck::cast_slice(&self.blocks);
-            let bit_count = ordinals.len() * posting_bits as usize;
-            append_bits(buffer, bit_count, |writer| {
-                for (ordinal, pad) in ordinals.iter().zip(pads) {
-                    writer.write_bits((ordinal ^ pad).into(), posting_bits);
-                }
-                // Zeros in the rest of the last byte would reveal the number of lists.
-                writer.write_bits(pads[ordinals.len()].into(), bit_count.wrapping_neg() as u32 % 8);
-            });
+            let postings =
+                &mut bytemuck::cast_slice_mut::<_, u32>(&mut self.blocks)[..=ordinals.len()];
+            postings.iter_mut().zip(ordinals).for_each(|(pad, ordinal)| *pad ^= ordinal);
+            append_packed(buffer, posting_bits, &postings[..ordinals.len()], |posting| posting);
+            // Zeros in the rest of the last byte would reveal the number of lists.
+            let used_bits = (ordinals.len() as u32 * posting_bits - 1) % 8 + 1;
+            *buffer.last_mut().expect("a list has a posting") |=
+                (postings[ordinals.len()] << used_bits) as u8;
             if matrix != MatrixKind::Absent {
                 append_matrix(self.ciphers, self.index, rank, matrix, &mut self.keystream, buffer);
             }

@@ -23,8 +23,8 @@ impl SegmentReader {
         let cell_count = count_lookup_cells(summary.slot_count);
         let cell_indexes =
             select_cells(&self.ciphers, hashes.iter().copied(), summary.lookup_seed, cell_count);
-        let indexes = cell_indexes.as_flattened().iter().copied();
-        write_cell_request(opcode::READ_LOOKUPS, cell_count, indexes, request);
+        let indexes = cell_indexes.as_flattened();
+        write_cell_request(opcode::READ_LOOKUPS, cell_count, indexes, |index| index, request);
         Lookup { hashes: hashes.to_vec(), cell_indexes }
     }
 

@@ -60,9 +60,9 @@ impl SegmentReader {
             retain_ordinals(&mut ordinals, |ordinal| id_window.contains(&ordinal));
         }
         if !ordinals.is_empty() {
-            let all_slots = &self.slots[..];
-            let slots = ordinals.iter().map(move |&ordinal| all_slots[ordinal as usize]);
-            write_cell_request(opcode::READ_IDS, self.slots.len() as u32, slots, request);
+            let slots = &self.slots[..];
+            let get_slot = |ordinal| slots[ordinal as usize];
+            write_cell_request(opcode::READ_IDS, slots.len() as u32, &ordinals, get_slot, request);
         }
         Probe(ProbeState::Exact { match_count, ordinals })
     }

@@ -1,7 +1,7 @@
 //! Round 1: fetches the s-terms' postings, filtered by the pair lists that exist.
 
 use fixedbitset::FixedBitSet;
-use sealdex_index::format::bits::{get_packed_length, read_word, truncate_bits};
+use sealdex_index::format::bits::{get_packed_length, unpack_values};
 use sealdex_index::format::cipher::BATCH_BLOCKS;
 use sealdex_index::format::list::{NO_COLUMN, get_selector_input, mask_selector};
 use sealdex_index::format::positions::PositionCodec;
@@ -161,6 +161,8 @@ impl SegmentReader {
     #[inline(never)]
     fn decrypt_list(&self, s_term: Keyword, postings: &[u8], ordinals: &mut [u32]) {
         const BATCH_POSTINGS: usize = BATCH_BLOCKS * PADS_PER_BLOCK as usize;
+        unpack_values(postings, self.slot_bits, ordinals);
+        let pad_mask = (1 << self.slot_bits) - 1;
         with_scratch_blocks(BATCH_BLOCKS, |blocks| {
             for (batch_index, batch) in ordinals.chunks_mut(BATCH_POSTINGS).enumerate() {
                 let start = batch_index * BATCH_POSTINGS;
@@ -170,9 +172,7 @@ impl SegmentReader {
                 }
                 self.ciphers.posting.encrypt_blocks(blocks);
                 let pads: &[u32] = bytemuck::cast_slice(blocks);
-                for (index, (ordinal, &pad)) in batch.iter_mut().zip(pads).enumerate() {
-                    *ordinal = self.unmask_posting(postings, start + index, pad);
-                }
+                batch.iter_mut().zip(pads).for_each(|(posting, pad)| *posting ^= pad & pad_mask);
             }
         });
     }
@@ -180,25 +180,24 @@ impl SegmentReader {
     /// Replaces each of `positions` by its ordinal, given one of `postings` for each.
     #[inline(never)]
     fn decrypt_survivors(&self, s_term: Keyword, postings: &[u8], positions: &mut [u32]) {
-        with_scratch_blocks(BATCH_BLOCKS, |blocks| {
+        let (width, pad_mask) = (self.slot_bits, (1 << self.slot_bits) - 1);
+        with_scratch_blocks(2 * BATCH_BLOCKS, |blocks| {
             for (batch_index, batch) in positions.chunks_mut(BATCH_BLOCKS).enumerate() {
-                let (start, blocks) = (batch_index * BATCH_BLOCKS, &mut blocks[..batch.len()]);
+                let (blocks, unpacked) = blocks.split_at_mut(batch.len());
                 for (block, &position) in blocks.iter_mut().zip(&*batch) {
                     *block = s_term.get_pad_input(position);
                 }
                 self.ciphers.posting.encrypt_blocks(blocks);
-                for (index, (value, block)) in batch.iter_mut().zip(&*blocks).enumerate() {
-                    *value =
-                        self.unmask_posting(postings, start + index, select_pad(block, *value));
+                let unpacked = &mut bytemuck::cast_slice_mut(unpacked)[..batch.len()];
+                unpack_values(
+                    &postings[batch_index * get_packed_length(BATCH_BLOCKS, width)..],
+                    width,
+                    unpacked,
+                );
+                for ((value, block), posting) in batch.iter_mut().zip(&*blocks).zip(&*unpacked) {
+                    *value = posting ^ select_pad(block, *value) & pad_mask;
                 }
             }
         });
-    }
-
-    #[inline(always)]
-    fn unmask_posting(&self, postings: &[u8], index: usize, pad: u32) -> u32 {
-        let bit_offset = index * self.slot_bits as usize;
-        let word = read_word(postings, bit_offset / 8) >> (bit_offset % 8);
-        truncate_bits(word ^ u64::from(pad), self.slot_bits) as u32
     }
 }

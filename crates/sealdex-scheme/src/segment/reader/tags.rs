@@ -1,14 +1,14 @@
 //! The probe message, which tests tuples of cross-tags. Both a probe and a filter send it.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use sealdex_index::format::bits::{append_bits, count_bits, truncate_bits};
-use sealdex_index::format::blocks::prefetch_element;
+use sealdex_index::format::bits::truncate_bits;
 use sealdex_index::format::cipher::BATCH_BLOCKS;
 use sealdex_index::format::layout::CELL_TAG_BYTES;
 use sealdex_index::format::table::select_bucket;
 use sealdex_index::format::wire::{
-    MalformedMessage, add_cross_tag, count_prefix_bits, opcode, probe_flag, split_probe_hash,
+    CandidateFormat, MalformedMessage, add_cross_tag, opcode, probe_flag, split_probe_hash,
     take_array, take_bytes, take_varint, write_varint,
 };
 use sealdex_index::specialize_value;
@@ -31,8 +31,7 @@ struct TagBatch<'a> {
     x_terms: &'a [Term],
     id_window: Range<u32>,
     nonce: u64,
-    /// 0 if the request has no slots.
-    slot_bits: u32,
+    format: CandidateFormat,
 }
 
 impl SegmentReader {
@@ -58,6 +57,7 @@ impl SegmentReader {
 
         let nonce = nonce.unwrap_or(0);
         let slot_bits = if has_slots { self.slot_bits } else { 0 };
+        let format = CandidateFormat::new(self.bucket_count, x_terms.len(), slot_bits);
         let mut confirmations = Confirmations::from_elem(0, ordinals.len());
         let batch_length = ordinals.len().min(BATCH_BLOCKS);
         with_scratch_blocks(batch_length * (2 + x_terms.len()), |blocks| {
@@ -66,7 +66,7 @@ impl SegmentReader {
                 ordinals.chunks(BATCH_BLOCKS).zip(confirmations.chunks_mut(BATCH_BLOCKS))
             {
                 let batch =
-                    TagBatch { ordinals, x_terms, id_window: id_window.clone(), nonce, slot_bits };
+                    TagBatch { ordinals, x_terms, id_window: id_window.clone(), nonce, format };
                 self.write_batch(batch, blocks, confirmations, request);
             }
         });
@@ -82,46 +82,41 @@ impl SegmentReader {
         confirmations: &mut [u64],
         request: &mut Vec<u8>,
     ) {
-        let TagBatch { ordinals, x_terms, id_window, nonce, slot_bits } = batch;
-        let (count, slots, bucket_count) = (ordinals.len(), &self.slots[..], self.bucket_count);
+        let TagBatch { ordinals, x_terms, id_window, nonce, format } = batch;
+        let (count, slots, stride) = (ordinals.len(), &self.slots[..], format.candidate_bytes);
         let (sums, blocks) = blocks.split_at_mut(count);
-        let (hashes, blocks) = blocks.split_at_mut(count);
-        let confirmations = &mut confirmations[..count];
-        specialize_value!(x_terms.len(), [1, 2, 3], |term_count| {
-            let tags = &mut blocks[..count * term_count];
-            for (tags, &ordinal) in tags.chunks_exact_mut(term_count).zip(ordinals) {
-                prefetch_element(slots, ordinal as usize);
-                for (tag, term) in tags.iter_mut().zip(x_terms) {
-                    *tag = term.keyword.get_cross_tag_input(ordinal);
-                }
-            }
-            self.ciphers.cross_tag.encrypt_blocks(tags);
-            for (sum, tags) in sums.iter_mut().zip(tags.chunks_exact(term_count)) {
-                *sum = tags.iter().copied().fold(0, add_cross_tag) ^ u128::from(nonce);
-            }
-            self.ciphers.public_hash.hash_blocks(hashes, |index| sums[index]);
-            let prefix_bits = count_prefix_bits(term_count);
-            let address_bits = count_bits(bucket_count) + prefix_bits;
-            let candidate_bits = term_count * address_bits as usize + slot_bits as usize;
-            append_bits(request, count * candidate_bits, |writer| {
-                for (tags, index) in tags.chunks_exact(term_count).zip(0..count) {
-                    for &tag in tags {
-                        let bucket = select_bucket(tag, bucket_count) as u64;
-                        let prefix = truncate_bits(tag as u64, prefix_bits);
-                        writer.write_bits(bucket << prefix_bits | prefix, address_bits);
-                    }
-                    let (ordinal, (confirmation, slot_mask)) =
-                        (ordinals[index], split_probe_hash(hashes[index]));
-                    confirmations[index] = confirmation;
-                    let slot = if id_window.contains(&ordinal) {
-                        slots[ordinal as usize]
-                    } else {
-                        NO_SLOT
-                    };
-                    writer.write_bits(u64::from(slot) ^ slot_mask, slot_bits);
-                }
-            });
-        });
+        let tags = &mut blocks[..count * x_terms.len()];
+        for (tags, term) in tags.chunks_mut(count).zip(x_terms) {
+            let keyword = term.keyword;
+            tags.iter_mut()
+                .zip(ordinals)
+                .for_each(|(tag, &ordinal)| *tag = keyword.get_cross_tag_input(ordinal));
+        }
+        self.ciphers.cross_tag.encrypt_blocks(tags);
+        let start = request.len();
+        request.resize(start + count * stride, 0);
+        let fields = &mut request[start..];
+        sums.fill(0);
+        for (term_index, tags) in tags.chunks(count).enumerate() {
+            write_addresses(tags, self.bucket_count, &format, term_index, sums, fields);
+        }
+        let hashes = &mut blocks[..count];
+        self.ciphers.public_hash.hash_blocks(hashes, |index| sums[index] ^ u128::from(nonce));
+        let slot_shift = u32::BITS - format.slot_bits.next_multiple_of(8);
+        let outputs = confirmations.iter_mut().zip(fields.chunks_exact_mut(stride));
+        for ((confirmation, fields), (&hash, &ordinal)) in outputs.zip(hashes.iter().zip(ordinals))
+        {
+            let slot_mask;
+            (*confirmation, slot_mask) = split_probe_hash(hash);
+            let slot = select_unpredictable(
+                id_window.contains(&ordinal),
+                slots[ordinal as usize],
+                NO_SLOT,
+            );
+            let masked_slot = truncate_bits(u64::from(slot) ^ slot_mask, format.slot_bits);
+            let word = fields.last_chunk_mut().expect("a candidate has at least 4 bytes");
+            *word = (u32::from_le_bytes(*word) | (masked_slot << slot_shift) as u32).to_le_bytes();
+        }
     }
 
     /// Returns whether `id_window` contains every ordinal.
@@ -157,6 +152,29 @@ impl SegmentReader {
             min_index: 0,
         }
     }
+}
+
+/// Adds each of `tags` to its candidate's sum, and writes its address to that candidate's `fields`.
+#[inline(never)]
+fn write_addresses(
+    tags: &[u128],
+    bucket_count: u32,
+    format: &CandidateFormat,
+    term_index: usize,
+    sums: &mut [u128],
+    fields: &mut [u8],
+) {
+    let candidates = tags.iter().zip(sums).zip(fields.chunks_exact_mut(format.candidate_bytes));
+    specialize_value!(format.address_bytes, [4, 5], |length| {
+        for ((&tag, sum), fields) in candidates {
+            *sum = add_cross_tag(*sum, tag);
+            let bucket = select_bucket(tag, bucket_count) as u64;
+            let address =
+                bucket << format.prefix_bits | truncate_bits(tag as u64, format.prefix_bits);
+            fields[term_index * length..][..length]
+                .copy_from_slice(&address.to_le_bytes()[..length]);
+        }
+    });
 }
 
 /// Yields the hits of a reply that have the right confirmation.
