@@ -21,6 +21,8 @@ pub(crate) struct PairList {
     pub codec: PositionCodec,
     pub offset: usize,
     pub length: usize,
+    /// Whether the list holds the positions that lack the x-term.
+    pub is_complement: bool,
     /// Whether the list is a column that must be repeated to cover the posting list.
     pub is_folded: bool,
 }
@@ -38,14 +40,11 @@ impl PairList {
 
 #[inline]
 pub(crate) fn open_list(postings: List, list: List) -> Result<PairList, IndexError> {
-    let codec =
-        PositionCodec::new(list.entry_count, postings.entry_count).ok_or(INVALID_PAIR_LIST)?;
-    Ok(PairList {
-        codec,
-        offset: list.offset,
-        length: codec.get_encoded_length(),
-        is_folded: false,
-    })
+    let (codec, is_complement) =
+        PositionCodec::for_pair_list(list.entry_count, postings.entry_count)
+            .ok_or(INVALID_PAIR_LIST)?;
+    let (offset, length) = (list.offset, codec.get_encoded_length());
+    Ok(PairList { codec, offset, length, is_complement, is_folded: false })
 }
 
 /// Locates the column of `term` in the pair matrix that `postings` must have.
@@ -66,7 +65,8 @@ pub(crate) fn open_column(
         (PositionCodec::for_column(entry_count), matrix.count_column_bytes(entry_count));
     let matrix_offset = offset + get_packed_length(entry_count as usize, view.layout.slot_bits);
     let offset = matrix_offset + usize::from(column) * length;
-    Some(PairList { codec, offset, length, is_folded: length < codec.get_encoded_length() })
+    let is_folded = length < codec.get_encoded_length();
+    Some(PairList { codec, offset, length, is_complement: false, is_folded })
 }
 
 /// Unmasks the pair lists of many terms together, because each call of AES has a fixed cost.

@@ -13,6 +13,7 @@ pub(crate) struct PositionFilter {
     survivors: Vec<u128>,
     /// All zeros between two clauses.
     clause: Vec<u128>,
+    complement: Vec<u128>,
 }
 
 impl PositionFilter {
@@ -54,8 +55,19 @@ impl PositionFilter {
                 (start..).zip(alternatives.iter().filter_map(|(_, list)| list.as_ref()))
             {
                 is_settled &= !list.is_folded;
-                if !list.codec.add_to_bitmap(self.reader.read_list(view, terms, index)?, clause) {
+                let mut bitmap = &mut *clause;
+                if list.is_complement {
+                    self.complement.clear();
+                    self.complement.resize(word_count, 0);
+                    bitmap = &mut self.complement;
+                }
+                if !list.codec.add_to_bitmap(self.reader.read_list(view, terms, index)?, bitmap) {
                     return Err(INVALID_PAIR_LIST);
+                } else if list.is_complement {
+                    clause
+                        .iter_mut()
+                        .zip(&self.complement)
+                        .for_each(|(word, missing)| *word |= !missing);
                 }
             }
             let (first_term, _) = &alternatives[0];

@@ -47,6 +47,20 @@ impl PositionCodec {
         Some(Self { position_count, list_length, encoding })
     }
 
+    /// Returns the codec of a pair list of `position_count` positions, and whether it encodes their
+    /// complement. It does where that is sparse enough for Elias-Fano.
+    #[inline]
+    pub fn for_pair_list(position_count: u32, list_length: u32) -> Option<(Self, bool)> {
+        let missing_count = list_length.checked_sub(position_count)?;
+        let smaller = Self::new(position_count.min(missing_count), list_length)?;
+        Some(match smaller.encoding {
+            Encoding::Bitmap => {
+                (Self { position_count: position_count as usize, ..smaller }, false)
+            }
+            _ => (smaller, missing_count < position_count),
+        })
+    }
+
     /// Returns the codec with which `add_to_bitmap` reads an unfolded column of a pair matrix.
     #[inline]
     pub(crate) fn for_column(list_length: u32) -> Self {

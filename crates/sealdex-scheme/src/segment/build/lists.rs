@@ -192,17 +192,30 @@ impl ListEncoder<'_> {
         tokens.extend(x_terms.map(|&x_term| keywords[rank].get_pair_input(x_term)));
         self.ciphers.token.encrypt_blocks(tokens);
         expand_tokens(hash, list_count, |index| tokens[index], &mut self.masks);
-        for (x_term, positions) in self.positions[..list_count].iter().enumerate() {
-            let codec = PositionCodec::new(positions.len() as u32, counts[rank])
+        for (x_term, positions) in self.positions[..list_count].iter_mut().enumerate() {
+            let position_count = positions.len() as u32;
+            let (codec, is_complement) = PositionCodec::for_pair_list(position_count, counts[rank])
                 .expect("a document holds a keyword at most once");
+            if is_complement {
+                *positions = list_missing_positions(positions, counts[rank]);
+            }
             let priority = compute_score(counts[rank], counts[x_term]);
             let [label, header_mask] = self.masks[x_term];
             self.output.append_list(label, priority, |buffer| {
-                write_header(header_mask, positions.len() as u32, MatrixKind::Absent, buffer);
+                write_header(header_mask, position_count, MatrixKind::Absent, buffer);
                 let start = buffer.len();
                 codec.encode_positions(positions, buffer);
                 mask_positions(hash, tokens[x_term], &mut buffer[start..], &mut self.keystream);
             });
         }
     }
+}
+
+/// Returns the positions below `list_length` that the ascending `positions` lack.
+fn list_missing_positions(positions: &[u32], list_length: u32) -> Vec<u32> {
+    let starts = std::iter::once(0).chain(positions.iter().map(|position| position + 1));
+    starts
+        .zip(positions.iter().chain([&list_length]))
+        .flat_map(|(start, &end)| start..end)
+        .collect()
 }

@@ -83,7 +83,6 @@ pub(super) fn choose_pair_rule(
     let document_count = index.documents.offsets.len() as u32 - 1;
     let matrix_sizes = MatrixSizes::new(index, estimates);
     let x_counts = &index.counts[..estimates.x_term_count];
-    let costs = [0, LONG_LIST_LENGTH].map(|length| compute_costs(x_counts, document_count, length));
     // A golden-ratio sequence is even, and cannot align with a fixed document length.
     let samples: Vec<_> = (1..=MAX_SAMPLES.min(256 + pair_count / 256) as u64)
         .map(|sample| {
@@ -93,6 +92,8 @@ pub(super) fn choose_pair_rule(
             (index.postings.find_row(pair), document)
         })
         .collect();
+    let densities = estimate_densities(x_counts, document_count, &samples);
+    let costs = [0, LONG_LIST_LENGTH].map(|length| compute_costs(&densities, length));
     let create_rule = |min_score: f64| {
         let mut rule = PairRule::new(min_score as f32, x_counts, document_count);
         // Where most postings are in short lists, their matrices must not displace all other lists.
@@ -120,14 +121,34 @@ pub(super) fn choose_pair_rule(
     create_rule(high)
 }
 
+/// Returns the fraction of a posting list's positions that hold each possible x-term. For those in
+/// most documents it comes from the `samples`, since lists favor long documents, which lack few.
+fn estimate_densities(
+    x_counts: &[u32],
+    document_count: u32,
+    samples: &[(usize, &[u32])],
+) -> Vec<f64> {
+    let mut match_counts =
+        vec![0_u32; x_counts.partition_point(|&count| count > document_count / 2)];
+    for (_, document) in samples {
+        let dense_count = document.partition_point(|&rank| (rank as usize) < match_counts.len());
+        document[..dense_count].iter().for_each(|&rank| match_counts[rank as usize] += 1);
+    }
+    let dense = match_counts.iter().map(|&count| f64::from(count) / samples.len() as f64);
+    let sparse = x_counts[match_counts.len()..].iter();
+    dense.chain(sparse.map(|&count| f64::from(count) / f64::from(document_count))).collect()
+}
+
 /// Returns the cost of each possible x-term for an s-term of about `list_length` postings.
-fn compute_costs(x_counts: &[u32], document_count: u32, list_length: u32) -> Vec<XTermCost> {
+fn compute_costs(densities: &[f64], list_length: u32) -> Vec<XTermCost> {
     let mut cost = XTermCost::default();
-    let costs = x_counts.iter().map(|&count| {
-        let low_bits = (document_count / count).ilog2();
+    let costs = densities.iter().map(|&density| {
+        let low_bits = (density.min(1.0 - density).recip() as u32).ilog2();
+        let (position_bits, gap_bits) = (low_bits as f32 + 1.0, 0.5_f32.powi(low_bits as i32));
         let (bits_per_match, bits_per_posting) = match is_bitmap_preferred(low_bits, list_length) {
             true => (0.0, 1.0),
-            false => (low_bits as f32 + 1.0, 1.0 / (1 << low_bits) as f32),
+            false if density > 0.5 => (-position_bits, position_bits + gap_bits),
+            false => (position_bits, gap_bits),
         };
         cost.bits_per_match = bits_per_match;
         cost.cumulative_bits_per_posting += bits_per_posting;
