@@ -49,25 +49,26 @@ impl PreparedSearch {
         check_limit("keywords", keyword_count, MAX_SEARCH_KEYWORDS)?;
         check_limit("limit", request.limit.unwrap_or(0), MAX_PAGE_IDS)?;
         let keywords = normalize_keywords("keywords", &request.keywords)?;
-        let mut query = Query::from_keywords(digest_keywords(keys, &keywords));
+        let digests = digest_keywords(keys, &keywords);
         let mut any_of = Vec::with_capacity(request.any_of.len());
         for group in &request.any_of {
             if group.is_empty() {
                 return Err(Error::from_input("any_of", "must not contain an empty group"));
             }
-            let group = normalize_keywords("any_of", group)?;
-            query.groups.push(digest_keywords(keys, &group)[..].into());
-            any_of.push(group);
+            any_of.push(normalize_keywords("any_of", group)?);
         }
-        if query.groups.is_empty() {
+        let alternatives = Vec::from_iter(any_of.iter().map(|group| digest_keywords(keys, group)));
+        let mut groups: SmallVec<[_; 8]> =
+            digests.chunks(1).chain(alternatives.iter().map(SmallVec::as_slice)).collect();
+        if groups.is_empty() {
             return Err(Error::from_input(
                 "keywords",
                 "must contain at least one keyword to match",
             ));
         }
-        query.groups.sort_unstable();
+        groups.sort_unstable();
         let exclude = normalize_keywords("exclude", &request.exclude)?;
-        query.excluded = digest_keywords(keys, &exclude).into_vec();
+        let query = Query::new(&groups, &digest_keywords(keys, &exclude));
         let page = Page::parse(keys, request.limit, request.cursor.as_deref())?;
         Ok(Self {
             keywords,
@@ -122,9 +123,17 @@ mod tests {
             ..SearchRequest::default()
         };
         let keys = Keys::new(&crate::MasterKey::from_bytes([1; 32]), [0; 16]);
-        let Query { groups, excluded } = PreparedSearch::new(&keys, request).unwrap().query;
-        assert_eq!(groups.len(), 11);
-        assert!(groups.is_sorted() && excluded.is_sorted());
-        assert!(groups.iter().all(|group| group.is_sorted()));
+        let sort_digests = |keywords: &[String]| {
+            let mut digests = Vec::from_iter(
+                keywords.iter().map(|keyword| keys.digest_keyword(keyword.as_bytes())),
+            );
+            digests.sort();
+            digests
+        };
+        let mut groups = Vec::from_iter(request.keywords.chunks(1).map(sort_digests));
+        groups.push(sort_digests(&request.any_of[0]));
+        groups.sort();
+        let expected = Query::new(&groups, &sort_digests(&request.exclude));
+        assert_eq!(PreparedSearch::new(&keys, request).unwrap().query, expected);
     }
 }

@@ -55,7 +55,9 @@ impl SegmentCiphers {
 
 /// A keyword digest as an AES block. Its low alignment keeps the state of a search small.
 #[repr(Rust, packed(4))]
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub(super) struct Keyword(pub u128);
 
 impl From<KeywordDigest> for Keyword {

@@ -18,7 +18,7 @@ const FIXED_BYTES: usize = 15;
 const SKETCH_ROW_BYTES: usize = 32;
 
 /// What the builder and a reader both know about a keyword.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Estimate {
     pub count: u32,
     /// 0 for the commonest keyword, and `u32::MAX` if `count` is not exact.

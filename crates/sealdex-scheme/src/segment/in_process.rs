@@ -91,6 +91,7 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
         hidden: &FixedBitSet,
     ) -> Result<Candidates, InProcessError> {
         let Self { reader, channel } = self;
+        reader.prefetch_counts(query);
         let scan = reader.begin_scan(query, &mut channel.request);
         let mut candidates = reader.read_candidates(scan, &mut channel.exchange_messages()?)?;
         candidates.remove_hidden(hidden);

@@ -143,8 +143,10 @@ impl PlainQuery {
         let keys = create_keys();
         let digest_keyword = |&number: &u32| keys.digest_keyword(format_keyword(number).as_bytes());
         let digest_group = |numbers: &Vec<u32>| Vec::from_iter(numbers.iter().map(digest_keyword));
-        let groups = self.groups.iter().map(digest_group).map(Vec::into).collect();
-        Query { groups, excluded: digest_group(&self.excluded) }
+        Query::new(
+            &Vec::from_iter(self.groups.iter().map(digest_group)),
+            &digest_group(&self.excluded),
+        )
     }
 }
 

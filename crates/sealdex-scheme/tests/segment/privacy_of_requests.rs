@@ -10,7 +10,9 @@ use sealdex_index::format::wire::{CandidateFormat, opcode, probe_flag, take_vari
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{InProcessSearcher, SegmentSource};
 
-use crate::corpus::{Corpus, PlainQuery, contains_plaintext, exchange_messages};
+use crate::corpus::{
+    Corpus, PlainQuery, contains_plaintext, create_keys, exchange_messages, format_keyword,
+};
 
 const DOCUMENT_COUNT: u32 = 4000;
 const SLOT_BITS: u32 = 13;
@@ -194,7 +196,7 @@ fn messages_hold_no_keyword_id_or_keyed_hash() {
     let mut transcript = [scan_request, scan_reply, request, reply].concat();
     assert!(!contains_plaintext(&corpus, &transcript));
     // Planted leak: a keyword's digest as its token.
-    transcript.extend(query.groups[0][0].0);
+    transcript.extend(create_keys().digest_keyword(format_keyword(2).as_bytes()).0);
     assert!(contains_plaintext(&corpus, &transcript));
 }
 

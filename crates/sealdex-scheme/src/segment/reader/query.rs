@@ -1,5 +1,6 @@
 //! Queries, and the choice of the s-terms for a segment.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use sealdex_index::format::list::MatrixKind;
@@ -16,28 +17,60 @@ const SCAN_NANOSECONDS: f64 = 2000.0;
 const POSTING_NANOSECONDS: f64 = 0.5;
 const CANDIDATE_NANOSECONDS: f64 = 100.0;
 
+/// A query of at most this many terms is planned without an allocation.
+const INLINE_TERMS: usize = 8;
+
 /// Matches the documents that have a keyword of every group and no excluded keyword.
 ///
 /// A query without groups, or with an empty group, matches nothing. Servers see the order of the
 /// groups and keywords, so it must not depend on the plaintext: sort by digest.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Query {
-    /// A conjunction of disjunctions.
-    pub groups: SmallVec<[SmallVec<[KeywordDigest; 1]>; 4]>,
-    /// Keywords that a match must not have.
-    pub excluded: Vec<KeywordDigest>,
+    /// The keywords of each distinct group, then the excluded ones. Empty if nothing can match.
+    terms: SmallVec<[Term; 4]>,
 }
 
 impl Query {
+    /// Creates the query for the documents that have a keyword of each of `groups`, and none of
+    /// `excluded`.
+    pub fn new<G: AsRef<[KeywordDigest]>>(groups: &[G], excluded: &[KeywordDigest]) -> Self {
+        let mut query = Self::default();
+        let groups = groups.iter().map(G::as_ref);
+        if groups.len() == 0 || groups.clone().any(<[_]>::is_empty) {
+            return query;
+        }
+        for (index, group) in groups.clone().enumerate() {
+            // A repeated cross-tag would multiply the ambiguous prefixes that the server must try.
+            if !groups.clone().take(index).any(|earlier| earlier.iter().eq(group)) {
+                query.add_clause(group, false);
+            }
+        }
+        excluded.chunks(1).for_each(|digest| query.add_clause(digest, true));
+        query
+    }
+
     /// Creates the conjunction of `keywords`.
     pub fn from_keywords(keywords: impl IntoIterator<Item = KeywordDigest>) -> Self {
-        let groups = keywords.into_iter().map(|keyword| SmallVec::from_buf([keyword])).collect();
-        Self { groups, excluded: Vec::new() }
+        let groups = keywords.into_iter().map(|keyword| [keyword]);
+        Self::new(&SmallVec::<[_; INLINE_TERMS]>::from_iter(groups), &[])
+    }
+
+    #[inline]
+    fn add_clause(&mut self, digests: &[KeywordDigest], is_excluded: bool) {
+        let clause = self.terms.last().map_or(0, |term| term.clause.saturating_add(1));
+        for (index, &digest) in digests.iter().enumerate() {
+            self.terms.push(Term {
+                keyword: digest.into(),
+                clause,
+                is_excluded,
+                is_alternative: index > 0,
+            });
+        }
     }
 }
 
-/// An x-term. A *clause* is a group other than the scanned one, or one excluded keyword.
-#[derive(Clone, Copy)]
+/// A keyword of a query. A *clause* is a group, or one excluded keyword.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Term {
     pub keyword: Keyword,
     /// Saturates, far above the clauses that a scan can apply.
@@ -51,55 +84,89 @@ pub(super) struct Term {
 /// which x-term is the more frequent outside the s-term's documents.
 pub(super) type Terms = SmallVec<[Term; 3]>;
 
-/// Every term of a query with its count in one segment.
-#[derive(Default)]
-pub(super) struct Plan {
-    terms: SmallVec<[(Term, Estimate); 8]>,
+/// The counts of a query's terms in one segment, and the group to scan.
+pub(super) struct Plan<'a> {
+    terms: &'a [Term],
+    estimates: &'a [Estimate],
     /// The indexes in `terms` of the group with the fewest postings.
     scanned: Range<usize>,
 }
 
-impl Plan {
-    #[inline]
-    pub fn get_s_terms(&self) -> &[(Term, Estimate)] {
-        &self.terms[self.scanned.clone()]
+impl Plan<'_> {
+    #[inline(always)]
+    pub fn list_s_terms(&self) -> impl Iterator<Item = (Keyword, Estimate)> {
+        self.scanned.clone().map(|index| (self.terms[index].keyword, self.estimates[index]))
     }
 
-    /// Calls `visit` with the terms of each clause.
-    #[inline]
-    pub fn visit_clauses<'a>(&'a self, mut visit: impl FnMut(&'a [(Term, Estimate)])) {
-        for terms in [&self.terms[..self.scanned.start], &self.terms[self.scanned.end..]] {
-            terms.chunk_by(|_, (next, _)| next.is_alternative).for_each(&mut visit);
-        }
+    #[inline(always)]
+    pub fn list_x_terms(&self) -> impl ExactSizeIterator<Item = (Term, Estimate)> {
+        (0..self.terms.len() - self.scanned.len()).map(|index| {
+            let follows_s_terms = index >= self.scanned.start;
+            let index = index + usize::from(follows_s_terms) * self.scanned.len();
+            // A gap in the clause numbers would reveal the s-term's index in the query.
+            let clause = self.terms[index].clause - u8::from(follows_s_terms);
+            (Term { clause, ..self.terms[index] }, self.estimates[index])
+        })
     }
 }
 
 impl SegmentReader {
     /// Estimates the CPU time of `query` in nanoseconds, client and server together.
     pub fn estimate_cost(&self, query: &Query) -> u64 {
-        let plan = &mut Plan::default();
-        self.plan_query(query, plan);
-        let estimate_scan = |&(_, s_term): &(Term, Estimate)| {
-            let mut candidate_count = f64::from(s_term.count);
-            plan.visit_clauses(|clause| {
-                if self.has_pair_lists(s_term, clause) && !clause[0].0.is_excluded {
-                    let count: f64 = clause.iter().map(|(_, x_term)| f64::from(x_term.count)).sum();
-                    candidate_count *= (count / f64::from(self.document_count())).min(1.0);
-                }
-            });
-            SCAN_NANOSECONDS
-                + POSTING_NANOSECONDS * f64::from(s_term.count)
-                + CANDIDATE_NANOSECONDS * candidate_count
-        };
-        plan.get_s_terms().iter().map(estimate_scan).sum::<f64>() as u64
+        self.with_plan(query, |plan| {
+            let x_terms = SmallVec::<[_; INLINE_TERMS]>::from_iter(plan.list_x_terms());
+            plan.list_s_terms()
+                .map(|(_, s_term)| self.estimate_scan_cost(s_term, &x_terms))
+                .sum::<f64>() as u64
+        })
     }
 
     /// Starts loading what [`Self::begin_scan`] reads for `query` into the CPU cache.
     #[inline]
     pub fn prefetch_counts(&self, query: &Query) {
-        for &digest in query.groups.iter().flatten() {
-            self.summary.counts.prefetch_count(digest.into());
+        query.terms.iter().for_each(|term| self.summary.counts.prefetch_count(term.keyword));
+    }
+
+    /// Calls `use_plan` with the plan for `query`.
+    #[inline(always)]
+    pub(super) fn with_plan<T>(&self, query: &Query, use_plan: impl FnOnce(&Plan) -> T) -> T {
+        let terms = &query.terms[..];
+        let (mut inline, mut spilled) = ([Estimate::default(); INLINE_TERMS], Vec::new());
+        let estimates = inline.get_mut(..terms.len()).unwrap_or_else(|| {
+            spilled.resize(terms.len(), Estimate::default());
+            &mut spilled
+        });
+        let (mut scanned, mut min_cost) = (0..0, u128::MAX);
+        let (mut start, mut posting_count) = (0, 0);
+        for (index, (term, estimate)) in terms.iter().zip(&mut *estimates).enumerate() {
+            *estimate = self.summary.counts.estimate_count(term.keyword);
+            posting_count += u128::from(estimate.count);
+            if terms.get(index + 1).is_some_and(|next| next.is_alternative) {
+                continue;
+            }
+            // The highest bits of the digest break ties, as they do in the builder's ranking.
+            let cost = posting_count.min(u32::MAX.into()) << 95 | terms[start].keyword.0 >> 33;
+            (scanned, min_cost) = select_unpredictable(
+                !term.is_excluded && cost < min_cost,
+                (start..index + 1, cost),
+                (scanned, min_cost),
+            );
+            (start, posting_count) = (index + 1, 0);
         }
+        use_plan(&Plan { terms, estimates, scanned })
+    }
+
+    fn estimate_scan_cost(&self, s_term: Estimate, x_terms: &[(Term, Estimate)]) -> f64 {
+        let mut candidate_count = f64::from(s_term.count);
+        for clause in x_terms.chunk_by(|_, (next, _)| next.is_alternative) {
+            if self.has_pair_lists(s_term, clause) && !clause[0].0.is_excluded {
+                let count: f64 = clause.iter().map(|(_, x_term)| f64::from(x_term.count)).sum();
+                candidate_count *= (count / f64::from(self.document_count())).min(1.0);
+            }
+        }
+        SCAN_NANOSECONDS
+            + POSTING_NANOSECONDS * f64::from(s_term.count)
+            + CANDIDATE_NANOSECONDS * candidate_count
     }
 
     /// Returns whether a scan of `s_term` can apply `clause`.
@@ -110,46 +177,5 @@ impl SegmentReader {
             && usize::from(first.clause) < MAX_SCAN_CLAUSES
             // A folded column is a superset, so excluding it would lose matches.
             && !(first.is_excluded && rule.get_matrix_kind(s_term.count) == MatrixKind::Folded)
-    }
-
-    /// Fills the empty `plan`, which is too large to return cheaply.
-    #[inline]
-    pub(super) fn plan_query(&self, query: &Query, plan: &mut Plan) {
-        self.prefetch_counts(query);
-        let mut next_clause = 0_u8;
-        let mut add_clause = |terms: &mut SmallVec<_>, digests: &[KeywordDigest], is_excluded| {
-            let (clause, mut posting_count) = (next_clause, 0);
-            next_clause = clause.saturating_add(1);
-            for (index, keyword) in digests.iter().copied().map(Keyword::from).enumerate() {
-                let estimate = self.summary.counts.estimate_count(keyword);
-                terms.push((
-                    Term { keyword, clause, is_excluded, is_alternative: index > 0 },
-                    estimate,
-                ));
-                posting_count += u64::from(estimate.count);
-            }
-            posting_count
-        };
-        let mut min_cost = (u64::MAX, None);
-        for (index, group) in query.groups.iter().enumerate() {
-            // A repeated cross-tag would multiply the ambiguous prefixes that the server must try.
-            if query.groups[..index].iter().any(|earlier| earlier.iter().eq(group)) {
-                continue;
-            }
-            let posting_count = add_clause(&mut plan.terms, group, false);
-            // The digest breaks ties as it does in the builder's ranking.
-            let cost = (posting_count, group.first().copied().map(Keyword::from));
-            if cost < min_cost {
-                min_cost = cost;
-                plan.scanned = plan.terms.len() - group.len()..plan.terms.len();
-            }
-        }
-        for digest in query.excluded.chunks(1) {
-            add_clause(&mut plan.terms, digest, true);
-        }
-        // A gap in the clause numbers would reveal the s-term's index in the query.
-        plan.terms[plan.scanned.end..]
-            .iter_mut()
-            .for_each(|(term, _)| term.clause = term.clause.saturating_sub(1));
     }
 }

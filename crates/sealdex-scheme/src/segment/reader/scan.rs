@@ -11,7 +11,7 @@ use sealdex_index::format::wire::{
 use smallvec::SmallVec;
 
 use super::candidates::Ordinals;
-use super::query::{Plan, Query, Terms};
+use super::query::{Plan, Query, Term, Terms};
 use super::{Candidates, SegmentReader};
 use crate::segment::SchemeError;
 use crate::segment::ciphers::{Keyword, PADS_PER_BLOCK, select_pad};
@@ -31,58 +31,67 @@ pub struct Scan {
 impl SegmentReader {
     /// Appends the first request of a search for `query`.
     pub fn begin_scan(&self, query: &Query, request: &mut Vec<u8>) -> Scan {
-        let plan = &mut Plan::default();
-        self.plan_query(query, plan);
         let mut scan = Scan { s_terms: SmallVec::new(), x_terms: Terms::new() };
-        for &(term, estimate) in plan.get_s_terms() {
-            self.write_scan(term.keyword, estimate, plan, request);
-            scan.s_terms.push(term.keyword);
-        }
-        plan.visit_clauses(|clause| clause.iter().for_each(|&(term, _)| scan.x_terms.push(term)));
+        self.with_plan(query, |plan| {
+            plan.list_x_terms().for_each(|(term, _)| scan.x_terms.push(term));
+            for (s_term, estimate) in plan.list_s_terms() {
+                let mut x_terms =
+                    if estimate.count < MIN_PAIRED_LIST_LENGTH { &[] } else { &scan.x_terms[..] };
+                while x_terms
+                    .last()
+                    .is_some_and(|last| usize::from(last.clause) >= MAX_SCAN_CLAUSES)
+                {
+                    x_terms.split_off_last();
+                }
+                self.write_scan(s_term, estimate, x_terms, plan, request);
+                scan.s_terms.push(s_term);
+            }
+        });
         scan
     }
 
-    /// Sends a token even for an x-term without a pair list. Omitting it would reveal that the
-    /// x-term is rare, even to a segment that lacks the s-term.
-    #[inline]
-    fn write_scan(&self, s_term: Keyword, estimate: Estimate, plan: &Plan, request: &mut Vec<u8>) {
-        let has_matrix = self.summary.pair_rule.has_matrix(estimate);
-        let mut sent_terms = SmallVec::<[_; 8]>::new();
-        let mut blocks = SmallVec::<[u128; 8]>::new();
-        blocks.push(s_term.get_list_input());
-        blocks.push(s_term.get_salt_input());
-        if estimate.count >= MIN_PAIRED_LIST_LENGTH {
-            plan.visit_clauses(|clause| {
-                for (term, x_estimate) in clause {
-                    if usize::from(term.clause) < MAX_SCAN_CLAUSES {
-                        sent_terms.push((term, x_estimate.rank));
-                        blocks.push(s_term.get_pair_input(term.keyword));
-                    }
-                }
-            });
-        }
-        self.ciphers.token.encrypt_blocks(&mut blocks);
-        let (list_token, salt, pair_tokens) = (blocks[0], blocks[1], &blocks[2..]);
-        request.push(opcode::SCAN);
-        request.extend_from_slice(&list_token.to_le_bytes());
-        write_varint(sent_terms.len() as u32, request);
-        let order = match has_matrix {
-            true => Some(&ColumnOrder::new(&self.ciphers.column_order, s_term)),
-            false => None,
-        };
-        let masks = &mut SmallVec::<[u128; 8]>::from_elem(0, pair_tokens.len())[..];
-        self.ciphers
-            .public_hash
-            .hash_blocks(masks, |index| get_selector_input(pair_tokens[index], salt));
-        for ((&(term, rank), &token), &mask) in sent_terms.iter().zip(pair_tokens).zip(&*masks) {
-            // A pair has one mask, so its selector must not depend on the rest of the query.
-            // Omitting it would bound the s-term's estimate, and so the x-terms' counts.
-            let order = order.filter(|_| rank < NO_COLUMN.into());
-            let selector = order.map_or(NO_COLUMN, |order| order.find_column(rank).into());
-            let selector = mask_selector(selector, mask);
-            let (clause, is_excluded) = (term.clause, term.is_excluded);
-            request.extend_from_slice(&PairTerm { token, clause, is_excluded, selector }.encode());
-        }
+    /// Sends a token for each of `x_terms`, the first ones of `plan`, even if it has no pair list.
+    /// Omitting it would reveal that the x-term is rare, even to a segment that lacks the s-term.
+    #[inline(always)]
+    fn write_scan(
+        &self,
+        s_term: Keyword,
+        estimate: Estimate,
+        x_terms: &[Term],
+        plan: &Plan,
+        request: &mut Vec<u8>,
+    ) {
+        with_scratch_blocks(2 + 2 * x_terms.len(), |blocks| {
+            let (masks, tokens) = blocks.split_at_mut(x_terms.len());
+            (tokens[0], tokens[1]) = (s_term.get_list_input(), s_term.get_salt_input());
+            for (token, term) in tokens[2..].iter_mut().zip(x_terms) {
+                *token = s_term.get_pair_input(term.keyword);
+            }
+            self.ciphers.token.encrypt_blocks(tokens);
+            let (list_token, salt, pair_tokens) = (tokens[0], tokens[1], &tokens[2..]);
+            self.ciphers
+                .public_hash
+                .hash_blocks(masks, |index| get_selector_input(pair_tokens[index], salt));
+            let order = match self.summary.pair_rule.has_matrix(estimate) {
+                true => Some(&ColumnOrder::new(&self.ciphers.column_order, s_term)),
+                false => None,
+            };
+            request.push(opcode::SCAN);
+            request.extend_from_slice(&list_token.to_le_bytes());
+            write_varint(x_terms.len() as u32, request);
+            for ((&token, &mask), (term, Estimate { rank, .. })) in
+                pair_tokens.iter().zip(&*masks).zip(plan.list_x_terms())
+            {
+                // A pair has one mask, so its selector must not depend on the rest of the query.
+                // Omitting it would bound the s-term's estimate, and so the x-terms' counts.
+                let order = order.filter(|_| rank < NO_COLUMN.into());
+                let selector = order.map_or(NO_COLUMN, |order| order.find_column(rank).into());
+                let (Term { clause, is_excluded, .. }, selector) =
+                    (term, mask_selector(selector, mask));
+                request
+                    .extend_from_slice(&PairTerm { token, clause, is_excluded, selector }.encode());
+            }
+        });
     }
 
     /// Consumes the reply to `scan` from `reply`. The caller must apply
