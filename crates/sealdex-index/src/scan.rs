@@ -15,7 +15,7 @@ use crate::format::wire::write_varint;
 use crate::pair_lists::{INVALID_PAIR_LIST, OpenTerm, PairList, open_column, open_list};
 use crate::position_filter::PositionFilter;
 use crate::request::ScanRequest;
-use crate::segment::{PREFETCH_DISTANCE, SegmentView};
+use crate::segment::{PREFETCH_DISTANCE, SegmentView, check_reply_length};
 
 /// A batch of at most this many scans is bound by latency. So it looks up its pair tokens together
 /// with its list tokens, although those of a list with a matrix find nothing.
@@ -60,6 +60,7 @@ impl ScanEvaluator {
             let (start, list_length) = (positions.len(), scan.postings.entry_count);
             let settled =
                 filter.apply_clauses(view, terms, scan.terms.clone(), list_length, positions)?;
+            check_reply_length(get_packed_length(positions.len(), view.layout.slot_bits))?;
             scan.settled_clauses = settled.unwrap_or(0);
             scan.survivors = settled.map(|_| start..positions.len());
         }

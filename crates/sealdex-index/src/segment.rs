@@ -17,7 +17,7 @@ use crate::scan::ScanEvaluator;
 /// Bounds the memory that one call of [`Segment::evaluate`] can be made to allocate.
 const MAX_REPLY_BYTES: usize = 1 << 30;
 /// The number of requests that are evaluated in lockstep, so that their cache misses overlap.
-const BATCH_REQUESTS: usize = 16;
+const BATCH_REQUESTS: usize = 64;
 /// The number of cells or postings that are prefetched ahead of the one being copied.
 pub(crate) const PREFETCH_DISTANCE: usize = 32;
 
