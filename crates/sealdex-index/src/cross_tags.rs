@@ -7,14 +7,11 @@ use std::ops::Range;
 use wide::u8x16;
 
 use crate::IndexError;
-use crate::format::layout::CROSS_TAG_CELL_BYTES;
-use crate::format::table::CellSet;
 use crate::format::wire::{MalformedMessage, add_cross_tag};
 use crate::request::ProbeRequest;
 use crate::segment::SegmentView;
+use crate::tag_cells::{Alternative, Tag, add_alternative_sums};
 
-/// Bounds the work for a request that is crafted from ambiguous prefixes.
-const MAX_CANDIDATE_SUMS: usize = 4096;
 /// The number of candidates that are probed in lockstep, so that their cache misses overlap.
 pub(crate) const BATCH_CANDIDATES: usize = u128::BITS as usize;
 /// So few survivors are bound by latency. The buckets of all their remaining tags are prefetched at
@@ -37,16 +34,6 @@ struct Survivor {
     index: u8,
     is_last_tag: bool,
 }
-
-/// A tag's prefix, and the cells with its fingerprint.
-#[derive(Clone, Copy, Default)]
-struct Tag {
-    cells: CellSet,
-    prefix: u16,
-}
-
-/// A further cell that matches a tag: the tag's term index, and the difference from its first cell.
-type Alternative = (usize, u128);
 
 /// The fields are buffers that are reused between batches.
 #[derive(Default)]
@@ -177,15 +164,8 @@ impl CrossTagReader {
             let request = requests[candidate.request_index as usize];
             alternatives.clear();
             for (term_index, tags) in tags[..request.term_count].iter().enumerate() {
-                let tag = &tags[index];
-                let stored = match tag.cells.count {
-                    1 => tag.read_cell(
-                        view,
-                        view.layout.cross_tags.get_range(tag.cells).start,
-                        request,
-                    )?,
-                    _ => tag.read_cells(view, request, term_index, alternatives)?,
-                };
+                let stored =
+                    tags[index].read_stored_bits(view, request, term_index, alternatives)?;
                 let Some(stored) = stored else { continue 'finalists };
                 sum = add_cross_tag(sum, stored);
             }
@@ -197,41 +177,6 @@ impl CrossTagReader {
             }
         }
         Ok(())
-    }
-}
-
-impl Tag {
-    /// Returns the stored bits of the tag in the cell at `offset`, if they have the right prefix.
-    #[inline(always)]
-    fn read_cell(
-        &self,
-        view: &SegmentView,
-        offset: usize,
-        request: &ProbeRequest,
-    ) -> Result<Option<u128>, IndexError> {
-        let stored = view.file.read_integer(offset, CROSS_TAG_CELL_BYTES)? << 8
-            | u128::from(self.prefix as u8);
-        Ok((stored as u16 & request.prefix_mask == self.prefix).then_some(stored))
-    }
-
-    /// Returns the first result of `read_cell` for all cells, and appends the others to `alternatives`.
-    #[inline(never)]
-    fn read_cells(
-        &self,
-        view: &SegmentView,
-        request: &ProbeRequest,
-        term_index: usize,
-        alternatives: &mut Vec<Alternative>,
-    ) -> Result<Option<u128>, IndexError> {
-        let mut first_match = None;
-        for offset in view.layout.cross_tags.list_offsets(self.cells) {
-            let stored = self.read_cell(view, offset, request)?;
-            if let (Some(first), Some(stored)) = (first_match, stored) {
-                alternatives.push((term_index, stored.wrapping_sub(first)));
-            }
-            first_match = first_match.or(stored);
-        }
-        Ok(first_match)
     }
 }
 
@@ -249,25 +194,6 @@ fn match_fingerprints(
         }
         let cells = table.find_cells(&view.file, bucket as usize, prefix as u8)?;
         tags[usize::from(index) % BATCH_CANDIDATES] = Tag { cells, prefix };
-    }
-    Ok(())
-}
-
-/// Appends each other sum that `alternatives` can make of the last of `sums`.
-#[cold]
-fn add_alternative_sums(
-    alternatives: &[(usize, u128)],
-    sums: &mut Vec<u128>,
-) -> Result<(), MalformedMessage> {
-    let start = sums.len() - 1;
-    for cells in alternatives.chunk_by(|(left, _), (right, _)| left == right) {
-        let end = sums.len();
-        if (end - start) * cells.len() > MAX_CANDIDATE_SUMS {
-            return Err(MalformedMessage("a probe's prefixes are too ambiguous"));
-        }
-        for &(_, difference) in cells {
-            (start..end).for_each(|index| sums.push(sums[index].wrapping_add(difference)));
-        }
     }
     Ok(())
 }

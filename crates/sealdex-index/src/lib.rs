@@ -19,6 +19,7 @@ mod probe;
 mod request;
 mod scan;
 mod segment;
+mod tag_cells;
 
 pub use error::IndexError;
 pub use segment::Segment;

@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
+use super::crc::Crc;
 use crate::IndexError;
 
 /// The size of a block in the file: one cache line.
@@ -43,63 +44,6 @@ pub fn insert_checksums(blocks: &mut [u8], first_index: usize) {
 #[inline(always)]
 fn compute_checksum(payload: &[u8; PAYLOAD_BYTES], block_index: usize, crc: Crc) -> u32 {
     crc.compute_crc(payload) ^ block_index as u32
-}
-
-/// Selects the CRC implementation once. At the length of a block, the library's dispatch costs more
-/// than the CRC (`journal/search-kernels.md`).
-#[derive(Clone, Copy)]
-struct Crc {
-    #[cfg(target_arch = "x86_64")]
-    has_sse: bool,
-}
-
-impl Crc {
-    #[inline]
-    fn detect() -> Self {
-        Self {
-            #[cfg(target_arch = "x86_64")]
-            has_sse: is_x86_feature_detected!("sse4.2"),
-        }
-    }
-
-    #[inline(always)]
-    fn compute_crc(self, payload: &[u8; PAYLOAD_BYTES]) -> u32 {
-        #[cfg(target_arch = "x86_64")]
-        if self.has_sse {
-            // SAFETY: the processor has SSE 4.2.
-            return unsafe { compute_crc_sse(payload) };
-        }
-        compute_crc_portable(payload)
-    }
-}
-
-#[cfg_attr(target_arch = "x86_64", cold)]
-#[inline(never)]
-fn compute_crc_portable(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
-    crc_fast::crc32_iscsi(payload)
-}
-
-/// Uses assembly because a function with the equivalent intrinsics could not be inlined.
-///
-/// # Safety
-/// The processor must have SSE 4.2.
-#[cfg(target_arch = "x86_64")]
-#[inline(always)]
-unsafe fn compute_crc_sse(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
-    let mut crc = u64::from(u32::MAX);
-    // SAFETY: the instructions exist, and they read only the 60 bytes of `payload`.
-    unsafe {
-        std::arch::asm!(
-            ".irp start, 0, 8, 16, 24, 32, 40, 48",
-            "crc32 {crc}, qword ptr [{payload} + \\start]",
-            ".endr",
-            "crc32 {crc:e}, dword ptr [{payload} + 56]",
-            crc = inout(reg) crc,
-            payload = in(reg) payload.as_ptr(),
-            options(pure, readonly, nostack),
-        );
-    }
-    !(crc as u32)
 }
 
 /// Receives a range of the file that is about to be read, so that it can start loading it from disk.
@@ -275,15 +219,4 @@ pub fn prefetch_element<T>(values: &[T], index: usize) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = (values, index);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn crc_equals_that_of_the_portable_library() {
-        let payload = std::array::from_fn(|index| (index * 37) as u8);
-        assert_eq!(Crc::detect().compute_crc(&payload), compute_crc_portable(&payload));
-    }
 }

@@ -3,6 +3,7 @@
 pub mod bits;
 pub mod blocks;
 pub mod cipher;
+mod crc;
 pub mod layout;
 pub mod list;
 pub mod loops;

@@ -124,3 +124,41 @@ fn compare_bytes(bytes: &[u8; PAYLOAD_BYTES], value: u8) -> u64 {
         mask | u64::from(lanes.simd_eq(wide::u8x16::splat(value)).to_bitmask()) << start
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::blocks::{BLOCK_BYTES, insert_checksums};
+
+    #[test]
+    fn lookup_returns_every_cell_with_the_fingerprint_and_no_padding() {
+        for (cell_count, step) in
+            [0, 1, 54, 55, 56, 70].into_iter().flat_map(|count| [(count, 3), (count, 11)])
+        {
+            let fingerprints =
+                Vec::from_iter((0..cell_count).map(|index| (index / 2 * step).min(255) as u8));
+            let mut file = encode_bucket(0, fingerprints.iter().copied()).to_vec();
+            file.resize(BLOCK_BYTES, 0);
+            insert_checksums(&mut file, 0);
+            for fingerprint in 0..=u8::MAX {
+                let cells = HashTable::new(0, 1, 1).find_cells(
+                    &BlockReader::new(&file, &mut Vec::new()),
+                    0,
+                    fingerprint,
+                );
+                let CellSet { first_cell, count } = cells.unwrap();
+                let found = first_cell..first_cell + u32::from(count);
+                assert!(found.is_empty() || found.end <= cell_count);
+                for (index, &stored) in (0..).zip(&fingerprints) {
+                    if stored == fingerprint || index < MAX_FINGERPRINTS as u32 {
+                        assert_eq!(
+                            found.contains(&index),
+                            stored == fingerprint,
+                            "cell {index} of {cell_count}"
+                        );
+                    }
+                }
+            }
+        }
+    }
+}

@@ -5,8 +5,10 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use sealdex_index::format::table::count_buckets;
+use sealdex_index::format::wire::CandidateFormat;
 use sealdex_scheme::keys::DocumentHash;
-use sealdex_scheme::segment::{FENCE_INTERVAL, SegmentSource};
+use sealdex_scheme::segment::{BuildOptions, FENCE_INTERVAL, SegmentSource};
 
 use crate::corpus::{Corpus, PlainQuery, format_id, search_ids};
 
@@ -127,6 +129,56 @@ fn documents_may_share_ten_thousand_keywords() {
 }
 
 #[test]
+fn long_documents_get_a_larger_budget_within_50_bytes_a_pair() {
+    // Both have the pair count with the most padding: one above a power of two.
+    let pair_count = (1 << 17) + 1;
+    let [short, long] = [60, 2000].map(|length| {
+        let corpus = Corpus::from_fn(u32::div_ceil(pair_count, length), |number| {
+            (number * length..pair_count.min((number + 1) * length))
+                .map(|pair| pair % 5000)
+                .collect()
+        });
+        let searcher = corpus.open_searcher(1, BuildOptions::default().pair_list_bytes_per_pair);
+        assert!(searcher.segment().as_bytes().len() <= 50 * pair_count as usize);
+        searcher.segment().header().heap_bytes
+    });
+    assert!(long > short);
+}
+
+#[test]
+fn probes_with_five_byte_addresses_equal_the_model() {
+    let corpus = Corpus::from_fn(240, |number| (0..10_000).filter(|&n| n != number).collect());
+    let mut searcher = corpus.open_searcher(1, 0);
+    let bucket_count = count_buckets(searcher.segment().header().pair_count);
+    assert_eq!(CandidateFormat::new(bucket_count, 19, 0).address_bytes, 5);
+    let query = PlainQuery::from_keywords(0..20);
+    let expected = corpus.get_sorted_ids(&corpus.find_matches(&query));
+    assert_eq!(search_ids(&mut searcher, &query), Ok(expected));
+}
+
+#[test]
+fn dense_pair_lists_settle_conjunctions_alternatives_and_exclusions() {
+    // Keyword `n` is missing from one document in `2^(n + 1)`, so most lists store a complement.
+    let rng = &mut StdRng::seed_from_u64(1);
+    let corpus =
+        Corpus::from_fn(3000, |_| (0..14).filter(|n| !rng.random_ratio(1, 2 << n)).collect());
+    let mut searcher = corpus.open_searcher(1, 10);
+    for (first, second) in (1..14).flat_map(|first| (1..first).map(move |second| (first, second))) {
+        let alternatives =
+            PlainQuery { groups: vec![vec![0], vec![first, second]], excluded: vec![] };
+        let exclusion = PlainQuery { groups: vec![vec![0], vec![first]], excluded: vec![second] };
+        for query in [PlainQuery::from_keywords([0, first, second]), alternatives, exclusion] {
+            let candidates =
+                searcher.find_candidates(&query.to_query(), &FixedBitSet::new()).unwrap();
+            let mut ordinals = candidates.ordinals().to_vec();
+            ordinals.sort_unstable();
+            assert!(candidates.is_exact(), "{query:?}");
+            assert_eq!(ordinals, corpus.find_matches(&query), "{query:?}");
+        }
+    }
+}
+
+#[test]
 fn query_without_a_required_keyword_matches_nothing() {
     let mut searcher = Corpus::from_fn(10, |_| vec![0]).open_searcher(1, 10);
     for groups in [vec![], vec![vec![0], vec![]]] {
@@ -140,6 +192,18 @@ fn ids_of_every_length_and_byte_value_are_returned() {
     let ids = (1..=1024).flat_map(|length| [0, 1, 255].map(|byte| vec![byte; length]));
     let corpus = Corpus::new(ids.map(|id| (id, vec![0, 1])));
     check_query(&corpus, &PlainQuery::from_keywords([0, 1]), 3072);
+}
+
+#[test]
+fn ids_are_returned_from_cells_of_every_small_size() {
+    for length in (4..=68).step_by(4) {
+        let ids = (0..70).map(|number| format!("{number:0length$}").into_bytes());
+        check_query(
+            &Corpus::new(ids.map(|id| (id, vec![0, 1]))),
+            &PlainQuery::from_keywords([0, 1]),
+            70,
+        );
+    }
 }
 
 #[test]

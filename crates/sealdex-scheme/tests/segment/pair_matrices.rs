@@ -13,7 +13,9 @@ use sealdex_index::format::wire::PairTerm;
 use sealdex_scheme::keys::Purpose;
 use sealdex_scheme::segment::SegmentReader;
 
-use crate::corpus::{Corpus, PlainQuery, create_keys, format_keyword, search_ids};
+use crate::corpus::{
+    Corpus, PlainQuery, create_keys, exchange_messages, format_keyword, search_ids,
+};
 
 const X_TERMS: Range<u32> = 0..256;
 const OTHER_TERMS: Range<u32> = 1000..1300;
@@ -131,6 +133,28 @@ fn columns_filter_conjunctions_alternatives_and_exclusions() {
         }
     }
     assert!(folded_candidates < folded_postings / 2, "{folded_candidates} of {folded_postings}");
+}
+
+#[test]
+fn replies_to_scans_do_not_depend_on_the_size_of_their_batch() {
+    let searcher = create_corpus().open_searcher(1, BUDGET);
+    // Lists with a matrix, lists with dictionary entries and absent lists alternate.
+    let s_terms = S_TERMS.flat_map(|s_term| [s_term, s_term - 100, s_term + 10_000]);
+    let queries = s_terms
+        .zip(X_TERMS)
+        .map(|(s_term, x_term)| PlainQuery::from_keywords([s_term, x_term, x_term + 1]).to_query());
+    let queries = Vec::from_iter(queries);
+    let collect_replies = |batch_size| {
+        Vec::from_iter(queries.chunks(batch_size).flat_map(|batch| {
+            let write_scans = |request: &mut Vec<u8>| {
+                batch.iter().for_each(|query| _ = searcher.reader().begin_scan(query, request));
+            };
+            exchange_messages(searcher.segment(), write_scans).2
+        }))
+    };
+    for batch_size in [2, 3, queries.len()] {
+        assert_eq!(collect_replies(batch_size), collect_replies(1), "batches of {batch_size}");
+    }
 }
 
 #[test]
