@@ -45,8 +45,10 @@ impl Cluster {
     pub async fn submit_proposal(&self, proposal: Proposal) -> Result<Result<u64, Rejection>> {
         self.check_divergence()?;
         let deadline = Instant::now() + OPERATION_TIMEOUT;
+        let command = proposal.command.clone();
         let request = Request::Propose(proposal);
         let mut may_apply = false;
+        let mut fenced_rejection = None;
         loop {
             let error = match self.call_leader(&request, deadline).await {
                 Ok(Response::Committed { index }) => return Ok(Ok(index)),
@@ -54,8 +56,16 @@ impl Cluster {
                 Err(error) => error,
             };
             match &error {
-                CallError::Server(ServerError::Rejected(_)) if may_apply => {
-                    return Err(Error::OutcomeUnknown(error.to_string()));
+                // Deduplication found no earlier attempt, and a closed session rejects a delayed one.
+                CallError::Server(ServerError::Rejected(closed @ Rejection::SessionClosed(_))) => {
+                    return Ok(Err(fenced_rejection.unwrap_or(closed.clone())));
+                }
+                CallError::Server(ServerError::Rejected(rejection)) if may_apply => {
+                    if fenced_rejection.is_some() || !self.fence_update(&command, rejection).await {
+                        return Err(Error::OutcomeUnknown(error.to_string()));
+                    }
+                    fenced_rejection = Some(rejection.clone());
+                    continue;
                 }
                 CallError::Server(ServerError::Rejected(rejection)) => {
                     return Ok(Err(rejection.clone()));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sealdex_protocol::SessionId;
-use sealdex_protocol::command::{Command, Rejection, Task};
+use sealdex_protocol::command::{Command, Rejection, Task, Upload};
 use sealdex_protocol::limits::SESSION_RENEWAL_INTERVAL;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -43,5 +43,15 @@ impl Cluster {
             }
         });
         Ok(Some(Session { id, _close_on_drop: sender }))
+    }
+
+    /// If `command` is an update with an object that is not durable, closes that object's session,
+    /// so that no delayed attempt of `command` can apply. Returns whether the session is closed.
+    pub(super) async fn fence_update(&self, command: &Command, rejection: &Rejection) -> bool {
+        let Command::Update(update) = command else { return false };
+        let is_rejected = |upload: &&Upload| *rejection == Rejection::NotDurable(upload.object);
+        let Some(upload) = update.uploads.iter().find(is_rejected) else { return false };
+        let result = Box::pin(self.propose_command(Command::CloseSession(upload.session))).await;
+        matches!(result, Ok(Ok(_) | Err(Rejection::SessionClosed(_))))
     }
 }
