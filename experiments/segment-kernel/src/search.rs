@@ -157,7 +157,7 @@ fn run_batch(
     for (searcher, (_, reply)) in searchers.iter().zip(&*messages) {
         let reply = &mut reply.as_slice();
         for probe in probes.by_ref().take(queries.len()) {
-            let count = searcher.reader().read_matches(probe, reply, |id| _ = black_box(id))?;
+            let count = searcher.reader().read_matches(probe, reply, |_, id| _ = black_box(id))?;
             totals.match_count += count as usize;
         }
     }

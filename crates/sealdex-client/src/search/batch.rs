@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::deferred::settle_candidates;
 use super::group::{RunGroup, find_segment};
-use super::matches::{Matches, collect_by_search};
+use super::matches::{Matches, collect_by_search, collect_paged_ids};
 use super::request::PreparedSearch;
 use super::rounds::{Rounds, RunCandidates};
 use super::{SearchResults, TraceMessage};
@@ -90,10 +90,12 @@ pub(super) async fn run_batch(
     matches.extend(other_matches);
 
     let found = searches.iter().zip(collect_by_search(&matches, searches.len())?).enumerate();
+    let mut paged_ids = collect_paged_ids(&matches, searches);
     let mut results = Vec::with_capacity(searches.len());
     for (search_index, (search, (count, ids))) in found {
         let (ids, cursor) = match search.page {
-            Some(page) => page.select_ids(&cluster.keys, &ids),
+            Some(page) => page
+                .select_ids(&cluster.keys, &paged_ids.remove(&search_index).unwrap_or_default())?,
             None => (ids, None),
         };
         let trace = batch.trace.as_ref().map(|trace| trace.lock().split_off(0)).unwrap_or_default();
@@ -153,7 +155,7 @@ impl Batch {
         for (search_index, search) in self.searches.iter().enumerate() {
             let mut count = 0;
             snapshot.tail.find_matches(search.list_groups(), &search.exclude, |id| {
-                matches.add_id(id);
+                matches.add_id(0, id);
                 count += 1;
             });
             matches.finish_span(search_index, count);

@@ -1,8 +1,11 @@
 //! The matches that one round found for the searches of a batch, in shared buffers.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::IdBatch;
+use super::hash_order::RunIds;
+use super::request::PreparedSearch;
 use crate::Result;
 
 /// Predicts the number of IDs in a reply, to reserve memory for them.
@@ -13,6 +16,8 @@ pub(super) struct Matches {
     id_bytes: Vec<u8>,
     /// The end offset of each ID in `id_bytes`.
     id_ends: Vec<usize>,
+    /// The ordinal of each ID in its run, or 0 in the tail.
+    ordinals: Vec<u32>,
     spans: Vec<Span>,
 }
 
@@ -35,14 +40,17 @@ struct SearchTotal {
 
 impl Matches {
     pub fn with_capacity(span_count: usize, reply_bytes: usize) -> Self {
+        let id_count = reply_bytes / EXPECTED_REPLY_BYTES_PER_ID;
         Self {
             id_bytes: Vec::with_capacity(reply_bytes),
-            id_ends: Vec::with_capacity(reply_bytes / EXPECTED_REPLY_BYTES_PER_ID),
+            id_ends: Vec::with_capacity(id_count),
+            ordinals: Vec::with_capacity(id_count),
             spans: Vec::with_capacity(span_count),
         }
     }
 
-    pub fn add_id(&mut self, id: &[u8]) {
+    pub fn add_id(&mut self, ordinal: u32, id: &[u8]) {
+        self.ordinals.push(ordinal);
         self.id_bytes.extend_from_slice(id);
         self.id_ends.push(self.id_bytes.len());
     }
@@ -61,6 +69,33 @@ impl Matches {
             self.spans.push(Span { search_index, match_count, bytes, ids });
         }
     }
+
+    fn list_ids(&self, span: &Span) -> RunIds<'_> {
+        let mut start = span.bytes.start;
+        let get_id = |index: usize| {
+            let end = self.id_ends[index];
+            (self.ordinals[index], &self.id_bytes[std::mem::replace(&mut start, end)..end])
+        };
+        span.ids.clone().map(get_id).collect()
+    }
+}
+
+/// Returns the IDs of each of `searches` that has a page, by search index and then by run.
+pub(super) fn collect_paged_ids<'a>(
+    parts: &'a [Matches],
+    searches: &[PreparedSearch],
+) -> BTreeMap<usize, Vec<RunIds<'a>>> {
+    let mut by_search = BTreeMap::<_, Vec<_>>::new();
+    for (part, span) in list_spans(parts) {
+        if searches[span.search_index].page.is_some() && !span.ids.is_empty() {
+            by_search.entry(span.search_index).or_default().push(part.list_ids(span));
+        }
+    }
+    by_search
+}
+
+fn list_spans(parts: &[Matches]) -> impl Iterator<Item = (&Matches, &Span)> {
+    parts.iter().flat_map(|part| part.spans.iter().map(move |span| (part, span)))
 }
 
 /// Returns the number of matches and the IDs of each of `search_count` searches.
@@ -68,10 +103,8 @@ pub(super) fn collect_by_search(
     parts: &[Matches],
     search_count: usize,
 ) -> Result<impl Iterator<Item = (u64, IdBatch)> + use<>> {
-    let list_spans =
-        || parts.iter().flat_map(|part| part.spans.iter().map(move |span| (part, span)));
     let mut totals = vec![SearchTotal::default(); search_count];
-    for (_, span) in list_spans() {
+    for (_, span) in list_spans(parts) {
         let total = &mut totals[span.search_index];
         total.match_count += span.match_count;
         total.byte_count += span.bytes.len();
@@ -85,7 +118,7 @@ pub(super) fn collect_by_search(
         id_count += total.id_count;
     }
     let (mut bytes, mut ends) = (vec![0; byte_count], vec![0; id_count]);
-    for (part, span) in list_spans() {
+    for (part, span) in list_spans(parts) {
         let (byte_offset, id_offset) = &mut offsets[span.search_index];
         bytes[*byte_offset..][..span.bytes.len()]
             .copy_from_slice(&part.id_bytes[span.bytes.clone()]);

@@ -4,6 +4,7 @@ mod batch;
 mod deferred;
 mod dispatch;
 mod group;
+mod hash_order;
 mod matches;
 mod paging;
 mod request;

@@ -6,6 +6,7 @@ use sealdex_scheme::keys::{DocumentHash, Keys, Purpose};
 use sealdex_scheme::segment::FENCE_INTERVAL;
 
 use super::IdBatch;
+use super::hash_order::{LazyHash, RunIds, sort_by_hash};
 use crate::{Error, Result};
 
 #[derive(Clone, Copy)]
@@ -78,16 +79,16 @@ impl Page {
         u64::MAX
     }
 
-    /// Selects the page from `ids`, and returns it with the cursor of the next page.
-    pub fn select_ids(&self, keys: &Keys, ids: &IdBatch) -> (IdBatch, Option<String>) {
-        let hashed = ids.iter().map(|id| (keys.hash_document_id(id.as_bytes()), id));
-        let mut remaining: Vec<_> = hashed.filter(|&(hash, _)| Some(hash) > self.after).collect();
-        remaining.sort_unstable_by_key(|&(hash, _)| hash);
-        let has_next_page = remaining.len() > self.limit;
-        remaining.truncate(self.limit);
-        let last = remaining.last().filter(|_| has_next_page);
-        let cursor = last.map(|&(hash, _)| format_cursor(keys, hash));
-        (remaining.into_iter().map(|(_, id)| id).collect(), cursor)
+    /// Selects the page from the IDs of `runs`, and returns it with the cursor of the next page.
+    pub fn select_ids(&self, keys: &Keys, runs: &[RunIds]) -> Result<(IdBatch, Option<String>)> {
+        let entries = Vec::from_iter(runs.iter().map(|ids| LazyHash::wrap_ids(keys, ids)));
+        let sorted = sort_by_hash(&entries);
+        let remaining =
+            &sorted[sorted.partition_point(|entry| Some(entry.get_hash()) <= self.after)..];
+        let page = &remaining[..self.limit.min(remaining.len())];
+        let last = page.last().filter(|_| remaining.len() > page.len());
+        let cursor = last.map(|entry| format_cursor(keys, entry.get_hash()));
+        Ok((IdBatch::from_ids(page.iter().map(|entry| entry.id))?, cursor))
     }
 }
 

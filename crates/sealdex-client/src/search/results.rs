@@ -60,7 +60,16 @@ impl IdBatch {
     pub(super) fn from_parts(bytes: Vec<u8>, ends: Vec<usize>) -> Result<Self> {
         let text = String::from_utf8(bytes);
         let text = text.map_err(|_| Error::Corrupt("a document ID is not UTF-8".into()))?;
-        Ok(Self::from_buffer(IdBuffer { text, ends }))
+        Ok(Self { indexes: 0..ends.len(), buffer: Arc::new(IdBuffer { text, ends }) })
+    }
+
+    pub(super) fn from_ids<'a>(ids: impl Iterator<Item = &'a [u8]> + Clone) -> Result<Self> {
+        let mut bytes = Vec::with_capacity(ids.clone().map(<[u8]>::len).sum());
+        let ends = Vec::from_iter(ids.map(|id| {
+            bytes.extend_from_slice(id);
+            bytes.len()
+        }));
+        Self::from_parts(bytes, ends)
     }
 
     /// Removes the first `id_count` IDs and returns them.
@@ -69,27 +78,12 @@ impl IdBatch {
         self.indexes.start = indexes.end;
         Self { buffer: self.buffer.clone(), indexes }
     }
-
-    fn from_buffer(buffer: IdBuffer) -> Self {
-        Self { indexes: 0..buffer.ends.len(), buffer: Arc::new(buffer) }
-    }
 }
 
 /// Omits the IDs of the other searches in the buffer.
 impl std::fmt::Debug for IdBatch {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_list().entries(self.iter()).finish()
-    }
-}
-
-impl<'a> FromIterator<&'a str> for IdBatch {
-    fn from_iter<I: IntoIterator<Item = &'a str>>(ids: I) -> Self {
-        let mut buffer = IdBuffer::default();
-        for id in ids {
-            buffer.text.push_str(id);
-            buffer.ends.push(buffer.text.len());
-        }
-        Self::from_buffer(buffer)
     }
 }
 

@@ -176,7 +176,8 @@ impl<'a> Rounds<'a> {
         for ((reader, probe_count), reply) in readers.into_iter().zip(replies) {
             let reply = &mut &reply.body[..];
             for (search_index, probe) in probes.by_ref().take(probe_count) {
-                let count = reader.read_matches(probe, reply, |id| matches.add_id(id))?;
+                let count =
+                    reader.read_matches(probe, reply, |ordinal, id| matches.add_id(ordinal, id))?;
                 matches.finish_span(search_index, count);
             }
         }

@@ -107,11 +107,11 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
         &mut self,
         candidates: Candidates,
         id_window: Range<u32>,
-        on_id: impl FnMut(&[u8]),
+        mut on_id: impl FnMut(&[u8]),
     ) -> Result<u64, InProcessError> {
         let Self { reader, channel } = self;
         let probe = reader.begin_probe(candidates, id_window, &mut channel.request);
-        Ok(reader.read_matches(probe, &mut channel.exchange_messages()?, on_id)?)
+        Ok(reader.read_matches(probe, &mut channel.exchange_messages()?, |_, id| on_id(id))?)
     }
 
     /// Returns the ordinal and the record location of each of `hashes`.

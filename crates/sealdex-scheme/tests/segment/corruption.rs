@@ -102,7 +102,7 @@ fn modified_summaries_ids_and_lookups_are_rejected() {
     let mut reordered = reply.clone();
     reordered.rotate_left(reply.len() / 3);
     for forged in (0..reply.len()).map(|index| flip_bit(&reply, index)).chain([reordered]) {
-        let on_id = |_: &[u8]| panic!("an ID of a forged batch was returned");
+        let on_id = |_, _: &[u8]| panic!("an ID of a forged batch was returned");
         assert!(is_forgery(
             reader.read_matches(begin_probe(&mut Vec::new()), &mut &*forged, on_id).err()
         ));
@@ -159,7 +159,7 @@ fn malformed_messages_neither_panic_nor_blame_the_file() {
         }
         let (probe, probe_request, reply) =
             exchange_messages(segment, |request| reader.begin_probe(candidates, 0..400, request));
-        let on_id = |id: &[u8]| assert!(id.starts_with(b"document-"));
+        let on_id = |_, id: &[u8]| assert!(id.starts_with(b"document-"));
         _ = reader.read_matches(probe, &mut &*mutate_message(rng, &reply), on_id);
 
         for request in [scan_request, probe_request] {

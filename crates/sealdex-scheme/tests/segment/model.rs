@@ -261,7 +261,7 @@ fn concatenated_and_split_requests_equal_the_model() {
     segment.evaluate(&request, &mut reply).unwrap();
     let (mut input, mut ids) = (reply.as_slice(), vec![Vec::new(); queries.len()]);
     for (index, probe) in probes {
-        reader.read_matches(probe, &mut input, |id| ids[index].push(id.to_vec())).unwrap();
+        reader.read_matches(probe, &mut input, |_, id| ids[index].push(id.to_vec())).unwrap();
     }
     assert!(input.is_empty());
     for (query, mut ids) in queries.iter().zip(ids) {

@@ -67,15 +67,15 @@ impl SegmentReader {
         Probe(ProbeState::Exact { match_count, ordinals })
     }
 
-    /// Consumes the reply to `probe` from `reply`, passes each requested ID to `on_id` in no
-    /// particular order, and returns the number of all matches, in the window or not.
+    /// Consumes the reply to `probe` from `reply`, passes each requested ID with its ordinal to
+    /// `on_id` in no particular order, and returns the number of all matches, in the window or not.
     ///
     /// After an error, the IDs that `on_id` has received are incomplete.
     pub fn read_matches(
         &self,
         probe: Probe,
         reply: &mut &[u8],
-        mut on_id: impl FnMut(&[u8]),
+        mut on_id: impl FnMut(u32, &[u8]),
     ) -> Result<u64, SchemeError> {
         let text_bytes = self.summary.id_text_bytes;
         match &probe.0 {
@@ -137,12 +137,12 @@ impl SegmentReader {
         cells: &[u8],
         get_offset: impl Fn(usize) -> usize,
         tag_sum: u128,
-        on_id: &mut impl FnMut(&[u8]),
+        on_id: &mut impl FnMut(u32, &[u8]),
     ) -> Result<(), SchemeError> {
         specialize_text_bytes!(self.summary.id_text_bytes, |text_bytes| {
             let batch = CellBatch { nonces: ordinals, text_bytes };
             self.ciphers.id_cell.open_cells(batch, cells, get_offset, tag_sum, |ordinal, text| {
-                on_id(decode_id(&self.summary.long_ids, ordinal, text)?);
+                on_id(ordinal, decode_id(&self.summary.long_ids, ordinal, text)?);
                 Ok(())
             })
         })
