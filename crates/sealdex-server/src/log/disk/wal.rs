@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
@@ -12,6 +13,7 @@ use raft_log::RaftLog;
 use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::codeq::{Decode, Encode};
 use sealdex_protocol::codec;
+use sealdex_protocol::priority::{ThreadPriority, set_thread_priority};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -88,7 +90,15 @@ impl Wal {
     pub fn rotate_chunk(&mut self) -> io::Result<()> {
         // `raft-log` rotates only a full chunk, and this record is idempotent.
         let write_count = self.get_write_count();
-        (0..MAX_CHUNK_RECORDS).try_for_each(|_| self.set_write_count(write_count))
+        // This takes milliseconds, for which request threads on the same core would wait.
+        let fill_chunk = || {
+            set_thread_priority(ThreadPriority::Large);
+            (0..MAX_CHUNK_RECORDS).try_for_each(|_| self.set_write_count(write_count))
+        };
+        thread::scope(|scope| {
+            let handle = thread::Builder::new().spawn_scoped(scope, fill_chunk)?;
+            handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
     }
 
     /// Adds `records` with one fsync.
