@@ -155,7 +155,7 @@ impl Batch {
         for (search_index, search) in self.searches.iter().enumerate() {
             let mut count = 0;
             snapshot.tail.find_matches(search.list_groups(), &search.exclude, |id| {
-                matches.add_id(0, id);
+                matches.add_id(0, id.into());
                 count += 1;
             });
             matches.finish_span(search_index, count);

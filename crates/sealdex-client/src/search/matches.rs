@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use sealdex_scheme::segment::PaddedId;
+
 use super::IdBatch;
 use super::hash_order::RunIds;
 use super::request::PreparedSearch;
@@ -49,10 +51,13 @@ impl Matches {
         }
     }
 
-    pub fn add_id(&mut self, ordinal: u32, id: &[u8]) {
+    #[inline(always)]
+    pub fn add_id(&mut self, ordinal: u32, id: PaddedId) {
         self.ordinals.push(ordinal);
-        self.id_bytes.extend_from_slice(id);
-        self.id_ends.push(self.id_bytes.len());
+        let end = self.id_bytes.len() + id.len();
+        self.id_bytes.extend_from_slice(id.get_padded_bytes());
+        self.id_bytes.truncate(end);
+        self.id_ends.push(end);
     }
 
     /// Returns the IDs of all searches.

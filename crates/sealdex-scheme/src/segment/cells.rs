@@ -77,7 +77,7 @@ impl CellCipher {
         ciphertexts: &[u8],
         get_offset: impl Fn(usize) -> usize,
         tag_sum: u128,
-        mut on_text: impl FnMut(u32, &[u128]) -> Result<(), SchemeError>,
+        mut on_text: impl FnMut(u32, &mut [u128]) -> Result<(), SchemeError>,
     ) -> Result<(), SchemeError> {
         let (nonces, block_count) = (batch.nonces, batch.count_cell_blocks());
         with_scratch_blocks(

@@ -92,14 +92,42 @@ pub(super) fn write_id_table(
     });
 }
 
-/// Returns the ID of `ordinal`, given the zero-padded `text` of its cell.
+/// A document ID in a buffer that it may not fill. It dereferences to the bytes of the ID.
+#[derive(Clone, Copy)]
+pub struct PaddedId<'a> {
+    /// The ID, then zeros.
+    bytes: &'a [u8],
+    length: usize,
+}
+
+impl PaddedId<'_> {
+    /// Returns the ID, followed by any number of zeros. For common ID sizes, the length of this slice
+    /// is a constant to the compiler, so copying it needs no call of `memcpy`.
+    #[inline(always)]
+    pub fn get_padded_bytes(&self) -> &[u8] {
+        self.bytes
+    }
+}
+
+impl<'a> From<&'a [u8]> for PaddedId<'a> {
+    #[inline]
+    fn from(bytes: &'a [u8]) -> Self {
+        Self { bytes, length: bytes.len() }
+    }
+}
+
+impl std::ops::Deref for PaddedId<'_> {
+    type Target = [u8];
+
+    #[inline(always)]
+    fn deref(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}
+
+/// Returns the ID in the first `text_bytes` of the zero-padded `text`, unless it is a long one.
 #[inline(always)]
-pub(super) fn decode_id<'a>(
-    long_ids: &'a LongIds,
-    ordinal: u32,
-    text: &'a [u128],
-) -> Result<&'a [u8], AuthenticationError> {
-    let bytes: &[u8] = bytemuck::cast_slice(text);
+pub(super) fn decode_id(text: &mut [u128], text_bytes: usize) -> Option<PaddedId<'_>> {
     for (index, blocks) in text.chunks(4).enumerate().rev() {
         let nonzero_mask = blocks.iter().rev().fold(0, |mask, &block| {
             let zeros = bytemuck::cast::<_, u8x16>(block).simd_eq(u8x16::ZERO).to_bitmask();
@@ -107,14 +135,27 @@ pub(super) fn decode_id<'a>(
         });
         if let Some(bit) = nonzero_mask.checked_ilog2() {
             let last_byte = 64 * index + bit as usize;
-            return Ok(&bytes[..last_byte + usize::from(bytes[last_byte] != TERMINATOR)]);
+            let bytes = &mut bytemuck::cast_slice_mut::<_, u8>(text)[..text_bytes];
+            if bytes[last_byte] != TERMINATOR {
+                return Some(PaddedId { bytes, length: last_byte + 1 });
+            }
+            bytes[last_byte] = 0;
+            return Some(PaddedId { bytes, length: last_byte });
         }
     }
-    find_long_id(long_ids, ordinal)
+    None
 }
 
+/// Passes the long ID of `ordinal` to `on_id`. If this were inlined, the compiler would merge the call
+/// with that for other IDs, whose length would then not be a constant.
 #[cold]
-fn find_long_id(long_ids: &LongIds, ordinal: u32) -> Result<&[u8], AuthenticationError> {
+#[inline(never)]
+pub(super) fn visit_long_id(
+    long_ids: &LongIds,
+    ordinal: u32,
+    on_id: &mut impl FnMut(u32, PaddedId),
+) -> Result<(), AuthenticationError> {
     let index = long_ids.binary_search_by_key(&ordinal, |entry| entry.0);
-    Ok(&long_ids[index.map_err(|_| AuthenticationError)?].1)
+    on_id(ordinal, long_ids[index.map_err(|_| AuthenticationError)?].1[..].into());
+    Ok(())
 }

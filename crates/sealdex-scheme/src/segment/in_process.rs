@@ -5,7 +5,7 @@ use std::ops::Range;
 use fixedbitset::FixedBitSet;
 use sealdex_index::{IndexError, Segment};
 
-use super::{Candidates, Query, RecordLocation, SchemeError, SegmentReader};
+use super::{Candidates, PaddedId, Query, RecordLocation, SchemeError, SegmentReader};
 use crate::keys::{DocumentHash, Keys};
 
 /// An error of either side.
@@ -78,7 +78,7 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
         query: &Query,
         hidden: &FixedBitSet,
         id_window: Range<u32>,
-        on_id: impl FnMut(&[u8]),
+        on_id: impl FnMut(PaddedId),
     ) -> Result<u64, InProcessError> {
         let candidates = self.find_candidates(query, hidden)?;
         self.fetch_matches(candidates, id_window, on_id)
@@ -107,7 +107,7 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
         &mut self,
         candidates: Candidates,
         id_window: Range<u32>,
-        mut on_id: impl FnMut(&[u8]),
+        mut on_id: impl FnMut(PaddedId),
     ) -> Result<u64, InProcessError> {
         let Self { reader, channel } = self;
         let probe = reader.begin_probe(candidates, id_window, &mut channel.request);

@@ -8,8 +8,8 @@ use rand::{Rng, SeedableRng};
 use sealdex_index::Segment;
 use sealdex_scheme::keys::{DocumentHash, Keys, MasterKey};
 use sealdex_scheme::segment::{
-    BuildOptions, InProcessError, InProcessSearcher, Query, RecordLocation, SegmentSource,
-    build_segment,
+    BuildOptions, InProcessError, InProcessSearcher, PaddedId, Query, RecordLocation,
+    SegmentSource, build_segment,
 };
 
 pub fn create_keys() -> Keys {
@@ -156,7 +156,10 @@ pub fn search_ids(
     query: &PlainQuery,
 ) -> Result<Vec<Vec<u8>>, InProcessError> {
     let mut ids = Vec::new();
-    let on_id = |id: &[u8]| ids.push(id.to_vec());
+    let on_id = |id: PaddedId| {
+        assert!(id.get_padded_bytes()[id.len()..].iter().all(|&byte| byte == 0));
+        ids.push(id.to_vec());
+    };
     let count =
         searcher.search_documents(&query.to_query(), &FixedBitSet::new(), 0..u32::MAX, on_id)?;
     assert_eq!(count, ids.len() as u64);

@@ -10,7 +10,7 @@ use sealdex_index::format::wire::TAG_SUM_BYTES;
 use sealdex_index::{IndexError, Segment};
 use sealdex_scheme::keys::{DocumentHash, Keys, MasterKey};
 use sealdex_scheme::segment::{
-    InProcessError, InProcessSearcher, SchemeError, SegmentReader, SegmentSource,
+    InProcessError, InProcessSearcher, PaddedId, SchemeError, SegmentReader, SegmentSource,
 };
 
 use crate::corpus::{Corpus, PlainQuery, create_keys, exchange_messages, search_ids};
@@ -102,7 +102,7 @@ fn modified_summaries_ids_and_lookups_are_rejected() {
     let mut reordered = reply.clone();
     reordered.rotate_left(reply.len() / 3);
     for forged in (0..reply.len()).map(|index| flip_bit(&reply, index)).chain([reordered]) {
-        let on_id = |_, _: &[u8]| panic!("an ID of a forged batch was returned");
+        let on_id = |_, _: PaddedId| panic!("an ID of a forged batch was returned");
         assert!(is_forgery(
             reader.read_matches(begin_probe(&mut Vec::new()), &mut &*forged, on_id).err()
         ));
@@ -159,7 +159,7 @@ fn malformed_messages_neither_panic_nor_blame_the_file() {
         }
         let (probe, probe_request, reply) =
             exchange_messages(segment, |request| reader.begin_probe(candidates, 0..400, request));
-        let on_id = |_, id: &[u8]| assert!(id.starts_with(b"document-"));
+        let on_id = |_, id: PaddedId| assert!(id.starts_with(b"document-"));
         _ = reader.read_matches(probe, &mut &*mutate_message(rng, &reply), on_id);
 
         for request in [scan_request, probe_request] {

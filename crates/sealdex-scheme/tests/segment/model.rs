@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use sealdex_index::format::table::count_buckets;
 use sealdex_index::format::wire::CandidateFormat;
 use sealdex_scheme::keys::DocumentHash;
-use sealdex_scheme::segment::{BuildOptions, FENCE_INTERVAL, SegmentSource};
+use sealdex_scheme::segment::{BuildOptions, FENCE_INTERVAL, PaddedId, SegmentSource};
 
 use crate::corpus::{Corpus, PlainQuery, format_id, search_ids};
 
@@ -26,7 +26,7 @@ fn check_random_queries(corpus: &Corpus, seed: u64, vocabulary_size: u32, budget
             false => rng.random_range(0..=document_count / 2)..rng.random_range(0..=document_count),
         };
         let mut ids = Vec::new();
-        let on_id = |id: &[u8]| ids.push(id.to_vec());
+        let on_id = |id: PaddedId| ids.push(id.to_vec());
         let count = searcher.search_documents(&query.to_query(), &hidden, id_window.clone(), on_id);
         ids.sort();
 

@@ -8,7 +8,7 @@ use sealdex_scheme::segment::{
 };
 
 use super::{Engine, Results};
-use crate::dataset::{Dataset, PaddedId};
+use crate::dataset::{Dataset, ID_LENGTH, PaddedId, pad_bytes};
 
 const SEGMENT_ID: [u8; 16] = [1; 16];
 
@@ -61,7 +61,8 @@ impl Engine for SealdexEngine {
         };
         let length_limit = results.ids.len().saturating_add(limit);
         let count = self.searcher.fetch_matches(candidates, 0..window_end, |id| {
-            results.ids.push_mut(PaddedId::default())[..id.len()].copy_from_slice(id)
+            let bytes = id.get_padded_bytes();
+            results.ids.push(pad_bytes(bytes.get(..ID_LENGTH).unwrap_or(bytes)));
         })?;
         results.ids.truncate(length_limit);
         Ok(count as usize)

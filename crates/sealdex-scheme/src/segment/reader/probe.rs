@@ -12,7 +12,7 @@ use super::tags::Confirmations;
 use super::{Candidates, SegmentReader};
 use crate::segment::SchemeError;
 use crate::segment::cells::CellBatch;
-use crate::segment::id_table::decode_id;
+use crate::segment::id_table::{PaddedId, decode_id, visit_long_id};
 
 /// A probe request that awaits its reply.
 pub struct Probe(ProbeState);
@@ -75,7 +75,7 @@ impl SegmentReader {
         &self,
         probe: Probe,
         reply: &mut &[u8],
-        mut on_id: impl FnMut(u32, &[u8]),
+        mut on_id: impl FnMut(u32, PaddedId),
     ) -> Result<u64, SchemeError> {
         let text_bytes = self.summary.id_text_bytes;
         match &probe.0 {
@@ -137,12 +137,15 @@ impl SegmentReader {
         cells: &[u8],
         get_offset: impl Fn(usize) -> usize,
         tag_sum: u128,
-        on_id: &mut impl FnMut(u32, &[u8]),
+        on_id: &mut impl FnMut(u32, PaddedId),
     ) -> Result<(), SchemeError> {
         specialize_text_bytes!(self.summary.id_text_bytes, |text_bytes| {
             let batch = CellBatch { nonces: ordinals, text_bytes };
             self.ciphers.id_cell.open_cells(batch, cells, get_offset, tag_sum, |ordinal, text| {
-                on_id(ordinal, decode_id(&self.summary.long_ids, ordinal, text)?);
+                match decode_id(text, text_bytes) {
+                    Some(id) => on_id(ordinal, id),
+                    None => visit_long_id(&self.summary.long_ids, ordinal, on_id)?,
+                }
                 Ok(())
             })
         })
