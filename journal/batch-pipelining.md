@@ -52,3 +52,27 @@ yields while the queue grows. With 256 concurrent searches, in three alternating
 | 2 | 18,010; 20,032; 19,395 | 18,662; 23,873; 19,080 | 0.65; 0.64; 0.63 | 0.55; 0.60; 0.58 |
 
 The servers save about a tenth. The total is within the noise.
+
+## Overlapping sparse batches
+
+On 5 servers a batch waited for the previous one or for 0.5 ms, which tokio's timer rounds up to 1 ms or more. At 3,000 searches
+a second most batches have one or two searches, so the wait saved few messages. Now the next batch starts at once after such a batch.
+
+The searches of `peak` without its updates, on four machines of 8 cores: medians of nine alternating runs of 2 s.
+
+| No wait after a batch of at most | While fewer batches run than | p50, ms | p99, ms | CPU, relative |
+|--:|--:|---|---|---|
+| (before) | | 1.01; 1.01; 1.25; 0.97 | 2.25; 2.65; 2.62; 2.30 | 1 |
+| 2 | 3 | 0.70; 0.71; 0.92; 0.83 | 1.74; 1.63; 2.43; 2.37 | 0.99 to 1.08 |
+| 7 | 3 | 0.70; 0.71; 0.85; 0.78 | 1.67; 1.59; 2.27; 2.24 | 1.00 to 1.08 |
+| **2** | **6** | 0.68; 0.69; 0.85; 0.83 | 1.50; 1.49; 1.80; 2.46 | 1.03 to 1.11 |
+
+The chosen row costs 13 to 17% more CPU at 8,000 a second, where a limit of 7 searches costs 26 to 35%. At 20,000 a second and in a
+closed loop it costs at most 3%. The limit on running batches falls with the server count, so clusters of 30 or more behave as before.
+
+Rejected:
+
+- Sending searches of a tenth of the present cost limit to the large lane. It lowered p99 at 20,000 a second on three of the
+  four machines, but cost 18 to 25% more CPU there, and gained nothing at 3,000.
+- Busy polling for 0.3 ms after each message. In the gateway it cost 11 to 16% more CPU, and in the servers too, 66 to 93%.
+  Neither lowered p99 on more than one machine.
