@@ -59,5 +59,5 @@ With LTO, and together with the [faster kernel](search-kernels.md), `firm` takes
 The searches of `peak` take 0.90 to 0.97, which includes [cheaper pages](page-order.md).
 
 The limit is the operating system, which has half of the gateway's samples. In one profile the HTTP connections' `sendto`,
-`recvfrom` and `epoll_wait` took about 13 of the cluster's 46 µs, nearly a whole Tantivy search. No function of
+`recvfrom` and `epoll_wait` took about 14 of the cluster's 52 µs, about a whole Tantivy search. No function of
 ours has 3% of the cluster's time. Several searches in one HTTP request would avoid that cost, but only for callers that have several at once.
