@@ -4,8 +4,8 @@
 
 At 3,000 searches a second on 16 cores, a compaction or an import still raised the p99 of `firm` by
 [1.8 to 2.3 times](search-pauses.md). The target is 2. Builds were confined to five cores, but Linux
-could still wake request threads on those. **The target is now met narrowly for imports, and still
-missed for a compaction.**
+could still wake request threads on those. **This first version met the target narrowly for imports,
+and missed it for a compaction.** [Traces of the slow runs](background-cores.md) led to its replacement.
 
 ## Change
 
