@@ -39,7 +39,8 @@ With long documents the budget holds the size, but buys little: 14 bytes cover o
 Most of the wire bytes are results.
 
 14 is the smallest budget tried that keeps a full-size `firm` search under 40 KB. It gives up an earlier aim of 30 bytes a pair, because
-bytes through the gateways are expected to run out before disks do. [Pair matrices](pair-matrices.md) later raised the default to 17.
+bytes through the gateways are expected to run out before disks do. [Pair matrices](pair-matrices.md) later raised the default to 17,
+and [long documents](kernel-loops.md) get up to 23.
 
 ## Which pairs
 
