@@ -100,7 +100,8 @@ fn modified_summaries_ids_and_lookups_are_rejected() {
     let begin_probe = |request: &mut _| reader.begin_probe(candidates.clone(), 0..3, request);
     let (_, _, reply) = exchange_messages(segment, begin_probe);
     let mut reordered = reply.clone();
-    reordered.rotate_left(reply.len() / 3);
+    let text_bytes = (reply.len() - TAG_SUM_BYTES) / 3;
+    reordered[..3 * text_bytes].rotate_left(text_bytes);
     for forged in (0..reply.len()).map(|index| flip_bit(&reply, index)).chain([reordered]) {
         let on_id = |_, _: PaddedId| panic!("an ID of a forged batch was returned");
         assert!(is_forgery(

@@ -146,14 +146,17 @@ fn long_documents_get_a_larger_budget_within_50_bytes_a_pair() {
 }
 
 #[test]
-fn probes_with_five_byte_addresses_equal_the_model() {
+fn probes_with_five_byte_addresses_or_short_prefixes_equal_the_model() {
     let corpus = Corpus::from_fn(240, |number| (0..10_000).filter(|&n| n != number).collect());
     let mut searcher = corpus.open_searcher(1, 0);
     let bucket_count = count_buckets(searcher.segment().header().pair_count);
-    assert_eq!(CandidateFormat::new(bucket_count, 19, 0).address_bytes, 5);
-    let query = PlainQuery::from_keywords(0..20);
-    let expected = corpus.get_sorted_ids(&corpus.find_matches(&query));
-    assert_eq!(search_ids(&mut searcher, &query), Ok(expected));
+    for (keyword_count, expected_format) in [(20, (5, 16)), (2, (4, 15)), (5, (4, 15))] {
+        let format = CandidateFormat::new(bucket_count, keyword_count as usize - 1, 0);
+        assert_eq!((format.address_bytes, format.prefix_bits), expected_format);
+        let query = PlainQuery::from_keywords(0..keyword_count);
+        let expected = corpus.get_sorted_ids(&corpus.find_matches(&query));
+        assert_eq!(search_ids(&mut searcher, &query), Ok(expected));
+    }
 }
 
 #[test]

@@ -111,7 +111,7 @@ fn requests_for_one_segment_find_nothing_in_another() {
         let [scan_reply, probe_reply] = [&scan_request, &probe_request].map(|recorded| {
             exchange_messages(other.segment(), |request| request.extend(recorded)).2
         });
-        // A hit takes 9 bytes. Of 1,334 candidates, about 2 hit short prefixes by chance.
+        // A hit takes 9 bytes. Of 1,334 candidates, about one hits a prefix by chance.
         (scan_reply != [0], probe_reply.len() / 9 > 12)
     };
     assert_eq!(replay_requests(2), (false, false));
@@ -178,6 +178,17 @@ fn alternatives_and_exclusions_reveal_the_slots_of_visible_results_only() {
         let leaky_query = PlainQuery { excluded: vec![], ..query.clone() };
         assert_ne!(record_slots(&leaky_query), expected);
     }
+}
+
+#[test]
+fn scan_does_not_reveal_the_index_of_its_s_term_in_the_query() {
+    let searcher = create_corpus().open_searcher(1, 0);
+    let requests = [[2, 0, 1], [0, 2, 1], [0, 1, 2]].map(|keywords| {
+        let mut request = Vec::new();
+        searcher.reader().begin_scan(&PlainQuery::from_keywords(keywords).to_query(), &mut request);
+        request
+    });
+    assert_eq!(BTreeSet::from(requests).len(), 1);
 }
 
 #[test]

@@ -61,7 +61,6 @@ impl SegmentReader {
         let mut confirmations = Confirmations::from_elem(0, ordinals.len());
         let batch_length = ordinals.len().min(BATCH_BLOCKS);
         with_scratch_blocks(batch_length * (2 + x_terms.len()), |blocks| {
-            // The bits of a whole batch fill whole bytes, so the batches form one packed array.
             for (ordinals, confirmations) in
                 ordinals.chunks(BATCH_BLOCKS).zip(confirmations.chunks_mut(BATCH_BLOCKS))
             {
