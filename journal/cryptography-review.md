@@ -136,3 +136,37 @@ In the second row, each of the 25 requests without a selector shows that the est
 | Low | A short list with an overestimate has the matrix kind of a longer one, which bounds the x-terms' estimates | Documented. A fix must choose the kind by the exact count, which changes stored files |
 | Low | Pair tokens show that all required keywords have estimates of at least 8, as they did at `946af51` | Documented. Sending them always would cost 18 bytes for each x-term of the remaining scans |
 | Low | A merge or an export reads records from the manifest's exact end, whose block gives the document count to 1,024, as it did at `946af51` | Documented. Reading from offset 0 would cost 16 bytes a document |
+
+## Fourth model review: segment format 4, batching and page order
+
+This is a model review of the index, the scheme and the client's search code from `382f361` to `09d5eee`, by a
+model that wrote only the tests of that last commit. Timing and cache side channels were not examined.
+It found no new leakage, no reused pad or nonce, no panic from a corrupt file or reply, and no weakened assertion.
+
+### What held
+
+- The cell MAC and the keystream have the same inputs as before. Each scratch block of a MAC input is
+  overwritten, and the tag sum is checked before any plaintext is used.
+- A prefix has 11 to 16 bits, so at least 80 bits of a tag stay secret. With 11, a tag has about 36 / 2^11 false
+  hits, each of which must pass the 64-bit confirmation: below 2^-69. A masked slot is padded with zeros, not mask bits.
+- The larger budget is a function of the two padded counts in the header. A complement is masked like any pair
+  list, and opens to the same positions. A bucket's new padding follows from its cell count, which was visible.
+- A flattened query keeps the order by digest, and its clause numbers have no gap at the s-term.
+- A page is ordered by ordinals, which the MAC authenticates as nonces. Its requests are unchanged.
+- `read_candidates` no longer removes hidden ordinals. Both of its callers in the product do, before the next round.
+- Overlapping sparse batches show the start of a search more exactly. The time of a request is documented leakage.
+
+### Experiment
+
+Ten mutations were applied to `dd94148`, one at a time. The segment tests detected six: no confirmation, no alternative
+sums, no page nonce, zeros after the last posting, and a keystream without its nonce or without its counter.
+The other four passed, although the unmodified code is correct. `09d5eee` has a test that fails for each.
+
+| Undetected mutation | Cause |
+|---|---|
+| The server ignores the prefix's width | With format 4, every test probe had 16 bits. Only segments above about 2.4 million pairs use fewer |
+| The cell MAC omits the nonce | The test that reorders cells rotated the tag sum too, so the reply was invalid in any case |
+| Clause numbers have a gap at the s-term | No test compared the requests of different keyword orders |
+| The budget uses the exact document count | No test compared long documents at equal padded counts |
+
+The segment tests also pass with the prefix forced to its minimum, which is 11 bits for up to 4 terms.
