@@ -55,7 +55,7 @@ cores. With every process and the generator on one core, a search still took 29 
 
 ## Result
 
-With LTO, and together with the [faster kernel](search-kernels.md), `firm` takes 0.94 to 0.96 of its former time.
+With LTO, and together with the [faster kernel](kernel-loops.md), `firm` takes 0.94 to 0.96 of its former time.
 The searches of `peak` take 0.90 to 0.97, which includes [cheaper pages](page-order.md).
 
 The limit is the operating system, which has half of the gateway's samples. In one profile the HTTP connections' `sendto`,
