@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::Role;
 
 /// The version of frames and messages. The handshake fails between different versions (ALPN).
-const PROTOCOL_VERSION: &[u8] = b"sealdex/5";
+const PROTOCOL_VERSION: &[u8] = b"sealdex/6";
 const GATEWAY_NAME: &str = "gateway.sealdex.invalid";
 const SERVER_NAME_PREFIX: &str = "server-";
 const NAME_SUFFIX: &str = ".sealdex.invalid";
