@@ -239,3 +239,53 @@ Not checked: power loss, separate machines, latency, and the restriction of inte
 
 One later commit, `41e1cce`, adds a prefetch. A model review of its diff found nothing, but the repetition of the
 fault checks on it was interrupted before any history was checked.
+
+## Model audit of definite rejections, page order and segment format 4
+
+A model audit of commit a4cc942, by another model that wrote none of the product. It ran the earlier scripts
+unchanged, two [fault campaigns](../docs/testing.md#results) and four new checks, each once, on new seeds and
+16 cores. **No promise was broken.**
+
+| Promise | Evidence |
+|---|---|
+| Durability, atomicity, exact results, at most once | five histories on 3 to 9 servers: 265,265 reads, 85,923 updates, 199 faults, both planted errors rejected in each; the two campaigns: 308,242 operations, 224 faults |
+| No partial results | ten corpora, 50 corrupt segment files, and 18 streams, of which 12 were aborted |
+| Availability | recovery after every round; searches resumed 6.2 s after a replica group was killed |
+| Confidentiality | no marker in a server's requests, files or logs |
+| The HTTP API, access control, and purge by `compact` | the 244 interface checks; the two that exceed documented limits still get 413 |
+| Definite errors after a lost reply (new) | 5,233 updates: none applied twice, none got 504, and the six that got 503 applied nothing |
+| Exact pages in one order (new) | 8,509 pages over 120,000 documents followed one reference order, beside 263 batches, 102 imports, 11 compactions and 30 faults |
+| Exact results from format 4 (new) | 28 corpora: IDs on both sides of cell sizes, ending in the bytes 0 and 1, a few long IDs, dense pair lists and documents of 2,000 keywords, with alternatives and exclusions |
+| A sync precedes the acknowledgment (new) | one server under `strace`, with each sync delayed by 50 ms: 120 puts over 18 log chunks returned only after their log and fragment writes were synced |
+
+For lost replies, a relay withheld a gateway's proposals or their replies 30 times, while another gateway compacted
+or added a server. It then reset the connections, and delivered the withheld proposals up to 0.6 s later. As a
+control, a build from before the change answered 504 to 121 updates: 80 for a closed session and 41 for an object
+that was not durable. So the schedule reaches both new branches.
+
+Sampled threads were restricted to each half of the cores, so the affinity rules were active.
+
+### Tests that changed since 382f361
+
+Reading the changes to the client and the server, and most of those to the segment format, found no defect.
+No changed test is weaker. The one test that was removed with its feature covered the larger budget for pair lists.
+Four bugs were planted in `sealdex-client`, one at a time, against its 46 library tests:
+
+| Planted bug | Result |
+|---|---|
+| No second attempt after closing the session | caught |
+| Reversed ordinals in a page | one test failed, and two did not end within 45 s |
+| The tail in insertion order | no test failed, but the model test did not end within 45 s |
+| 504 for a session that something else closed | not caught; it is the earlier, safe behavior |
+
+That exposed three problems in the tests at a4cc942:
+
+1. **`import_is_visible_at_once_even_if_a_merge_follows_it` has a race.** Without a planted bug, it failed 9 of 879
+   runs in 14 concurrent processes. The five failures that were read had the right IDs, but catalog version 2
+   instead of 3: the reader's background poll can see the import without the merge, which is legal. With
+   `reader.synchronize()` before the snapshot is released, as in the next test, that assertion failed in 0 of 965 runs.
+2. **Concurrent test processes can choose the same port.** One of those 965 runs failed to start with `AddrInUse`.
+3. **`collect_matches` checks for repeated IDs only after the last page,** so a cursor that cycles makes a test hang
+   instead of fail.
+
+Not checked: leakage, latency, power loss, separate machines, and the purge deadline.
