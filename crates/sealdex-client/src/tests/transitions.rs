@@ -86,6 +86,7 @@ async fn import_is_visible_at_once_even_if_a_merge_follows_it() {
     let paused_snapshot = fixture.reader.0.snapshots.lock_cached_snapshot().await;
     import_documents(&fixture.writer, vec![create_document("d0", "other")]).await;
     fixture.merge_runs().await;
+    fixture.reader.synchronize().await.unwrap();
     drop(paused_snapshot);
     fixture.assert_documents("d1 d2 d3", 3).await;
 }
