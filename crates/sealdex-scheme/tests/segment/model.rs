@@ -129,10 +129,10 @@ fn documents_may_share_ten_thousand_keywords() {
 }
 
 #[test]
-fn short_and_long_documents_take_at_most_50_bytes_a_pair() {
+fn long_documents_get_a_larger_budget_within_50_bytes_a_pair() {
     // Both have the pair count with the most padding: one above a power of two.
     let pair_count = (1 << 17) + 1;
-    for length in [60, 2000] {
+    let [short, long] = [60, 2000].map(|length| {
         let corpus = Corpus::from_fn(u32::div_ceil(pair_count, length), |number| {
             (number * length..pair_count.min((number + 1) * length))
                 .map(|pair| pair % 5000)
@@ -140,7 +140,9 @@ fn short_and_long_documents_take_at_most_50_bytes_a_pair() {
         });
         let searcher = corpus.open_searcher(1, BuildOptions::default().pair_list_bytes_per_pair);
         assert!(searcher.segment().as_bytes().len() <= 50 * pair_count as usize);
-    }
+        searcher.segment().header().heap_bytes
+    });
+    assert!(long > short);
 }
 
 #[test]

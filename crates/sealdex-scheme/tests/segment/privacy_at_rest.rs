@@ -87,6 +87,14 @@ fn equal_padded_sizes_give_indistinguishable_files() {
 }
 
 #[test]
+fn enlarged_budget_does_not_reveal_the_exact_document_count() {
+    let [few, many] = [(17, 512), (32, 272)].map(|(document_count, keyword_count)| {
+        build_payload(&Corpus::from_fn(document_count, |_| (0..keyword_count).collect()), 1).0
+    });
+    assert_eq!(few, many);
+}
+
+#[test]
 fn pair_matrices_are_indistinguishable_from_filler() {
     let (header, payload) =
         split_file(pair_matrices::create_corpus().build_file(1, pair_matrices::BUDGET));

@@ -33,6 +33,11 @@ pub const MAX_DOCUMENT_COUNT: u32 = 1 << 23;
 /// The most keyword-document pairs in a segment.
 pub const MAX_PAIR_COUNT: usize = 1 << 28;
 
+/// The budget for pair lists grows by one byte for every so many keywords of the mean document.
+const KEYWORDS_PER_EXTRA_BYTE: u32 = 128;
+/// The budget does not grow past this total, so that the largest builds need no more memory.
+const MAX_ENLARGED_BUDGET_BYTES: u32 = 768 << 20;
+
 /// The documents of a segment, addressed by ordinal.
 pub trait SegmentSource: Sync {
     /// Returns the number of documents.
@@ -51,13 +56,26 @@ pub trait SegmentSource: Sync {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BuildOptions {
     /// The budget for pair lists, in bytes for each keyword-document pair. 0 disables them. Values
-    /// above 9 enlarge the file. `journal/pair-list-budget.md` has the trade-off.
+    /// above 9 enlarge the file, and long documents get up to 3/8 more. `journal/pair-list-budget.md`
+    /// has the trade-off.
     pub pair_list_bytes_per_pair: u8,
 }
 
 impl Default for BuildOptions {
     fn default() -> Self {
         Self { pair_list_bytes_per_pair: 17 }
+    }
+}
+
+impl BuildOptions {
+    /// Returns the budget in bytes a pair. The file's size shows it, so both counts are padded ones.
+    ///
+    /// The pairs of a document's keywords grow with the square of their number, so a fixed budget
+    /// covers few of them in long documents.
+    fn choose_budget(&self, pair_count: u32, slot_count: u32) -> usize {
+        let base = u32::from(self.pair_list_bytes_per_pair);
+        let enlarged = base + (pair_count / slot_count / KEYWORDS_PER_EXTRA_BYTE).min(base * 3 / 8);
+        enlarged.min(MAX_ENLARGED_BUDGET_BYTES / pair_count).max(base) as usize
     }
 }
 
@@ -85,7 +103,7 @@ pub fn build_segment(
 
     let pair_count = pad_count(index.count_pairs() as u32, 256);
     let slot_bits = count_bits(slot_count);
-    let budget = usize::from(options.pair_list_bytes_per_pair);
+    let budget = options.choose_budget(pair_count, slot_count);
     let heap_bytes = count_heap_bytes(pair_count as usize, slot_bits, budget);
     let posting_bytes = lists::count_posting_list_bytes(&index, slot_bits);
     let pair_list_bytes = (pair_count as usize * budget).min(heap_bytes - posting_bytes);
