@@ -34,7 +34,7 @@ So the gain rests on the single runs above.
 ## The final runs did not confirm the margin
 
 I expected ratios of 1.1 to 1.4. On an idle, older machine with Linux 6.18, the two uncontended
-[final runs](../docs/performance.md#one-machine) gave 1.74 and 1.97 for imports, and 3.67 and 2.97 for a
+final runs gave 1.74 and 1.97 for imports, and 3.67 and 2.97 for a
 compaction. The previous commit was not run on that machine, so the change's effect there is not known.
 
 My trials had two gaps besides the machine. No updates preceded their compactions, and their searches

@@ -3,8 +3,7 @@
 ## Problem
 
 On `real`, the kernel ran at 0.78 to 0.92 of Tantivy's rate on a Zen 5 EPYC, and at 0.62 to 0.67 on the older EPYC of the published figures.
-The target is 1, so the aim was 1.35 on the faster machine. **It reached 1.14 to 1.32 there.** The older machine gave 0.84, 1.08 and 1.04.
-Both sets include a larger budget that was [then removed](#costs).
+The target is 1, so the aim was 1.35 on the faster machine. **It reached 1.14 to 1.32 there.** On the older machine, eleven runs gave [0.84 to 1.20](#costs).
 
 The machine's speed varied by a factor of two within seconds. So a temporary harness linked the old and the new crates into one process, alternated
 between them every 256 searches, and compared the medians of 5 to 9 passes. Its ratios repeat within about 0.04, and are higher when the machine is idle.
@@ -61,8 +60,9 @@ The comparison's adapter now copies the padded ID, as the gateway does.
 ## Costs
 
 - The index of `real` grew from 40.4 to 47.0 bytes a pair for 2 to 4% of the time, and its build from about 1,100 to 1,600 CPU ns a pair (means of 8 noisy builds).
-  Every merge would pay that, and the older machine's worst run missed the target even so. **The larger budget was therefore removed.**
-  It is in `experiments/segment-kernel/larger-budget.patch`. `firm` has the same size and build time with and without it.
+  The older machine gave 0.84, 1.08 and 1.04 even so, and we removed the larger budget. **That was premature.** Eight alternating pairs there gave
+  0.92 to 1.02 without it (median 0.98), and 1.05, 1.20, 1.05, 1.01, 1.03, 1.02, 0.99 and 1.02 with it. The median build took 258 and 275 ms on all cores.
+  So it was restored. The budget stops growing at 768 MiB, so the largest segments keep their size, and `firm` is unaffected.
 - Aligned fields raised a `firm` search from 615 to 630 bytes on the wire.
 
 ## Rejected
