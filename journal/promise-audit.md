@@ -289,3 +289,31 @@ That exposed three problems in the tests at a4cc942:
    instead of fail.
 
 Not checked: leakage, latency, power loss, separate machines, and the purge deadline.
+
+## Model audit of the larger pair-list budget
+
+A model audit of commit bf98c9f, by another model that wrote none of the product. It ran the previous audit's
+checks of real processes unchanged, two [fault campaigns](../docs/testing.md#results) and one new check, each once,
+on new seeds, sharing 16 cores. **No promise was broken.**
+
+| Promise | Evidence |
+|---|---|
+| Durability, atomicity, exact results, at most once | five histories on 3 to 9 servers: 166,444 reads, 56,998 updates, 166 faults, both planted errors rejected in each; the two campaigns: 234,007 operations, 231 faults |
+| No partial results | 38 corpora, 52 corrupt segment files, and 18 streams, of which 12 were aborted |
+| Availability | recovery after every round; searches resumed 8.1 s after a replica group was killed |
+| Confidentiality | no marker in a server's requests, files or logs |
+| The HTTP API, access control, and purge by `compact` | the 244 interface checks; the two that exceed documented limits still get 413 |
+| Definite errors after a lost reply, page order, a sync before the acknowledgment | 2,107 updates without a 504; 3,393 pages under 28 faults; the `strace` check |
+| Exact searches over long documents (new) | three corpora with 1,001 to 6,168 keywords a document: all 7,500 queries were exact and none failed, while each of 5 servers was killed in turn (15 kills, 3 compactions) |
+
+Reading the changes to the crates since a4cc942 found no defect. The budget depends only on the two padded counts,
+so a file's size reveals nothing new. Neither divisor can be zero, and readers do not use the budget.
+
+The `reader.synchronize()` line that the previous audit proposed landed in 7ef1d72. **That test is as strict:** its
+assertions are unchanged, and the reader now always sees the import and the merge together, which is the case that
+the test names. Two bugs were planted in `can_keep_catalog`: ignoring every import after the first, and ignoring only
+one that a merge follows. Each failed the test's assertion on IDs in 5 of 5 runs. A first attempt, ignoring all imports,
+showed nothing, since it already failed in the fixture. The changed size test keeps its bound and gains an assertion.
+
+Not checked: leakage beyond that reading, latency, power loss, separate machines, the purge deadline, and a segment
+that reaches the budget's limit of 768 MiB.
