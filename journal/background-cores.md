@@ -100,3 +100,8 @@ on another instance and has a new segment format, and the cause was not isolated
 9 ms, and p99 beside background work up to 47 ms, under old, new and trial rules alike. With the new rule, contention that began after
 the quiet run gave ratios of 6.4 and 14.4. Check the steal time in `/proc/stat` before trusting a ratio.
 The change was not measured on a cluster of several machines.
+
+## A cost found later
+
+In six runs against the baseline, the p99.9 of `peak`'s updates was 12 to 30 ms, against 10 to 13 ms. Their p99 did not change.
+The log's rotation now waits for a thread of lower priority, which is the suspect. It has not been traced.
