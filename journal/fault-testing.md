@@ -83,3 +83,7 @@ faulty: it is rebuilt only after the 10 s liveness timeout.
   Both gave 359,872 bytes. The control now adds unpadded entries for frequent keywords.
 - One gateway died of SIGHUP. The test's shell had exited while the gateway was paused, and the kernel
   signals an orphaned process group that has a stopped member. Start background campaigns with `setsid`.
+- The test that destroys every replica of a segment failed once in CI, and once in 160 local runs, 16 at a time.
+  There the writer had substituted server 6 for server 8, and repair copied the segment to server 8 after the test
+  had read the list of replicas. One replica survived, so nothing was rebuilt; every answer was right. The test now
+  waits until no server plans to copy or drop the segment. Its faults and assertions are unchanged.

@@ -1,6 +1,6 @@
 //! Nothing acknowledged is lost, and no answer is wrong, when machines fail or change.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use rand::SeedableRng;
@@ -8,7 +8,9 @@ use rand::rngs::SmallRng;
 use sealdex_faults::campaign::{CampaignOptions, run_campaign};
 use sealdex_faults::cluster::{Cluster, NodeId};
 use sealdex_faults::faults::{Fault, FaultKind};
-use sealdex_faults::retry::retry_until_success;
+use sealdex_faults::retry::{RECOVERY_TIMEOUT, retry_until_success};
+use sealdex_protocol::catalog::SegmentLayout;
+use sealdex_protocol::storage::repair_plan::plan_replica;
 use serde_json::json;
 
 use crate::support::*;
@@ -21,6 +23,24 @@ fn destroy_four_servers(cluster: &mut Cluster, numbers: &[u16]) -> Result<()> {
     numbers
         .into_iter()
         .try_for_each(|number| cluster.get_node(NodeId::Server(number)).disk.erase_files())
+}
+
+/// Returns the largest segment once every server is up and none plans to copy or drop it. A writer
+/// substitutes a server that stalls, and repair then moves that replica to the preferred server.
+async fn wait_until_largest_segment_is_placed(cluster: &mut Cluster) -> Result<SegmentLayout> {
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    loop {
+        let state = fetch_state(cluster).await?;
+        let run = state.catalog.runs.iter().max_by_key(|run| run.segment.length).unwrap();
+        let is_placed = state.membership.members.iter().all(|member| {
+            !member.is_down && plan_replica(&state.membership, run, member.id).is_none()
+        });
+        if is_placed {
+            return Ok(run.segment.clone());
+        }
+        ensure!(Instant::now() < deadline, "the replicas of {run:?} are still moving");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -68,14 +88,7 @@ async fn nine_servers_rebuild_a_segment_whose_replicas_are_all_destroyed() -> Re
             Vec::from_iter((0..200).map(|index| json!({"op": "delete", "id": index.to_string()})));
         gateway.post_json("/v1/batch", &json!({"operations": deletes})).await?;
 
-        let state = fetch_state(cluster).await?;
-        let segment = state
-            .catalog
-            .runs
-            .iter()
-            .map(|run| &run.segment)
-            .max_by_key(|segment| segment.length)
-            .unwrap();
+        let segment = wait_until_largest_segment_is_placed(cluster).await?;
         assert!(segment.replicas.len() <= 4, "{segment:?}");
         destroy_four_servers(
             cluster,
