@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from sealdex import Client, Delete, Put, SealdexError
+from sealdex import Client, Delete, Put, SealdexError, Search
 
 
 @pytest.mark.parametrize("document_id", ["memo", "a/b c?d#e%2F+é", "..", "x/content"])
@@ -33,6 +33,12 @@ def test_alternatives_exclusions_and_paging(client: Client) -> None:
     second = client.search_documents(["paged"], limit=4, cursor=first.cursor)
     assert (first.count, len(first.ids), second.cursor) == (7, 4, None)
     assert sorted(first.ids + second.ids) == [str(year) for year in range(2000, 2007)]
+
+
+def test_search_many_returns_results_in_order(client: Client) -> None:
+    client.apply_batch([Put("many-1", ["many", "odd"]), Put("many-2", ["many"])])
+    results = client.search_many([Search(["many"], limit=0), Search(query="many -odd")])
+    assert [(result.count, result.ids) for result in results] == [(2, []), (1, ["many-2"])]
 
 
 def test_invalid_batch_changes_nothing(client: Client) -> None:

@@ -52,6 +52,14 @@ impl Error {
     pub(crate) fn from_input(field: &str, reason: impl Into<String>) -> Self {
         Self::InvalidInput { field: field.to_owned(), reason: reason.into() }
     }
+
+    /// Prefixes the name of the invalid field with the path of the value that contains it.
+    pub(crate) fn with_field_prefix(mut self, prefix: std::fmt::Arguments) -> Self {
+        if let Self::InvalidInput { field, .. } | Self::TooLarge { field, .. } = &mut self {
+            *field = format!("{prefix}: {field}");
+        }
+        self
+    }
 }
 
 /// Fails with [`Error::TooLarge`] if `actual` exceeds `limit`.

@@ -9,7 +9,9 @@ use crate::access::Scope;
 use crate::admission::RequestClass;
 use crate::context::RequestContext;
 use crate::error::ApiError;
-use crate::routes::{api_keys, backup, cluster, documents, export, import, search, updates};
+use crate::routes::{
+    api_keys, backup, cluster, documents, export, import, multi_search, search, updates,
+};
 
 /// `Ok` has the status 200.
 pub(crate) type HandlerResult = Result<Response, ApiError>;
@@ -42,6 +44,7 @@ pub(crate) static SEARCH: &Endpoint =
 
 pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     SEARCH,
+    endpoint!(POST "/v1/multi-search", Read, Read, multi_search::search_many),
     endpoint!(GET "/v1/documents/{id}", Read, Read, documents::get_document),
     endpoint!(GET "/v1/documents/{id}/content", Read, Read, documents::get_content),
     endpoint!(GET "/v1/export", Read, Transfer, export::export_documents),

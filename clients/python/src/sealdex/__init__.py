@@ -1,6 +1,6 @@
 """Client for the HTTP API of a Sealdex gateway."""
 
 from sealdex._client import Client
-from sealdex._types import Delete, Document, Put, SealdexError, SearchResult, Upload
+from sealdex._types import Delete, Document, Put, SealdexError, Search, SearchResult, Upload
 
-__all__ = ["Client", "Delete", "Document", "Put", "SealdexError", "SearchResult", "Upload"]
+__all__ = ["Client", "Delete", "Document", "Put", "SealdexError", "Search", "SearchResult", "Upload"]

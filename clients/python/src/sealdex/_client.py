@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from urllib.parse import quote
 
 from sealdex._transport import Transport
-from sealdex._types import Delete, Document, Put, SealdexError, SearchResult, Upload
+from sealdex._types import Delete, Document, Put, SealdexError, Search, SearchResult, Upload
 
 Reply = TypeVar("Reply", Document, SearchResult, Upload)
 
@@ -109,16 +109,15 @@ class Client:
 
         `query` adds conditions in the typed syntax. Without `limit`, every ID is returned.
         """
-        body = {
-            "keywords": list_keywords(keywords),
-            "any_of": [list_keywords(group) for group in any_of],
-            "exclude": list_keywords(exclude),
-            "query": query,
-            "limit": limit,
-            "cursor": cursor,
-        }
+        body = encode_search(Search(keywords, any_of, exclude, query, limit, cursor))
         response = self._transport.send_request("POST", "/v1/search", json=body)
         return decode_reply(SearchResult, response.json())
+
+    def search_many(self, searches: Iterable[Search]) -> list[SearchResult]:
+        """Run up to 256 `searches` in one request, and return their results in order."""
+        body = {"searches": [encode_search(search) for search in searches]}
+        response = self._transport.send_request("POST", "/v1/multi-search", json=body)
+        return [decode_reply(SearchResult, result) for result in response.json()["results"]]
 
     def get_status(self) -> dict[str, Any]:
         """Return the state of the cluster and of each server."""
@@ -130,6 +129,17 @@ def list_keywords(keywords: Iterable[str]) -> list[str]:
     if isinstance(keywords, str):
         raise TypeError(f"expected a list of keywords, got the string {keywords!r}")
     return list(keywords)
+
+
+def encode_search(search: Search) -> dict[str, object]:
+    return {
+        "keywords": list_keywords(search.keywords),
+        "any_of": [list_keywords(group) for group in search.any_of],
+        "exclude": list_keywords(search.exclude),
+        "query": search.query,
+        "limit": search.limit,
+        "cursor": search.cursor,
+    }
 
 
 def encode_operation(operation: Put | Delete) -> dict[str, object]:

@@ -1,6 +1,6 @@
 """Operations, replies and errors."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -36,6 +36,18 @@ class Delete:
     """A batch operation that deletes a document."""
 
     id: str
+
+
+@dataclass(frozen=True)
+class Search:
+    """One search of `Client.search_many`, with the parameters of `Client.search_documents`."""
+
+    keywords: Iterable[str] = ()
+    any_of: Iterable[Iterable[str]] = ()
+    exclude: Iterable[str] = ()
+    query: str | None = None
+    limit: int | None = None
+    cursor: str | None = None
 
 
 @dataclass(frozen=True)

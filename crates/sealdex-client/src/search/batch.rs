@@ -89,7 +89,7 @@ pub(super) async fn run_batch(
         tokio::try_join!(biased; early_groups, remainder)?;
     matches.extend(other_matches);
 
-    let found = searches.iter().zip(collect_by_search(&matches, searches.len())?).enumerate();
+    let found = searches.iter().zip(collect_by_search(&matches, searches)?).enumerate();
     let mut paged_ids = collect_paged_ids(&matches, searches);
     let mut results = Vec::with_capacity(searches.len());
     for (search_index, (search, (count, ids))) in found {

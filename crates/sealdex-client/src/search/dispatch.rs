@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sealdex_protocol::transport::Lane;
+use smallvec::SmallVec;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -12,9 +13,10 @@ use super::{SearchResults, batch};
 use crate::Result;
 use crate::snapshot::Snapshots;
 
+/// A batch takes no further group once it has this many searches.
 const MAX_BATCH_SEARCHES: usize = 256;
-/// With this many searches queued, a batch starts although more are arriving.
-const MAX_AWAITED_SEARCHES: usize = 128;
+/// With this many groups queued, a batch starts although more are arriving.
+const MAX_AWAITED_GROUPS: usize = 128;
 const MAX_CONCURRENT_BATCHES: usize = 128;
 /// A batch takes no more searches above this estimated cost in nanoseconds for each server.
 const MAX_BATCH_COST_PER_SERVER: u64 = 800_000;
@@ -31,37 +33,65 @@ const SPARSE_BATCH_SEARCHES: usize = 2;
 /// That applies only while the running batches times the servers are fewer than this.
 const MAX_SPARSE_SERVER_BATCHES: usize = 30;
 
-pub(super) struct QueuedSearch {
-    pub search: PreparedSearch,
+/// Searches of one caller that are in the same batch. Usually there is one.
+pub(super) struct SearchGroup {
+    pub searches: SmallVec<[PreparedSearch; 1]>,
+    /// The sum of their estimated costs.
     pub cost: u64,
-    pub reply: oneshot::Sender<Result<SearchResults>>,
+}
+
+/// The results of each search of a group.
+pub(super) type GroupResults = SmallVec<[SearchResults; 1]>;
+
+pub(super) struct QueuedGroup {
+    pub group: SearchGroup,
+    pub reply: oneshot::Sender<Result<GroupResults>>,
+}
+
+impl SearchGroup {
+    pub fn new(search: PreparedSearch, cost: u64) -> Self {
+        Self { searches: SmallVec::from_buf([search]), cost }
+    }
+
+    pub fn is_full(&self, server_count: u32) -> bool {
+        fills_batch(self.searches.len(), self.cost, server_count)
+    }
+
+    pub fn add_search(&mut self, search: PreparedSearch, cost: u64) {
+        self.searches.push(search);
+        self.cost += cost;
+    }
+}
+
+fn fills_batch(search_count: usize, cost: u64, server_count: u32) -> bool {
+    search_count >= MAX_BATCH_SEARCHES
+        || cost >= MAX_BATCH_COST_PER_SERVER * u64::from(server_count)
 }
 
 pub(super) async fn dispatch_batches(
     snapshots: Arc<Snapshots>,
-    mut queue: mpsc::Receiver<QueuedSearch>,
+    mut queue: mpsc::Receiver<QueuedGroup>,
 ) {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BATCHES));
     while let Ok(permit) = permits.clone().acquire_owned().await
         && let Some(first) = queue.recv().await
     {
         wait_for_ready_searches(&queue).await;
-        let (mut searches, mut replies, mut cost) =
-            (vec![first.search], vec![first.reply], first.cost);
         let server_count = snapshots.cluster.count_scaling_servers();
-        let max_cost = MAX_BATCH_COST_PER_SERVER * u64::from(server_count);
-        while searches.len() < MAX_BATCH_SEARCHES
-            && cost < max_cost
-            && let Ok(next) = queue.try_recv()
-        {
-            searches.push(next.search);
-            replies.push(next.reply);
-            cost += next.cost;
+        let capacity = MAX_BATCH_SEARCHES.min(queue.len() + 1);
+        let (mut searches, mut replies) =
+            (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        let (mut next, mut cost, mut is_full) = (Some(first), 0, false);
+        while let Some(QueuedGroup { group, reply }) = next {
+            replies.push((reply, group.searches.len()));
+            searches.extend(group.searches);
+            cost += group.cost;
+            is_full = fills_batch(searches.len(), cost, server_count);
+            next = if is_full { None } else { queue.try_recv().ok() };
         }
         let interval = BATCH_INTERVAL_PER_SERVER
             * server_count
             * if searches.len() < BUSY_BATCH_SEARCHES { 1 } else { 2 };
-        let is_full = searches.len() == MAX_BATCH_SEARCHES || cost >= max_cost;
         let running_count = MAX_CONCURRENT_BATCHES - permits.available_permits();
         let is_sparse = searches.len() <= SPARSE_BATCH_SEARCHES
             && running_count * (server_count as usize) < MAX_SPARSE_SERVER_BATCHES;
@@ -73,10 +103,13 @@ pub(super) async fn dispatch_batches(
             match results {
                 Ok(all) => {
                     snapshots.search_activity.record_batch();
-                    replies.into_iter().zip(all).for_each(|(reply, one)| _ = reply.send(Ok(one)))
+                    let mut all = all.into_iter();
+                    for (reply, search_count) in replies {
+                        _ = reply.send(Ok(all.by_ref().take(search_count).collect()));
+                    }
                 }
                 Err(error) => {
-                    replies.into_iter().for_each(|reply| _ = reply.send(Err(error.clone())))
+                    replies.into_iter().for_each(|(reply, _)| _ = reply.send(Err(error.clone())))
                 }
             }
             drop(permit);
@@ -88,9 +121,9 @@ pub(super) async fn dispatch_batches(
 }
 
 /// Lets the runnable tasks queue their searches. An idle runtime returns at once.
-async fn wait_for_ready_searches(queue: &mpsc::Receiver<QueuedSearch>) {
+async fn wait_for_ready_searches(queue: &mpsc::Receiver<QueuedGroup>) {
     let mut previous_length = None;
-    while queue.len() < MAX_AWAITED_SEARCHES && previous_length != Some(queue.len()) {
+    while queue.len() < MAX_AWAITED_GROUPS && previous_length != Some(queue.len()) {
         previous_length = Some(queue.len());
         tokio::task::yield_now().await;
     }

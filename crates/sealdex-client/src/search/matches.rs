@@ -103,27 +103,30 @@ fn list_spans(parts: &[Matches]) -> impl Iterator<Item = (&Matches, &Span)> {
     parts.iter().flat_map(|part| part.spans.iter().map(move |span| (part, span)))
 }
 
-/// Returns the number of matches and the IDs of each of `search_count` searches.
+/// Returns the number of matches of each of `searches`, and its IDs unless it has a page.
 pub(super) fn collect_by_search(
     parts: &[Matches],
-    search_count: usize,
+    searches: &[PreparedSearch],
 ) -> Result<impl Iterator<Item = (u64, IdBatch)> + use<>> {
-    let mut totals = vec![SearchTotal::default(); search_count];
+    let needs_ids = |span: &Span| searches[span.search_index].page.is_none();
+    let mut totals = vec![SearchTotal::default(); searches.len()];
     for (_, span) in list_spans(parts) {
         let total = &mut totals[span.search_index];
         total.match_count += span.match_count;
-        total.byte_count += span.bytes.len();
-        total.id_count += span.ids.len();
+        if needs_ids(span) {
+            total.byte_count += span.bytes.len();
+            total.id_count += span.ids.len();
+        }
     }
     let (mut byte_count, mut id_count) = (0, 0);
-    let mut offsets = Vec::with_capacity(search_count);
+    let mut offsets = Vec::with_capacity(searches.len());
     for total in &totals {
         offsets.push((byte_count, id_count));
         byte_count += total.byte_count;
         id_count += total.id_count;
     }
     let (mut bytes, mut ends) = (vec![0; byte_count], vec![0; id_count]);
-    for (part, span) in list_spans(parts) {
+    for (part, span) in list_spans(parts).filter(|(_, span)| needs_ids(span)) {
         let (byte_offset, id_offset) = &mut offsets[span.search_index];
         bytes[*byte_offset..][..span.bytes.len()]
             .copy_from_slice(&part.id_bytes[span.bytes.clone()]);

@@ -5,6 +5,7 @@ mod deferred;
 mod dispatch;
 mod group;
 mod hash_order;
+mod many;
 mod matches;
 mod paging;
 mod request;
@@ -15,7 +16,7 @@ mod trace;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use dispatch::{QueuedSearch, dispatch_batches};
+use dispatch::{GroupResults, QueuedGroup, SearchGroup, dispatch_batches};
 use request::PreparedSearch;
 pub use request::SearchRequest;
 pub use results::{IdBatch, SearchResults};
@@ -30,13 +31,11 @@ use crate::cluster::OPERATION_TIMEOUT;
 use crate::snapshot::Snapshots;
 use crate::{Client, Error, Result};
 
-const MAX_QUEUED_SEARCHES: usize = 4096;
+const MAX_QUEUED_GROUPS: usize = 4096;
 const MAX_CONCURRENT_LARGE_SEARCHES: usize = 32;
-/// A search whose estimated cost in nanoseconds is higher, for each server in the cluster, runs by
-/// itself on its own connections. The messages that this adds grow with the cluster.
-const MAX_BATCHED_COST_PER_SERVER: u64 = 200_000;
+
 pub(crate) struct Searcher {
-    queue: mpsc::Sender<QueuedSearch>,
+    queue: mpsc::Sender<QueuedGroup>,
     large_search_permits: Arc<Semaphore>,
 }
 
@@ -58,11 +57,20 @@ impl SearchActivity {
 
 impl Searcher {
     pub fn start(snapshots: Arc<Snapshots>) -> Self {
-        let (queue, receiver) = mpsc::channel(MAX_QUEUED_SEARCHES);
+        let (queue, receiver) = mpsc::channel(MAX_QUEUED_GROUPS);
         snapshots.cluster.spawn_task(dispatch_batches(snapshots.clone(), receiver));
         Self {
             queue,
             large_search_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_LARGE_SEARCHES)),
+        }
+    }
+
+    /// Queues `group` for the next batch.
+    fn queue_group(&self, group: SearchGroup) -> Result<oneshot::Receiver<Result<GroupResults>>> {
+        let (reply, receiver) = oneshot::channel();
+        match self.queue.try_send(QueuedGroup { group, reply }) {
+            Ok(()) => Ok(receiver),
+            Err(_) => Err(Error::Overloaded(format!("{MAX_QUEUED_GROUPS} searches are waiting"))),
         }
     }
 }
@@ -71,17 +79,14 @@ impl Client {
     /// Finds exactly the documents that match `request` after every update that was acknowledged
     /// before the call.
     pub async fn search(&self, request: SearchRequest) -> Result<SearchResults> {
-        let (searcher, snapshots) = (&self.0.searcher, &self.0.snapshots);
-        let search = PreparedSearch::new(&self.0.cluster.keys, request)?;
-        let cost = search.estimate_cost(&snapshots.get_cached_catalog());
-        let server_count = self.0.cluster.count_scaling_servers();
-        if cost <= MAX_BATCHED_COST_PER_SERVER * u64::from(server_count) && !search.is_traced {
-            let (reply, receiver) = oneshot::channel();
-            let queued = searcher.queue.try_send(QueuedSearch { search, cost, reply });
-            queued.map_err(|_| {
-                Error::Overloaded(format!("{MAX_QUEUED_SEARCHES} searches are waiting"))
-            })?;
-            return receiver.await?;
+        let cluster = &self.0.cluster;
+        let search = PreparedSearch::new(&cluster.keys, request)?;
+        let server_count = cluster.count_scaling_servers();
+        let cost =
+            search.estimate_batched_cost(&self.0.snapshots.get_cached_catalog(), server_count);
+        if let Some(cost) = cost {
+            let receiver = self.0.searcher.queue_group(SearchGroup::new(search, cost))?;
+            return Ok(receiver.await??.swap_remove(0));
         }
         Box::pin(self.run_large_search(search)).await
     }

@@ -11,6 +11,10 @@ use crate::document::validate_keyword;
 use crate::error::{Error, Result, check_limit};
 use crate::snapshot::CatalogView;
 
+/// A search whose estimated cost in nanoseconds is higher, for each server in the cluster, runs by
+/// itself on its own connections. The messages that this adds grow with the cluster.
+const MAX_BATCHED_COST_PER_SERVER: u64 = 200_000;
+
 /// A search. It needs at least one of `keywords` or one group in `any_of`.
 #[derive(Clone, Debug, Default)]
 pub struct SearchRequest {
@@ -85,12 +89,19 @@ impl PreparedSearch {
         self.keywords.chunks(1).chain(self.any_of.iter().map(SmallVec::as_slice))
     }
 
+    /// Returns the estimated cost, or `None` if the search must run by itself.
+    pub fn estimate_batched_cost(&self, catalog: &CatalogView, server_count: u32) -> Option<u64> {
+        let max_cost = MAX_BATCHED_COST_PER_SERVER * u64::from(server_count);
+        Some(self.estimate_cost(catalog)).filter(|&cost| cost <= max_cost && !self.is_traced)
+    }
+
     /// Estimates the search's CPU time in nanoseconds. Shards are random samples of the documents,
     /// so the largest run stands for all.
-    pub fn estimate_cost(&self, catalog: &CatalogView) -> u64 {
+    fn estimate_cost(&self, catalog: &CatalogView) -> u64 {
         let Some(largest) = catalog.runs.get(catalog.largest_run_index) else { return 0 };
-        let cost = largest.get_reader().map_or(0, |reader| reader.estimate_cost(&self.query));
-        cost.saturating_mul(catalog.stored_document_count)
+        let Some(reader) = largest.get_reader() else { return 0 };
+        reader.prefetch_counts(&self.query);
+        reader.estimate_cost(&self.query).saturating_mul(catalog.stored_document_count)
             / u64::from(largest.descriptor.document_count)
     }
 }

@@ -5,7 +5,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
-use super::{api_keys, backup, cluster, documents, export, import, search, updates};
+use super::{api_keys, backup, cluster, documents, export, import, multi_search, search, updates};
 use crate::error::ErrorResponse;
 use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
 
@@ -14,6 +14,7 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
     info(title = "Sealdex", description = "Exact multi-keyword search over encrypted documents."),
     paths(
         search::search_documents,
+        multi_search::search_many,
         documents::get_document,
         documents::get_content,
         updates::put_document,

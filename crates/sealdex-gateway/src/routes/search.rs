@@ -3,11 +3,13 @@
 use axum::extract::Request;
 use axum::http::header::{ACCEPT_ENCODING, HeaderValue};
 use axum::response::Response;
-use sealdex_client::{SearchRequest, SearchResults};
-use sealdex_search_reply::{ReplyEncoder, prefers_zstd};
+use sealdex_client::SearchRequest;
+use sealdex_search_reply::prefers_zstd;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::search_reply::{MAX_INLINE_IDS, ReplyOptions, SearchReply, SearchResponse};
+use crate::access::ApiKey;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
@@ -15,9 +17,6 @@ use crate::request::read_json;
 use crate::response::{
     BodyWriter, JSON_MEDIA_TYPE, compress_streamed_response, respond_with_body, stream_body,
 };
-
-/// More IDs are encoded on another thread, so that they do not delay small searches.
-const MAX_INLINE_IDS: usize = 8192;
 
 /// A search needs a keyword in `keywords`, `any_of` or `query`. All given conditions must hold.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -46,20 +45,6 @@ pub(crate) struct SearchBody {
     trace: Option<bool>,
 }
 
-/// The result of a search.
-#[derive(ToSchema)]
-#[expect(dead_code, reason = "describes the JSON that `ReplyEncoder` writes incrementally")]
-struct SearchResponse {
-    ids: Vec<String>,
-    /// The exact number of matches on all pages.
-    count: u64,
-    /// Requests the next page; null on the last one.
-    #[schema(required)]
-    cursor: Option<String>,
-    /// Present if the request set `trace`.
-    trace: Option<Vec<serde_json::Value>>,
-}
-
 /// Find the documents that match all conditions
 #[utoipa::path(post, path = "/v1/search", request_body = SearchBody,
     responses((status = 200, description = "The matching IDs", body = SearchResponse)))]
@@ -84,30 +69,16 @@ pub(crate) async fn run_search<'a>(
     start_json: impl FnOnce() -> &'a mut Vec<u8>,
 ) -> Result<Option<Response>, ApiError> {
     context.set_audit_target(&body);
-    let mut search = body.into_search_request()?;
-    if search.trace {
-        context.api_key.check_unrestricted("trace")?;
-    }
-    context.api_key.rule.restrict_search(&mut search);
-
-    let (is_traced, limit) = (search.trace, search.limit.unwrap_or(usize::MAX));
-    let mut results = context.state.client.search(search).await?;
-    if results.is_complete() && limit.min(results.count() as usize) <= MAX_INLINE_IDS {
-        let json = start_json();
-        let mut encoder = ReplyEncoder::start_reply(json);
-        while let Some(ids) = results.next_ids().await? {
-            encoder.append_ids(json, || ids.iter());
-        }
-        finish_reply(encoder, json, &results, is_traced);
+    let search = body.into_search_request(&context.api_key)?;
+    let options = ReplyOptions::new(&search);
+    let results = context.state.client.search(search).await?;
+    let mut reply = SearchReply::new(results, options);
+    if reply.count_ids() <= MAX_INLINE_IDS {
+        reply.append_json(start_json()).await?;
         return Ok(None);
     }
     let produce = async move |mut writer: BodyWriter| {
-        let mut encoder = ReplyEncoder::start_reply(&mut writer.buffer);
-        while let Some(ids) = results.next_ids().await? {
-            encoder.append_ids(&mut writer.buffer, || ids.iter());
-            writer.flush_if_full().await?;
-        }
-        finish_reply(encoder, &mut writer.buffer, &results, is_traced);
+        reply.stream_json(&mut writer).await?;
         Ok(writer)
     };
     let body = Box::pin(stream_body(context.permit.take(), produce)).await?;
@@ -118,7 +89,8 @@ pub(crate) async fn run_search<'a>(
 }
 
 impl SearchBody {
-    fn into_search_request(self) -> Result<SearchRequest, ApiError> {
+    /// Returns the search, restricted to the documents that `api_key` may read.
+    pub(super) fn into_search_request(self, api_key: &ApiKey) -> Result<SearchRequest, ApiError> {
         let mut search = SearchRequest {
             keywords: self.keywords.unwrap_or_default(),
             any_of: self.any_of.unwrap_or_default(),
@@ -139,16 +111,10 @@ impl SearchBody {
             let message = "a search needs at least one keyword in keywords, any_of or query";
             return Err(ApiError::invalid_input(message));
         }
+        if search.trace {
+            api_key.check_unrestricted("trace")?;
+        }
+        api_key.rule.restrict_search(&mut search);
         Ok(search)
     }
-}
-
-fn finish_reply(
-    encoder: ReplyEncoder,
-    json: &mut Vec<u8>,
-    results: &SearchResults,
-    is_traced: bool,
-) {
-    let trace = is_traced.then(|| results.trace());
-    encoder.finish_reply(json, results.count(), results.cursor(), trace);
 }

@@ -23,8 +23,8 @@ async fn every_described_route_checks_the_key_and_its_scope() {
                     anonymous.request(&route).expect_json().await;
                     continue;
                 }
-                "search_documents" | "get_document" | "get_content" | "export_documents"
-                | "get_status" | "get_metrics" => &[],
+                "search_documents" | "search_many" | "get_document" | "get_content"
+                | "export_documents" | "get_status" | "get_metrics" => &[],
                 "put_document" | "delete_document" | "apply_batch" | "import_documents" => {
                     &[&reader]
                 }

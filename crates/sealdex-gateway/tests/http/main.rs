@@ -6,5 +6,6 @@ mod documents;
 mod harness;
 mod invalid_input;
 mod large_replies;
+mod multi_search;
 mod operation;
 mod transfer;
