@@ -54,6 +54,7 @@ if (($# > 0)); then
 fi
 duration=${DURATION:-10}
 run_benchmark firm "$duration" --mix firm --concurrency 256
+run_benchmark multi "$duration" --mix firm --concurrency 256 --searches-per-request 32
 run_benchmark common "$duration" --mix common --concurrency 8
 run_benchmark quiet "$duration" --mix firm --rate 3000
 run_benchmark commonest "$duration" --mix firm --rate 3000 --background commonest

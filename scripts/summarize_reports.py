@@ -5,7 +5,7 @@ import argparse
 import json
 from pathlib import Path
 
-CLOSED_LOOP_RUNS = ("firm", "common")
+CLOSED_LOOP_RUNS = ("firm", "multi", "common")
 OPEN_LOOP_RUNS = ("quiet", "commonest", "compact", "import", "peak")
 
 

@@ -63,6 +63,9 @@ pub(crate) struct RunArguments {
     /// Closed loop: concurrent searches in each partition, one step for each value
     #[arg(long, value_delimiter = ',', conflicts_with = "rate")]
     pub concurrency: Vec<NonZeroUsize>,
+    /// Searches in each request. More than 1 uses POST /v1/multi-search
+    #[arg(long, default_value = "1")]
+    pub searches_per_request: NonZeroUsize,
     /// Measured seconds in each step
     #[arg(long, default_value = "10", value_parser = parse_seconds)]
     pub duration: Duration,

@@ -2,8 +2,9 @@
 
 use hyper::Method;
 use sealdex_search_reply::ReplyParser;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
+use serde_json::value::RawValue;
 
 use crate::RequestError;
 use crate::check::{Answer, UNKNOWN_DOCUMENT};
@@ -17,6 +18,12 @@ struct SearchBody<'a> {
     keywords: &'a [&'a str],
     #[serde(skip_serializing_if = "Option::is_none")]
     limit: Option<usize>,
+}
+
+#[derive(Deserialize)]
+struct MultiSearchReply<'a> {
+    #[serde(borrow)]
+    results: Vec<&'a RawValue>,
 }
 
 #[derive(Serialize)]
@@ -41,6 +48,28 @@ pub(crate) struct AnswerParser<F> {
 pub(crate) fn build_search(keywords: &[&str], limit: Option<usize>) -> Request {
     let body = serde_json::to_vec(&SearchBody { keywords, limit }).expect("strings serialize");
     Request::new(Method::POST, "/v1/search", body)
+}
+
+/// Combines requests from [`build_search`].
+pub(crate) fn build_multi_search<'a>(searches: impl Iterator<Item = &'a Request>) -> Request {
+    let bodies = Vec::from_iter(searches.map(|search| &search.body[..])).join(&b',');
+    Request::new(
+        Method::POST,
+        "/v1/multi-search",
+        [br#"{"searches":["#, &bodies[..], b"]}"].concat(),
+    )
+}
+
+/// Returns the JSON of each result in the reply to a multi-search.
+pub(crate) fn split_multi_search_reply(
+    reply: &[u8],
+    search_count: usize,
+) -> Result<impl Iterator<Item = &[u8]>, serde_json::Error> {
+    let MultiSearchReply { results } = serde_json::from_slice(reply)?;
+    if results.len() != search_count {
+        return Err(serde::de::Error::invalid_length(results.len(), &"one result for each search"));
+    }
+    Ok(results.into_iter().map(|result| result.get().as_bytes()))
 }
 
 pub(crate) fn build_get(id: &str) -> Request {

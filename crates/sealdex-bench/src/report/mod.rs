@@ -30,6 +30,7 @@ pub(crate) struct RunReport {
 pub(crate) struct RunSettings {
     pub mix: Mix,
     pub seed: u64,
+    pub searches_per_request: usize,
     pub update_rate: u32,
     pub content_bytes: usize,
     pub background: Vec<Background>,

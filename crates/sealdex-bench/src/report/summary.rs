@@ -10,6 +10,9 @@ pub(super) fn print_summary(report: &RunReport) {
     if partitions.len() < settings.partition_count as usize {
         println!("partitions {partitions:?} of {}", settings.partition_count);
     }
+    if settings.searches_per_request > 1 {
+        println!("each request has {} searches", settings.searches_per_request);
+    }
     for step in steps {
         print_step(settings, step);
     }

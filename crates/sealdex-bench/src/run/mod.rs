@@ -170,6 +170,7 @@ impl RunContext {
         let settings = RunSettings {
             mix: arguments.mix,
             seed: arguments.seed,
+            searches_per_request: arguments.searches_per_request.get(),
             update_rate: arguments.get_update_rate(),
             content_bytes: arguments.content_bytes,
             background: arguments.background.clone(),

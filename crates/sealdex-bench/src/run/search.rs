@@ -12,11 +12,12 @@ use rayon::prelude::*;
 use smallvec::smallvec;
 
 use super::update::UpdateTracker;
+use crate::RequestError;
 use crate::arguments::Mix;
 use crate::check::{Answer, CheckSummary, RecordedSearch, check_searches, check_static_answer};
-use crate::http::Request;
+use crate::http::{Gateway, Request};
 use crate::report::RequestKind;
-use crate::requests::build_search;
+use crate::requests::{AnswerParser, build_multi_search, build_search, split_multi_search_reply};
 use crate::workload::{
     COMMON_LIMIT, DocumentId, Keyword, Query, RealCorpus, WorkloadRng, generate_common_query,
     generate_query_for_document, get_keyword_names,
@@ -27,7 +28,7 @@ const PEAK_COMMON_FRACTION: f64 = 0.01;
 const RECENT_UPDATE_FRACTION: f64 = 0.05;
 
 /// Takes the answer of a search that ran during a period, for the check.
-type AnswerHandler = Box<dyn FnOnce(Answer, Range<Instant>) + Send>;
+type AnswerHandler = Box<dyn FnOnce(Answer, Range<Instant>) + Send + Sync>;
 
 pub(super) struct PreparedSearch {
     pub kind: RequestKind,
@@ -59,6 +60,29 @@ pub(super) struct RealModel {
     corpus: RealCorpus,
     check_fraction: f64,
     searches: Mutex<LinkedList<(Vec<String>, Answer)>>,
+}
+
+/// Sends `searches` in one request, and returns one answer for each.
+pub(super) async fn fetch_answers(
+    gateway: &Gateway,
+    model: &dyn SearchModel,
+    searches: &[PreparedSearch],
+    deadline: Instant,
+) -> Result<Vec<Answer>, RequestError> {
+    let create_parser = || AnswerParser::new(|id| model.find_number(id));
+    if let [search] = searches {
+        let mut parser = create_parser();
+        gateway.stream_reply(&search.request, deadline, |chunk| parser.parse_chunk(chunk)).await?;
+        return Ok(vec![parser.finish_answer()?]);
+    }
+    let request = build_multi_search(searches.iter().map(|search| &search.request));
+    let reply = gateway.send_request(&request, deadline).await?;
+    let answers = split_multi_search_reply(&reply, searches.len())?.map(|json| {
+        let mut parser = create_parser();
+        parser.parse_chunk(json);
+        parser.finish_answer()
+    });
+    answers.collect()
 }
 
 impl GeneratedModel {

@@ -14,14 +14,13 @@ use tokio_util::task::TaskTracker;
 use super::RunContext;
 use super::recorder::Recorder;
 use super::schedule::spawn_arrivals;
-use super::search::PreparedSearch;
+use super::search::{PreparedSearch, fetch_answers};
 use super::update::UpdateWriter;
 use crate::RequestError;
 use crate::arguments::{Background, Mix};
 use crate::http::Request;
 use crate::load::Importer;
 use crate::report::{Load, RequestKind, StepReport};
-use crate::requests::AnswerParser;
 use crate::status::StatusSample;
 use crate::workload::{Corpus, WorkloadRng};
 
@@ -78,10 +77,11 @@ pub(super) async fn run_step(
 impl Step {
     fn spawn_searches(self: &Arc<Self>, load: Load, rng: &mut WorkloadRng) -> TaskTracker {
         let tasks = TaskTracker::new();
-        let mix = self.context.arguments.mix;
+        let arguments = &self.context.arguments;
+        let (mix, group_size) = (arguments.mix, arguments.searches_per_request.get());
         match load {
             Load::Rate(total_rate) => {
-                let rate = total_rate / f64::from(self.context.arguments.partition.count);
+                let rate = total_rate / f64::from(arguments.partition.count) / group_size as f64;
                 let step = self.clone();
                 spawn_arrivals(
                     &tasks,
@@ -89,15 +89,16 @@ impl Step {
                     rate,
                     split_rng(rng),
                     move |scheduled, rng| {
-                        let (step, search) = (step.clone(), step.prepare_search(mix, rng));
+                        let (step, searches) =
+                            (step.clone(), step.prepare_searches(mix, group_size, rng));
                         async move {
-                            step.run_search(search, scheduled, true).await;
+                            step.run_searches(searches, scheduled, true).await;
                         }
                     },
                 );
             }
             Load::Concurrency(concurrency) => {
-                for _ in 0..concurrency {
+                for _ in 0..concurrency.div_ceil(group_size) {
                     tasks.spawn(self.clone().repeat_searches(mix, true, split_rng(rng)));
                 }
             }
@@ -138,23 +139,31 @@ impl Step {
         tasks
     }
 
-    fn prepare_search(&self, mix: Mix, rng: &mut WorkloadRng) -> PreparedSearch {
-        self.context.model.clone().prepare_search(mix, rng)
+    fn prepare_searches(
+        &self,
+        mix: Mix,
+        count: usize,
+        rng: &mut WorkloadRng,
+    ) -> Vec<PreparedSearch> {
+        (0..count).map(|_| self.context.model.clone().prepare_search(mix, rng)).collect()
     }
 
     async fn repeat_searches(self: Arc<Self>, mix: Mix, is_foreground: bool, mut rng: WorkloadRng) {
+        let group_size =
+            if is_foreground { self.context.arguments.searches_per_request.get() } else { 1 };
         while Instant::now() < self.period.end {
-            let search = self.prepare_search(mix, &mut rng);
-            if !self.run_search(search, Instant::now(), is_foreground).await {
+            let searches = self.prepare_searches(mix, group_size, &mut rng);
+            if !self.run_searches(searches, Instant::now(), is_foreground).await {
                 sleep(ERROR_DELAY).await;
             }
         }
     }
 
-    /// Sends `search` and records its latency and its answer. Returns whether it succeeded.
-    async fn run_search(
+    /// Sends `searches` in one request, and records their latencies and answers. Returns whether
+    /// the request succeeded.
+    async fn run_searches(
         &self,
-        search: PreparedSearch,
+        searches: Vec<PreparedSearch>,
         scheduled: Instant,
         is_foreground: bool,
     ) -> bool {
@@ -162,25 +171,27 @@ impl Step {
         sealdex_protocol::priority::record_read();
         let (gateway, start) = (self.context.search_pool.select_gateway(), Instant::now());
         let deadline = scheduled + self.context.arguments.timeout;
-        let mut parser = AnswerParser::new(|id| self.context.model.find_number(id));
-        let reply =
-            gateway.stream_reply(&search.request, deadline, |chunk| parser.parse_chunk(chunk));
-        let answer = reply.await.and_then(|()| parser.finish_answer());
+        let answers = fetch_answers(gateway, &*self.context.model, &searches, deadline).await;
         let end = Instant::now();
-        let id_count = answer.as_ref().map_or(0, |answer| answer.numbers.len());
-        let result = answer.map(|answer| (search.handle_answer)(answer, start..end));
-        let error = result.as_ref().err();
-        if is_foreground {
-            self.recorder.record_request(
-                &[RequestKind::Search, search.kind],
-                scheduled..end,
-                error,
-            );
-            self.recorder.record_search_details(scheduled, start, id_count);
-        } else {
-            self.recorder.record_request(&[search.kind], scheduled..end, error);
+        let (mut answers, error) = match answers {
+            Ok(answers) => (answers.into_iter(), None),
+            Err(ref error) => (Vec::new().into_iter(), Some(error)),
+        };
+        for search in searches {
+            let mut id_count = 0;
+            if let Some(answer) = answers.next() {
+                id_count = answer.numbers.len();
+                (search.handle_answer)(answer, start..end);
+            }
+            if is_foreground {
+                let kinds = [RequestKind::Search, search.kind];
+                self.recorder.record_request(&kinds, scheduled..end, error);
+                self.recorder.record_search_details(scheduled, start, id_count);
+            } else {
+                self.recorder.record_request(&[search.kind], scheduled..end, error);
+            }
         }
-        result.is_ok()
+        error.is_none()
     }
 
     async fn send_update(self: Arc<Self>, writer: Arc<UpdateWriter>, scheduled: Instant) {

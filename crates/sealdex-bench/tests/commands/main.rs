@@ -84,6 +84,19 @@ async fn planted_defects_fail_the_run() {
 }
 
 #[tokio::test]
+async fn each_answer_of_a_multi_search_is_checked() {
+    let gateway = start_loaded_gateway().await;
+    let report = tempfile::NamedTempFile::new().unwrap();
+    let command = format!("{SHORT_RUN} --mix firm --searches-per-request 8 --report");
+    run_command(&gateway, &command, &[report.path()]).await.unwrap();
+    let search_count = gateway.store.lock().search_count;
+    assert_eq!(read_report(report.path())["check"]["checked_answers"], search_count);
+    gateway.store.lock().defect = Some(Defect::OmitLastMatch);
+    let result = run_command(&gateway, &command, &[report.path()]).await;
+    assert!(matches!(result, Err(BenchError::WrongAnswers(_))), "{result:?}");
+}
+
+#[tokio::test]
 async fn failed_updates_count_as_errors_and_keep_the_model_exact() {
     let gateway = start_loaded_gateway().await;
     gateway.store.lock().defect = Some(Defect::RefuseFirstDeleteAttempt);

@@ -27,7 +27,7 @@ pub struct Store {
     pub documents: HashMap<String, Vec<String>>,
     postings: HashMap<String, BTreeSet<String>>,
     idempotency_keys: BTreeSet<Vec<u8>>,
-    search_count: u32,
+    pub search_count: u32,
 }
 
 type SharedStore = Arc<Mutex<Store>>;
@@ -58,6 +58,7 @@ impl MockGateway {
             .route("/v1/batch", post(apply_batch))
             .route("/v1/import", post(import_documents))
             .route("/v1/search", post(search_documents))
+            .route("/v1/multi-search", post(search_many))
             .route("/v1/status", get(get_status))
             .layer(DefaultBodyLimit::disable())
             .with_state(store.clone());
@@ -138,6 +139,14 @@ async fn search_documents(store: State<SharedStore>, Json(body): Json<Body>) -> 
     let count = ids.len();
     ids.truncate(body.limit.unwrap_or(count));
     Json(json!({ "count": count, "ids": ids, "cursor": null }))
+}
+
+async fn search_many(store: State<SharedStore>, Json(mut body): Json<Value>) -> Json<Value> {
+    let mut results = Vec::new();
+    for search in serde_json::from_value::<Vec<Body>>(body["searches"].take()).unwrap() {
+        results.push(search_documents(store.clone(), Json(search)).await.0);
+    }
+    Json(json!({ "results": results }))
 }
 
 /// Reports one millisecond of gateway CPU time for each search.
