@@ -12,9 +12,7 @@ use sealdex_protocol::ServerAddress;
 use sealdex_protocol::limits::MAX_FRAME_BYTES;
 use sealdex_protocol::message::{Request, Response, Role, ServerError};
 use sealdex_protocol::tls::{CertificateAuthority, TlsIdentity};
-use sealdex_protocol::transport::{
-    CallError, Connections, Handler, Lane, bind_free_loopback_port, serve,
-};
+use sealdex_protocol::transport::{CallError, Connections, Handler, Lane, ReservedPort, serve};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
@@ -57,15 +55,17 @@ struct TestServer {
     handler: Arc<EchoHandler>,
     shutdown: CancellationToken,
     task: JoinHandle<()>,
+    port: ReservedPort,
 }
 
 impl TestServer {
     fn start(identity: TlsIdentity) -> Self {
-        Self::start_on(bind_free_loopback_port().unwrap(), identity)
+        Self::start_on(ReservedPort::reserve_any().unwrap(), identity)
     }
 
-    fn start_on(listener: std::net::TcpListener, identity: TlsIdentity) -> Self {
-        let address = listener.local_addr().unwrap().to_string();
+    fn start_on(port: ReservedPort, identity: TlsIdentity) -> Self {
+        let address = ServerAddress { number: SERVER_NUMBER, address: port.address.to_string() };
+        let listener = std::net::TcpListener::bind(port.address).unwrap();
         listener.set_nonblocking(true).unwrap();
         let listener = TcpListener::from_std(listener).unwrap();
         let (handler, shutdown) = (Arc::<EchoHandler>::default(), CancellationToken::new());
@@ -73,13 +73,13 @@ impl TestServer {
             let (handler, shutdown) = (handler.clone(), shutdown.clone());
             async move { serve(listener, &identity, handler, shutdown).await.unwrap() }
         });
-        Self { address: ServerAddress { number: SERVER_NUMBER, address }, handler, shutdown, task }
+        Self { address, handler, shutdown, task, port }
     }
 
-    async fn stop(self) -> Arc<EchoHandler> {
+    async fn stop(self) -> (Arc<EchoHandler>, ReservedPort) {
         self.shutdown.cancel();
         self.task.await.unwrap();
-        self.handler
+        (self.handler, self.port)
     }
 }
 
@@ -189,15 +189,14 @@ async fn a_stopped_server_fails_calls_and_is_reached_after_a_restart() {
         wait_until(async || !server.handler.callers.lock().is_empty()).await;
         server.stop().await
     };
-    let (result, handler) =
+    let (result, (handler, port)) =
         tokio::join!(call_echo(&connections, &address, "block"), stop_during_call);
     assert!(matches!(result, Err(CallError::Disconnected(_))), "{result:?}");
     assert_eq!(Arc::strong_count(&handler), 1, "serve returned before its tasks had stopped");
     let result = call_echo(&connections, &address, "vote").await;
     assert!(matches!(result, Err(CallError::NotSent(_))), "{result:?}");
 
-    let listener = std::net::TcpListener::bind(&address.address).unwrap();
-    let _server = TestServer::start_on(listener, authority.issue_server(SERVER_NUMBER).unwrap());
+    let _server = TestServer::start_on(port, authority.issue_server(SERVER_NUMBER).unwrap());
     wait_until(async || call_echo(&connections, &address, "vote").await.is_ok()).await;
 }
 

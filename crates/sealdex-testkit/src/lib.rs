@@ -5,8 +5,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use sealdex_protocol::message::Request;
+use sealdex_protocol::storage::message::StorageRequest;
 use sealdex_protocol::tls::{CertificateAuthority, TlsIdentity};
-use sealdex_protocol::transport::bind_free_loopback_port;
+use sealdex_protocol::transport::{Connections, Lane, ReservedPort};
 use sealdex_protocol::{ClusterId, ServerAddress};
 pub use sealdex_server::LogOptions;
 use sealdex_server::{ServerConfig, format_data_directory, run_server};
@@ -15,6 +17,7 @@ use tokio::net::TcpStream;
 use tokio_util::sync::CancellationToken;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+const START_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Servers without a gateway. Dropping the cluster stops them and deletes their files.
 pub struct InProcessCluster {
@@ -29,6 +32,7 @@ pub struct InProcessCluster {
 struct Server {
     address: ServerAddress,
     thread: Option<ServerThread>,
+    _port: ReservedPort,
 }
 
 /// A server with its own runtime, so that none of its tasks outlives it.
@@ -64,7 +68,7 @@ impl Drop for ServerThread {
 }
 
 impl InProcessCluster {
-    /// Founds a cluster of `server_count` servers. They listen, but may not have a leader yet.
+    /// Founds a cluster of `server_count` servers. Returns when all are ready and one leads.
     pub async fn start(server_count: usize) -> Self {
         Self::start_with_options(server_count, LogOptions::default()).await
     }
@@ -85,6 +89,8 @@ impl InProcessCluster {
                 .expect("cannot format the data directory");
             cluster.start_server(index).await;
         }
+        let startup = tokio::time::timeout(START_TIMEOUT, cluster.wait_until_ready());
+        startup.await.expect("the cluster was not ready before START_TIMEOUT");
         cluster
     }
 
@@ -147,12 +153,32 @@ impl InProcessCluster {
         address
     }
 
+    /// A write skips the servers that are not ready, and repair would then move its files.
+    async fn wait_until_ready(&self) {
+        let connections = Connections::new(&self.gateway_identity()).expect("invalid certificate");
+        let is_accepted = async |server: &Server, request: Request| {
+            let call =
+                connections.call(&server.address, Lane::Interactive, &request, START_TIMEOUT);
+            call.await.is_ok()
+        };
+        for server in &self.servers {
+            while !is_accepted(server, Request::Storage(StorageRequest::CheckSpace)).await {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        for server in self.servers.iter().cycle() {
+            if is_accepted(server, Request::Sync { after_index: None }).await {
+                return;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     fn register_server(&mut self) -> ServerAddress {
         let number = u16::try_from(self.servers.len() + 1).expect("too many servers");
-        let socket_address = bind_free_loopback_port().and_then(|listener| listener.local_addr());
-        let address = socket_address.expect("cannot find a free port").to_string();
-        let address = ServerAddress { number, address };
-        self.servers.push(Server { address: address.clone(), thread: None });
+        let port = ReservedPort::reserve_any().expect("cannot find a free port");
+        let address = ServerAddress { number, address: port.address.to_string() };
+        self.servers.push(Server { address: address.clone(), thread: None, _port: port });
         address
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use reqwest::Method;
 use sealdex_protocol::ServerAddress;
-use sealdex_protocol::transport::bind_free_loopback_port;
+use sealdex_protocol::transport::ReservedPort;
 use serde::Deserialize;
 
 use crate::client::{ConnectionArguments, GatewayClient};
@@ -79,11 +79,14 @@ pub async fn run_node_command(command: NodeCommand) -> Result<()> {
 
 async fn add_server(server: Option<(u16, Address)>, options: &NodeOptions) -> Result<()> {
     let (gateway, local_directory) = options.connect()?;
-    let server = match server {
-        Some((number, address)) => ServerAddress { number, address: address.to_string() },
-        None => create_local_server(&local_directory.context(
-            "give the server's NUMBER and HOST:PORT, or the --cluster-dir of a local cluster",
-        )?)?,
+    let (server, _reserved_port) = match server {
+        Some((number, address)) => (ServerAddress { number, address: address.to_string() }, None),
+        None => {
+            let (server, port) = create_local_server(&local_directory.context(
+                "give the server's NUMBER and HOST:PORT, or the --cluster-dir of a local cluster",
+            )?)?;
+            (server, Some(port))
+        }
     };
     let ServerAddress { number, address } = &server;
     let body = serde_json::to_value(&server)?;
@@ -118,13 +121,14 @@ async fn remove_server(number: u16, options: &NodeOptions) -> Result<()> {
 }
 
 /// Records a new server in the local cluster in `directory`, whose supervisor then starts it.
-fn create_local_server(directory: &Path) -> Result<ServerAddress> {
+fn create_local_server(directory: &Path) -> Result<(ServerAddress, ReservedPort)> {
     let mut deployment = Deployment::open(directory)?;
     loop {
-        let address = Address::from(bind_free_loopback_port()?.local_addr()?);
+        let port = ReservedPort::reserve_any()?;
+        let address = Address::from(port.address);
         // The port of a stopped process is free, but that process will need it again.
         if !deployment.inventory.contains_address(&address) {
-            return deployment.add_server(&address);
+            return Ok((deployment.add_server(&address)?, port));
         }
     }
 }

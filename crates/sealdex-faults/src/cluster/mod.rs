@@ -16,6 +16,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use reqwest::Method;
 use sealdex_protocol::ServerAddress;
+use sealdex_protocol::transport::ReservedPort;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -23,7 +24,6 @@ use tokio::task::JoinSet;
 
 pub use self::disk::{Disk, list_files};
 pub use self::network::{Link, Network};
-use self::node::ReservedPort;
 pub use self::node::{Node, NodeId};
 use self::secrets::SecretScanner;
 use crate::gateway_client::{GatewayClient, send_request};
@@ -89,7 +89,7 @@ impl Cluster {
             listeners.push(listener);
             addresses.push(address.to_string());
         }
-        let gateway_port = ReservedPort::new()?;
+        let gateway_port = ReservedPort::reserve_any()?;
         let arguments =
             ["--servers", &addresses.join(","), "--gateways", &gateway_port.address.to_string()];
         run_command(
@@ -149,7 +149,7 @@ impl Cluster {
 
     /// Starts a gateway that has only a new bundle.
     pub fn add_gateway(&mut self) -> Result<NodeId> {
-        let port = ReservedPort::new()?;
+        let port = ReservedPort::reserve_any()?;
         self.write_bundle("gateway", port.address)?;
         self.start_gateway(port)
     }
@@ -193,7 +193,7 @@ impl Cluster {
     }
 
     fn start_server(&mut self, number: u16, listener: TcpListener) -> Result<()> {
-        let port = ReservedPort::new()?;
+        let port = ReservedPort::reserve_any()?;
         let upstream = port.address;
         let acceptor =
             self.start_node(NodeId::Server(number), port)?.identity.build_server_config()?.into();

@@ -2,15 +2,14 @@
 
 use std::fmt;
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use sealdex_protocol::tls::TlsIdentity;
+use sealdex_protocol::transport::ReservedPort;
 use serde_json::Value;
-use tokio::net::TcpSocket;
 
 use super::{ClusterOptions, Disk};
 
@@ -46,21 +45,6 @@ impl fmt::Display for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (Self::Server(number) | Self::Gateway(number)) = self;
         write!(formatter, "{}-{number}", self.get_subcommand())
-    }
-}
-
-/// A bound socket that never listens. It keeps other programs off the port while a process is down.
-pub(super) struct ReservedPort {
-    pub address: SocketAddr,
-    _socket: TcpSocket,
-}
-
-impl ReservedPort {
-    pub fn new() -> Result<Self> {
-        let socket = TcpSocket::new_v4()?;
-        socket.set_reuseaddr(true)?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
-        Ok(Self { address: socket.local_addr()?, _socket: socket })
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 pub use connections::Connections;
 pub use listener::{Handler, serve};
-pub use ports::bind_free_loopback_port;
+pub use ports::ReservedPort;
 use tokio::runtime::Handle;
 
 use crate::message::ServerError;

@@ -12,7 +12,7 @@ use sealdex_protocol::message::{Request, Response, Role, ServerError};
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage::message::{ChunkSource, FileKey, StorageRequest, StorageResponse};
 use sealdex_protocol::tls::CertificateAuthority;
-use sealdex_protocol::transport::{Connections, Handler, Lane, serve};
+use sealdex_protocol::transport::{Connections, Handler, Lane, ReservedPort, serve};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
@@ -49,7 +49,9 @@ impl MockCluster {
         let mut addresses = Vec::new();
         for number in 1..=server_count {
             servers.lock().push(MockServer::default());
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            // Write failures are remembered by address, so no later test may get the same port.
+            let port = ReservedPort::reserve_any().unwrap();
+            let listener = TcpListener::bind(port.address).await.unwrap();
             let handler =
                 Arc::new(MockHandler { index: addresses.len(), servers: servers.clone() });
             addresses.push(ServerAddress {

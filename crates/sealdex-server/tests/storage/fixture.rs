@@ -36,10 +36,6 @@ impl Fixture {
         let cluster = InProcessCluster::start_with_options(server_count, options).await;
         let connections = Connections::new(&cluster.gateway_identity()).unwrap();
         let mut fixture = Self { cluster, connections, objects: Vec::new() };
-        for index in 0..server_count {
-            let request = Request::Storage(StorageRequest::CheckSpace);
-            wait_until(async || fixture.call_server(index, &request).await.ok()).await;
-        }
         let session = fixture.open_session(Task::Import).await;
         let membership = fixture.get_state().await.membership;
         let (mut runs, mut uploads) = (Vec::new(), Vec::new());

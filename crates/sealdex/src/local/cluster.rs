@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::child::{Child, ChildOptions};
 use super::supervisor_lock::acquire_lock;
-use super::{ClusterArguments, MANIFEST_FILE};
+use super::{ClusterArguments, MANIFEST_FILE, PortReservations};
 use crate::deployment::bundle::{API_KEY_FILE, MASTER_KEY_FILE};
 use crate::deployment::files::{
     create_private_directory, open_for_append, remove_file_if_present, write_json_file,
@@ -63,6 +63,7 @@ pub struct LocalCluster {
     pub shutdown: CancellationToken,
     server_threads: NonZeroUsize,
     lock: File,
+    _ports: PortReservations,
 }
 
 impl LocalCluster {
@@ -76,7 +77,8 @@ impl LocalCluster {
         ensure!(is_locked, "a cluster is already running in {}", directory.display());
         remove_file_if_present(&directory.join(MANIFEST_FILE))?;
 
-        let inventory = arguments.prepare_deployment(&directory)?;
+        let mut ports = PortReservations::default();
+        let inventory = arguments.prepare_deployment(&directory, &mut ports)?;
         check_ports_are_free(&inventory)?;
         let key_file = KeyFile::read(&directory.join(MASTER_KEY_FILE))?;
         let passphrase = key_file.request_passphrase()?;
@@ -86,7 +88,8 @@ impl LocalCluster {
         let manifest = Manifest { api_key_file, gateways: Vec::new(), servers: Vec::new() };
         let server_threads = choose_thread_count(arguments.server_threads, MAX_LOCAL_THREADS);
         let shutdown = watch_termination_signals()?;
-        let mut cluster = Self { directory, manifest, shutdown, server_threads, lock };
+        let mut cluster =
+            Self { directory, manifest, shutdown, server_threads, lock, _ports: ports };
         cluster.update_servers(&inventory.servers)?;
         for (number, address) in (1..).zip(&inventory.gateways) {
             let child = Child::spawn(ChildOptions {

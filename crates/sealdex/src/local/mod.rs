@@ -4,13 +4,13 @@ mod child;
 mod cluster;
 mod supervisor_lock;
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use sealdex_protocol::transport::bind_free_loopback_port;
+use sealdex_protocol::transport::ReservedPort;
 
 pub use self::cluster::LocalCluster;
 pub use self::supervisor_lock::watch_supervisor;
@@ -60,8 +60,11 @@ pub struct ClusterArguments {
 
 impl ClusterArguments {
     /// Creates the deployment in `directory`, or adapts the gateways of an existing one.
-    fn prepare_deployment(&self, directory: &Path) -> Result<Inventory> {
-        let mut ports = PortReservations::default();
+    fn prepare_deployment(
+        &self,
+        directory: &Path,
+        ports: &mut PortReservations,
+    ) -> Result<Inventory> {
         let mut deployment = if Deployment::exists(directory) {
             self.reopen_deployment(directory)?
         } else {
@@ -108,16 +111,16 @@ impl ClusterArguments {
     }
 }
 
-/// Keeps chosen ports bound, so that no port is chosen twice.
+/// The ports that this process has chosen, which no concurrently starting cluster may choose.
 #[derive(Default)]
-struct PortReservations(Vec<TcpListener>);
+struct PortReservations(Vec<ReservedPort>);
 
 impl PortReservations {
     fn reserve_address(&mut self, preferred: Option<&Address>) -> Result<Address> {
-        let listener = preferred.and_then(|address| TcpListener::bind(address.to_string()).ok());
-        let listener = listener.map_or_else(bind_free_loopback_port, Ok)?;
-        let address = listener.local_addr()?.into();
-        self.0.push(listener);
+        let port = preferred.and_then(|address| ReservedPort::reserve_number(address.port).ok());
+        let port = port.map_or_else(ReservedPort::reserve_any, Ok)?;
+        let address = port.address.into();
+        self.0.push(port);
         Ok(address)
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 
-use sealdex_protocol::transport::bind_free_loopback_port;
+use sealdex_protocol::transport::ReservedPort;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -68,8 +68,8 @@ fn init_reuses_a_master_key_but_never_overwrites_one() {
 #[test]
 fn bundles_run_a_growing_cluster_with_https_and_a_passphrase() {
     let home = TempDir::new().unwrap();
-    let [first_server, second_server, gateway] =
-        [(); 3].map(|()| bind_free_loopback_port().unwrap().local_addr().unwrap());
+    let ports = [(); 3].map(|()| ReservedPort::reserve_any().unwrap());
+    let [first_server, second_server, gateway] = ports.each_ref().map(|port| port.address);
     fs::write(home.path().join("passphrase"), "correct horse\r\n").unwrap();
     let init = format!("init firm --servers {first_server} --gateways c.invalid:1 --passphrase");
     let mut init = build_command(&home, &init);
