@@ -70,19 +70,20 @@ async fn finish_import(mut importer: Importer, documents: Vec<Document>) {
 
 /// Follows the cursors, and checks the counts, the page sizes and that no ID repeats.
 async fn collect_matches(client: &Client, mut request: SearchRequest) -> BTreeSet<String> {
-    let (mut ids, mut counts) = (Vec::new(), BTreeSet::new());
+    let (mut ids, mut counts) = (BTreeSet::new(), BTreeSet::new());
     loop {
         let mut results = client.search(request.clone()).await.unwrap();
         let page = results.collect_ids().await.unwrap();
         counts.insert(results.count());
         request.cursor = results.cursor().map(str::to_owned);
-        assert!(request.cursor.is_none() || Some(page.len()) == request.limit);
-        ids.extend(page);
+        let is_full = !page.is_empty() && Some(page.len()) == request.limit;
+        assert!(request.cursor.is_none() || is_full, "a page of {} IDs has a cursor", page.len());
+        for id in page {
+            assert_eq!(ids.replace(id), None, "an ID repeats");
+        }
         if request.cursor.is_none() {
-            let distinct = BTreeSet::from_iter(ids.clone());
-            assert_eq!(distinct.len(), ids.len());
             assert_eq!(counts, [ids.len() as u64].into());
-            return distinct;
+            return ids;
         }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::{Command, Rejection, Task, Update};
+use sealdex_protocol::placement::get_preferred_replicas;
 
 use super::*;
 use crate::cluster::{Cluster, ObjectWriter, Payload};
@@ -11,9 +12,17 @@ use crate::snapshot::{LoggedOperation, LoggedUpdate, Snapshots};
 
 /// Stops every server that holds the only segment. A majority of the 7 servers keeps running.
 async fn stop_replicas(servers: &mut InProcessCluster, client: &Client) {
-    let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
-    let [run] = &catalog.runs[..] else { panic!("expected one run") };
-    for replica in &run.run.segment.replicas {
+    let mut replicas = Vec::new();
+    // Until the preferred servers have the segment, repair may add a replica that would survive.
+    wait_until(async || {
+        let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
+        let [run] = &catalog.runs[..] else { panic!("expected one run") };
+        replicas.clone_from(&run.run.segment.replicas);
+        let preferred = get_preferred_replicas(&client.0.cluster.get_membership(), run.run.shard);
+        BTreeSet::from_iter(&replicas) == BTreeSet::from_iter(&preferred)
+    })
+    .await;
+    for replica in replicas {
         let index = servers.seeds().iter().position(|seed| seed.number == replica.number);
         servers.stop_server(index.unwrap()).await;
     }
@@ -50,6 +59,20 @@ async fn unavailable_segment_does_not_block_deletes_or_seals() {
     assert_eq!(client.get_status().await.unwrap().tail_operations, 0);
     rebuild_only_segment(&client).await;
     assert_eq!(search_ids(&client, "all").await, ["d0", "d2"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_segment_is_rebuilt_in_the_background() {
+    let (mut servers, client) = start_cluster(7).await;
+    import_documents(&client, create_corpus(3)).await;
+    let expected_runs = plan_full_merge(&client, 0).await.inputs;
+    stop_replicas(&mut servers, &client).await;
+    let config = ClientConfig { indexer: IndexerConfig::default(), ..create_config(&servers) };
+    let _indexing_client = Client::connect(config).await.unwrap();
+    wait_until(async || client.search(create_search("all")).await.is_ok()).await;
+    assert_eq!(search_ids(&client, "all").await, ["d0", "d1", "d2"]);
+    // A merge would have replaced the run as well as its segment.
+    assert_eq!(plan_full_merge(&client, 0).await.inputs, expected_runs);
 }
 
 #[tokio::test(flavor = "multi_thread")]
