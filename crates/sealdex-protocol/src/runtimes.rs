@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::priority::{ThreadPriority, set_thread_priority};
+use crate::priority::{ThreadPriority, get_core_count, set_thread_priority};
 
 const MAX_LARGE_THREADS: usize = 8;
 const MAX_BULK_THREADS: usize = 4;
@@ -30,9 +30,8 @@ pub fn get_bulk_runtime() -> &'static Handle {
 }
 
 fn build_runtime(thread_name: &str, max_threads: usize, priority: ThreadPriority) -> Runtime {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     Builder::new_multi_thread()
-        .worker_threads(core_count.min(max_threads))
+        .worker_threads(get_core_count().min(max_threads))
         .thread_name(thread_name)
         .on_thread_start(move || set_thread_priority(priority))
         .enable_all()

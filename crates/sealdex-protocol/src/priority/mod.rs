@@ -9,6 +9,7 @@ mod affinity;
 #[cfg(target_os = "linux")]
 mod restriction;
 
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 /// The reads since the last sample.
@@ -26,6 +27,13 @@ pub fn separate_cores_permanently() {
     IS_ALWAYS_SEPARATED.store(true, Ordering::Relaxed);
 }
 
+/// Returns the number of cores of the process, even on a thread that is restricted to fewer.
+pub fn get_core_count() -> usize {
+    static CORE_COUNT: LazyLock<usize> =
+        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    *CORE_COUNT
+}
+
 /// The kind of work that a thread does.
 #[derive(Clone, Copy, Debug)]
 pub enum ThreadPriority {
@@ -41,6 +49,8 @@ pub enum ThreadPriority {
 /// scheduling policy that the operator has chosen. A failure affects only latency.
 #[cfg(target_os = "linux")]
 pub fn set_thread_priority(priority: ThreadPriority) {
+    // The cores must be counted before any thread is restricted.
+    get_core_count();
     affinity::register_thread(priority);
     let (nice_value, slice_microseconds) = match priority {
         ThreadPriority::Interactive => (i32::MIN, 300),

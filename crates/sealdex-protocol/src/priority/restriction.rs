@@ -1,5 +1,7 @@
 //! Decides which cores each kind of thread may use.
 
+use std::cell::LazyCell;
+
 use super::ThreadPriority;
 
 /// Low-priority threads keep half of the cores, and at least this many.
@@ -39,12 +41,16 @@ pub(super) struct RestrictionPolicy([SaturationDetector; 2]);
 
 impl RestrictionPolicy {
     /// Restricts bulk threads, and each kind of search thread whose cores are not saturated.
-    /// `statistics` is the text of `/proc/stat`, which includes the load of other processes.
-    pub fn choose_restriction(&mut self, allowed_cores: &[usize], statistics: &str) -> Restriction {
-        let groups = split_cores(allowed_cores);
+    /// `read_statistics` returns the text of `/proc/stat`, which includes other processes' load.
+    pub fn choose_restriction(
+        &mut self,
+        allowed_cores: &[usize],
+        read_statistics: impl FnOnce() -> String,
+    ) -> Restriction {
+        let (groups, statistics) = (split_cores(allowed_cores), LazyCell::new(read_statistics));
         let [has_interactive, has_large] = [0, 1].map(|index| {
             groups[0].len() >= MIN_INTERACTIVE_CORES
-                && !self.0[index].detect_saturation(sum_ticks(statistics, groups[index]))
+                && !self.0[index].detect_saturation(sum_ticks(&statistics, groups[index]))
         });
         Restriction { has_interactive, has_large, has_bulk: true }
     }
@@ -76,7 +82,7 @@ impl SaturationDetector {
 }
 
 /// Returns the interactive and the background cores. All processes on a machine choose the same.
-fn split_cores(allowed_cores: &[usize]) -> [&[usize]; 2] {
+pub(super) fn split_cores(allowed_cores: &[usize]) -> [&[usize]; 2] {
     let max_count = allowed_cores.len().saturating_sub(MIN_BACKGROUND_CORES);
     let interactive_count = (allowed_cores.len() / 2).max(MIN_INTERACTIVE_CORES).min(max_count);
     allowed_cores.split_at(interactive_count).into()
@@ -109,7 +115,7 @@ mod tests {
         statistics: &str,
     ) -> [Range<usize>; 3] {
         let allowed_cores = Vec::from_iter(allowed_cores);
-        let restriction = policy.choose_restriction(&allowed_cores, statistics);
+        let restriction = policy.choose_restriction(&allowed_cores, || statistics.into());
         [ThreadPriority::Interactive, ThreadPriority::Large, ThreadPriority::Bulk].map(|priority| {
             let cores = restriction.select_cores(&allowed_cores, priority);
             cores[0]..cores[0] + cores.len()
@@ -126,6 +132,12 @@ mod tests {
         ] {
             assert_eq!(take_sample(&mut RestrictionPolicy::default(), allowed_cores, ""), expected);
         }
+    }
+
+    #[test]
+    fn statistics_are_not_read_below_twelve_cores() {
+        let read_statistics = || panic!("the statistics were read for 11 cores");
+        RestrictionPolicy::default().choose_restriction(&Vec::from_iter(0..11), read_statistics);
     }
 
     #[test]
