@@ -9,7 +9,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 
 const MAGIC: &[u8; 7] = b"SDEXLOG";
 /// Covers the write-ahead log too, which is opened only after the identity file.
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const HEADER_BYTES: usize = MAGIC.len() + 1;
 
 /// Replaces the file at `path`, durably.
@@ -50,6 +50,14 @@ pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(path.with_file_name("."))?.sync_all()
 }
 
+/// Makes the removal of a file that does not exist a success.
+pub(super) fn ignore_missing(removal: io::Result<()>) -> io::Result<()> {
+    match removal {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
 pub(in crate::log) fn create_corruption_error(cause: impl ToString) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, cause.to_string())
 }
@@ -65,7 +73,7 @@ pub(in crate::log) fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), FileTooLarge | QuotaExceeded | StorageFull)
 }
 
-fn compute_checksum(header: &[u8], payload: &[u8]) -> [u8; 8] {
+pub(super) fn compute_checksum(header: &[u8], payload: &[u8]) -> [u8; 8] {
     let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
     digest.update(header);
     digest.update(payload);

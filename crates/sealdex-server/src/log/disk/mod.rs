@@ -1,6 +1,9 @@
 //! The files of the log, in the subdirectory `log` of the data directory.
 
+#[cfg(test)]
+mod crash_tests;
 mod file;
+mod frame;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -13,6 +16,7 @@ use std::path::{Path, PathBuf};
 use sealdex_protocol::{ClusterId, ServerAddress, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
+use self::file::ignore_missing;
 pub(super) use self::file::{
     create_corruption_error, is_corruption, is_disk_full, read_file, write_file,
 };
@@ -102,10 +106,6 @@ impl LogDirectory {
     /// Leaves an empty log without an identity. The identity goes first, so that a crash cannot
     /// leave it with a partial log.
     pub fn clear_log(&self) -> io::Result<()> {
-        let ignore_missing = |result: io::Result<()>| match result {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        };
         ignore_missing(fs::remove_file(self.get_identity_path()))?;
         file::sync_parent(&self.get_identity_path())?;
         ignore_missing(fs::remove_file(self.get_snapshot_path()))?;

@@ -1,12 +1,13 @@
 //! Raft's log storage: the entries in memory, and a thread that mirrors them to the [`Wal`].
 //!
 //! openraft stops for good at the first storage error. This store reports none: after a failed
-//! write it reopens the write-ahead log and retries, and Raft sees only a slow fsync.
+//! write it retries, and Raft sees only a slow fsync.
 
+use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
@@ -20,7 +21,7 @@ use sealdex_protocol::message::ServerError;
 use sealdex_protocol::priority::{ThreadPriority, set_thread_priority};
 
 use super::is_disk_full;
-use super::wal::{Records, Wal};
+use super::wal::{Metadata, Record, Wal, count_entries_before};
 use crate::log::types::{Entry, LogId, Types, Vote, measure_bytes};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -39,30 +40,38 @@ pub(in crate::log) struct LogStore {
 
 #[derive(Default)]
 struct Memory {
-    records: Records,
-    /// Waiting for the next fsync.
-    callbacks: Vec<IOFlushed<Types>>,
-    must_rotate: bool,
+    vote: Option<Vote>,
+    purged: Option<LogId>,
+    entries: VecDeque<Entry>,
+    pending: PendingWrite,
     is_closed: bool,
     failure: Option<ServerError>,
     flush_start: Option<Instant>,
     last_flush_duration: Duration,
 }
 
+/// What the next fsync must do, besides storing the metadata.
+#[derive(Default)]
+struct PendingWrite {
+    callbacks: Vec<IOFlushed<Types>>,
+    /// The lowest index of an appended entry.
+    first_index: Option<u64>,
+    must_rotate: bool,
+}
+
 impl LogStore {
     /// Reads the log in the directory `path` and starts the writer thread. Blocks.
     pub fn open(path: PathBuf) -> io::Result<Arc<Self>> {
-        let wal = Wal::open(&path)?;
-        let records = wal.read_records()?;
+        let (wal, Record { metadata: Metadata { vote, purged, .. }, entries }) = Wal::open(path)?;
         let store = Arc::new(Self::default());
-        store.term.store(records.vote.map_or(0, |vote| vote.leader_id.term), Ordering::SeqCst);
+        store.term.store(vote.map_or(0, |vote| vote.leader_id.term), Ordering::SeqCst);
         store.publish_counters(&wal);
-        store.memory.lock().records = records;
+        *store.memory.lock() = Memory { vote, purged, entries, ..Memory::default() };
         let writer = store.clone();
         let thread = thread::Builder::new().name("log-writer".into());
         *store.writer.lock() = Some(thread.spawn(move || {
             set_thread_priority(ThreadPriority::Interactive);
-            writer.run_writer(&path, wal)
+            writer.run_writer(wal)
         })?);
         Ok(store)
     }
@@ -82,12 +91,11 @@ impl LogStore {
     }
 
     pub fn get_vote(&self) -> Option<Vote> {
-        self.memory.lock().records.vote
+        self.memory.lock().vote
     }
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
-        let records = &self.memory.lock().records;
-        records.entries.back().map(|entry| entry.log_id).or(records.purged)
+        self.memory.lock().get_last_log_id()
     }
 
     /// Returns the durable write count. See [`evidence`](crate::log::evidence).
@@ -116,12 +124,12 @@ impl LogStore {
     }
 
     pub fn visit_entries(&self, visit: impl FnMut(&Entry)) {
-        self.memory.lock().records.entries.iter().for_each(visit);
+        self.memory.lock().entries.iter().for_each(visit);
     }
 
     /// Makes later entries go to a new file, so that a purge can delete all earlier ones.
     pub async fn rotate_chunk(&self) -> io::Result<()> {
-        self.update_durably(|memory| memory.must_rotate = true).await
+        self.update_durably(|memory| memory.pending.must_rotate = true).await
     }
 
     /// Waits until the files reflect every earlier change.
@@ -135,7 +143,7 @@ impl LogStore {
             return callback.io_completed(Err(create_closed_error()));
         }
         update(&mut memory);
-        memory.callbacks.push(callback);
+        memory.pending.callbacks.push(callback);
         self.has_work.notify_one();
     }
 
@@ -150,68 +158,42 @@ impl LogStore {
         self.disk_bytes.store(wal.get_disk_bytes(), Ordering::Relaxed);
     }
 
-    fn run_writer(&self, path: &Path, wal: Wal) {
-        let mut open_wal = Some(wal);
-        let mut callbacks = Vec::new();
-        while self.wait_for_work() {
-            let result = open_wal.take().map_or_else(|| Wal::open(path), Ok).and_then(|mut wal| {
-                self.mirror_memory(&mut wal, &mut callbacks)?;
-                Ok(wal)
-            });
-            match result {
-                Ok(wal) => {
+    fn run_writer(&self, mut wal: Wal) {
+        while let Some((record, write)) = self.wait_for_work() {
+            match wal.write_record(&record, write.must_rotate) {
+                Ok(()) => {
                     self.publish_counters(&wal);
-                    open_wal = Some(wal);
                     self.record_success();
-                    callbacks.drain(..).for_each(|callback| callback.io_completed(Ok(())));
+                    write.callbacks.into_iter().for_each(|callback| callback.io_completed(Ok(())));
                 }
                 Err(error) => {
+                    self.memory.lock().pending.prepend_write(write);
                     self.record_failure(&error);
                     thread::sleep(RETRY_INTERVAL);
                 }
             }
         }
-        callbacks.append(&mut self.memory.lock().callbacks);
+        let callbacks = std::mem::take(&mut self.memory.lock().pending.callbacks);
         for callback in callbacks {
             callback.io_completed(Err(create_closed_error()));
         }
     }
 
-    /// Returns `false` once the store is closed.
-    fn wait_for_work(&self) -> bool {
+    /// Returns the record that makes the files equal to the memory, or `None` once the store is closed.
+    fn wait_for_work(&self) -> Option<(Record, PendingWrite)> {
         let mut memory = self.memory.lock();
         self.has_work.wait_while(&mut memory, |memory| {
-            memory.callbacks.is_empty() && memory.failure.is_none() && !memory.is_closed
+            memory.pending.callbacks.is_empty() && !memory.is_closed
         });
-        memory.flush_start.get_or_insert_with(Instant::now);
-        !memory.is_closed
-    }
-
-    /// Makes `wal` equal to the memory, and adds the callbacks that this satisfies to `callbacks`.
-    fn mirror_memory(
-        &self,
-        wal: &mut Wal,
-        callbacks: &mut Vec<IOFlushed<Types>>,
-    ) -> io::Result<()> {
-        let (mut memory, last) = loop {
-            let memory = self.memory.lock();
-            match wal.get_last_entry() {
-                Some(last) if !memory.contains_log_id(last) => {
-                    drop(memory);
-                    wal.truncate_entries(last.index)?;
-                }
-                last => break (memory, last),
-            }
-        };
-        let entries = memory.iter_entries(last.next_index()..).cloned().collect();
-        let records = Records { entries, ..memory.records };
-        let must_rotate = std::mem::take(&mut memory.must_rotate);
-        callbacks.append(&mut memory.callbacks);
-        drop(memory);
-        if must_rotate {
-            wal.rotate_chunk()?;
+        if memory.is_closed {
+            return None;
         }
-        wal.write_records(records)
+        memory.flush_start.get_or_insert_with(Instant::now);
+        let write = std::mem::take(&mut memory.pending);
+        let end_index = memory.get_last_log_id().next_index();
+        let metadata = Metadata { vote: memory.vote, purged: memory.purged, end_index };
+        let entries = memory.iter_entries(write.first_index.unwrap_or(end_index)..);
+        Some((Record { metadata, entries: entries.cloned().collect() }, write))
     }
 
     fn record_success(&self) {
@@ -236,10 +218,21 @@ impl LogStore {
     }
 }
 
+impl PendingWrite {
+    fn include_index(&mut self, index: Option<u64>) {
+        self.first_index = self.first_index.into_iter().chain(index).min();
+    }
+
+    fn prepend_write(&mut self, earlier: Self) {
+        self.callbacks.splice(..0, earlier.callbacks);
+        self.include_index(earlier.first_index);
+        self.must_rotate |= earlier.must_rotate;
+    }
+}
+
 impl Memory {
-    /// Returns the number of entries whose index is less than `index`.
-    fn count_entries_before(&self, index: u64) -> usize {
-        self.records.entries.partition_point(|entry| entry.log_id.index < index)
+    fn get_last_log_id(&self) -> Option<LogId> {
+        self.entries.back().map(|entry| entry.log_id).or(self.purged)
     }
 
     fn iter_entries(&self, range: impl RangeBounds<u64>) -> impl Iterator<Item = &Entry> {
@@ -248,13 +241,8 @@ impl Memory {
             Bound::Excluded(&index) => index.saturating_add(1),
             Bound::Unbounded => 0,
         };
-        let entries = self.records.entries.range(self.count_entries_before(start)..);
+        let entries = self.entries.range(count_entries_before(&self.entries, start)..);
         entries.take_while(move |entry| range.contains(&entry.log_id.index))
-    }
-
-    fn contains_log_id(&self, log_id: LogId) -> bool {
-        self.records.purged == Some(log_id)
-            || self.iter_entries(log_id.index..).next().is_some_and(|entry| entry.log_id == log_id)
     }
 }
 
@@ -289,7 +277,7 @@ impl RaftLogStorage<Types> for Arc<LogStore> {
     type LogReader = Self;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
-        let last_purged_log_id = self.memory.lock().records.purged;
+        let last_purged_log_id = self.memory.lock().purged;
         Ok(LogState { last_purged_log_id, last_log_id: self.get_last_log_id() })
     }
 
@@ -299,30 +287,35 @@ impl RaftLogStorage<Types> for Arc<LogStore> {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.term.fetch_max(vote.leader_id.term, Ordering::SeqCst);
-        self.update_durably(|memory| memory.records.vote = Some(*vote)).await
+        self.update_durably(|memory| memory.vote = Some(*vote)).await
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        self.update_memory(callback, |memory| memory.records.entries.extend(entries));
+        self.update_memory(callback, |memory| {
+            for entry in entries {
+                memory.pending.include_index(Some(entry.log_id.index));
+                memory.entries.push_back(entry);
+            }
+        });
         Ok(())
     }
 
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
         self.update_memory(IOFlushed::noop(), |memory| {
-            let count = memory.count_entries_before(last_log_id.next_index());
-            memory.records.entries.truncate(count);
+            let count = count_entries_before(&memory.entries, last_log_id.next_index());
+            memory.entries.truncate(count);
         });
         Ok(())
     }
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         self.update_memory(IOFlushed::noop(), |memory| {
-            let count = memory.count_entries_before(log_id.index + 1);
-            memory.records.entries.drain(..count);
-            memory.records.purged = memory.records.purged.max(Some(log_id));
+            let count = count_entries_before(&memory.entries, log_id.index + 1);
+            memory.entries.drain(..count);
+            memory.purged = memory.purged.max(Some(log_id));
         });
         Ok(())
     }

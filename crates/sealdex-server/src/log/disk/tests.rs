@@ -36,7 +36,7 @@ fn open_store(directory: &TempDir) -> io::Result<Arc<LogStore>> {
     LogStore::open(directory.path().join("wal"))
 }
 
-fn create_entry(term: u64, index: u64) -> Entry {
+pub(super) fn create_entry(term: u64, index: u64) -> Entry {
     Entry { log_id: LogId::new(CommittedLeaderId::new(term), index), payload: EntryPayload::Blank }
 }
 
@@ -113,6 +113,7 @@ async fn failed_write_is_retried_and_acknowledged_only_when_durable() {
     assert_eq!(store.check_writable(), Ok(()));
     store.close();
     assert_eq!(list_log_ids(&open_store(&directory).unwrap()).len(), 2);
+    assert_eq!(fs::read_dir(path).unwrap().count(), 2, "the rotation was not retried");
 }
 
 #[tokio::test]

@@ -1,192 +1,213 @@
-//! The write-ahead log: blocking access to the `raft-log` crate.
+//! The write-ahead log: one atomic record for each fsync, in append-only chunk files. Blocks.
+//!
+//! Every record has the complete [`Metadata`], so a new chunk needs no checkpoint, and an earlier
+//! one is needed only for its entries. `journal/update-latency.md` says why this is no library.
 
 use std::collections::VecDeque;
-use std::io::{self, Read, Write};
-use std::path::Path;
-use std::sync::Arc;
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::thread;
-use std::time::Duration;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
 use openraft::LogIdOptionExt;
-use raft_log::RaftLog;
-use raft_log::api::raft_log_writer::RaftLogWriter;
-use raft_log::codeq::{Decode, Encode};
-use sealdex_protocol::codec;
-use sealdex_protocol::priority::{ThreadPriority, set_thread_priority};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use sealdex_protocol::runtimes::get_bulk_runtime;
+use serde::{Deserialize, Serialize};
 
-use super::create_corruption_error;
+use super::file::{create_corruption_error, ignore_missing, sync_parent};
+use super::frame::{decode_frame, encode_frame};
 use crate::log::types::{Entry, LogId, Vote};
 
-const MAX_CHUNK_BYTES: usize = 4 << 20;
-const MAX_CHUNK_RECORDS: usize = 8192;
+/// A chunk takes no further record once it has this size.
+const MAX_CHUNK_BYTES: u64 = 4 << 20;
 
-/// The contents of a log, or what to add to one.
-#[derive(Default)]
-pub(super) struct Records {
+/// The state of a log apart from its entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Metadata {
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
+    /// The index that follows the last entry, or `purged` if there is none.
+    pub end_index: u64,
+}
+
+/// The contents of a log, or a change to one.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Record {
+    pub metadata: Metadata,
+    /// The last entries of the log. They replace any earlier ones with the same indexes.
     pub entries: VecDeque<Entry>,
 }
 
-pub(super) struct Wal(RaftLog<WalTypes>);
+pub(super) struct Wal {
+    directory: PathBuf,
+    /// Oldest first.
+    closed_chunks: Vec<Chunk>,
+    open_chunk: Chunk,
+    /// The file of `open_chunk`, while it is durable and holds exactly that chunk's records.
+    file: Option<File>,
+    metadata: Metadata,
+    write_count: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Chunk {
+    /// The total size of all earlier chunks, deleted ones included. It names the file.
+    offset: u64,
+    byte_count: u64,
+    /// The chunk holds no current entry with this index or a higher one.
+    end_index: u64,
+}
 
 impl Wal {
-    /// Opens the log in the existing directory `path` and checks every record's checksum.
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let directory = path.to_str().ok_or_else(|| io::Error::other("the path is not UTF-8"))?;
-        let mut config = raft_log::Config::new(directory);
-        config.wal.read_buffer_size = Some(64 << 10);
-        config.wal.chunk_max_size = Some(MAX_CHUNK_BYTES);
-        config.wal.chunk_max_records = Some(MAX_CHUNK_RECORDS);
-        // `LogStore` does the batching and the caching.
-        config.wal.flush_batch_wait = Some(Duration::ZERO);
-        config.log_cache_max_items = Some(0);
-        let mut wal = match RaftLog::open(Arc::new(config)) {
-            // The operating system never reports `Other`: the records contradict each other.
-            Err(error) if error.kind() == io::ErrorKind::Other => {
-                return Err(create_corruption_error(error));
+    /// Reads the log in the existing `directory` and returns it with its contents, which are then
+    /// durable. A corrupt log is left unchanged.
+    pub fn open(directory: PathBuf) -> io::Result<(Self, Record)> {
+        let offsets = list_chunk_offsets(&directory)?;
+        let open_chunk =
+            Chunk { offset: offsets.first().copied().unwrap_or(0), ..Chunk::default() };
+        let (closed_chunks, metadata) = Default::default();
+        let mut wal =
+            Self { directory, closed_chunks, open_chunk, file: None, metadata, write_count: 0 };
+        let mut entries = VecDeque::new();
+        for offset in offsets {
+            // A power loss can restore some of the purged chunks. Any other gap loses entries.
+            if offset != wal.get_end_offset() {
+                entries.clear();
             }
-            result => Self(result?),
-        };
-        // After a crash of the process, the last records may be in the page cache only.
-        wal.sync_records()?;
-        Ok(wal)
-    }
-
-    pub fn read_records(&self) -> io::Result<Records> {
-        let entries = self.0.read(0, u64::MAX).map(|record| Ok(record?.1.0));
-        let entries: VecDeque<Entry> = entries.collect::<io::Result<_>>()?;
-        let purged = self.get_purged();
-        // `raft-log` cannot tell a missing first chunk from one that it has deleted.
-        let expected_indexes = purged.next_index()..self.get_last_entry().next_index();
-        if !entries.iter().map(|entry| entry.log_id.index).eq(expected_indexes) {
-            return Err(create_corruption_error("the first entries of the log are missing"));
+            wal.start_chunk(offset);
+            wal.replay_chunk(&mut entries)?;
         }
-        Ok(Records { vote: self.get_vote(), purged, entries })
-    }
-
-    /// Returns the ID of the last entry that is not purged.
-    pub fn get_last_entry(&self) -> Option<LogId> {
-        self.0.log_state().last().map(|last| last.0).filter(|&last| Some(last) != self.get_purged())
+        let expected_indexes = wal.metadata.purged.next_index()..wal.metadata.end_index;
+        entries.retain(|entry| entry.log_id.index >= expected_indexes.start);
+        if !entries.iter().map(|entry| entry.log_id.index).eq(expected_indexes.clone()) {
+            let cause = format!("some of the log entries {expected_indexes:?} are missing");
+            return Err(create_corruption_error(cause));
+        }
+        // After a crash of the process, the last record may be in the page cache only.
+        wal.file = Some(wal.take_file()?);
+        let contents = Record { metadata: wal.metadata, entries };
+        Ok((wal, contents))
     }
 
     pub fn get_write_count(&self) -> u64 {
-        self.0.log_state().user_data.as_ref().map_or(0, |count| count.0)
+        self.write_count
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
-        self.0.on_disk_size()
+        self.closed_chunks.iter().chain([&self.open_chunk]).map(|chunk| chunk.byte_count).sum()
     }
 
-    /// Removes the entries from `index` on. The next `write_records` makes that durable.
-    pub fn truncate_entries(&mut self, index: u64) -> io::Result<()> {
-        self.0.truncate(index).map(drop)
-    }
-
-    /// Starts a new chunk file. Only earlier chunks are deleted when their entries are purged.
-    pub fn rotate_chunk(&mut self) -> io::Result<()> {
-        // `raft-log` rotates only a full chunk, and this record is idempotent.
-        let write_count = self.get_write_count();
-        // This takes milliseconds, for which request threads on the same core would wait.
-        let fill_chunk = || {
-            set_thread_priority(ThreadPriority::Large);
-            (0..MAX_CHUNK_RECORDS).try_for_each(|_| self.set_write_count(write_count))
-        };
-        thread::scope(|scope| {
-            let handle = thread::Builder::new().spawn_scoped(scope, fill_chunk)?;
-            handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })
-    }
-
-    /// Adds `records` with one fsync.
-    pub fn write_records(&mut self, records: Records) -> io::Result<()> {
-        let vote = records.vote.filter(|&vote| Some(vote) != self.get_vote());
-        let is_counted = vote.is_some() || !records.entries.is_empty();
-        if let Some(vote) = vote {
-            self.0.save_vote(Field(vote))?;
+    /// Makes `record` durable, in a new chunk if `must_rotate`, and deletes the earlier chunks whose
+    /// entries are all purged. After an error, a later record must include this one's changes.
+    pub fn write_record(&mut self, record: &Record, must_rotate: bool) -> io::Result<()> {
+        let mut file = self.take_file()?;
+        if must_rotate || self.open_chunk.byte_count >= MAX_CHUNK_BYTES {
+            self.start_chunk(self.get_end_offset());
+            file = self.take_file()?;
         }
-        if let Some(purged) = records.purged.filter(|&purged| Some(purged) != self.get_purged()) {
-            self.0.purge(Field(purged))?;
+        let is_counted = record.metadata.vote != self.metadata.vote || !record.entries.is_empty();
+        if is_counted || record.metadata != self.metadata || self.open_chunk.byte_count == 0 {
+            let write_count = self.write_count + u64::from(is_counted);
+            let frame = encode_frame(&(write_count, record))?;
+            file.write_all(&frame)?;
+            file.sync_data()?;
+            self.apply_record(write_count, record, frame.len());
         }
-        self.0
-            .append(records.entries.into_iter().map(|entry| (Field(entry.log_id), Field(entry))))?;
-        // The count comes last, so that losing any of these records also loses the count.
-        if is_counted {
-            self.set_write_count(self.get_write_count() + 1)?;
+        self.file = Some(file);
+        self.delete_purged_chunks()
+    }
+
+    /// Directs the next write to `file`.
+    #[cfg(test)]
+    pub fn replace_file(&mut self, file: File) {
+        self.file = Some(file);
+    }
+
+    fn get_end_offset(&self) -> u64 {
+        self.open_chunk.offset + self.open_chunk.byte_count
+    }
+
+    fn get_chunk_path(&self, chunk: &Chunk) -> PathBuf {
+        self.directory.join(format!("{:020}.wal", chunk.offset))
+    }
+
+    /// Closes the open chunk, unless it starts at `offset`.
+    fn start_chunk(&mut self, offset: u64) {
+        if offset != self.open_chunk.offset {
+            self.closed_chunks.push(self.open_chunk);
+            self.open_chunk = Chunk { offset, ..Chunk::default() };
         }
-        self.sync_records()
     }
 
-    fn get_vote(&self) -> Option<Vote> {
-        self.0.log_state().vote().map(|vote| vote.0)
+    /// Takes `self.file`, or else creates the file or removes what a failed write has left in it.
+    fn take_file(&mut self) -> io::Result<File> {
+        if let Some(file) = self.file.take() {
+            return Ok(file);
+        }
+        let path = self.get_chunk_path(&self.open_chunk);
+        let file = File::options().create(true).append(true).open(&path)?;
+        file.set_len(self.open_chunk.byte_count)?;
+        file.sync_all()?;
+        sync_parent(&path)?;
+        Ok(file)
     }
 
-    fn get_purged(&self) -> Option<LogId> {
-        self.0.log_state().purged().map(|purged| purged.0)
+    /// Applies the records of the open chunk to `self` and to `entries`.
+    fn replay_chunk(&mut self, entries: &mut VecDeque<Entry>) -> io::Result<()> {
+        let bytes = fs::read(self.get_chunk_path(&self.open_chunk))?;
+        let mut unread = bytes.as_slice();
+        loop {
+            let previous_length = unread.len();
+            let Some((write_count, record)) = decode_frame(&mut unread)? else { return Ok(()) };
+            self.apply_record(write_count, &record, previous_length - unread.len());
+            entries.truncate(count_entries_before(entries, record.get_first_index()));
+            entries.extend(record.entries);
+        }
     }
 
-    fn set_write_count(&mut self, write_count: u64) -> io::Result<()> {
-        self.0.save_user_data(Some(Field(write_count))).map(drop)
+    /// Accounts for a record that occupies the next `frame_bytes` of the open chunk.
+    fn apply_record(&mut self, write_count: u64, record: &Record, frame_bytes: usize) {
+        (self.write_count, self.metadata) = (write_count, record.metadata);
+        self.open_chunk.byte_count += frame_bytes as u64;
+        self.open_chunk.end_index = record.metadata.end_index;
+        for chunk in &mut self.closed_chunks {
+            chunk.end_index = chunk.end_index.min(record.get_first_index());
+        }
     }
 
-    /// Waits for the fsync and for the deletion of purged chunks.
-    fn sync_records(&mut self) -> io::Result<()> {
-        let (sender, receiver) = sync_channel(1);
-        let submission = self.0.flush(true, Some(sender));
-        // The worker's error names the cause, while a failed submission only says that it stopped.
-        self.0.wait_worker_idle()?;
-        submission?;
-        receiver.recv().map_err(io::Error::other)?
+    /// Requires a durable record in the open chunk.
+    fn delete_purged_chunks(&mut self) -> io::Result<()> {
+        let is_purged = |chunk: &&Chunk| chunk.end_index <= self.metadata.purged.next_index();
+        let chunks = self.closed_chunks.iter().take_while(is_purged);
+        let paths = Vec::from_iter(chunks.map(|chunk| self.get_chunk_path(chunk)));
+        let Some(last_path) = paths.last() else { return Ok(()) };
+        // Freeing a file's blocks takes milliseconds. An open handle defers that to a bulk thread.
+        let handles = Vec::from_iter(paths.iter().map(File::open));
+        paths.iter().try_for_each(|path| ignore_missing(fs::remove_file(path)))?;
+        sync_parent(last_path)?;
+        self.closed_chunks.drain(..paths.len());
+        get_bulk_runtime().spawn_blocking(move || drop(handles));
+        Ok(())
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct WalTypes;
-
-impl raft_log::Types for WalTypes {
-    type LogId = Field<LogId>;
-    type LogPayload = Field<Entry>;
-    type Vote = Field<Vote>;
-    type UserData = Field<u64>;
-    type Callback = SyncSender<io::Result<()>>;
-
-    fn log_index(log_id: &Self::LogId) -> u64 {
-        log_id.0.index
-    }
-
-    fn payload_size(_: &Self::LogPayload) -> u64 {
-        size_of::<Entry>() as u64
+impl Record {
+    fn get_first_index(&self) -> u64 {
+        self.entries.front().map_or(self.metadata.end_index, |entry| entry.log_id.index)
     }
 }
 
-/// A value in a record: its length, the complement of its length, and its encoding.
-///
-/// `raft-log` takes a record that ends beyond its file for a torn write and truncates the file
-/// there. The complement makes a damaged length an error instead.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Field<T>(T);
-
-impl<T: Serialize> Encode for Field<T> {
-    fn encode<W: Write>(&self, mut writer: W) -> io::Result<usize> {
-        let bytes = codec::encode(&self.0);
-        let length = u32::try_from(bytes.len()).map_err(io::Error::other)?;
-        let header_bytes = (length, !length).encode(&mut writer)?;
-        writer.write_all(&bytes)?;
-        Ok(header_bytes + bytes.len())
-    }
+/// Returns the number of `entries` whose index is less than `index`.
+pub(super) fn count_entries_before(entries: &VecDeque<Entry>, index: u64) -> usize {
+    entries.partition_point(|entry| entry.log_id.index < index)
 }
 
-impl<T: DeserializeOwned> Decode for Field<T> {
-    fn decode<R: Read>(mut reader: R) -> io::Result<Self> {
-        let (length, complement) = <(u32, u32)>::decode(&mut reader)?;
-        if length != !complement {
-            return Err(create_corruption_error("the length of a field is damaged"));
-        }
-        let mut bytes = vec![0; length as usize];
-        reader.read_exact(&mut bytes)?;
-        codec::decode(&bytes).map(Self).map_err(create_corruption_error)
+/// Returns the offsets of the chunks in `directory`, in ascending order.
+fn list_chunk_offsets(directory: &Path) -> io::Result<Vec<u64>> {
+    let mut offsets = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name();
+        offsets
+            .extend(name.to_str().and_then(|name| name.strip_suffix(".wal")?.parse::<u64>().ok()));
     }
+    offsets.sort_unstable();
+    Ok(offsets)
 }
