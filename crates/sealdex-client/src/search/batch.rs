@@ -80,7 +80,7 @@ pub(super) async fn run_batch(
         let groups = RunGroup::partition_runs(&batch, catalog, &missing);
         let (late_groups, late_deferred) = batch.start_groups(groups, missing.len(), None);
         let deferred = receive_deferred(early_deferred.into_iter().chain(late_deferred));
-        let settling = async { settle_candidates(&batch, &catalog.runs, deferred.await).await };
+        let settling = async { settle_candidates(&batch, catalog, deferred.await).await };
         let (mut matches, (deferred_matches, streams)) = tokio::try_join!(late_groups, settling)?;
         matches.extend([tail_matches, deferred_matches]);
         Ok((matches, streams))

@@ -1,36 +1,38 @@
 //! Settles the candidates that need all runs: those of pages, and of results that may be streamed.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::stream::BoxStream;
 
 use super::IdBatch;
 use super::batch::Batch;
+use super::chunks::{filter_in_chunks, stream_ids};
 use super::matches::Matches;
 use super::paging::KnownMatches;
-use super::results::stream_ids;
 use super::rounds::{RunCandidates, get_reader};
 use crate::Result;
-use crate::snapshot::RunView;
+use crate::snapshot::CatalogView;
 
-/// A search without a page streams its IDs if it defers more candidates than this.
-pub(super) const MAX_BUFFERED_CANDIDATES: usize = 65_536;
+/// A search that defers more lookups continues in chunks, and streams its IDs unless it has a page.
+pub(super) const MAX_UNCHUNKED_LOOKUPS: usize = 65_536;
 
 /// The streamed IDs, by search index.
 type Streams = BTreeMap<usize, BoxStream<'static, Result<IdBatch>>>;
 
 pub(super) async fn settle_candidates(
     batch: &Batch,
-    runs: &[RunView],
+    catalog: &Arc<CatalogView>,
     mut items: Vec<RunCandidates>,
 ) -> Result<(Matches, Streams)> {
-    let mut streams = Streams::new();
-    for (search_index, items) in group_by_search(&mut items) {
-        let count: usize = items.iter().map(|item| item.candidates.ordinals().len()).sum();
-        if batch.searches[search_index].page.is_none() && count > MAX_BUFFERED_CANDIDATES {
-            let candidates = (items.into_iter())
-                .map(|item| (runs[item.run_index].clone(), std::mem::take(&mut item.candidates)));
-            streams.insert(search_index, stream_ids(batch.snapshots.cluster.clone(), candidates));
+    let (cluster, runs, mut streams) = (&batch.snapshots.cluster, &catalog.runs, Streams::new());
+    for (search_index, mut items) in group_by_search(&mut items) {
+        if items.iter().map(|item| item.count_lookups()).sum::<usize>() <= MAX_UNCHUNKED_LOOKUPS {
+            continue;
+        } else if batch.searches[search_index].page.is_some() {
+            filter_in_chunks(cluster, catalog, items).await?;
+        } else {
+            streams.insert(search_index, stream_ids(cluster, catalog, &mut items));
         }
     }
     let mut rounds = batch.begin_rounds();

@@ -6,7 +6,7 @@ use sealdex_protocol::message::Witness;
 use tokio::sync::{mpsc, oneshot};
 
 use super::batch::{Batch, BatchSnapshot};
-use super::deferred::MAX_BUFFERED_CANDIDATES;
+use super::deferred::MAX_UNCHUNKED_LOOKUPS;
 use super::matches::Matches;
 use super::rounds::{RunCandidates, ScanReplies, get_reader};
 use crate::Result;
@@ -95,7 +95,7 @@ async fn read_candidates(
     ScanReplies { scans, replies }: ScanReplies,
 ) -> Result<(Vec<RunCandidates>, Vec<RunCandidates>)> {
     let runs = &snapshot.catalog.runs;
-    let max_immediate_count = MAX_BUFFERED_CANDIDATES / runs.len().max(1);
+    let max_immediate_count = MAX_UNCHUNKED_LOOKUPS / runs.len().max(1);
     let (mut immediate, mut deferred) = (Vec::with_capacity(scans.len()), Vec::new());
     let (mut scans, mut decrypted) = (scans.into_iter(), Vec::with_capacity(batch.searches.len()));
     for (&run_index, reply) in run_indexes.iter().zip(replies) {
@@ -116,17 +116,13 @@ async fn read_candidates(
             candidates.remove_hidden(hidden);
             let search = &batch.searches[search_index];
             let needs_all_runs = search.page.is_some() || search.is_traced;
-            let items = match candidates.ordinals().len() {
-                0 => continue,
-                count if needs_all_runs || count > max_immediate_count => &mut deferred,
-                _ => &mut immediate,
-            };
-            items.push(RunCandidates {
-                search_index,
-                run_index,
-                candidates,
-                id_window: 0..u32::MAX,
-            });
+            let item =
+                RunCandidates { search_index, run_index, candidates, id_window: 0..u32::MAX };
+            match item.count_lookups() {
+                0 => {}
+                count if needs_all_runs || count > max_immediate_count => deferred.push(item),
+                _ => immediate.push(item),
+            }
         }
         if reply.body.len() > MAX_BYTES_WITHOUT_YIELD {
             tokio::task::yield_now().await;

@@ -1,6 +1,7 @@
 //! Searches. Concurrent searches run in batches that share a barrier and all messages.
 
 mod batch;
+mod chunks;
 mod deferred;
 mod dispatch;
 mod group;

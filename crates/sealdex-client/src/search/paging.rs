@@ -11,7 +11,7 @@ use crate::{Error, Result};
 
 #[derive(Clone, Copy)]
 pub(super) struct Page {
-    limit: usize,
+    pub limit: usize,
     /// The hash of the last ID of the previous page.
     after: Option<DocumentHash>,
 }

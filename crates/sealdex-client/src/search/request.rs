@@ -3,7 +3,7 @@
 use compact_str::CompactString;
 use sealdex_protocol::limits::{MAX_PAGE_IDS, MAX_SEARCH_KEYWORDS};
 use sealdex_scheme::keys::{Keys, KeywordDigest};
-use sealdex_scheme::segment::Query;
+use sealdex_scheme::segment::{FENCE_INTERVAL, Query};
 use smallvec::SmallVec;
 
 use super::paging::Page;
@@ -101,8 +101,13 @@ impl PreparedSearch {
         let Some(largest) = catalog.runs.get(catalog.largest_run_index) else { return 0 };
         let Some(reader) = largest.get_reader() else { return 0 };
         reader.prefetch_counts(&self.query);
-        reader.estimate_cost(&self.query).saturating_mul(catalog.stored_document_count)
-            / u64::from(largest.descriptor.document_count)
+        let scale =
+            catalog.stored_document_count as f64 / f64::from(largest.descriptor.document_count);
+        // The window of a page is rounded to fences at both ends.
+        let max_id_count = self.page.map_or(u32::MAX, |page| {
+            ((page.limit as f64 / scale) as u32).saturating_add(2 * FENCE_INTERVAL)
+        });
+        (reader.estimate_cost(&self.query, max_id_count) as f64 * scale) as u64
     }
 }
 

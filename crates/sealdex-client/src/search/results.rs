@@ -5,22 +5,10 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use sealdex_protocol::runtimes::get_large_runtime;
-use sealdex_protocol::transport::Lane;
-use sealdex_scheme::segment::Candidates;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::TraceMessage;
-use super::rounds::{Rounds, RunCandidates};
-use crate::cluster::Cluster;
-use crate::snapshot::RunView;
 use crate::{Error, Result};
-
-/// Candidates in one request of a streamed search.
-const STREAM_CHUNK_CANDIDATES: usize = 8192;
-const MIN_CONCURRENT_CHUNKS: usize = 8;
-const MAX_CONCURRENT_CHUNKS: usize = 48;
 
 /// Some of the matching IDs.
 #[derive(Clone, Default)]
@@ -136,7 +124,7 @@ impl SearchResults {
         self.cursor.as_deref()
     }
 
-    /// Returns the messages of a traced search, except those that stream its IDs.
+    /// Returns the messages of a traced search, except the later rounds of a very large one.
     pub fn trace(&self) -> &[TraceMessage] {
         &self.trace
     }
@@ -147,38 +135,4 @@ impl SearchResults {
             self.remaining_ids.map(|ids| ids.inspect(move |_| _ = &permit).boxed());
         self
     }
-}
-
-/// Fetches the IDs of `candidates` in chunks that rotate over the segments, as the caller reads.
-pub(super) fn stream_ids(
-    cluster: Arc<Cluster>,
-    candidates: impl IntoIterator<Item = (RunView, Candidates)>,
-) -> BoxStream<'static, Result<IdBatch>> {
-    let mut queue = std::collections::VecDeque::from_iter(candidates);
-    queue.retain(|(_, candidates)| !candidates.ordinals().is_empty());
-    let concurrency =
-        cluster.get_membership().members.len().clamp(MIN_CONCURRENT_CHUNKS, MAX_CONCURRENT_CHUNKS);
-    let chunks = std::iter::from_fn(move || {
-        let (run, mut rest) = queue.pop_front()?;
-        let chunk = rest.split_off(STREAM_CHUNK_CANDIDATES);
-        if !rest.ordinals().is_empty() {
-            queue.push_back((run.clone(), rest));
-        }
-        let task = get_large_runtime().spawn(fetch_chunk(cluster.clone(), run, chunk));
-        let task = AbortOnDropHandle::new(task);
-        Some(async { task.await? })
-    });
-    futures::stream::iter(chunks).buffer_unordered(concurrency).boxed()
-}
-
-async fn fetch_chunk(
-    cluster: Arc<Cluster>,
-    run: RunView,
-    candidates: Candidates,
-) -> Result<IdBatch> {
-    let (runs, mut rounds) = ([run], Rounds::new(&cluster, Lane::Large));
-    let mut items =
-        vec![RunCandidates { search_index: 0, run_index: 0, candidates, id_window: 0..u32::MAX }];
-    rounds.filter_candidates(&runs, &mut items).await?;
-    rounds.probe_candidates(&runs, items).await?.into_ids()
 }

@@ -31,6 +31,13 @@ pub(super) struct RunCandidates {
     pub id_window: Range<u32>,
 }
 
+impl RunCandidates {
+    /// Returns a measure of the size of the next round.
+    pub fn count_lookups(&self) -> usize {
+        self.candidates.ordinals().len() * self.candidates.count_lookups_per_candidate()
+    }
+}
+
 /// The replies to round 1.
 pub(super) struct ScanReplies {
     /// The state that reads each part of the replies: by run, then by search.

@@ -10,7 +10,7 @@ use sealdex_index::format::wire::CandidateFormat;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{BuildOptions, FENCE_INTERVAL, PaddedId, SegmentSource};
 
-use crate::corpus::{Corpus, PlainQuery, format_id, search_ids};
+use crate::corpus::{Corpus, PlainQuery, exchange_messages, format_id, search_ids};
 
 fn check_random_queries(corpus: &Corpus, seed: u64, vocabulary_size: u32, budget: u8, count: u32) {
     let rng = &mut StdRng::seed_from_u64(seed);
@@ -228,12 +228,52 @@ fn pair_lists_settle_common_keywords_in_the_first_round() {
         let [(unpaired_cost, unpaired), (paired_cost, paired)] = [0, 10].map(|budget| {
             let mut searcher = corpus.open_searcher(1, budget);
             let candidates = searcher.find_candidates(&query, &FixedBitSet::new()).unwrap();
-            (searcher.reader().estimate_cost(&query), candidates)
+            (searcher.reader().estimate_cost(&query, u32::MAX), candidates)
         });
         assert_eq!((unpaired.is_exact(), unpaired.ordinals().len()), (false, 2048));
         assert_eq!((paired.is_exact(), paired.ordinals().len()), (true, 512));
         assert!(paired_cost < unpaired_cost / 2);
     }
+}
+
+#[test]
+fn rarer_alternatives_are_scanned_if_that_saves_cross_tags() {
+    // Keyword 0 has fewer postings than keywords 1 to 8 together, but more than each of them.
+    let corpus = Corpus::from_fn(9000, |number| {
+        [1 + number % 10, 100 + number % 900]
+            .into_iter()
+            .chain((number % 3 == 0).then_some(0))
+            .collect()
+    });
+    let mut searcher = corpus.open_searcher(1, 10);
+    for (keyword, expected) in [(0, 2400), (100, 10), (109, 0)] {
+        for groups in
+            [vec![vec![keyword], (1..=8).collect()], vec![(1..=8).collect(), vec![keyword]]]
+        {
+            let query = PlainQuery { groups, excluded: vec![] };
+            let candidates =
+                searcher.find_candidates(&query.to_query(), &FixedBitSet::new()).unwrap();
+            let (_, request, _) = exchange_messages(searcher.segment(), |request| {
+                searcher.reader().begin_scan(&query.to_query(), request)
+            });
+            // A token with its header has 18 bytes: eight scans of two tokens, or one of nine.
+            assert_eq!(request.len(), 18 * if keyword == 0 { 16 } else { 9 }, "{query:?}");
+            assert!(keyword != 0 || candidates.is_exact());
+            check_query(&corpus, &query, expected);
+        }
+    }
+}
+
+#[test]
+fn estimated_cost_grows_with_exclusions_and_with_requested_ids() {
+    let searcher = Corpus::from_fn(4096, |number| vec![0, 1 + number]).open_searcher(1, 10);
+    let estimate_cost = |excluded_count, max_id_count| {
+        let query = PlainQuery { groups: vec![vec![0]], excluded: (1..=excluded_count).collect() };
+        searcher.reader().estimate_cost(&query.to_query(), max_id_count)
+    };
+    assert!(estimate_cost(0, u32::MAX) > 5 * estimate_cost(0, 10));
+    assert!(estimate_cost(1, 10) > 5 * estimate_cost(0, 10));
+    assert!(estimate_cost(20, 10) > 15 * estimate_cost(1, 10));
 }
 
 #[test]

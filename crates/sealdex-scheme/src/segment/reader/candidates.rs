@@ -41,6 +41,12 @@ impl Candidates {
         !self.is_exact() && self.x_terms.iter().any(|term| term.is_excluded || term.is_alternative)
     }
 
+    /// Returns the lookups of each candidate in the next round: one for each x-term in a filter,
+    /// and otherwise one probe or one ID.
+    pub fn count_lookups_per_candidate(&self) -> usize {
+        if self.needs_filter() { self.x_terms.len() } else { 1 }
+    }
+
     /// Starts loading what [`Self::remove_hidden`] reads into the CPU cache.
     #[inline]
     pub fn prefetch_hidden(&self, hidden: &FixedBitSet) {
@@ -67,7 +73,19 @@ impl Candidates {
     /// Removes up to `count` candidates and returns them.
     pub fn split_off(&mut self, count: usize) -> Self {
         let start = self.ordinals.len().saturating_sub(count);
-        Self { ordinals: self.ordinals.drain(start..).collect(), x_terms: self.x_terms.clone() }
+        let ordinals = Ordinals::from_slice(&self.ordinals[start..]);
+        self.ordinals.truncate(start);
+        Self { ordinals, x_terms: self.x_terms.clone() }
+    }
+
+    /// Adds `matches`, which must be disjoint from these candidates.
+    ///
+    /// # Panics
+    /// Unless both are exact.
+    pub fn append_matches(&mut self, matches: &Self) {
+        assert!(self.is_exact() && matches.is_exact(), "only exact candidates can be joined");
+        self.x_terms.clear();
+        self.ordinals.extend_from_slice(&matches.ordinals);
     }
 }
 

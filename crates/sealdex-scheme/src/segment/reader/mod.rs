@@ -4,6 +4,7 @@
 //! method consumes the reply. So the requests of many searches can share one message.
 
 mod candidates;
+mod cost;
 mod filter;
 mod lookup;
 mod probe;

@@ -3,8 +3,6 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use sealdex_index::format::list::MatrixKind;
-use sealdex_index::format::wire::MAX_SCAN_CLAUSES;
 use smallvec::SmallVec;
 
 use super::SegmentReader;
@@ -12,13 +10,8 @@ use crate::keys::KeywordDigest;
 use crate::segment::ciphers::Keyword;
 use crate::segment::counts::Estimate;
 
-/// Rough costs in nanoseconds, client and server together (`journal/search-kernels.md`).
-const SCAN_NANOSECONDS: f64 = 2000.0;
-const POSTING_NANOSECONDS: f64 = 0.5;
-const CANDIDATE_NANOSECONDS: f64 = 100.0;
-
 /// A query of at most this many terms is planned without an allocation.
-const INLINE_TERMS: usize = 8;
+pub(super) const INLINE_TERMS: usize = 8;
 
 /// Matches the documents that have a keyword of every group and no excluded keyword.
 ///
@@ -28,6 +21,7 @@ const INLINE_TERMS: usize = 8;
 pub struct Query {
     /// The keywords of each distinct group, then the excluded ones. Empty if nothing can match.
     terms: SmallVec<[Term; 4]>,
+    has_alternatives: bool,
 }
 
 impl Query {
@@ -58,6 +52,7 @@ impl Query {
     #[inline]
     fn add_clause(&mut self, digests: &[KeywordDigest], is_excluded: bool) {
         let clause = self.terms.last().map_or(0, |term| term.clause.saturating_add(1));
+        self.has_alternatives |= digests.len() > 1;
         for (index, &digest) in digests.iter().enumerate() {
             self.terms.push(Term {
                 keyword: digest.into(),
@@ -88,11 +83,21 @@ pub(super) type Terms = SmallVec<[Term; 3]>;
 pub(super) struct Plan<'a> {
     terms: &'a [Term],
     estimates: &'a [Estimate],
-    /// The indexes in `terms` of the group with the fewest postings.
+    /// The indexes in `terms` of the s-terms.
     scanned: Range<usize>,
 }
 
-impl Plan<'_> {
+impl<'a> Plan<'a> {
+    /// Returns a plan for each group of the query.
+    pub fn list_all_plans(&self) -> impl Iterator<Item = Plan<'a>> + use<'a> {
+        let (&Self { terms, estimates, .. }, mut end) = (self, 0);
+        let clauses = terms.chunk_by(|_, next| next.is_alternative);
+        clauses.take_while(|clause| !clause[0].is_excluded).map(move |group| {
+            end += group.len();
+            Plan { terms, estimates, scanned: end - group.len()..end }
+        })
+    }
+
     #[inline(always)]
     pub fn list_s_terms(&self) -> impl Iterator<Item = (Keyword, Estimate)> {
         self.scanned.clone().map(|index| (self.terms[index].keyword, self.estimates[index]))
@@ -111,23 +116,14 @@ impl Plan<'_> {
 }
 
 impl SegmentReader {
-    /// Estimates the CPU time of `query` in nanoseconds, client and server together.
-    pub fn estimate_cost(&self, query: &Query) -> u64 {
-        self.with_plan(query, |plan| {
-            let x_terms = SmallVec::<[_; INLINE_TERMS]>::from_iter(plan.list_x_terms());
-            plan.list_s_terms()
-                .map(|(_, s_term)| self.estimate_scan_cost(s_term, &x_terms))
-                .sum::<f64>() as u64
-        })
-    }
-
     /// Starts loading what [`Self::begin_scan`] reads for `query` into the CPU cache.
     #[inline]
     pub fn prefetch_counts(&self, query: &Query) {
         query.terms.iter().for_each(|term| self.summary.counts.prefetch_count(term.keyword));
     }
 
-    /// Calls `use_plan` with the plan for `query`.
+    /// Calls `use_plan` with the plan for `query`, which usually scans the group with the fewest
+    /// postings.
     #[inline(always)]
     pub(super) fn with_plan<T>(&self, query: &Query, use_plan: impl FnOnce(&Plan) -> T) -> T {
         let terms = &query.terms[..];
@@ -153,29 +149,7 @@ impl SegmentReader {
             );
             (start, posting_count) = (index + 1, 0);
         }
-        use_plan(&Plan { terms, estimates, scanned })
-    }
-
-    fn estimate_scan_cost(&self, s_term: Estimate, x_terms: &[(Term, Estimate)]) -> f64 {
-        let mut candidate_count = f64::from(s_term.count);
-        for clause in x_terms.chunk_by(|_, (next, _)| next.is_alternative) {
-            if self.has_pair_lists(s_term, clause) && !clause[0].0.is_excluded {
-                let count: f64 = clause.iter().map(|(_, x_term)| f64::from(x_term.count)).sum();
-                candidate_count *= (count / f64::from(self.document_count())).min(1.0);
-            }
-        }
-        SCAN_NANOSECONDS
-            + POSTING_NANOSECONDS * f64::from(s_term.count)
-            + CANDIDATE_NANOSECONDS * candidate_count
-    }
-
-    /// Returns whether a scan of `s_term` can apply `clause`.
-    #[inline]
-    fn has_pair_lists(&self, s_term: Estimate, clause: &[(Term, Estimate)]) -> bool {
-        let (rule, (first, _)) = (&self.summary.pair_rule, clause[0]);
-        clause.iter().all(|&(_, x_term)| rule.has_list(s_term, x_term))
-            && usize::from(first.clause) < MAX_SCAN_CLAUSES
-            // A folded column is a superset, so excluding it would lose matches.
-            && !(first.is_excluded && rule.get_matrix_kind(s_term.count) == MatrixKind::Folded)
+        let plan = Plan { terms, estimates, scanned };
+        use_plan(&if query.has_alternatives { self.find_cheapest_plan(plan) } else { plan })
     }
 }

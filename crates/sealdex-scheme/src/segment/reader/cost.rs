@@ -1,0 +1,88 @@
+//! Estimates the CPU time of a plan, and finds a cheaper plan for a query with alternatives.
+
+use sealdex_index::format::list::MatrixKind;
+use sealdex_index::format::wire::MAX_SCAN_CLAUSES;
+use smallvec::SmallVec;
+
+use super::SegmentReader;
+use super::query::{INLINE_TERMS, Plan, Query, Term};
+use crate::segment::counts::Estimate;
+
+/// Rough costs in nanoseconds, client and server together (`journal/search-kernels.md`,
+/// `journal/alternatives-and-exclusions.md`).
+const SCAN_NANOSECONDS: f64 = 2000.0;
+const POSTING_NANOSECONDS: f64 = 0.5;
+/// For a candidate that pair lists have settled, and whose ID is not requested.
+const COUNT_NANOSECONDS: f64 = 10.0;
+/// For an ID, for the probe of a candidate, and for each cross-tag of the filter round.
+const LOOKUP_NANOSECONDS: f64 = 100.0;
+/// Another group replaces the one with the fewest postings only if it is this many times cheaper.
+const MIN_PLAN_GAIN: f64 = 2.0;
+
+impl SegmentReader {
+    /// Estimates the nanoseconds of CPU time, client and server together, to count the matches of
+    /// `query` and to fetch up to `max_id_count` of their IDs.
+    pub fn estimate_cost(&self, query: &Query, max_id_count: u32) -> u64 {
+        self.with_plan(query, |plan| self.estimate_plan_cost(plan, max_id_count)) as u64
+    }
+
+    /// Returns `plan`, or a much cheaper one that scans a group of rarer keywords.
+    ///
+    /// Only the rarer keyword of a pair has its pair list. So scanning a keyword that is commoner
+    /// than each of some alternatives needs a cross-tag for each posting and each alternative.
+    #[inline(never)]
+    pub(super) fn find_cheapest_plan<'a>(&self, plan: Plan<'a>) -> Plan<'a> {
+        let find_max_count = |plan: &Plan| plan.list_s_terms().map(|(_, term)| term.count).max();
+        let max_count = find_max_count(&plan);
+        let cheapest = (plan.list_all_plans())
+            .filter(|other| find_max_count(other) < max_count)
+            .map(|other| (self.estimate_plan_cost(&other, 0), other))
+            .min_by(|(left, _), (right, _)| left.total_cmp(right));
+        match cheapest {
+            Some((cost, other)) if cost * MIN_PLAN_GAIN < self.estimate_plan_cost(&plan, 0) => {
+                other
+            }
+            _ => plan,
+        }
+    }
+
+    fn estimate_plan_cost(&self, plan: &Plan, max_id_count: u32) -> f64 {
+        let x_terms = SmallVec::<[_; INLINE_TERMS]>::from_iter(plan.list_x_terms());
+        let clauses = x_terms.chunk_by(|_, (next, _)| next.is_alternative);
+        let (mut cost, mut candidate_count, mut lookups_per_candidate) = (0.0, 0.0, 0);
+        for (_, s_term) in plan.list_s_terms() {
+            let (mut survivor_count, mut open_count, mut needs_filter) =
+                (f64::from(s_term.count), 0, false);
+            for clause in clauses.clone() {
+                let is_excluded = clause[0].0.is_excluded;
+                if !self.has_pair_lists(s_term, clause) {
+                    open_count += clause.len();
+                    needs_filter |= is_excluded || clause.len() > 1;
+                } else if !is_excluded {
+                    let count: f64 = clause.iter().map(|(_, x_term)| f64::from(x_term.count)).sum();
+                    survivor_count *= (count / f64::from(self.document_count())).min(1.0);
+                }
+            }
+            cost += SCAN_NANOSECONDS + POSTING_NANOSECONDS * f64::from(s_term.count);
+            candidate_count += survivor_count;
+            // A clause that one s-term leaves open is tested for the candidates of all of them.
+            let lookup_count = if needs_filter { open_count } else { open_count.min(1) };
+            lookups_per_candidate = lookups_per_candidate.max(lookup_count);
+        }
+        let lookup_count = match lookups_per_candidate {
+            0 => f64::from(max_id_count).min(candidate_count),
+            count => count as f64 * candidate_count,
+        };
+        cost + f64::max(LOOKUP_NANOSECONDS * lookup_count, COUNT_NANOSECONDS * candidate_count)
+    }
+
+    /// Returns whether a scan of `s_term` can apply `clause`.
+    #[inline]
+    fn has_pair_lists(&self, s_term: Estimate, clause: &[(Term, Estimate)]) -> bool {
+        let (rule, (first, _)) = (&self.summary.pair_rule, clause[0]);
+        clause.iter().all(|&(_, x_term)| rule.has_list(s_term, x_term))
+            && usize::from(first.clause) < MAX_SCAN_CLAUSES
+            // A folded column is a superset, so excluding it would lose matches.
+            && !(first.is_excluded && rule.get_matrix_kind(s_term.count) == MatrixKind::Folded)
+    }
+}
