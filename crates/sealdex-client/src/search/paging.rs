@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use sealdex_scheme::keys::{DocumentHash, Keys, Purpose};
-use sealdex_scheme::segment::FENCE_INTERVAL;
+use sealdex_scheme::segment::{FENCE_INTERVAL, select_window};
 
 use super::IdBatch;
 use super::hash_order::{LazyHash, RunIds, sort_by_hash};
@@ -46,7 +46,7 @@ impl Page {
             let first_block =
                 fences.partition_point(|&fence| Some(fence) < lower).saturating_sub(1);
             let end_block = fences.partition_point(|&fence| fence <= upper);
-            first_block as u32 * FENCE_INTERVAL..end_block as u32 * FENCE_INTERVAL
+            get_ordinals(first_block..end_block)
         });
         windows.collect()
     }
@@ -67,9 +67,10 @@ impl Page {
                 // The blocks from one fence to the next that are entirely inside the guess.
                 let first_block = fences.partition_point(|&fence| Some(fence) <= lower);
                 let end_block = fences.partition_point(|&fence| fence <= guess).saturating_sub(1);
-                let blocks = ordinals.iter().map(|ordinal| (ordinal / FENCE_INTERVAL) as usize);
-                let inside = blocks.filter(|block| (first_block..end_block).contains(block));
-                bounds.extend(inside.map(|block| fences[block + 1]));
+                let inside = select_window(ordinals, &get_ordinals(first_block..end_block));
+                bounds.extend(
+                    inside.iter().map(|ordinal| fences[(ordinal / FENCE_INTERVAL) as usize + 1]),
+                );
             }
             if bounds.len() > self.limit {
                 return *bounds.select_nth_unstable(self.limit).1;
@@ -90,6 +91,10 @@ impl Page {
         let cursor = last.map(|entry| format_cursor(keys, entry.get_hash()));
         Ok((IdBatch::from_ids(page.iter().map(|entry| entry.id))?, cursor))
     }
+}
+
+fn get_ordinals(blocks: Range<usize>) -> Range<u32> {
+    blocks.start as u32 * FENCE_INTERVAL..blocks.end as u32 * FENCE_INTERVAL
 }
 
 /// Formats `hash` with a check value, so that a mistyped or foreign cursor is an error.

@@ -26,7 +26,7 @@ macro_rules! specialize_text_bytes {
 /// Moves the `values` that satisfy `is_kept` to the start, in order, and returns their number. It
 /// does not branch on `is_kept`, which is often unpredictable.
 #[inline(always)]
-pub fn compact_values<T: Copy>(values: &mut [T], is_kept: impl Fn(T) -> bool) -> usize {
+pub fn compact_values<T: Copy>(values: &mut [T], mut is_kept: impl FnMut(T) -> bool) -> usize {
     let mut kept_count = 0;
     for index in 0..values.len() {
         let value = values[index];

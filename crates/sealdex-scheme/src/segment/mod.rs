@@ -22,7 +22,7 @@ mod summary;
 pub use build::{BuildOptions, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, build_segment};
 pub use id_table::PaddedId;
 pub use in_process::{InProcessError, InProcessSearcher};
-pub use reader::{Candidates, Filter, Lookup, Probe, Query, Scan, SegmentReader};
+pub use reader::{Candidates, Filter, Lookup, Probe, Query, Scan, SegmentReader, select_window};
 use sealdex_index::format::wire::MalformedMessage;
 
 use crate::envelope::AuthenticationError;

@@ -1,5 +1,7 @@
 //! The state of a search between its rounds.
 
+use std::ops::Range;
+
 use fixedbitset::FixedBitSet;
 use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::loops::compact_values;
@@ -89,11 +91,29 @@ impl Candidates {
     }
 }
 
-/// Like `Vec::retain`, but branches on `is_kept` only until it is first false.
+/// Like `Vec::retain`, but branches on `is_kept` only until it is first false. It tests that
+/// ordinal twice.
 #[inline]
-pub(super) fn retain_ordinals(ordinals: &mut Ordinals, is_kept: impl Fn(u32) -> bool) {
+pub(super) fn retain_ordinals(ordinals: &mut Ordinals, mut is_kept: impl FnMut(u32) -> bool) {
     if let Some(start) = ordinals.iter().position(|&ordinal| !is_kept(ordinal)) {
         let kept_count = start + compact_values(&mut ordinals[start..], is_kept);
         ordinals.truncate(kept_count);
     }
+}
+
+/// Returns those of `ordinals` that are in `window`, in order. It is fastest if they are few.
+pub fn select_window(ordinals: &[u32], window: &Range<u32>) -> Vec<u32> {
+    const CHUNK_LENGTH: usize = 32;
+    let (start, width) = (window.start, window.end.saturating_sub(window.start));
+    let is_inside = |ordinal: u32| ordinal.wrapping_sub(start) < width;
+    let (mut selected, (chunks, rest)) = (Vec::new(), ordinals.as_chunks::<CHUNK_LENGTH>());
+    for mut chunk in chunks.iter().copied() {
+        // Without an early exit, this test is vectorized.
+        if chunk.iter().fold(false, |found, &ordinal| found | is_inside(ordinal)) {
+            let count = compact_values(&mut chunk, is_inside);
+            selected.extend_from_slice(&chunk[..count]);
+        }
+    }
+    selected.extend(rest.iter().filter(|&&ordinal| is_inside(ordinal)));
+    selected
 }

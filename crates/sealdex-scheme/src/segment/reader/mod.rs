@@ -16,7 +16,7 @@ use sealdex_index::format::bits::count_bits;
 use sealdex_index::format::table::count_buckets;
 use sealdex_index::format::wire::{opcode, take_bytes, take_varint};
 
-pub use self::candidates::Candidates;
+pub use self::candidates::{Candidates, select_window};
 pub use self::filter::Filter;
 pub use self::lookup::Lookup;
 pub use self::probe::Probe;

@@ -7,7 +7,7 @@ use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::wire::{BATCH_CELLS, MalformedMessage, opcode, write_cell_request};
 use sealdex_index::specialize_text_bytes;
 
-use super::candidates::{Ordinals, retain_ordinals};
+use super::candidates::{Ordinals, select_window};
 use super::tags::Confirmations;
 use super::{Candidates, SegmentReader};
 use crate::segment::SchemeError;
@@ -57,7 +57,7 @@ impl SegmentReader {
         let mut ordinals = candidates.ordinals;
         let match_count = ordinals.len() as u64;
         if !self.is_full_window(&id_window) {
-            retain_ordinals(&mut ordinals, |ordinal| id_window.contains(&ordinal));
+            ordinals = select_window(&ordinals, &id_window).into();
         }
         if !ordinals.is_empty() {
             let slots = &self.slots[..];

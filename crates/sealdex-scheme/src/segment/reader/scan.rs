@@ -10,7 +10,7 @@ use sealdex_index::format::wire::{
 };
 use smallvec::SmallVec;
 
-use super::candidates::Ordinals;
+use super::candidates::{Ordinals, retain_ordinals};
 use super::query::{Plan, Query, Term, Terms};
 use super::{Candidates, SegmentReader};
 use crate::segment::SchemeError;
@@ -121,7 +121,7 @@ impl SegmentReader {
         if contributing_lists > 1 {
             // Sorting would let the order of the next request hint at the ordinals.
             let mut seen = FixedBitSet::with_capacity(self.document_count() as usize);
-            ordinals.retain(|ordinal| !seen.put(*ordinal as usize));
+            retain_ordinals(&mut ordinals, |ordinal| !seen.put(ordinal as usize));
         }
         Ok(Candidates { ordinals, x_terms })
     }
