@@ -6,7 +6,9 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
+use axum::extract::Request;
+use axum::http::{HeaderValue, header};
 use axum::response::Response;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -17,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::timeout;
 
+use super::shared_body::SharedBody;
 use super::{Connection, Stream};
 use crate::limits::REQUEST_HEAD_TIMEOUT;
 
@@ -34,7 +37,7 @@ impl Connection {
         let prepared_response = &Mutex::new(prepared_response);
         let service = service_fn(|request: hyper::Request<Incoming>| async {
             let Some(response) = prepared_response.lock().take() else {
-                return self.dispatch_request(request).await;
+                return Ok::<_, Infallible>(self.dispatch_request(request.map(Body::new)).await);
             };
             // hyper does not keep a connection alive after an unread body.
             _ = request.collect().await;
@@ -60,7 +63,7 @@ impl Connection {
                 http1::Builder::new()
                     .timer(TokioTimer::new())
                     .header_read_timeout(REQUEST_HEAD_TIMEOUT)
-                    .serve_connection(io, service_fn(|request| self.dispatch_request(request)))
+                    .serve_connection(io, service_fn(|request| self.answer_request(request)))
             );
             let result = match self.shutdown.run_until_cancelled(connection.as_mut()).await {
                 Some(result) => result,
@@ -79,14 +82,25 @@ impl Connection {
         Ok(())
     }
 
-    async fn dispatch_request(
-        &self,
-        request: hyper::Request<Incoming>,
-    ) -> Result<Response, Infallible> {
-        self.migration.record_body(request.body());
-        let response = self.dispatcher.dispatch_request(self.peer, request.map(Body::new)).await;
-        self.migration.record_body(response.body());
+    /// hyper closes the connection after an unread body. The response must announce that, or the
+    /// client may send its next request there and lose it.
+    async fn answer_request(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
+        let request = request.map(SharedBody::new);
+        let body = request.body().clone();
+        // A read would send `100 Continue` for a body that was refused.
+        let may_read = !request.headers().contains_key(header::EXPECT);
+        let mut response = self.dispatch_request(request.map(Body::new)).await;
+        if !(body.is_end_stream() || (may_read && body.discard_rest().await)) {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
         Ok(response)
+    }
+
+    async fn dispatch_request(&self, request: Request) -> Response {
+        self.migration.record_body(request.body());
+        let response = self.dispatcher.dispatch_request(self.peer, request).await;
+        self.migration.record_body(response.body());
+        response
     }
 }
 

@@ -7,6 +7,7 @@
 mod general;
 mod migration;
 mod prefetch;
+mod shared_body;
 mod small_message;
 
 use std::io;

@@ -74,6 +74,20 @@ async fn pipelined_requests_are_answered_in_order_wherever_they_are_split() {
     wait_until(async || read_audit_records(&system).len() == expected_count).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn response_to_an_unread_body_announces_the_end_of_the_connection() {
+    let (_system, api) = start_single_server().await;
+    for framing in ["Content-Length: 1000000", "Transfer-Encoding: chunked"] {
+        let mut stream = BufReader::new(TcpStream::connect(api.address).await.unwrap());
+        stream
+            .write_all(format_head("POST /v1/import", "wrong", framing).as_bytes())
+            .await
+            .unwrap();
+        let (head, _) = read_response(&mut stream).await;
+        assert!(head.contains(&"connection: close".to_owned()), "{head:?}");
+    }
+}
+
 /// On one thread, the gateway cannot run ahead of the test between its first response and `cancel`.
 #[tokio::test]
 async fn shutdown_starts_no_further_pipelined_request() {
