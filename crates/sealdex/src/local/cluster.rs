@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::child::{Child, ChildOptions};
-use super::supervisor_lock::acquire_lock;
+use super::supervisor_lock::{acquire_lock, wait_for_processes};
 use super::{ClusterArguments, MANIFEST_FILE, PortReservations};
 use crate::deployment::bundle::{API_KEY_FILE, MASTER_KEY_FILE};
 use crate::deployment::files::{
@@ -73,7 +73,8 @@ impl LocalCluster {
         create_private_directory(&directory)?;
         let lock_path = directory.join(LOCK_FILE);
         let lock = open_for_append(&lock_path)?;
-        let is_locked = acquire_lock(&lock, LOCK_TIMEOUT).await?;
+        let is_locked = wait_for_processes(&lock_path, LOCK_TIMEOUT).await?
+            && acquire_lock(&lock, LOCK_TIMEOUT).await?;
         ensure!(is_locked, "a cluster is already running in {}", directory.display());
         remove_file_if_present(&directory.join(MANIFEST_FILE))?;
 
@@ -134,7 +135,7 @@ impl LocalCluster {
         let gateways = self.manifest.gateways.into_iter().map(|gateway| gateway.child);
         let servers = self.manifest.servers.into_iter().map(|server| server.child);
         join_all(gateways.chain(servers).map(|child| child.wait_or_kill(STOP_TIMEOUT))).await;
-        acquire_lock(&self.lock, STOP_TIMEOUT).await?;
+        wait_for_processes(&self.directory.join(LOCK_FILE), STOP_TIMEOUT).await?;
         removal
     }
 

@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde::Deserialize;
@@ -111,8 +112,14 @@ fn stopped_cluster_reopens_with_its_documents() {
 
 #[test]
 fn cluster_reopens_after_its_supervisor_was_killed() {
-    let (home, mut supervisor, _) = start_with_document();
+    let (home, mut supervisor, manifest) = start_with_document();
+    // The next supervisor must wait for a process that is slow to notice the exit of the first.
+    manifest.gateways[0].send_signal(Signal::STOP);
     supervisor.stop_with(Signal::KILL);
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(300));
+        manifest.gateways[0].send_signal(Signal::CONT);
+    });
     fs::remove_file(home.path().join(DEFAULT_DIRECTORY).join("cluster.json")).unwrap();
     let (mut supervisor, _) = start_local(&home, "");
     assert_eq!(run_command(&home, "search indemnity"), "memo.txt\n");
