@@ -36,6 +36,8 @@ pub(super) async fn run_truncation(replica: Arc<Replica>) {
 pub(super) async fn purge_history(replica: &Replica) -> Result<(), ServerError> {
     let describe_error = |error: std::io::Error| ServerError::Internal(error.to_string());
     replica.store.check_writable()?;
+    // An entry can be applied before it is written, and must not go into the new chunk.
+    replica.store.wait_for_writes().await.map_err(describe_error)?;
     replica.store.rotate_chunk().await.map_err(describe_error)?;
     let last_log_id = replica.store.get_last_log_id();
     take_snapshot(replica, last_log_id).await;

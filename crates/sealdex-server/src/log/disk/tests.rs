@@ -117,6 +117,19 @@ async fn failed_write_is_retried_and_acknowledged_only_when_durable() {
 }
 
 #[tokio::test]
+async fn purge_deletes_a_chunk_whose_remaining_entries_were_truncated() {
+    let (directory, mut store) = create_store();
+    let first_id = create_entry(1, 0).log_id;
+    store.blocking_append([create_entry(1, 0), create_entry(1, 1)]).await.unwrap();
+    store.rotate_chunk().await.unwrap();
+    store.truncate_after(Some(first_id)).await.unwrap();
+    store.purge(first_id).await.unwrap();
+    store.wait_for_writes().await.unwrap();
+    store.close();
+    assert_eq!(fs::read_dir(directory.path().join("wal")).unwrap().count(), 1);
+}
+
+#[tokio::test]
 async fn flipped_bit_in_the_log_is_corruption_and_never_a_shorter_log() {
     let (directory, mut store) = create_store();
     store.save_vote(&Vote::new(1, 1)).await.unwrap();
@@ -131,15 +144,8 @@ async fn flipped_bit_in_the_log_is_corruption_and_never_a_shorter_log() {
         bytes[bit_index / 8] ^= 1 << (bit_index % 8);
         let copy = TempDir::new().unwrap();
         fs::write(copy.path().join(chunk_path.file_name().unwrap()), bytes).unwrap();
-        match LogStore::open(copy.path().into()) {
-            Err(error) => assert!(is_corruption(&error), "bit {bit_index}: {error:?}"),
-            // Damage to the final write count can look like a torn write.
-            Ok(damaged) => {
-                damaged.close();
-                assert_eq!(list_log_ids(&damaged), list_log_ids(&store), "bit {bit_index}");
-                assert_eq!(damaged.get_vote(), store.get_vote(), "bit {bit_index}");
-            }
-        }
+        let result = LogStore::open(copy.path().into());
+        assert!(result.is_err_and(|error| is_corruption(&error)), "bit {bit_index}");
     }
 }
 

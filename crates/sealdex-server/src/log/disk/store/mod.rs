@@ -3,8 +3,9 @@
 //! openraft stops for good at the first storage error. This store reports none: after a failed
 //! write it retries, and Raft sees only a slow fsync.
 
+mod raft;
+
 use std::collections::VecDeque;
-use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::path::PathBuf;
@@ -13,20 +14,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::LogIdOptionExt;
+use openraft::storage::IOFlushed;
 use openraft::type_config::TypeConfigExt;
-use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Condvar, Mutex};
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::priority::{ThreadPriority, set_thread_priority};
 
 use super::is_disk_full;
 use super::wal::{Metadata, Record, Wal, count_entries_before};
-use crate::log::types::{Entry, LogId, Types, Vote, measure_bytes};
+use crate::log::types::{Entry, LogId, Types, Vote};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// A replication message takes no further entry once it has this many bytes.
-const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(in crate::log) struct LogStore {
@@ -248,75 +247,4 @@ impl Memory {
 
 fn create_closed_error() -> io::Error {
     io::Error::other("the log store is closed")
-}
-
-impl RaftLogReader<Types> for Arc<LogStore> {
-    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
-    where
-        R: RangeBounds<u64> + Clone + Debug + Send,
-    {
-        Ok(self.memory.lock().iter_entries(range).cloned().collect())
-    }
-
-    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        let mut message_bytes = 0;
-        let has_capacity = |entry: &&Entry| {
-            let previous_bytes = message_bytes;
-            message_bytes += measure_bytes(entry);
-            previous_bytes < MAX_MESSAGE_BYTES
-        };
-        Ok(self.memory.lock().iter_entries(start..end).take_while(has_capacity).cloned().collect())
-    }
-
-    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
-        Ok(self.get_vote())
-    }
-}
-
-impl RaftLogStorage<Types> for Arc<LogStore> {
-    type LogReader = Self;
-
-    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
-        let last_purged_log_id = self.memory.lock().purged;
-        Ok(LogState { last_purged_log_id, last_log_id: self.get_last_log_id() })
-    }
-
-    async fn get_log_reader(&mut self) -> Self {
-        self.clone()
-    }
-
-    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.term.fetch_max(vote.leader_id.term, Ordering::SeqCst);
-        self.update_durably(|memory| memory.vote = Some(*vote)).await
-    }
-
-    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
-    where
-        I: IntoIterator<Item = Entry> + Send,
-    {
-        self.update_memory(callback, |memory| {
-            for entry in entries {
-                memory.pending.include_index(Some(entry.log_id.index));
-                memory.entries.push_back(entry);
-            }
-        });
-        Ok(())
-    }
-
-    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
-        self.update_memory(IOFlushed::noop(), |memory| {
-            let count = count_entries_before(&memory.entries, last_log_id.next_index());
-            memory.entries.truncate(count);
-        });
-        Ok(())
-    }
-
-    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
-        self.update_memory(IOFlushed::noop(), |memory| {
-            let count = count_entries_before(&memory.entries, log_id.index + 1);
-            memory.entries.drain(..count);
-            memory.purged = memory.purged.max(Some(log_id));
-        });
-        Ok(())
-    }
 }
