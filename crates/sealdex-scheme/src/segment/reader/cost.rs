@@ -10,7 +10,8 @@ use crate::segment::counts::Estimate;
 
 /// Rough costs in nanoseconds, client and server together (`journal/search-kernels.md`,
 /// `journal/alternatives-and-exclusions.md`).
-const SCAN_NANOSECONDS: f64 = 2000.0;
+const SCAN_NANOSECONDS: f64 = 1000.0;
+const PAIR_TOKEN_NANOSECONDS: f64 = 400.0;
 const POSTING_NANOSECONDS: f64 = 0.5;
 /// For a candidate that pair lists have settled, and whose ID is not requested.
 const COUNT_NANOSECONDS: f64 = 10.0;
@@ -63,7 +64,8 @@ impl SegmentReader {
                     survivor_count *= (count / f64::from(self.document_count())).min(1.0);
                 }
             }
-            cost += SCAN_NANOSECONDS + POSTING_NANOSECONDS * f64::from(s_term.count);
+            cost += SCAN_NANOSECONDS + PAIR_TOKEN_NANOSECONDS * x_terms.len() as f64;
+            cost += POSTING_NANOSECONDS * f64::from(s_term.count);
             candidate_count += survivor_count;
             // A clause that one s-term leaves open is tested for the candidates of all of them.
             let lookup_count = if needs_filter { open_count } else { open_count.min(1) };
