@@ -50,11 +50,13 @@ impl ContentLocation {
 impl<'a> RecordHeader<'a> {
     pub fn iter_keywords(self) -> impl Iterator<Item = &'a [u8]> {
         let mut rest = self.keywords;
-        std::iter::from_fn(move || {
-            let length = usize::from(*rest.split_off_first()?) + 1;
-            rest.split_off(..length)
-        })
+        std::iter::from_fn(move || split_keyword(&mut rest))
     }
+}
+
+fn split_keyword<'a>(keywords: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = usize::from(*keywords.split_off_first()?) + 1;
+    keywords.split_off(..length)
 }
 
 impl Record {
@@ -97,6 +99,16 @@ impl Record {
 
     pub fn get_header(&self) -> RecordHeader<'_> {
         codec::decode(&self.0).expect(WELL_FORMED)
+    }
+
+    /// Returns the offset of `keyword`, which must be a slice from this record's header.
+    pub fn get_keyword_offset(&self, keyword: &[u8]) -> u32 {
+        (keyword.as_ptr().addr() - self.0.as_ptr().addr()) as u32
+    }
+
+    /// Returns the keyword at an `offset` from [`Self::get_keyword_offset`].
+    pub fn get_keyword(&self, offset: u32) -> &[u8] {
+        split_keyword(&mut &self.0[offset as usize - 1..]).expect(WELL_FORMED)
     }
 
     pub fn get_kind(&self) -> BodyKind {

@@ -13,7 +13,7 @@ use super::publish::{PendingPublication, Replaced};
 use super::{Indexer, get_purge_point};
 use crate::Result;
 use crate::cluster::{Session, run_blocking, run_concurrently};
-use crate::snapshot::{HashedRecord, LatestVersions, ManifestCache, RunView};
+use crate::snapshot::{HashedRecord, LatestVersions, ManifestCache, OwnUpdates, RunView};
 use crate::snapshot::{clear_refused_updates, load_updates, record_refusals};
 
 impl Indexer {
@@ -26,7 +26,7 @@ impl Indexer {
                 state.tail.iter().take_while(|entry| entry.index < session.id.0).cloned(),
             )
         });
-        let mut updates = load_updates(&self.cluster, &entries).await?;
+        let mut updates = load_updates(&self.cluster, &entries, &OwnUpdates::default()).await?;
         clear_refused_updates(&LatestVersions::default(), &mut updates);
         record_refusals(&self.cluster, &updates).await?;
         let (hashes, records) = run_blocking(usize::MAX, move || {

@@ -85,7 +85,7 @@ impl PreparedSearch {
     }
 
     /// Returns the groups of which a match has at least one keyword each.
-    pub fn list_groups(&self) -> impl Iterator<Item = &[CompactString]> {
+    pub fn list_groups(&self) -> impl Iterator<Item = &[CompactString]> + Clone {
         self.keywords.chunks(1).chain(self.any_of.iter().map(SmallVec::as_slice))
     }
 

@@ -42,15 +42,8 @@ impl Snapshot {
                 Arc::make_mut(hidden).insert(ordinal as usize);
             }
         }
-        if sealed_count > 0 {
-            updates.splice(..0, self.tail.updates.drain(sealed_count..));
-            let successor = self.tail.create_successor();
-            let sealed = std::mem::replace(&mut self.tail, successor);
-            tokio::task::spawn_blocking(move || drop(sealed));
-        }
-        for (index, update) in updates {
-            self.tail.append_update(index, update);
-        }
+        self.tail.remove_sealed(sealed_count);
+        self.tail.append_updates(updates);
         (self.index, self.catalog) = (index, catalog);
         Ok(())
     }

@@ -4,9 +4,11 @@ mod advance;
 mod catalog;
 mod deletions;
 mod lookup;
+mod own_updates;
 mod refusals;
 mod run;
 mod tail;
+mod tail_index;
 mod transition;
 mod updates;
 
@@ -17,6 +19,7 @@ pub(crate) use catalog::{CatalogView, load_readers};
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 use fixedbitset::FixedBitSet;
 pub(crate) use lookup::{ManifestCache, Resolution, find_ordinals};
+pub(crate) use own_updates::OwnUpdates;
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use run::{HashedRecord, PurgePoint, RunDescriptor, RunView, encode_run_identity};
 use tail::Tail;
@@ -31,6 +34,7 @@ use crate::search::SearchActivity;
 pub(crate) struct Snapshots {
     pub cluster: Arc<Cluster>,
     pub search_activity: SearchActivity,
+    pub own_updates: OwnUpdates,
     /// Held while a transition to a new catalog runs.
     pub transition: Arc<Mutex<()>>,
     /// The last catalog view that was loaded. Held while the next one is loaded.
@@ -58,6 +62,7 @@ impl Snapshots {
         Self {
             cluster,
             search_activity: SearchActivity::default(),
+            own_updates: OwnUpdates::default(),
             transition: Arc::default(),
             loaded_catalog: Mutex::default(),
             cached_catalog: parking_lot::Mutex::default(),
@@ -74,6 +79,7 @@ impl Snapshots {
                 if let Err(error) = follower.follow_log().await {
                     tracing::debug!(%error, "failed to follow the log");
                 }
+                follower.own_updates.remove_expired();
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         });
@@ -140,7 +146,7 @@ impl Snapshots {
             changes = read_changes(&catalog, false);
         }
         let Some((index, entries)) = changes else { return Ok(()) };
-        let updates = load_updates(&self.cluster, &entries).await?;
+        let updates = load_updates(&self.cluster, &entries, &self.own_updates).await?;
         // Such an update names its superseded versions in runs that `catalog` lacks.
         let version = catalog.source.version;
         if updates.iter().any(|(_, update)| update.resolved_version > version)

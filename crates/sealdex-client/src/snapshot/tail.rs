@@ -1,91 +1,180 @@
-//! An in-memory inverted index of the updates that are not sealed yet.
+//! The updates that are not sealed yet, and the search among their documents.
 
-use bytes::Bytes;
 use compact_str::CompactString;
-use foldhash::HashMap;
-use sealdex_scheme::keys::DocumentHash;
+use foldhash::fast::RandomState;
 use smallvec::SmallVec;
 
+use super::tail_index::{HashedKeyword, KeywordGroup, MAX_INDEX_WEIGHT, Put, TailIndex};
 use super::updates::{LatestVersions, LoggedUpdate};
-use crate::record::Record;
+
+/// New puts are indexed together with each preceding index of at most this many times their weight.
+const MERGE_RATIO: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Tail {
     /// The updates with their indexes, oldest first.
     pub(super) updates: Vec<(u64, LoggedUpdate)>,
     pub versions: LatestVersions,
-    /// Every put in order. A put that was superseded is `None`.
-    records: Vec<Option<Record>>,
-    record_indexes: HashMap<DocumentHash, u32>,
-    /// For each keyword, ascending indexes into `records`.
-    postings: HashMap<Bytes, SmallVec<[u32; 4]>>,
+    /// Together they hold every put of `updates`, in order. None is empty.
+    indexes: Vec<TailIndex>,
+    hasher: RandomState,
 }
 
 impl Tail {
-    /// Returns an empty tail that can reach the size of `self` without rehashing.
-    pub(super) fn create_successor(&self) -> Self {
-        let mut successor = Self::default();
-        successor.postings.reserve(self.postings.len().min(1 << 17));
-        successor
-    }
-
-    pub(super) fn append_update(&mut self, index: u64, update: LoggedUpdate) {
-        self.versions.apply_update(index, &update);
-        for operation in &update.operations {
-            if let Some(earlier) = self.record_indexes.remove(&operation.get_hash()) {
-                self.records[earlier as usize] = None;
-            }
-            let Some(record) = &operation.record else { continue };
-            let record_index = self.records.len() as u32;
-            self.records.push(Some(record.clone()));
-            self.record_indexes.insert(operation.get_hash(), record_index);
-            for keyword in record.get_header().iter_keywords() {
-                match self.postings.get_mut(keyword) {
-                    Some(list) => list.push(record_index),
-                    None => {
-                        let list = SmallVec::from_slice(&[record_index]);
-                        self.postings.insert(record.0.slice_ref(keyword), list);
-                    }
+    pub(super) fn append_updates(&mut self, updates: Vec<(u64, LoggedUpdate)>) {
+        let (mut puts, mut weight) = (Vec::new(), 0);
+        for &(log_index, ref update) in &updates {
+            self.versions.apply_update(log_index, update);
+            for operation in &update.operations {
+                let Some(record) = operation.record.clone() else { continue };
+                let put = Put { log_index, hash: operation.get_hash(), record };
+                let put_weight = put.get_weight();
+                if weight + put_weight > MAX_INDEX_WEIGHT {
+                    self.append_index(std::mem::take(&mut puts), std::mem::take(&mut weight));
                 }
+                weight += put_weight;
+                puts.push(put);
             }
         }
-        self.updates.push((index, update));
+        self.append_index(puts, weight);
+        self.updates.extend(updates);
+    }
+
+    fn append_index(&mut self, mut puts: Vec<Put>, mut weight: usize) {
+        while let Some(previous) = self.indexes.pop_if(|previous| {
+            previous.weight <= MERGE_RATIO * weight && previous.weight + weight <= MAX_INDEX_WEIGHT
+        }) {
+            weight += previous.weight;
+            puts.splice(..0, previous.puts);
+        }
+        if !puts.is_empty() {
+            self.indexes.push(TailIndex::build(&self.hasher, puts));
+        }
+    }
+
+    /// Removes the `sealed_count` oldest updates. At most one index is rebuilt.
+    pub(super) fn remove_sealed(&mut self, sealed_count: usize) {
+        let sealed_updates = Vec::from_iter(self.updates.drain(..sealed_count));
+        let Some(&(sealed_index, _)) = sealed_updates.last() else { return };
+        self.versions.0.retain(|_, (log_index, _)| *log_index > sealed_index);
+        let is_sealed = |put: &Put| put.log_index <= sealed_index;
+        let removed_count = self.indexes.partition_point(|index| is_sealed(&index.puts[0]));
+        let mut removed = Vec::from_iter(self.indexes.drain(..removed_count));
+        if let Some(TailIndex { puts, .. }) = removed.last_mut()
+            && let kept = puts.split_off(puts.partition_point(is_sealed))
+            && !kept.is_empty()
+        {
+            self.indexes.insert(0, TailIndex::build(&self.hasher, kept));
+        }
+        tokio::task::spawn_blocking(move || drop((sealed_updates, removed)));
     }
 
     /// Calls `on_id` for each document with a keyword of every group and none of `excluded`.
     pub fn find_matches<'a>(
         &self,
         groups: impl Iterator<Item = &'a [CompactString]>,
-        excluded: &[CompactString],
+        excluded: &'a [CompactString],
         mut on_id: impl FnMut(&[u8]),
     ) {
-        let get_lists = |keywords: &[CompactString]| -> SmallVec<[&[u32]; 2]> {
-            let lists = keywords.iter().filter_map(|keyword| self.postings.get(keyword.as_bytes()));
-            lists.map(SmallVec::as_slice).collect()
+        if self.indexes.is_empty() {
+            return;
+        }
+        let hash_group = |keywords: &'a [CompactString]| -> KeywordGroup<'a> {
+            keywords
+                .iter()
+                .map(|keyword| HashedKeyword::new(&self.hasher, keyword.as_bytes()))
+                .collect()
         };
-        let has_any =
-            |lists: &[&[u32]], index| lists.iter().any(|list| list.binary_search(&index).is_ok());
-        let mut required = SmallVec::<[_; 4]>::new();
-        for group in groups {
-            let lists = get_lists(group);
-            if lists.is_empty() {
-                return;
-            }
-            required.push(lists);
-        }
-        required.sort_unstable_by_key(|lists| lists.iter().map(|list| list.len()).sum::<usize>());
-        let excluded = get_lists(excluded);
-        let (rarest, others) = required.split_first().expect("a query has a group");
-        for (list_index, list) in rarest.iter().enumerate() {
-            for &index in *list {
-                if others.iter().all(|lists| has_any(lists, index))
-                    && !has_any(&excluded, index)
-                    && !has_any(&rarest[..list_index], index)
-                    && let Some(record) = &self.records[index as usize]
-                {
-                    on_id(record.get_header().id);
+        let groups = SmallVec::<[_; 4]>::from_iter(groups.map(hash_group));
+        let excluded = hash_group(excluded);
+        for index in &self.indexes {
+            index.find_matches(&groups, &excluded, |put| {
+                if self.is_latest(put) {
+                    on_id(put.record.get_header().id);
                 }
+            });
+        }
+    }
+
+    fn is_latest(&self, put: &Put) -> bool {
+        let (log_index, Some(record)) = &self.versions.0[&put.hash] else { return false };
+        // One update can put a document twice, even with equal records.
+        *log_index == put.log_index && record.0.as_ptr() == put.record.0.as_ptr()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use sealdex_scheme::keys::DocumentHash;
+
+    use super::*;
+    use crate::record::Record;
+    use crate::snapshot::LoggedOperation;
+    use crate::{Body, Document};
+
+    /// For each live document, the log index of its put and its keywords.
+    type Model = BTreeMap<String, (u64, BTreeSet<CompactString>)>;
+
+    fn draw_keywords(rng: &mut StdRng, counts: std::ops::Range<usize>) -> Vec<CompactString> {
+        let count = rng.random_range(counts);
+        (0..count).map(|_| (1e4f64.powf(rng.random()) as u32).to_string().into()).collect()
+    }
+
+    fn generate_update(rng: &mut StdRng, model: &mut Model, log_index: u64) -> LoggedUpdate {
+        let operation_count = if rng.random_ratio(1, 30) { 4000 } else { rng.random_range(0..4) };
+        let operations = (0..operation_count).map(|_| {
+            let number = rng.random_range(0..3000);
+            let id = format!("d{number}");
+            model.remove(&id);
+            let record = rng.random_ratio(4, 5).then(|| {
+                let mut keywords = draw_keywords(rng, 0..80);
+                if rng.random_ratio(1, 8000) {
+                    keywords.extend((0..70_000).map(|number: u32| number.to_string().into()));
+                }
+                model.insert(id.clone(), (log_index, keywords.iter().cloned().collect()));
+                let keywords = keywords.into_iter().map(String::from).collect();
+                Record::encode(&Document { id, keywords, body: Body::Empty }).unwrap()
+            });
+            LoggedOperation::new(DocumentHash(number), record)
+        });
+        LoggedUpdate { operations: operations.collect(), resolved_version: 0, guard: None }
+    }
+
+    #[tokio::test]
+    async fn searches_equal_the_model_across_index_merges_and_seals() {
+        let (rng, mut tail, mut model) =
+            (&mut StdRng::seed_from_u64(1), Tail::default(), Model::new());
+        let (mut max_index_count, mut match_count) = (0, 0);
+        for step in 0..150 {
+            let updates = (2 * step..2 * step + 2)
+                .map(|index| (index, generate_update(rng, &mut model, index)));
+            tail.append_updates(updates.collect());
+            if rng.random_ratio(1, 20) {
+                let sealed_count = rng.random_range(1..=tail.updates.len());
+                model.retain(|_, (log_index, _)| *log_index > tail.updates[sealed_count - 1].0);
+                tail.remove_sealed(sealed_count);
+            }
+            max_index_count = max_index_count.max(tail.indexes.len());
+            for group_count in [1, 1, 2, 2, 3] {
+                let groups = Vec::from_iter((0..group_count).map(|_| draw_keywords(rng, 1..4)));
+                let (excluded, mut ids) = (draw_keywords(rng, 0..3), Vec::new());
+                tail.find_matches(groups.iter().map(Vec::as_slice), &excluded, |id| {
+                    ids.push(id.to_vec())
+                });
+                ids.sort();
+                let expected = model.iter().filter(|(_, (_, keywords))| {
+                    let has_any = |group: &Vec<_>| group.iter().any(|word| keywords.contains(word));
+                    groups.iter().all(has_any) && !has_any(&excluded)
+                });
+                assert_eq!(ids, Vec::from_iter(expected.map(|(id, _)| id.as_bytes())));
+                match_count += ids.len();
             }
         }
+        assert!(match_count > 10_000, "match_count = {match_count}");
+        assert!((5..30).contains(&max_index_count), "max_index_count = {max_index_count}");
     }
 }

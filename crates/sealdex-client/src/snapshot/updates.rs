@@ -8,6 +8,7 @@ use sealdex_protocol::state::TailEntry;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 use serde::{Deserialize, Serialize};
 
+use super::OwnUpdates;
 use crate::cluster::{Cluster, run_concurrently};
 use crate::record::Record;
 use crate::{Restriction, Result};
@@ -52,14 +53,19 @@ impl LoggedOperation {
     }
 }
 
-/// Decrypts `entries` and returns each update with its index.
+/// Returns the update of each of `entries` with its index. It takes those that are in `own_updates`.
 pub(crate) async fn load_updates(
     cluster: &Cluster,
     entries: &[Arc<TailEntry>],
+    own_updates: &OwnUpdates,
 ) -> Result<Vec<(u64, LoggedUpdate)>> {
     let loads = entries.iter().map(|entry| async {
         tokio::task::coop::consume_budget().await;
-        Ok((entry.index, cluster.load_payload(Purpose::Update, &[], &entry.records).await?))
+        let update = match own_updates.take_update(&entry.records) {
+            Some(update) => update,
+            None => cluster.load_payload(Purpose::Update, &[], &entry.records).await?,
+        };
+        Ok((entry.index, update))
     });
     run_concurrently(32, loads.collect()).await
 }

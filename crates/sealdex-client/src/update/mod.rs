@@ -94,8 +94,8 @@ impl Client {
 
         let resolved_version = resolution.version;
         let guard = read_index.map(|index| (index, restriction.clone()));
-        let bytes =
-            Bytes::from(codec::encode(&LoggedUpdate { operations, resolved_version, guard }));
+        let logged_update = LoggedUpdate { operations, resolved_version, guard };
+        let bytes = Bytes::from(codec::encode(&logged_update));
         check_limit("the IDs and keywords of the batch", bytes.len(), MAX_BATCH_RECORD_BYTES)?;
         let record_bytes = pad_length(bytes.len()) as u64;
         let payload = if bytes.len() <= max_inline_bytes {
@@ -108,6 +108,9 @@ impl Client {
         let uploads: Vec<_> = uploaded.iter().flat_map(|stored| stored.uploads.clone()).collect();
         let objects = uploads.iter().map(|upload| upload.object);
         let records = cluster.encrypt_envelope(Purpose::Update, &[], &payload, objects);
+        if let Payload::Stored(_) = payload {
+            self.0.snapshots.own_updates.add_update(&records, logged_update);
+        }
         // For an inline payload, a second rounding of its length would reveal more than the first.
         let record_bytes = record_bytes.max(records.ciphertext.len() as u64);
         let update = Update { records, record_bytes, uploads, read_index };

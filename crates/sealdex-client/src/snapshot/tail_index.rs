@@ -1,0 +1,142 @@
+//! An immutable inverted index of some puts of the tail.
+//!
+//! Searches wait while new puts are indexed. So the index is one counting sort of the pairs by
+//! keyword hash, with no allocation for each keyword (`journal/tail-index.md`).
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use sealdex_scheme::keys::DocumentHash;
+use smallvec::SmallVec;
+
+use crate::record::Record;
+
+/// The highest [`Put::get_weight`] of an index with several puts. Its build stays in the CPU cache.
+pub(super) const MAX_INDEX_WEIGHT: usize = u16::MAX as usize;
+
+/// A version of a document, which a later update may have superseded.
+pub(super) struct Put {
+    pub log_index: u64,
+    pub hash: DocumentHash,
+    pub record: Record,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct HashedKeyword<'a> {
+    bytes: &'a [u8],
+    hash: u64,
+}
+
+/// Alternatives, or excluded keywords.
+pub(super) type KeywordGroup<'a> = SmallVec<[HashedKeyword<'a>; 1]>;
+
+pub(super) struct TailIndex {
+    pub puts: Vec<Put>,
+    pub weight: usize,
+    /// The start of each bucket in `postings`, and then the end of the last.
+    bucket_starts: Vec<u32>,
+    /// Ordered by bucket, then by put.
+    postings: Vec<Posting>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Posting {
+    put_index: u16,
+    /// The lowest bits of the keyword's hash. A match is confirmed against the record.
+    fingerprint: u16,
+    /// For [`Record::get_keyword`].
+    keyword_offset: u32,
+}
+
+impl Put {
+    pub fn get_weight(&self) -> usize {
+        1 + self.record.get_header().keyword_count as usize
+    }
+}
+
+impl<'a> HashedKeyword<'a> {
+    pub fn new(hasher: &RandomState, bytes: &'a [u8]) -> Self {
+        Self { bytes, hash: hasher.hash_one(bytes) }
+    }
+
+    fn select_bucket(self, bucket_count: usize) -> usize {
+        (((self.hash >> 32) * bucket_count as u64) >> 32) as usize
+    }
+}
+
+impl TailIndex {
+    pub fn build(hasher: &RandomState, puts: Vec<Put>) -> Self {
+        let weight = puts.iter().map(Put::get_weight).sum();
+        let (mut unsorted, mut bucket_starts) = (Vec::with_capacity(weight), vec![0; weight + 1]);
+        for (put_index, put) in puts.iter().enumerate() {
+            let put_index = u16::try_from(put_index).expect("the weight of an index is bounded");
+            for bytes in put.record.get_header().iter_keywords() {
+                let keyword = HashedKeyword::new(hasher, bytes);
+                let (bucket, fingerprint) = (keyword.select_bucket(weight), keyword.hash as u16);
+                let keyword_offset = put.record.get_keyword_offset(bytes);
+                unsorted.push((bucket as u32, Posting { put_index, fingerprint, keyword_offset }));
+                bucket_starts[bucket] += 1;
+            }
+        }
+        let mut end = 0;
+        for bound in &mut bucket_starts {
+            end += *bound;
+            *bound = end;
+        }
+        // Filling each bucket from its end turns that end into its start.
+        let mut postings = vec![Posting::default(); unsorted.len()];
+        for (bucket, posting) in unsorted.into_iter().rev() {
+            let start = &mut bucket_starts[bucket as usize];
+            *start -= 1;
+            postings[*start as usize] = posting;
+        }
+        Self { puts, weight, bucket_starts, postings }
+    }
+
+    /// Calls `on_put` for each put with a keyword of each of `groups` and none of `excluded`.
+    pub fn find_matches(
+        &self,
+        groups: &[KeywordGroup],
+        excluded: &[HashedKeyword],
+        mut on_put: impl FnMut(&Put),
+    ) {
+        let count_postings = |group: &&KeywordGroup| -> usize {
+            group.iter().map(|&keyword| self.get_bucket(keyword).len()).sum()
+        };
+        let rarest = groups.iter().min_by_key(count_postings).expect("a query has a group");
+        for (keyword_index, &keyword) in rarest.iter().enumerate() {
+            for posting in self.get_bucket(keyword) {
+                let has_any = |keywords: &[HashedKeyword]| {
+                    keywords.iter().any(|&keyword| self.has_keyword(posting.put_index, keyword))
+                };
+                if self.is_posting_of(posting, keyword)
+                    && groups.iter().all(|group| std::ptr::eq(group, rarest) || has_any(group))
+                    && !has_any(excluded)
+                    && !has_any(&rarest[..keyword_index])
+                {
+                    on_put(&self.puts[usize::from(posting.put_index)]);
+                }
+            }
+        }
+    }
+
+    /// Returns the postings of `keyword`, mixed with those of other keywords.
+    fn get_bucket(&self, keyword: HashedKeyword) -> &[Posting] {
+        let bucket = keyword.select_bucket(self.weight);
+        &self.postings[self.bucket_starts[bucket] as usize..self.bucket_starts[bucket + 1] as usize]
+    }
+
+    fn has_keyword(&self, put_index: u16, keyword: HashedKeyword) -> bool {
+        let bucket = self.get_bucket(keyword);
+        let start = bucket.partition_point(|posting| posting.put_index < put_index);
+        let mut postings =
+            bucket[start..].iter().take_while(|posting| posting.put_index == put_index);
+        postings.any(|posting| self.is_posting_of(posting, keyword))
+    }
+
+    fn is_posting_of(&self, posting: &Posting, keyword: HashedKeyword) -> bool {
+        let get_record = || &self.puts[usize::from(posting.put_index)].record;
+        posting.fingerprint == keyword.hash as u16
+            && get_record().get_keyword(posting.keyword_offset) == keyword.bytes
+    }
+}
