@@ -62,4 +62,5 @@ run_benchmark commonest "$duration" --mix firm --rate 3000 --background commones
 run_benchmark peak $((2 * duration)) --mix peak --rate 3000
 run_benchmark compact $((2 * duration)) --mix firm --rate 3000 --background compact
 run_benchmark import "$duration" --mix firm --rate 3000 --background import
+run_benchmark batch "$duration" --mix firm --rate 3000 --background batch
 "$repository/scripts/summarize_reports.py" "$report_directory"

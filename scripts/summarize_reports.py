@@ -6,7 +6,7 @@ import json
 from pathlib import Path
 
 CLOSED_LOOP_RUNS = ("firm", "multi", "common")
-OPEN_LOOP_RUNS = ("quiet", "commonest", "compact", "import", "peak")
+OPEN_LOOP_RUNS = ("quiet", "commonest", "compact", "import", "batch", "peak")
 
 
 def summarize_load(path: Path) -> str:

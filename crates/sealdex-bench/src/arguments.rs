@@ -154,6 +154,8 @@ pub(crate) enum Background {
     Compact,
     /// Import 100,000 documents that no search matches
     Import,
+    /// Put 1,000 such documents with POST /v1/batch
+    Batch,
 }
 
 /// One of `count` processes that share a load or a run.

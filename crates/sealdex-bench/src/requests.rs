@@ -27,14 +27,14 @@ struct MultiSearchReply<'a> {
 }
 
 #[derive(Serialize)]
-struct BatchBody<'a> {
-    operations: Vec<BatchOperation<'a>>,
+struct BatchBody<'a, K> {
+    operations: Vec<BatchOperation<'a, K>>,
 }
 
 #[derive(Serialize)]
 #[serde(tag = "op", rename_all = "lowercase")]
-enum BatchOperation<'a> {
-    Put { id: &'a str, keywords: &'a [&'a str] },
+enum BatchOperation<'a, K> {
+    Put { id: &'a str, keywords: &'a [K] },
     Delete { id: &'a str },
 }
 
@@ -100,8 +100,8 @@ pub(crate) fn build_delete(id: &str) -> Request {
 }
 
 /// Builds a batch from IDs and their new keywords. `None` deletes the document.
-pub(crate) fn build_batch<'a>(
-    updates: impl Iterator<Item = (&'a str, Option<&'a [&'a str]>)>,
+pub(crate) fn build_batch<'a, K: Serialize + 'a>(
+    updates: impl Iterator<Item = (&'a str, Option<&'a [K]>)>,
 ) -> Request {
     let operations = updates.map(|(id, keywords)| match keywords {
         Some(keywords) => BatchOperation::Put { id, keywords },

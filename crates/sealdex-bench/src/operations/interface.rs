@@ -173,7 +173,9 @@ fn build_request(call: Call) -> Request {
             requests::build_batch(ids.iter().map(|id| (id.as_str(), Some(keywords))))
         }
         Call::Delete { ids: [id] } => requests::build_delete(id),
-        Call::Delete { ids } => requests::build_batch(ids.iter().map(|id| (id.as_str(), None))),
+        Call::Delete { ids } => {
+            requests::build_batch::<&str>(ids.iter().map(|id| (id.as_str(), None)))
+        }
         Call::GetContent { id } => {
             Request::new(Method::GET, requests::get_document_path(id) + "/content", "")
         }

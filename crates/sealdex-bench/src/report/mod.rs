@@ -60,6 +60,7 @@ pub(crate) enum RequestKind {
     Update,
     Compact,
     Import,
+    Batch,
 }
 
 pub(crate) type LatenciesByKind = BTreeMap<RequestKind, Latencies>;

@@ -1,5 +1,6 @@
 //! `sealdex bench run`: sends a request mix at each level of load, then checks the answers.
 
+mod background;
 mod recorder;
 mod schedule;
 mod search;

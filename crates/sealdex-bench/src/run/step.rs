@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hyper::Method;
 use rand::SeedableRng;
 use sealdex_protocol::runtimes::{get_bulk_runtime, get_large_runtime};
 use tokio::sync::oneshot;
@@ -12,22 +11,19 @@ use tokio::time::{sleep, sleep_until, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use super::RunContext;
+use super::background::send_background_request;
 use super::recorder::Recorder;
 use super::schedule::spawn_arrivals;
 use super::search::{PreparedSearch, fetch_answers};
 use super::update::UpdateWriter;
 use crate::RequestError;
 use crate::arguments::{Background, Mix};
-use crate::http::Request;
-use crate::load::Importer;
 use crate::report::{Load, RequestKind, StepReport};
 use crate::status::StatusSample;
-use crate::workload::{Corpus, WorkloadRng};
+use crate::workload::WorkloadRng;
 
-const COMPACT_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The pause of a closed loop after a failed request.
 const ERROR_DELAY: Duration = Duration::from_millis(10);
-const BACKGROUND_CORPUS: Corpus = Corpus { seed: 0, document_count: 100_000 };
 
 struct Step {
     context: Arc<RunContext>,
@@ -132,6 +128,7 @@ impl Step {
                 }
                 Background::Compact => RequestKind::Compact,
                 Background::Import => RequestKind::Import,
+                Background::Batch => RequestKind::Batch,
             };
             tasks.spawn_on(step.repeat_maintenance(kind), get_bulk_runtime());
         }
@@ -212,21 +209,12 @@ impl Step {
         );
     }
 
-    /// Repeats imports or compactions over the measured period.
+    /// Repeats imports, batches or compactions over the measured period.
     async fn repeat_maintenance(self: Arc<Self>, kind: RequestKind) {
         sleep(self.context.arguments.warmup).await;
-        let importer = Importer::new(BACKGROUND_CORPUS, "background-");
-        let compact_request = Request::new(Method::POST, "/v1/compact", "");
         while Instant::now() < self.period.end {
             let (gateway, start) = (self.context.control_pool.select_gateway(), Instant::now());
-            let result = match kind {
-                RequestKind::Import => {
-                    importer.import_range(gateway, 0..BACKGROUND_CORPUS.document_count).await
-                }
-                _ => {
-                    gateway.send_request(&compact_request, start + COMPACT_TIMEOUT).await.map(drop)
-                }
-            };
+            let result = send_background_request(gateway, kind).await;
             self.recorder.record_request(&[kind], start..Instant::now(), result.as_ref().err());
             if result.is_err() {
                 sleep(ERROR_DELAY).await;
