@@ -3,6 +3,8 @@
 use aes::Aes128Enc;
 use aes::cipher::inout::InOutBuf;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
+use bytemuck::cast;
+use wide::u32x4;
 
 /// The number of blocks in one call that keeps the AES units busy.
 pub const BATCH_BLOCKS: usize = 64;
@@ -57,8 +59,25 @@ impl PublicHash {
     #[inline]
     pub fn hash_inputs(&self, inputs: &[u128], outputs: &mut Vec<u128>) {
         outputs.resize(inputs.len(), 0);
-        self.hash_blocks(&mut outputs[..inputs.len()], |index| inputs[index]);
+        self.hash_slice(inputs, outputs);
     }
+
+    /// Like [`Self::hash_inputs`], for `outputs` of the same length as `inputs`.
+    #[inline]
+    pub fn hash_slice(&self, inputs: &[u128], outputs: &mut [u128]) {
+        outputs.copy_from_slice(inputs);
+        self.0.encrypt_blocks(outputs);
+        outputs
+            .iter_mut()
+            .zip(inputs)
+            .for_each(|(output, &input)| *output = xor_blocks(*output, input));
+    }
+}
+
+/// Returns `left ^ right`, computed in one vector register instead of two general ones.
+#[inline(always)]
+pub fn xor_blocks(left: u128, right: u128) -> u128 {
+    cast(cast::<_, u32x4>(left) ^ cast::<_, u32x4>(right))
 }
 
 /// XORs the start of `keystream` into `bytes`.

@@ -10,7 +10,7 @@ use bytemuck::cast;
 use sealdex_index::format::bits::decode_integer;
 use sealdex_index::format::cipher::{BlockCipher, xor_keystream};
 use sealdex_index::format::layout::CELL_TAG_BYTES;
-use sealdex_index::format::wire::{BATCH_CELLS, TAG_SUM_BYTES, take_array, take_packed};
+use sealdex_index::format::wire::{BATCH_CELLS, TAG_SUM_BYTES, take_array, take_bytes};
 use wide::u32x4;
 
 use super::SchemeError;
@@ -40,11 +40,11 @@ impl CellBatch<'_> {
         (self.text_bytes + NONCE_BYTES).div_ceil(16)
     }
 
-    /// Consumes this batch of the reply to a cell request. Returns the ciphertexts, followed by the
-    /// rest of `reply`, and the sum of their tags.
+    /// Consumes this batch of the reply to a cell request. Returns the ciphertexts and the sum of
+    /// their tags.
     #[inline]
     pub fn take_cells<'a>(self, reply: &mut &'a [u8]) -> Result<(&'a [u8], u128), SchemeError> {
-        let texts = take_packed(reply, self.nonces.len() * self.text_bytes)?;
+        let texts = take_bytes(reply, self.nonces.len() * self.text_bytes)?;
         Ok((texts, decode_integer(take_array::<TAG_SUM_BYTES>(reply)?)))
     }
 }
@@ -60,45 +60,47 @@ impl CellCipher {
             xor_keystream(&mut cell[..text_bytes], mask);
         }
         let tags = &mut [0; BATCH_CELLS][..nonces.len()];
-        load_messages(batch, cells, |index| index * stride, &mut blocks);
-        self.compute_tags(&blocks, block_count, tags);
+        self.compute_tags(batch, cells, stride, tags);
         for (cell, &tag) in cells.chunks_exact_mut(stride).zip(&*tags) {
             cell[text_bytes..][..CELL_TAG_BYTES].copy_from_slice(&(tag as u64).to_le_bytes());
         }
     }
 
-    /// Checks that the tags of the cells add up to `tag_sum`, then passes the nonce and the
-    /// zero-padded plaintext of each to `on_text`. `get_offset(index)` returns the offset of a
-    /// cell in `ciphertexts`.
+    /// Checks that the tags of the consecutive `ciphertexts` add up to `tag_sum`, then passes the
+    /// nonce and the zero-padded plaintext of each to `on_text`.
     #[inline(always)]
     pub fn open_cells(
         &self,
         batch: CellBatch,
         ciphertexts: &[u8],
-        get_offset: impl Fn(usize) -> usize,
         tag_sum: u128,
         mut on_text: impl FnMut(u32, &mut [u128]) -> Result<(), SchemeError>,
     ) -> Result<(), SchemeError> {
-        let (nonces, block_count) = (batch.nonces, batch.count_cell_blocks());
+        let (CellBatch { nonces, text_bytes }, block_count) = (batch, batch.count_cell_blocks());
         with_scratch_blocks(
-            nonces.len() * (1 + 2 * block_count),
+            nonces.len() * (1 + block_count),
             #[inline(always)]
             |blocks| {
-                let (tags, blocks) = blocks.split_at_mut(nonces.len());
-                let (messages, keystream) = blocks.split_at_mut(nonces.len() * block_count);
-                load_messages(batch, ciphertexts, get_offset, messages);
+                let (tags, keystream) = blocks.split_at_mut(nonces.len());
                 self.generate_keystream(nonces, block_count, keystream);
-                self.compute_tags(messages, block_count, tags);
+                self.compute_tags(
+                    batch,
+                    &ciphertexts[..nonces.len() * text_bytes],
+                    text_bytes,
+                    tags,
+                );
                 if tags.iter().map(|&tag| u128::from(tag as u64)).sum::<u128>() != tag_sum {
                     return Err(AuthenticationError.into());
                 }
-                let cells =
-                    keystream.chunks_exact_mut(block_count).zip(messages.chunks_exact(block_count));
-                for ((text, message), &nonce) in cells.zip(nonces) {
-                    for (index, (block, &message)) in text.iter_mut().zip(message).enumerate() {
-                        let text_bits = 8 * batch.text_bytes.saturating_sub(16 * index) as u32;
+                let cells = keystream
+                    .chunks_exact_mut(block_count)
+                    .zip(ciphertexts.chunks_exact(text_bytes));
+                for ((text, ciphertext), &nonce) in cells.zip(nonces) {
+                    for (index, block) in text.iter_mut().enumerate() {
+                        let text_bits = 8 * text_bytes.saturating_sub(16 * index) as u32;
                         let text_mask = to_vector(!u128::MAX.unbounded_shl(text_bits));
-                        *block = cast((to_vector(*block) ^ to_vector(message)) & text_mask);
+                        *block =
+                            cast(to_vector(*block) & text_mask ^ load_block(ciphertext, index));
                     }
                     on_text(nonce, text)?;
                 }
@@ -118,37 +120,52 @@ impl CellCipher {
         self.encryption.encrypt_blocks(keystream);
     }
 
-    /// Sets `tags` to the untruncated CBC-MACs of `messages`, each of which has `block_count` blocks.
+    /// Sets `tags` to the untruncated CBC-MACs of the ciphertexts at every `stride` bytes of `cells`.
     #[inline(always)]
-    fn compute_tags(&self, messages: &[u128], block_count: usize, tags: &mut [u128]) {
-        let messages = messages.chunks_exact(block_count);
-        tags.iter_mut().zip(messages.clone()).for_each(|(tag, message)| *tag = message[0]);
-        self.authentication.encrypt_blocks(tags);
-        for index in 1..block_count {
-            for (tag, message) in tags.iter_mut().zip(messages.clone()) {
-                *tag = cast(to_vector(*tag) ^ to_vector(message[index]));
-            }
-            self.authentication.encrypt_blocks(tags);
+    fn compute_tags(&self, batch: CellBatch, cells: &[u8], stride: usize, tags: &mut [u128]) {
+        // The first and the last round are peeled, so that a constant size gives them constant indexes.
+        let last_index = batch.count_cell_blocks() - 1;
+        self.authenticate_block(batch, cells, stride, 0, tags);
+        for index in 1..last_index {
+            self.authenticate_block(batch, cells, stride, index, tags);
         }
+        if last_index > 0 {
+            self.authenticate_block(batch, cells, stride, last_index, tags);
+        }
+    }
+
+    /// Runs the round of `compute_tags` for the AES block at `index` of each cell.
+    #[inline(always)]
+    fn authenticate_block(
+        &self,
+        batch: CellBatch,
+        cells: &[u8],
+        stride: usize,
+        index: usize,
+        tags: &mut [u128],
+    ) {
+        let is_last = index + 1 == batch.count_cell_blocks();
+        for ((tag, cell), &nonce) in
+            tags.iter_mut().zip(cells.chunks_exact(stride)).zip(batch.nonces)
+        {
+            let state = if index == 0 { u32x4::ZERO } else { to_vector(*tag) };
+            let suffix = u32x4::from([0, 0, 0, if is_last { nonce } else { 0 }]);
+            *tag = cast(state ^ load_block(&cell[..batch.text_bytes], index) ^ suffix);
+        }
+        self.authentication.encrypt_blocks(tags);
     }
 }
 
-/// Fills `messages` with the MAC input of each cell: its ciphertext, zero padding and its nonce.
+/// Returns the AES block at `index` of the zero-padded `text`.
 #[inline(always)]
-fn load_messages(
-    batch: CellBatch,
-    ciphertexts: &[u8],
-    get_offset: impl Fn(usize) -> usize,
-    messages: &mut [u128],
-) {
-    let block_count = batch.count_cell_blocks();
-    let messages = messages[..batch.nonces.len() * block_count].chunks_exact_mut(block_count);
-    for (index, message) in messages.enumerate() {
-        message[batch.text_bytes / 16] = 0;
-        message[block_count - 1] = cast(u32x4::from([0, 0, 0, batch.nonces[index]]));
-        let ciphertext = &ciphertexts[get_offset(index)..][..batch.text_bytes];
-        bytemuck::cast_slice_mut(message)[..batch.text_bytes].copy_from_slice(ciphertext);
+fn load_block(text: &[u8], index: usize) -> u32x4 {
+    let rest = text.get(16 * index..).unwrap_or_default();
+    let mut block = [0; 16];
+    match rest.first_chunk() {
+        Some(&whole) => block = whole,
+        None => block[..rest.len()].copy_from_slice(rest),
     }
+    cast(block)
 }
 
 /// A `u128` would occupy two general registers.

@@ -3,6 +3,9 @@
 //! A cell's text is the ID, then zeros. An ID that does not end in a byte above 1 is followed by the
 //! byte 1 first. The few IDs that are too long are stored in the summary, and their text is all zeros.
 
+use std::ops::BitOr;
+
+use bytemuck::{cast, cast_slice, cast_slice_mut};
 use rayon::prelude::*;
 use sealdex_index::format::wire::BATCH_CELLS;
 use wide::u8x16;
@@ -128,22 +131,38 @@ impl std::ops::Deref for PaddedId<'_> {
 /// Returns the ID in the first `text_bytes` of the zero-padded `text`, unless it is a long one.
 #[inline(always)]
 pub(super) fn decode_id(text: &mut [u128], text_bytes: usize) -> Option<PaddedId<'_>> {
+    let find_terminators = |&block| cast::<u128, u8x16>(block).simd_eq(u8x16::splat(TERMINATOR));
+    let terminators = text.iter().map(find_terminators).fold(u8x16::ZERO, BitOr::bitor);
+    // Few IDs hold such bytes. For the others, no branch or load waits for the length.
+    if terminators.to_bitmask() == 0 && text[0] as u32 != 0 {
+        return Some(PaddedId {
+            length: count_unpadded_bytes(text),
+            bytes: &cast_slice(text)[..text_bytes],
+        });
+    }
+    std::hint::cold_path();
+    let last_byte = count_unpadded_bytes(text).checked_sub(1)?;
+    let bytes = &mut cast_slice_mut::<_, u8>(text)[..text_bytes];
+    if bytes[last_byte] != TERMINATOR {
+        return Some(PaddedId { bytes, length: last_byte + 1 });
+    }
+    bytes[last_byte] = 0;
+    Some(PaddedId { bytes, length: last_byte })
+}
+
+/// Returns the number of bytes in `text` before its trailing zeros.
+#[inline(always)]
+fn count_unpadded_bytes(text: &[u128]) -> usize {
     for (index, blocks) in text.chunks(4).enumerate().rev() {
         let nonzero_mask = blocks.iter().rev().fold(0, |mask, &block| {
-            let zeros = bytemuck::cast::<_, u8x16>(block).simd_eq(u8x16::ZERO).to_bitmask();
+            let zeros = cast::<_, u8x16>(block).simd_eq(u8x16::ZERO).to_bitmask();
             mask << 16 | u64::from(zeros ^ 0xffff)
         });
         if let Some(bit) = nonzero_mask.checked_ilog2() {
-            let last_byte = 64 * index + bit as usize;
-            let bytes = &mut bytemuck::cast_slice_mut::<_, u8>(text)[..text_bytes];
-            if bytes[last_byte] != TERMINATOR {
-                return Some(PaddedId { bytes, length: last_byte + 1 });
-            }
-            bytes[last_byte] = 0;
-            return Some(PaddedId { bytes, length: last_byte });
+            return 64 * index + bit as usize + 1;
         }
     }
-    None
+    0
 }
 
 /// Passes the long ID of `ordinal` to `on_id`. If this were inlined, the compiler would merge the call

@@ -111,7 +111,7 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
     ) -> Result<u64, InProcessError> {
         let Self { reader, channel } = self;
         let probe = reader.begin_probe(candidates, id_window, &mut channel.request);
-        Ok(reader.read_matches(probe, &mut channel.exchange_messages()?, |_, id| on_id(id))?)
+        Ok(reader.read_matches(probe, &mut channel.exchange_messages()?, move |_, id| on_id(id))?)
     }
 
     /// Returns the ordinal and the record location of each of `hashes`.

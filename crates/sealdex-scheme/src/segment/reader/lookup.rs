@@ -40,8 +40,7 @@ impl SegmentReader {
         for nonces in indexes.chunks(BATCH_CELLS) {
             let batch = CellBatch { nonces, text_bytes };
             let (texts, tag_sum) = batch.take_cells(reply)?;
-            let get_offset = |index| index * text_bytes;
-            self.ciphers.lookup_cell.open_cells(batch, texts, get_offset, tag_sum, |_, text| {
+            self.ciphers.lookup_cell.open_cells(batch, texts, tag_sum, |_, text| {
                 let text = &bytemuck::cast_slice(text)[..text_bytes];
                 entries.push(find_entry(text, lookup.hashes[entries.len() / 2]));
                 Ok(())

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use sealdex_index::format::bits::read_word;
 use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::wire::{BATCH_CELLS, MalformedMessage, opcode, write_cell_request};
 use sealdex_index::specialize_text_bytes;
@@ -83,41 +82,35 @@ impl SegmentReader {
                 for ordinals in ordinals.chunks(BATCH_CELLS) {
                     let (texts, tag_sum) =
                         CellBatch { nonces: ordinals, text_bytes }.take_cells(reply)?;
-                    self.open_ids(
-                        ordinals,
-                        texts,
-                        move |index| index * text_bytes,
-                        tag_sum,
-                        &mut on_id,
-                    )?;
+                    self.open_ids(ordinals, texts, tag_sum, &mut on_id)?;
                 }
                 Ok(*match_count)
             }
             ProbeState::CrossTags { ordinals, confirmations, id_window } => {
                 let (ordinals, mut hits) = (&ordinals[..], self.read_hits(confirmations, reply));
-                let (mut nonces, mut offsets) = ([0; BATCH_CELLS], [0; BATCH_CELLS]);
+                let mut nonces = [0; BATCH_CELLS];
+                let mut texts = Vec::with_capacity(ordinals.len().min(BATCH_CELLS) * text_bytes);
                 let mut match_count = 0;
                 loop {
                     let (mut cell_count, mut tag_sum) = (0, 0);
+                    texts.clear();
                     while cell_count < BATCH_CELLS
-                        && let Some((index, offset)) = hits.read_match()?
+                        && let Some((index, cell)) = hits.read_match()?
                     {
                         match_count += 1;
                         if id_window.contains(&ordinals[index]) {
-                            let offset = offset.ok_or(MalformedMessage("a match lacks its ID"))?;
-                            (nonces[cell_count], offsets[cell_count]) = (ordinals[index], offset);
-                            tag_sum += u128::from(read_word(reply, offset + text_bytes));
+                            let (text, &tag) = cell
+                                .split_last_chunk()
+                                .ok_or(MalformedMessage("a match lacks its ID"))?;
+                            nonces[cell_count] = ordinals[index];
+                            specialize_text_bytes!(text.len(), |length| texts
+                                .extend_from_slice(&text[..length]));
+                            tag_sum += u128::from(u64::from_le_bytes(tag));
                             cell_count += 1;
                         }
                     }
                     if cell_count > 0 {
-                        self.open_ids(
-                            &nonces[..cell_count],
-                            reply,
-                            |index| offsets[index],
-                            tag_sum,
-                            &mut on_id,
-                        )?;
+                        self.open_ids(&nonces[..cell_count], &texts, tag_sum, &mut on_id)?;
                     }
                     if cell_count < BATCH_CELLS {
                         *reply = hits.unread;
@@ -128,20 +121,18 @@ impl SegmentReader {
         }
     }
 
-    /// Authenticates the ID cells of `ordinals`, which are in `cells` at `get_offset(index)`, and
-    /// passes their IDs to `on_id`.
+    /// Authenticates the consecutive ID `texts` of `ordinals`, and passes their IDs to `on_id`.
     #[inline(never)]
     fn open_ids(
         &self,
         ordinals: &[u32],
-        cells: &[u8],
-        get_offset: impl Fn(usize) -> usize,
+        texts: &[u8],
         tag_sum: u128,
         on_id: &mut impl FnMut(u32, PaddedId),
     ) -> Result<(), SchemeError> {
         specialize_text_bytes!(self.summary.id_text_bytes, |text_bytes| {
             let batch = CellBatch { nonces: ordinals, text_bytes };
-            self.ciphers.id_cell.open_cells(batch, cells, get_offset, tag_sum, |ordinal, text| {
+            self.ciphers.id_cell.open_cells(batch, texts, tag_sum, |ordinal, text| {
                 match decode_id(text, text_bytes) {
                     Some(id) => on_id(ordinal, id),
                     None => visit_long_id(&self.summary.long_ids, ordinal, on_id)?,

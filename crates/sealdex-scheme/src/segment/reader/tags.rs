@@ -4,7 +4,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use sealdex_index::format::bits::truncate_bits;
-use sealdex_index::format::cipher::BATCH_BLOCKS;
+use sealdex_index::format::cipher::{BATCH_BLOCKS, xor_blocks};
 use sealdex_index::format::layout::CELL_TAG_BYTES;
 use sealdex_index::format::table::select_bucket;
 use sealdex_index::format::wire::{
@@ -100,7 +100,8 @@ impl SegmentReader {
             write_addresses(tags, self.bucket_count, &format, term_index, sums, fields);
         }
         let hashes = &mut blocks[..count];
-        self.ciphers.public_hash.hash_blocks(hashes, |index| sums[index] ^ u128::from(nonce));
+        sums.iter_mut().for_each(|sum| *sum = xor_blocks(*sum, nonce.into()));
+        self.ciphers.public_hash.hash_slice(sums, hashes);
         let slot_shift = u32::BITS - format.slot_bits.next_multiple_of(8);
         let outputs = confirmations.iter_mut().zip(fields.chunks_exact_mut(stride));
         for ((confirmation, fields), (&hash, &ordinal)) in outputs.zip(hashes.iter().zip(ordinals))
@@ -142,14 +143,7 @@ impl SegmentReader {
         reply: &'b [u8],
     ) -> HitReader<'a, 'b> {
         let cell_bytes = self.summary.id_text_bytes + CELL_TAG_BYTES;
-        HitReader {
-            confirmations,
-            unread: reply,
-            reply_length: reply.len(),
-            cell_bytes,
-            index: 0,
-            min_index: 0,
-        }
+        HitReader { confirmations, unread: reply, cell_bytes, index: 0, min_index: 0 }
     }
 }
 
@@ -180,7 +174,6 @@ fn write_addresses(
 pub(super) struct HitReader<'a, 'b> {
     confirmations: &'a [u64],
     pub unread: &'b [u8],
-    reply_length: usize,
     cell_bytes: usize,
     /// The candidate of the latest hit.
     index: usize,
@@ -188,21 +181,18 @@ pub(super) struct HitReader<'a, 'b> {
     min_index: usize,
 }
 
-impl HitReader<'_, '_> {
-    /// Returns the index of the next matching ordinal, and the offset in the reply of its ID cell, if
-    /// one was returned. Returns `None` once, when it has consumed the whole reply.
+impl<'b> HitReader<'_, 'b> {
+    /// Returns the index of the next matching ordinal, and its ID cell, which is empty if none was
+    /// returned. Returns `None` once, when it has consumed the whole reply.
     #[inline(always)]
-    pub fn read_match(&mut self) -> Result<Option<(usize, Option<usize>)>, MalformedMessage> {
+    pub fn read_match(&mut self) -> Result<Option<(usize, &'b [u8])>, MalformedMessage> {
         let unread = &mut self.unread;
         while let Some(code) = take_varint(unread)?.checked_sub(1) {
             self.index += code as usize >> 1;
             let expected = self.confirmations.get(self.index);
             let expected = expected.ok_or(MalformedMessage("a hit has no candidate"))?;
             let confirmation = u64::from_le_bytes(take_array(unread)?);
-            let cell = (code & 1 == 1).then_some(self.reply_length - unread.len());
-            if cell.is_some() {
-                take_bytes(unread, self.cell_bytes)?;
-            }
+            let cell = take_bytes(unread, if code & 1 == 1 { self.cell_bytes } else { 0 })?;
             if confirmation == *expected && self.index >= self.min_index {
                 self.min_index = self.index + 1;
                 return Ok(Some((self.index, cell)));
