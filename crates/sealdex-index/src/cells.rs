@@ -1,11 +1,14 @@
 //! Returns cells of the ID table or the lookup table.
 
-use crate::format::blocks::BlockReader;
+use crate::format::blocks::{BlockReader, PAYLOAD_BYTES};
 use crate::format::layout::{CELL_TAG_BYTES, CellArray};
 use crate::format::wire::{BATCH_CELLS, MalformedMessage, TAG_SUM_BYTES};
 use crate::request::CellRequest;
 use crate::segment::{SegmentView, check_reply_length};
 use crate::{IndexError, specialize_text_bytes};
+
+/// The number of cells whose blocks are checked together: the latency of a CRC instruction in cycles.
+const GROUP_CELLS: usize = 3;
 
 /// Evaluates cell requests. The buffer is reused between requests.
 #[derive(Default)]
@@ -71,16 +74,32 @@ fn copy_texts(
     indexes: &[u32],
     texts: &mut [u8],
 ) -> Result<u128, IndexError> {
+    // Without an early exit, this loop is vectorized.
+    if indexes.iter().fold(false, |any, &index| any | (index >= array.cell_count)) {
+        return Err(MalformedMessage("a cell does not exist").into());
+    }
     let mut tag_sum = 0;
+    let mut copy_text = |cell: &[u8], copy: &mut [u8]| {
+        let (text, tag) = cell.split_last_chunk().expect("a cell ends in a tag");
+        copy.copy_from_slice(text);
+        tag_sum += u128::from(u64::from_le_bytes(*tag));
+    };
     specialize_text_bytes!(array.cell_bytes - CELL_TAG_BYTES, |text_bytes| {
-        for (copy, &index) in texts.chunks_exact_mut(text_bytes).zip(indexes) {
-            if index >= array.cell_count {
-                return Err(MalformedMessage("a cell does not exist").into());
+        let cell_bytes = text_bytes + CELL_TAG_BYTES;
+        let (groups, rest) = if cell_bytes <= PAYLOAD_BYTES {
+            indexes.as_chunks::<GROUP_CELLS>()
+        } else {
+            (&[][..], indexes)
+        };
+        let (group_texts, rest_texts) = texts.split_at_mut(groups.len() * GROUP_CELLS * text_bytes);
+        for (copies, &group) in group_texts.chunks_exact_mut(GROUP_CELLS * text_bytes).zip(groups) {
+            let cells = array.read_short_cells(file, group, cell_bytes)?;
+            for lane in 0..GROUP_CELLS {
+                copy_text(cells[lane], &mut copies[lane * text_bytes..][..text_bytes]);
             }
-            let cell = array.read_cell(file, index, text_bytes + CELL_TAG_BYTES)?;
-            let (text, tag) = cell.split_last_chunk().expect("a cell ends in a tag");
-            copy.copy_from_slice(text);
-            tag_sum += u128::from(u64::from_le_bytes(*tag));
+        }
+        for (copy, &index) in rest_texts.chunks_exact_mut(text_bytes).zip(rest) {
+            copy_text(array.read_cell(file, index, cell_bytes)?, copy);
         }
     });
     Ok(tag_sum)

@@ -1,22 +1,20 @@
 //! Looks up the cross-tags of a batch of candidates by their addresses.
 //!
-//! Each step runs for all candidates, after a loop that prefetches what it reads.
+//! For each term in turn, it reads the buckets of the candidates whose earlier tags have all matched
+//! a fingerprint. It reads cells only for the candidates that pass every term.
 
 use std::ops::Range;
 
-use wide::u8x16;
-
 use crate::IndexError;
-use crate::format::wire::{MalformedMessage, add_cross_tag};
+use crate::format::loops::{compact_values, prefetch_ahead};
+use crate::format::wire::MalformedMessage;
 use crate::request::ProbeRequest;
 use crate::segment::SegmentView;
-use crate::tag_cells::{Alternative, Tag, add_alternative_sums};
+use crate::tag_cells::{BATCH_CANDIDATES, Tag, TagSums};
 
-/// The number of candidates that are probed in lockstep, so that their cache misses overlap.
-pub(crate) const BATCH_CANDIDATES: usize = u128::BITS as usize;
-/// So few survivors are bound by latency. The buckets of all their remaining tags are prefetched at
+/// So few candidates are bound by latency. The buckets of all their remaining tags are prefetched at
 /// once, although most candidates fail on the next.
-const MAX_EAGER_SURVIVORS: usize = 32;
+const MAX_EAGER_LOOKUPS: usize = 32;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Candidate {
@@ -25,26 +23,22 @@ pub(crate) struct Candidate {
     pub number: u32,
 }
 
-/// A candidate whose tags have all matched a fingerprint so far, and its next tag.
-#[derive(Clone, Copy, Default)]
-struct Survivor {
+/// The address of a candidate's next tag.
+#[derive(Clone, Copy)]
+struct Lookup {
     bucket: u32,
     prefix: u16,
-    /// The index among the candidates of the batch.
-    index: u8,
-    is_last_tag: bool,
+    candidate_index: u8,
 }
 
 /// The fields are buffers that are reused between batches.
 #[derive(Default)]
 pub(crate) struct CrossTagReader {
     candidates: Vec<Candidate>,
-    survivors: Vec<Survivor>,
-    /// By term, then by candidate. Only the elements that a survivor has reached are valid.
-    tags: Vec<[Tag; BATCH_CANDIDATES]>,
-    /// The index of each candidate whose tags have all matched a fingerprint.
-    finalists: Vec<u8>,
-    alternatives: Vec<Alternative>,
+    lookups: Vec<Lookup>,
+    /// Starts with the tags that have matched a fingerprint, by term and then by candidate.
+    tags: Vec<Tag>,
+    tag_sums: TagSums,
     /// A candidate for each way to choose a cell with the right prefix for all of its tags.
     pub matches: Vec<Candidate>,
     /// The sum of the chosen cross-tags of each of `matches`.
@@ -55,14 +49,25 @@ impl CrossTagReader {
     /// Discards the queued candidates.
     pub fn clear(&mut self) {
         self.candidates.clear();
+        self.lookups.clear();
     }
 
     pub fn count_candidates(&self) -> usize {
         self.candidates.len()
     }
 
-    /// Queues the candidates of the request at `request_index` that have the given `numbers`.
-    pub fn add_candidates(&mut self, request_index: u32, numbers: Range<u32>) {
+    /// Queues the candidates that have the given `numbers` in `request`, which is at `request_index`.
+    pub fn add_candidates(
+        &mut self,
+        request: &ProbeRequest,
+        request_index: u32,
+        numbers: Range<u32>,
+    ) {
+        let index_offset = (self.candidates.len() as u32).wrapping_sub(numbers.start);
+        self.lookups.extend(numbers.clone().map(|number| {
+            let (bucket, prefix) = request.read_address(number, 0);
+            Lookup { bucket, prefix, candidate_index: number.wrapping_add(index_offset) as u8 }
+        }));
         self.candidates.extend(numbers.map(|number| Candidate { request_index, number }));
     }
 
@@ -73,127 +78,112 @@ impl CrossTagReader {
         view: &SegmentView,
         requests: &[&ProbeRequest],
     ) -> Result<(), IndexError> {
-        let mut finalists = self.find_finalists(view, requests)?;
-        self.finalists.clear();
-        while finalists != 0 {
-            let index = finalists.trailing_zeros() as usize;
-            finalists &= finalists - 1;
-            self.finalists.push(index as u8);
-            let terms =
-                &self.tags[..requests[self.candidates[index].request_index as usize].term_count];
-            let ranges =
-                terms.iter().map(|tags| view.layout.cross_tags.get_range(tags[index].cells));
-            view.file.prefetch_short_ranges(ranges);
+        let mut is_match = [false; BATCH_CANDIDATES];
+        let tag_count = self.find_tags(view, requests, &mut is_match)?;
+        let Self { candidates, tags, tag_sums, matches, sums, .. } = self;
+        let tag_count = compact_values(&mut tags[..tag_count], |tag| {
+            is_match[usize::from(tag.candidate_index)]
+        });
+        tag_sums.read_cells(view, &tags[..tag_count], &mut is_match, |index| {
+            requests[candidates[index].request_index as usize].prefix_mask
+        })?;
+        matches.clear();
+        sums.clear();
+        let indexes = &mut std::array::from_fn::<_, BATCH_CANDIDATES, _>(|index| index as u8)
+            [..candidates.len()];
+        let match_count = compact_values(indexes, |index| is_match[usize::from(index)]);
+        for &index in &indexes[..match_count] {
+            tag_sums.append_sums(index, sums)?;
+            while matches.len() < sums.len() {
+                matches.push(candidates[usize::from(index)]);
+            }
         }
-        self.sum_cells(view, requests)?;
         self.clear();
         Ok(())
     }
 
-    /// Sets `tags`, and returns a bit for each candidate whose tags all match a fingerprint.
+    /// Sets `tags` and returns their number. Sets `is_match` for each candidate whose tags all match a
+    /// fingerprint.
     #[inline(never)]
-    fn find_finalists(
+    fn find_tags(
         &mut self,
         view: &SegmentView,
         requests: &[&ProbeRequest],
-    ) -> Result<u128, IndexError> {
-        let (file, table, candidates) = (&view.file, &view.layout.cross_tags, &self.candidates[..]);
-        self.survivors.clear();
-        self.survivors.extend(
-            (0..candidates.len() as u8).map(|index| Survivor { index, ..Survivor::default() }),
-        );
-        let (mut survivors, mut term_index) = (&mut self.survivors[..], 0);
-        let (mut is_finalist, mut is_prefetched) = ([0; BATCH_CANDIDATES], false);
-        while !survivors.is_empty() {
-            for survivor in &mut *survivors {
-                let Candidate { request_index, number } = candidates[usize::from(survivor.index)];
-                let request = requests[request_index as usize];
-                (survivor.bucket, survivor.prefix) = request.read_address(number, term_index);
-                survivor.is_last_tag = term_index + 1 == request.term_count;
+        is_match: &mut [bool; BATCH_CANDIDATES],
+    ) -> Result<usize, IndexError> {
+        let (candidates, mut lookups) = (&self.candidates[..], &mut self.lookups[..]);
+        let get_candidate = |index: u8| {
+            let Candidate { request_index, number } = candidates[usize::from(index)];
+            (requests[request_index as usize], number)
+        };
+        let (mut tag_count, mut next_term, mut is_prefetched) = (0, 1, false);
+        while !lookups.is_empty() {
+            if !is_prefetched && lookups.len() <= MAX_EAGER_LOOKUPS {
+                is_prefetched = true;
+                prefetch_remaining_buckets(view, lookups, next_term, get_candidate);
             }
-            if !is_prefetched {
-                table.prefetch_buckets(
-                    file,
-                    survivors.iter().map(|survivor| survivor.bucket as usize),
-                );
-                is_prefetched = survivors.len() <= MAX_EAGER_SURVIVORS;
-                for survivor in if is_prefetched { &*survivors } else { &[] } {
-                    let Candidate { request_index, number } =
-                        candidates[usize::from(survivor.index)];
-                    let request = requests[request_index as usize];
-                    let later_terms = term_index + 1..request.term_count;
-                    table.prefetch_buckets(
-                        file,
-                        later_terms.map(|term| request.read_address(number, term).0 as usize),
-                    );
-                }
+            self.tags.resize(self.tags.len().max(tag_count + lookups.len()), Tag::default());
+            let tags =
+                match_fingerprints(view, lookups, is_prefetched, &mut self.tags[tag_count..])?;
+            let mut lookup_count = 0;
+            for &Tag { candidate_index, .. } in tags {
+                let (request, number) = get_candidate(candidate_index);
+                let is_last = next_term == request.term_count;
+                is_match[usize::from(candidate_index)] = is_last;
+                // After the last term this address is arbitrary, and the next one overwrites it.
+                let (bucket, prefix) = request.read_address(number, next_term);
+                lookups[lookup_count] = Lookup { bucket, prefix, candidate_index };
+                lookup_count += usize::from(!is_last);
             }
-            if term_index == self.tags.len() {
-                self.tags.push([Tag::default(); _]);
-            }
-            let (tags, mut open_count) = (&mut self.tags[term_index], 0);
-            match_fingerprints(view, survivors, tags)?;
-            // Whether a fingerprint matches is unpredictable, so this loop does not branch on it.
-            for survivor_index in 0..survivors.len() {
-                let Survivor { index, is_last_tag, .. } = survivors[survivor_index];
-                let is_found = tags[usize::from(index) % BATCH_CANDIDATES].cells.count > 0;
-                is_finalist[usize::from(index) % BATCH_CANDIDATES] =
-                    u8::from(is_found & is_last_tag).wrapping_neg();
-                survivors[open_count].index = index;
-                open_count += usize::from(is_found & !is_last_tag);
-            }
-            (survivors, term_index) = (&mut survivors[..open_count], term_index + 1);
+            tag_count += tags.len();
+            (lookups, next_term) = (&mut lookups[..lookup_count], next_term + 1);
         }
-        let masks = is_finalist.as_chunks().0.iter().map(|&flags| u8x16::from(flags).to_bitmask());
-        Ok(masks.rev().fold(0, |finalists, mask| finalists << 16 | u128::from(mask)))
-    }
-
-    #[inline(never)]
-    fn sum_cells(
-        &mut self,
-        view: &SegmentView,
-        requests: &[&ProbeRequest],
-    ) -> Result<(), IndexError> {
-        let Self { candidates, tags, finalists, alternatives, matches, sums, .. } = self;
-        matches.clear();
-        sums.clear();
-        'finalists: for index in
-            finalists.iter().map(|&index| usize::from(index) % BATCH_CANDIDATES)
-        {
-            let (candidate, mut sum) = (candidates[index], 0);
-            let request = requests[candidate.request_index as usize];
-            alternatives.clear();
-            for (term_index, tags) in tags[..request.term_count].iter().enumerate() {
-                let stored =
-                    tags[index].read_stored_bits(view, request, term_index, alternatives)?;
-                let Some(stored) = stored else { continue 'finalists };
-                sum = add_cross_tag(sum, stored);
-            }
-            sums.push(sum);
-            matches.push(candidate);
-            if !alternatives.is_empty() {
-                add_alternative_sums(alternatives, sums)?;
-                matches.resize(sums.len(), candidate);
-            }
-        }
-        Ok(())
+        Ok(tag_count)
     }
 }
 
-/// Sets the element of `tags` for each of `survivors`.
-#[inline(never)]
-fn match_fingerprints(
+/// Prefetches the buckets of `lookups`, then those of their candidates' tags from `next_term`.
+#[inline(always)]
+fn prefetch_remaining_buckets<'a>(
     view: &SegmentView,
-    survivors: &[Survivor],
-    tags: &mut [Tag; BATCH_CANDIDATES],
-) -> Result<(), IndexError> {
-    let table = &view.layout.cross_tags;
-    for &Survivor { bucket, prefix, index, .. } in survivors {
+    lookups: &[Lookup],
+    next_term: usize,
+    get_candidate: impl Fn(u8) -> (&'a ProbeRequest<'a>, u32),
+) {
+    let (file, table) = (&view.file, &view.layout.cross_tags);
+    table.prefetch_buckets(file, lookups.iter().map(|lookup| lookup.bucket as usize));
+    for (request, number) in lookups.iter().map(|lookup| get_candidate(lookup.candidate_index)) {
+        let terms = next_term..request.term_count;
+        table.prefetch_buckets(
+            file,
+            terms.map(|term| request.read_address(number, term).0 as usize),
+        );
+    }
+}
+
+/// Returns the tag of each of `lookups` that matches a fingerprint, at the start of `tags`.
+#[inline(never)]
+fn match_fingerprints<'a>(
+    view: &SegmentView,
+    lookups: &[Lookup],
+    is_prefetched: bool,
+    tags: &'a mut [Tag],
+) -> Result<&'a [Tag], IndexError> {
+    let (file, table, mut tag_count) = (&view.file, &view.layout.cross_tags, 0);
+    let prefetch_bucket = |lookup: Lookup| {
+        if !is_prefetched {
+            table.prefetch_buckets(file, std::iter::once(lookup.bucket as usize));
+        }
+    };
+    for Lookup { bucket, prefix, candidate_index } in prefetch_ahead(file, lookups, prefetch_bucket)
+    {
         if bucket >= table.bucket_count {
             return Err(MalformedMessage("a cross-tag's bucket is out of range").into());
         }
-        let cells = table.find_cells(&view.file, bucket as usize, prefix as u8)?;
-        tags[usize::from(index) % BATCH_CANDIDATES] = Tag { cells, prefix };
+        let cells = table.find_cells(file, bucket as usize, prefix as u8)?;
+        // Whether a fingerprint matches is unpredictable, so this loop does not branch on it.
+        tags[tag_count] = Tag { cells, prefix, candidate_index };
+        tag_count += usize::from(cells.count > 0);
     }
-    Ok(())
+    Ok(&tags[..tag_count])
 }

@@ -5,11 +5,12 @@
 //! of a candidate's tags yields the mask of its slot, and a confirmation with which the client
 //! discards the false hits that short prefixes cause.
 
-use crate::cross_tags::{BATCH_CANDIDATES, CrossTagReader};
+use crate::cross_tags::CrossTagReader;
 use crate::format::layout::CELL_TAG_BYTES;
 use crate::format::wire::{split_probe_hash, write_varint};
 use crate::request::ProbeRequest;
 use crate::segment::{PREFETCH_DISTANCE, SegmentView, check_reply_length};
+use crate::tag_cells::BATCH_CANDIDATES;
 use crate::{IndexError, specialize_text_bytes};
 
 /// A candidate with one choice of a matching cell for every term.
@@ -46,7 +47,7 @@ impl ProbeEvaluator {
             while start < request.candidate_count {
                 let batch_end = start + (BATCH_CANDIDATES - self.reader.count_candidates()) as u32;
                 let end = batch_end.min(request.candidate_count);
-                self.reader.add_candidates(request_index, start..end);
+                self.reader.add_candidates(request, request_index, start..end);
                 if end == batch_end {
                     self.probe_batch(view, requests)?;
                 }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::IndexError;
 use crate::cells::CellEvaluator;
-use crate::format::blocks::{BlockReader, PAYLOAD_BYTES, PagePrefetcher};
+use crate::format::blocks::{BlockReader, PAYLOAD_BYTES, PagePrefetcher, skip_repeated_pages};
 use crate::format::cipher::PublicHash;
 use crate::format::layout::{HEADER_BYTES, Header, Layout};
 use crate::format::wire::{MalformedMessage, write_varint};
@@ -125,8 +125,9 @@ impl<B: AsRef<[u8]>> Segment<B> {
         page_prefetcher: Option<PagePrefetcher>,
         scratch: &mut Scratch,
     ) -> Result<(), IndexError> {
+        let page_prefetcher = page_prefetcher.map(skip_repeated_pages);
         let file = BlockReader::new(self.as_bytes(), &mut scratch.blocks)
-            .with_page_prefetcher(page_prefetcher);
+            .with_page_prefetcher(page_prefetcher.as_ref().map(|prefetcher| prefetcher as _));
         let view = &mut SegmentView { file, layout: &self.layout, hash: &self.hash };
         let mut batch = SmallVec::<[Request; BATCH_REQUESTS]>::new();
         while !requests.is_empty() {

@@ -35,15 +35,15 @@ pub fn insert_checksums(blocks: &mut [u8], first_index: usize) {
         blocks.copy_within(index * PAYLOAD_BYTES..(index + 1) * PAYLOAD_BYTES, index * BLOCK_BYTES);
         let block = blocks[index * BLOCK_BYTES..][..BLOCK_BYTES].split_first_chunk_mut();
         let (payload, checksum) = block.expect("a block starts with its payload");
-        checksum
-            .copy_from_slice(&compute_checksum(payload, first_index + index, crc).to_le_bytes());
+        let [crc] = crc.compute_crcs([payload]);
+        checksum.copy_from_slice(&encode_checksum(crc, first_index + index));
     }
 }
 
 /// Includes `block_index`, so that a block at the wrong offset is detected too.
 #[inline(always)]
-fn compute_checksum(payload: &[u8; PAYLOAD_BYTES], block_index: usize, crc: Crc) -> u32 {
-    crc.compute_crc(payload) ^ block_index as u32
+fn encode_checksum(payload_crc: u32, block_index: usize) -> [u8; CHECKSUM_BYTES] {
+    (payload_crc ^ block_index as u32).to_le_bytes()
 }
 
 /// Receives a range of the file that is about to be read, so that it can start loading it from disk.
@@ -56,21 +56,13 @@ pub struct BlockReader<'a> {
     crc: Crc,
     buffer: &'a mut Vec<u8>,
     page_prefetcher: Option<PagePrefetcher<'a>>,
-    /// The start and the end of the range that `page_prefetcher` received last.
-    last_pages: Cell<(usize, usize)>,
 }
 
 impl<'a> BlockReader<'a> {
     /// Creates a reader of `file` that assembles ranges of several blocks in `buffer`.
     #[inline]
     pub fn new(file: &'a [u8], buffer: &'a mut Vec<u8>) -> Self {
-        Self {
-            blocks: file.as_chunks().0,
-            crc: Crc::detect(),
-            buffer,
-            page_prefetcher: None,
-            last_pages: Cell::default(),
-        }
+        Self { blocks: file.as_chunks().0, crc: Crc::detect(), buffer, page_prefetcher: None }
     }
 
     /// Reports every later prefetch to `page_prefetcher` too.
@@ -101,7 +93,7 @@ impl<'a> BlockReader<'a> {
             self.buffer.resize((indexes.len() + 2) * PAYLOAD_BYTES, 0);
         }
         for (copy, index) in self.buffer.as_chunks_mut().0.iter_mut().zip(indexes) {
-            *copy = *check_block(self.blocks, index, self.crc)?;
+            *copy = *check_blocks(self.blocks, [index], self.crc)?[0];
         }
         Ok(&self.buffer[offset % PAYLOAD_BYTES..])
     }
@@ -126,7 +118,16 @@ impl<'a> BlockReader<'a> {
     /// Returns the payload of the block at `index`, without a copy.
     #[inline(always)]
     pub fn read_block(&self, index: usize) -> Result<&'a [u8; PAYLOAD_BYTES], IndexError> {
-        check_block(self.blocks, index, self.crc)
+        self.read_blocks([index]).map(|[payload]| payload)
+    }
+
+    /// Like `read_block` for each of `indexes`. Interleaving their CRCs hides the instruction's latency.
+    #[inline(always)]
+    pub(crate) fn read_blocks<const N: usize>(
+        &self,
+        indexes: [usize; N],
+    ) -> Result<[&'a [u8; PAYLOAD_BYTES]; N], IndexError> {
+        check_blocks(self.blocks, indexes, self.crc)
     }
 
     /// Starts loading the blocks at `indexes` into the CPU cache.
@@ -165,16 +166,26 @@ impl<'a> BlockReader<'a> {
         });
     }
 
-    /// Skips a range inside the previous one, as that of a list's next posting often is.
     #[cold]
     fn call_page_prefetcher(&self, page_prefetcher: PagePrefetcher, indexes: Range<usize>) {
         let start = indexes.start * BLOCK_BYTES / PAGE_BYTES * PAGE_BYTES;
         let end =
             (indexes.end * BLOCK_BYTES).next_multiple_of(PAGE_BYTES).min(size_of_val(self.blocks));
-        let (last_start, last_end) = self.last_pages.get();
-        if start < end && (start < last_start || end > last_end) {
-            self.last_pages.set((start, end));
+        if start < end {
             page_prefetcher(start..end);
+        }
+    }
+}
+
+/// Makes `page_prefetcher` skip a range inside the previous one, as that of a list's next posting
+/// often is. With this `Cell` in [`BlockReader`], every loop would reload the reader's fields.
+pub(crate) fn skip_repeated_pages(page_prefetcher: PagePrefetcher) -> impl Fn(Range<usize>) {
+    let last_pages = Cell::new((0, 0));
+    move |pages| {
+        let (last_start, last_end) = last_pages.get();
+        if pages.start < last_start || pages.end > last_end {
+            last_pages.set((pages.start, pages.end));
+            page_prefetcher(pages);
         }
     }
 }
@@ -185,18 +196,23 @@ fn get_block_indexes(offset: usize, length: usize) -> Range<usize> {
 }
 
 #[inline(always)]
-fn check_block(
+fn check_blocks<const N: usize>(
     blocks: &[[u8; BLOCK_BYTES]],
-    index: usize,
+    indexes: [usize; N],
     crc: Crc,
-) -> Result<&[u8; PAYLOAD_BYTES], IndexError> {
-    let block = blocks.get(index).ok_or(PAST_THE_END)?;
-    let (payload, checksum) = block.split_first_chunk().expect("a block has a payload");
-    if compute_checksum(payload, index, crc).to_le_bytes() != checksum {
+) -> Result<[&[u8; PAYLOAD_BYTES]; N], IndexError> {
+    let (mut payloads, mut checksums) = ([&[0; PAYLOAD_BYTES]; N], [&[][..]; N]);
+    for lane in 0..N {
+        let block = blocks.get(indexes[lane]).ok_or(PAST_THE_END)?;
+        (payloads[lane], checksums[lane]) =
+            block.split_first_chunk().expect("a block has a payload");
+    }
+    let crcs = crc.compute_crcs(payloads);
+    if (0..N).any(|lane| encode_checksum(crcs[lane], indexes[lane]) != checksums[lane]) {
         std::hint::cold_path();
         return Err(IndexError::Corrupt("a block does not match its checksum"));
     }
-    Ok(payload)
+    Ok(payloads)
 }
 
 /// Starts loading the cache line of `value`. Does nothing on processors other than x86-64.

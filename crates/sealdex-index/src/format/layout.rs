@@ -7,7 +7,7 @@ use super::blocks::{BlockReader, PAYLOAD_BYTES, get_file_length};
 use super::list::DICTIONARY_CELL_BYTES;
 use super::table::HashTable;
 use super::wire::{take_array, take_u32};
-use crate::IndexError;
+use crate::{IndexError, specialize_value};
 
 /// The version of the file format, and of the requests and replies for such a file.
 pub const FORMAT_VERSION: u32 = 4;
@@ -104,10 +104,14 @@ impl CellArray {
     #[inline(always)]
     pub(crate) fn prefetch_cells(&self, file: &BlockReader, indexes: impl Iterator<Item = u32>) {
         let Self { range: Range { start, .. }, cell_bytes, stride, .. } = *self;
-        let offsets = indexes.map(|index| start + index as usize * stride);
         if cell_bytes <= PAYLOAD_BYTES {
-            file.prefetch_blocks(offsets.map(|offset| offset / PAYLOAD_BYTES));
+            specialize_value!(PAYLOAD_BYTES / cell_bytes, [1, 2, 3], |block_cells| {
+                file.prefetch_blocks(
+                    indexes.map(|index| start / PAYLOAD_BYTES + index as usize / block_cells),
+                );
+            });
         } else {
+            let offsets = indexes.map(|index| start + index as usize * stride);
             file.prefetch_short_ranges(offsets.map(|offset| offset..offset + cell_bytes));
         }
     }
@@ -120,12 +124,30 @@ impl CellArray {
         index: u32,
         cell_bytes: usize,
     ) -> Result<&'a [u8], IndexError> {
-        let (index, block_cells) = (index as usize, PAYLOAD_BYTES / cell_bytes);
-        let Some(block_index) = index.checked_div(block_cells) else {
-            return file.read_bytes(self.range.start + index * cell_bytes, cell_bytes);
-        };
-        let block = file.read_block(self.range.start / PAYLOAD_BYTES + block_index)?;
-        Ok(&block[index % block_cells * (PAYLOAD_BYTES / block_cells)..][..cell_bytes])
+        if cell_bytes > PAYLOAD_BYTES {
+            return file.read_bytes(self.range.start + index as usize * cell_bytes, cell_bytes);
+        }
+        self.read_short_cells(file, [index], cell_bytes).map(|[cell]| cell)
+    }
+
+    /// Like `read_cell` for each of `indexes`. A cell must fit one block.
+    #[inline(always)]
+    pub(crate) fn read_short_cells<'a, const N: usize>(
+        &self,
+        file: &BlockReader<'a>,
+        indexes: [u32; N],
+        cell_bytes: usize,
+    ) -> Result<[&'a [u8]; N], IndexError> {
+        let (first_block, block_cells) =
+            (self.range.start / PAYLOAD_BYTES, PAYLOAD_BYTES / cell_bytes);
+        let blocks =
+            file.read_blocks(indexes.map(|index| first_block + index as usize / block_cells))?;
+        let mut cells = [&[][..]; N];
+        for lane in 0..N {
+            let start = indexes[lane] as usize % block_cells * (PAYLOAD_BYTES / block_cells);
+            cells[lane] = &blocks[lane][start..][..cell_bytes];
+        }
+        Ok(cells)
     }
 }
 
