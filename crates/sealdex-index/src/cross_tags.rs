@@ -180,7 +180,7 @@ fn match_fingerprints<'a>(
         if bucket >= table.bucket_count {
             return Err(MalformedMessage("a cross-tag's bucket is out of range").into());
         }
-        let cells = table.find_cells(file, bucket as usize, prefix as u8)?;
+        let cells = table.find_cells(file, bucket as usize, prefix)?;
         // Whether a fingerprint matches is unpredictable, so this loop does not branch on it.
         tags[tag_count] = Tag { cells, prefix, candidate_index };
         tag_count += usize::from(cells.count > 0);

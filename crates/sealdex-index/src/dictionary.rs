@@ -65,7 +65,7 @@ impl DictionaryReader {
         dictionary.prefetch_buckets(file, masks.iter().map(|&[label, _]| get_bucket(label)));
         cells.clear();
         for (index, &[label, _]) in masks.iter().enumerate() {
-            cells.push((index, dictionary.find_cells(file, get_bucket(label), label as u8)?));
+            cells.push((index, dictionary.find_cells(file, get_bucket(label), label as u16)?));
         }
         let found_count = compact_values(cells, |(_, found)| found.count > 0);
         let cells = &cells[..found_count];

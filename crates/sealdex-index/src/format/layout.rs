@@ -10,7 +10,9 @@ use super::wire::{take_array, take_u32};
 use crate::{IndexError, specialize_value};
 
 /// The version of the file format, and of the requests and replies for such a file.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
+/// The first byte of a cross-tag that its cell stores.
+pub const CROSS_TAG_CELL_START: usize = 1;
 /// The size of a cross-tag's cell. With its fingerprint, 96 bits of a cross-tag are stored.
 pub const CROSS_TAG_CELL_BYTES: usize = 11;
 /// The size of the authentication tag that ends an ID cell or a lookup cell.

@@ -4,7 +4,7 @@
 //!
 //! | Counter | Use |
 //! |---|---|
-//! | 0 | the label: a dictionary bucket, a fingerprint byte and the mask of the heap offset |
+//! | 0 | the label: a dictionary bucket, a fingerprint and the mask of the heap offset |
 //! | 1 | the mask of the list header: 8 zero bytes, then the varint `4 * entry_count + matrix kind` |
 //! | 2.. | the mask of a pair list's positions (postings are encrypted under a client-only key) |
 //!
@@ -16,6 +16,8 @@ use super::bits::get_packed_length;
 use super::cipher::{BATCH_BLOCKS, PublicHash, xor_keystream};
 use super::wire::{take_varint, write_varint};
 
+/// The first byte of a dictionary entry that its cell stores. It follows the fingerprint.
+pub const DICTIONARY_CELL_START: usize = 2;
 /// The size of a dictionary cell: a masked `u32` offset.
 pub const DICTIONARY_CELL_BYTES: usize = 4;
 /// The number of pair lists in a pair matrix.
@@ -25,7 +27,7 @@ pub const MATRIX_SALT_BYTES: usize = size_of::<u128>();
 /// The selector of an x-term without a column. Lower selectors are column indexes.
 pub const NO_COLUMN: u16 = MATRIX_COLUMNS as u16;
 
-/// With the fingerprint byte, a token opens a wrong list with probability below 2^-66.
+/// With the fingerprint, a token opens a wrong list with probability below 2^-66.
 const CHECK_BYTES: usize = 8;
 pub(crate) const MAX_HEADER_BYTES: usize = CHECK_BYTES + 4;
 
@@ -71,13 +73,13 @@ pub fn expand_tokens(
 /// Returns the dictionary entry of the list with `label` at `heap_offset`.
 #[inline]
 pub fn encode_dictionary_entry(label: u128, heap_offset: u32) -> u128 {
-    label ^ u128::from(heap_offset) << 8
+    label ^ u128::from(heap_offset) << (8 * DICTIONARY_CELL_START)
 }
 
 /// Returns the heap offset in `cell`, which is random unless the cell belongs to `label`.
 #[inline]
 pub(crate) fn decode_dictionary_cell(label: u128, cell: u128) -> usize {
-    (cell ^ label >> 8) as u32 as usize
+    (cell ^ label >> (8 * DICTIONARY_CELL_START)) as u32 as usize
 }
 
 /// Returns the size of the header of a list of `entry_count` entries.

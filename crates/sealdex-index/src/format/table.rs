@@ -1,17 +1,27 @@
 //! A static hash table of pseudorandom 128-bit entries.
 //!
-//! The highest 32 bits of an entry select its bucket, its lowest byte is its fingerprint, and the
-//! next bytes are stored as its cell. A bucket is one block: the index of its first cell, its cell
-//! count and its ascending fingerprints. So most lookups of an absent entry read one cache line.
+//! The highest 32 bits of an entry select its bucket, its lowest 11 bits are its fingerprint, and
+//! some of its bytes are stored as its cell. Cells ascend by bucket and fingerprint. A bucket is one
+//! block, so 98% of the lookups of an absent entry read one cache line.
+//!
+//! | Bytes | Content of a bucket |
+//! |--:|---|
+//! | 48 | the low bytes of its first fingerprints |
+//! | 8 | for each *group*, a value of a fingerprint's 3 high bits: the cell count up to its end |
+//! | 4 | the index of its first cell |
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use super::blocks::{BlockReader, PAYLOAD_BYTES};
 use crate::IndexError;
 
-/// A bucket's fingerprints, padded with 255, are followed by a `u8` cell count and a `u32` cell index.
-const MAX_FINGERPRINTS: usize = PAYLOAD_BYTES - 5;
-/// With this mean, one bucket in 800 has cells without a fingerprint.
+/// The width of a fingerprint.
+pub const FINGERPRINT_BITS: u32 = 11;
+
+const GROUP_COUNT: usize = 1 << (FINGERPRINT_BITS - u8::BITS);
+const MAX_FINGERPRINTS: usize = PAYLOAD_BYTES - GROUP_COUNT - size_of::<u32>();
+/// With this mean, one cell in 500 lacks the low byte of its fingerprint.
 const MEAN_BUCKET_CELLS: u32 = 36;
 
 /// Returns the number of buckets in a table of `cell_count` cells.
@@ -25,17 +35,33 @@ pub fn select_bucket(entry: u128, bucket_count: u32) -> usize {
     (((entry >> 96) as u64 * u64::from(bucket_count)) >> 32) as usize
 }
 
-/// Returns the bucket whose cells start at `first_cell` and have `fingerprints`.
+/// Returns the bucket whose cells start at `first_cell` and have the ascending `fingerprints`.
 #[inline]
 pub fn encode_bucket(
     first_cell: u32,
-    fingerprints: impl ExactSizeIterator<Item = u8>,
+    fingerprints: impl Iterator<Item = u16>,
 ) -> [u8; PAYLOAD_BYTES] {
-    let mut bucket = [u8::MAX; PAYLOAD_BYTES];
-    bucket[MAX_FINGERPRINTS] = fingerprints.len().try_into().expect("entries are pseudorandom");
-    bucket[MAX_FINGERPRINTS + 1..].copy_from_slice(&first_cell.to_le_bytes());
-    bucket[..MAX_FINGERPRINTS].iter_mut().zip(fingerprints).for_each(|(byte, value)| *byte = value);
+    let mut bucket = [0; PAYLOAD_BYTES];
+    let (low_bytes, rest) = bucket.split_at_mut(MAX_FINGERPRINTS);
+    let (group_ends, cell_index) = rest.split_at_mut(GROUP_COUNT);
+    for (index, fingerprint) in fingerprints.enumerate() {
+        if let Some(byte) = low_bytes.get_mut(index) {
+            *byte = fingerprint as u8;
+        }
+        group_ends[get_group(fingerprint)] =
+            (index + 1).try_into().expect("entries are pseudorandom");
+    }
+    for group in 1..GROUP_COUNT {
+        group_ends[group] = group_ends[group].max(group_ends[group - 1]);
+    }
+    cell_index.copy_from_slice(&first_cell.to_le_bytes());
     bucket
+}
+
+/// Ignores any bits of `fingerprint` above [`FINGERPRINT_BITS`].
+#[inline(always)]
+fn get_group(fingerprint: u16) -> usize {
+    usize::from(fingerprint >> u8::BITS) % GROUP_COUNT
 }
 
 /// The location and dimensions of a hash table.
@@ -79,19 +105,22 @@ impl HashTable {
         &self,
         file: &BlockReader,
         bucket: usize,
-        fingerprint: u8,
+        fingerprint: u16,
     ) -> Result<CellSet, IndexError> {
-        let bucket = file.read_block(self.first_block + bucket)?;
-        let matches = compare_bytes(bucket, fingerprint) & ((1 << MAX_FINGERPRINTS) - 1);
-        let start = (matches | 1 << MAX_FINGERPRINTS).trailing_zeros();
-        let mut count = (matches >> start).trailing_ones() as u8;
-        if fingerprint >= bucket[MAX_FINGERPRINTS - 1] {
-            // The matches end in padding, or they may continue in cells without a fingerprint.
-            std::hint::cold_path();
-            count = bucket[MAX_FINGERPRINTS].saturating_sub(start as u8);
-        }
+        let (bucket, group) = (file.read_block(self.first_block + bucket)?, get_group(fingerprint));
+        let low_bytes = bucket.first_chunk().expect("a bucket starts with its fingerprints");
+        let group_start = select_unpredictable(group == 0, 0, bucket[MAX_FINGERPRINTS + group - 1]);
+        let group_end = bucket[MAX_FINGERPRINTS + group];
+        let (start, count) = if usize::from(group_end) <= MAX_FINGERPRINTS {
+            let group_mask = (1_u64 << group_end).wrapping_sub(1 << (group_start % 64));
+            let matches = compare_bytes(low_bytes, fingerprint as u8) & group_mask;
+            let start = (matches | 1 << MAX_FINGERPRINTS).trailing_zeros();
+            (start as u8, (matches >> start).trailing_ones() as u8)
+        } else {
+            search_overflowing_group(low_bytes, group_start..group_end, fingerprint as u8)
+        };
         let first_cell = u32::from_le_bytes(*bucket.last_chunk().expect("a bucket ends in a u32"));
-        Ok(CellSet { first_cell: first_cell.wrapping_add(start), count })
+        Ok(CellSet { first_cell: first_cell.wrapping_add(start.into()), count })
     }
 
     /// Returns the payload offset of each of `cells`.
@@ -116,10 +145,20 @@ pub(crate) struct CellSet {
     pub count: u8,
 }
 
+/// Returns the first index and the number of the cells of `group` that may have `low_byte`. The
+/// group ends past `low_bytes`.
+#[cold]
+fn search_overflowing_group(low_bytes: &[u8], group: Range<u8>, low_byte: u8) -> (u8, u8) {
+    let known = low_bytes.get(group.start.into()..).unwrap_or_default();
+    let start = group.start + known.partition_point(|&byte| byte < low_byte) as u8;
+    let higher_index = known.iter().position(|&byte| byte > low_byte);
+    (start, higher_index.map_or(group.end, |index| group.start + index as u8).saturating_sub(start))
+}
+
 /// Returns a mask in which bit `index` is set if `bytes[index]` equals `value`.
 #[inline]
-fn compare_bytes(bytes: &[u8; PAYLOAD_BYTES], value: u8) -> u64 {
-    [0, 16, 32, PAYLOAD_BYTES - 16].into_iter().fold(0, |mask, start| {
+fn compare_bytes(bytes: &[u8; MAX_FINGERPRINTS], value: u8) -> u64 {
+    [0, 16, 32].into_iter().fold(0, |mask, start| {
         let lanes = wide::u8x16::from(*bytes[start..].first_chunk().expect("16 bytes remain"));
         mask | u64::from(lanes.simd_eq(wide::u8x16::splat(value)).to_bitmask()) << start
     })
@@ -132,15 +171,15 @@ mod tests {
 
     #[test]
     fn lookup_returns_every_cell_with_the_fingerprint_and_no_padding() {
-        for (cell_count, step) in
-            [0, 1, 54, 55, 56, 70].into_iter().flat_map(|count| [(count, 3), (count, 11)])
-        {
+        let cases =
+            [0, 1, 47, 48, 49, 70].map(|count| [3, 11, 64, 97, 600].map(|step| (count, step)));
+        for &(cell_count, step) in cases.as_flattened() {
             let fingerprints =
-                Vec::from_iter((0..cell_count).map(|index| (index / 2 * step).min(255) as u8));
+                Vec::from_iter((0..cell_count).map(|index| (index / 2 * step).min(2047) as u16));
             let mut file = encode_bucket(0, fingerprints.iter().copied()).to_vec();
             file.resize(BLOCK_BYTES, 0);
             insert_checksums(&mut file, 0);
-            for fingerprint in 0..=u8::MAX {
+            for fingerprint in 0..1 << FINGERPRINT_BITS {
                 let cells = HashTable::new(0, 1, 1).find_cells(
                     &BlockReader::new(&file, &mut Vec::new()),
                     0,
@@ -150,7 +189,9 @@ mod tests {
                 let found = first_cell..first_cell + u32::from(count);
                 assert!(found.is_empty() || found.end <= cell_count);
                 for (index, &stored) in (0..).zip(&fingerprints) {
-                    if stored == fingerprint || index < MAX_FINGERPRINTS as u32 {
+                    let is_known =
+                        index < MAX_FINGERPRINTS as u32 || stored >> 8 != fingerprint >> 8;
+                    if stored == fingerprint || is_known {
                         assert_eq!(
                             found.contains(&index),
                             stored == fingerprint,

@@ -4,7 +4,8 @@
 //! of them can be concatenated. Their version is that of the segment that they address.
 
 use super::bits::{append_packed, count_bits};
-use super::layout::{CELL_TAG_BYTES, CROSS_TAG_CELL_BYTES};
+use super::layout::{CELL_TAG_BYTES, CROSS_TAG_CELL_BYTES, CROSS_TAG_CELL_START};
+use super::table::FINGERPRINT_BITS;
 
 /// The first byte of a request.
 pub mod opcode {
@@ -99,7 +100,7 @@ impl CandidateFormat {
     #[inline]
     pub fn new(bucket_count: u32, term_count: usize, slot_bits: u32) -> Self {
         // With many terms, ambiguous prefixes multiply the combinations that the server must try.
-        let min_prefix_bits = if term_count <= 4 { 11 } else { u16::BITS };
+        let min_prefix_bits = if term_count <= 4 { FINGERPRINT_BITS } else { u16::BITS };
         let bucket_bits = count_bits(bucket_count);
         let address_bytes = (bucket_bits + min_prefix_bits).div_ceil(8).max(4);
         let slot_offset = term_count * address_bytes as usize;
@@ -116,7 +117,7 @@ impl CandidateFormat {
 /// Adds the stored bits of `tag`, its fingerprint and its cell, to the `sum` of a candidate's tags.
 #[inline]
 pub fn add_cross_tag(sum: u128, tag: u128) -> u128 {
-    sum + tag % (1 << (8 * (1 + CROSS_TAG_CELL_BYTES)))
+    sum + tag % (1 << (8 * (CROSS_TAG_CELL_START + CROSS_TAG_CELL_BYTES)))
 }
 
 /// Appends a request for the cell at `get_index` of each of `items`, in a table of `cell_count` cells.

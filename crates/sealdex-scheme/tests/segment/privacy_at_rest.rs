@@ -40,13 +40,14 @@ fn find_structure(header: &Header, payload: &[u8]) -> Option<&'static str> {
     let Layout { summary, dictionary, heap, cross_tags, ids, lookups, .. } = Layout::new(header);
     for table in [&dictionary, &cross_tags] {
         let buckets = payload[table.buckets.clone()].chunks(PAYLOAD_BYTES);
-        let buckets = buckets.map(|bucket| bucket[..PAYLOAD_BYTES - 4].split_last().unwrap());
-        if !is_uniform(&buckets.clone().map(|(&count, _)| count.into()).collect::<Vec<_>>()) {
+        let mut buckets =
+            buckets.map(|bucket| bucket[..PAYLOAD_BYTES - 4].split_last_chunk::<8>().unwrap());
+        if !is_uniform(&buckets.clone().map(|(_, &[.., count])| count.into()).collect::<Vec<_>>()) {
             return Some("uneven buckets");
-        } else if !buckets
-            .clone()
-            .all(|(&count, bytes)| bytes.iter().take(count.into()).is_sorted())
-        {
+        } else if !buckets.all(|(low_bytes, group_ends)| {
+            let get_group = |index| group_ends.iter().position(|&end| index < end);
+            (0..).map_while(get_group).zip(low_bytes).is_sorted()
+        }) {
             return Some("insertion order");
         }
     }

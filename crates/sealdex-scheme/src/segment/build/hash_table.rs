@@ -9,7 +9,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 use sealdex_index::format::bits::decode_integer;
 use sealdex_index::format::blocks::PAYLOAD_BYTES;
-use sealdex_index::format::table::{HashTable, encode_bucket, select_bucket};
+use sealdex_index::format::table::{FINGERPRINT_BITS, HashTable, encode_bucket, select_bucket};
 
 use super::mapped_array::MappedArray;
 use super::partition::{count_tasks, divide_range, split_slice};
@@ -53,7 +53,8 @@ impl<F: Fn(usize, &mut [u128])> TableEntries<'_, F> {
     }
 }
 
-pub(super) fn write_hash_table<const CELL_BYTES: usize>(
+/// A cell stores `CELL_BYTES` bytes of its entry, from the byte at `CELL_START`.
+pub(super) fn write_hash_table<const CELL_START: usize, const CELL_BYTES: usize>(
     entries: TableEntries<impl Fn(usize, &mut [u128]) + Sync>,
     table: &HashTable,
     payload: &mut [u8],
@@ -88,9 +89,10 @@ pub(super) fn write_hash_table<const CELL_BYTES: usize>(
         entries.visit_entries(indexes, |entry| {
             let output = &mut outputs[get_bucket(entry) >> local_bits];
             let (cell, sort_key) = output.next().expect("each entry was counted");
-            cell.copy_from_slice(&(entry >> 8).to_le_bytes()[..CELL_BYTES]);
+            cell.copy_from_slice(&entry.to_le_bytes()[CELL_START..][..CELL_BYTES]);
             let local_bucket = get_bucket(entry) % (1 << local_bits);
-            *sort_key = [entry as u8, local_bucket as u8, (local_bucket >> 8) as u8];
+            let key = (local_bucket << FINGERPRINT_BITS) + entry as usize % (1 << FINGERPRINT_BITS);
+            *sort_key = [key as u8, (key >> 8) as u8, (key >> 16) as u8];
         });
     });
     // This frees the generator's input before the buckets take memory.
@@ -127,7 +129,8 @@ impl PartitionSorter {
         buckets: &mut [[u8; PAYLOAD_BYTES]],
     ) {
         let Self { cursors, entries } = self;
-        let get_radix = |key| decode_integer(key) as usize >> (8 - RADIX_FINGERPRINT_BITS);
+        let get_radix =
+            |key| decode_integer(key) as usize >> (FINGERPRINT_BITS - RADIX_FINGERPRINT_BITS);
         cursors.clear();
         cursors.resize(buckets.len() << RADIX_FINGERPRINT_BITS, 0);
         sort_keys.iter().for_each(|&key| cursors[get_radix(key)] += 1);
@@ -156,7 +159,7 @@ impl PartitionSorter {
         for (index, bucket) in buckets.iter_mut().enumerate() {
             let end = cursors[((index + 1) << RADIX_FINGERPRINT_BITS) - 1];
             let entries = entries[start as usize..end as usize].iter();
-            *bucket = encode_bucket(first_cell + start, entries.map(|entry| (entry >> 96) as u8));
+            *bucket = encode_bucket(first_cell + start, entries.map(|entry| (entry >> 96) as u16));
             start = end;
         }
     }

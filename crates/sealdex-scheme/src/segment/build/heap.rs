@@ -5,7 +5,9 @@ use std::cmp::Reverse;
 use rayon::prelude::*;
 use sealdex_index::format::blocks::prefetch_value;
 use sealdex_index::format::layout::Layout;
-use sealdex_index::format::list::{DICTIONARY_CELL_BYTES, encode_dictionary_entry};
+use sealdex_index::format::list::{
+    DICTIONARY_CELL_BYTES, DICTIONARY_CELL_START, encode_dictionary_entry,
+};
 
 use super::hash_table::{TableEntries, write_hash_table};
 use super::lists::{EncodedList, EncodedLists};
@@ -31,7 +33,7 @@ pub(super) fn write_lists(
     assign_offsets(ciphers, lists, buffers.len(), heap.len() - used_bytes);
     let (mut remaining_lists, mut start) = (&*lists, 0);
     for (stripe, buffers) in (0..).zip(buffers) {
-        let list_count = remaining_lists.partition_point(|list| list.stripe == stripe);
+        let list_count = remaining_lists.partition_point(|list| list.get_stripe() == stripe);
         let lists = remaining_lists.split_off(..list_count).expect("the count is in range");
         let end = remaining_lists.first().map_or(heap.len(), |list| list.sort_key as usize);
         fill_bytes(&ciphers.randomness, Domain::HeapFiller, stripe, &mut heap[start..end]);
@@ -46,7 +48,11 @@ pub(super) fn write_lists(
     };
     let count = lists.len();
     let entries = TableEntries { ciphers, count, generate, filler: Domain::DictionaryFiller };
-    write_hash_table::<DICTIONARY_CELL_BYTES>(entries, &layout.dictionary, payload);
+    write_hash_table::<DICTIONARY_CELL_START, DICTIONARY_CELL_BYTES>(
+        entries,
+        &layout.dictionary,
+        payload,
+    );
 }
 
 /// Drops the pair lists of lowest priority where the sampled size estimate was too low, or where
@@ -81,7 +87,7 @@ fn assign_offsets(
     lists.par_chunks_mut(TASK_LISTS).enumerate().for_each(|(task, lists)| {
         let mut random = RandomStream::new(&ciphers.randomness, Domain::HeapOrder, task);
         for list in lists {
-            let first_key = usize::from(list.stripe) * stripe_keys;
+            let first_key = usize::from(list.get_stripe()) * stripe_keys;
             list.sort_key = (first_key + random.generate_below(stripe_keys)) as u32;
         }
     });
@@ -100,7 +106,7 @@ fn copy_lists(buffers: &[MappedArray<u8>], lists: &[EncodedList], mut heap: &mut
     });
     tasks.collect::<Vec<_>>().into_par_iter().for_each(|(lists, part)| {
         let get_bytes = |list: &EncodedList| {
-            &buffers[usize::from(list.buffer_index)][list.start as usize..][..list.length as usize]
+            &buffers[list.get_buffer_index()][list.start as usize..][..list.length as usize]
         };
         for (index, list) in lists.iter().enumerate() {
             if let Some(later) = lists.get(index + PREFETCH_DISTANCE) {

@@ -11,7 +11,7 @@ use sealdex_index::format::positions::PositionCodec;
 use super::inverted_index::InvertedIndex;
 use super::mapped_array::MappedArray;
 use super::matrix::append_matrix;
-use super::partition::split_slice;
+use super::partition::{MAX_TASKS, split_slice};
 use super::threshold::Estimates;
 use crate::segment::ciphers::{PADS_PER_BLOCK, SegmentCiphers};
 use crate::segment::pair_rule::{PairRule, compute_score};
@@ -33,10 +33,10 @@ pub(super) struct EncodedLists {
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(super) struct EncodedList {
-    /// The 5 lowest and the 4 highest bytes of the label. The dictionary uses no others.
-    label: [u8; 9],
-    pub stripe: u8,
-    pub buffer_index: u16,
+    /// The 6 lowest and the 4 highest bytes of the label. The dictionary uses no others.
+    label: [u8; 10],
+    /// The stripe times [`MAX_TASKS`], plus the index of the buffer in its stripe.
+    buffer_id: u16,
     pub start: u32,
     pub length: u32,
     /// At first the priority, for lists over the budget. Then the heap order, then the heap offset.
@@ -46,6 +46,14 @@ pub(super) struct EncodedList {
 impl EncodedList {
     pub fn get_label(&self) -> u128 {
         decode_integer(self.label).rotate_right(32)
+    }
+
+    pub fn get_stripe(&self) -> u8 {
+        (usize::from(self.buffer_id) / MAX_TASKS) as u8
+    }
+
+    pub fn get_buffer_index(&self) -> usize {
+        usize::from(self.buffer_id) % MAX_TASKS
     }
 }
 
@@ -79,7 +87,7 @@ pub(super) fn encode_lists(
             ciphers,
             index,
             output: ListOutput {
-                buffer_index: task.try_into().expect("a pool has at most 2,048 threads"),
+                buffer_index: task,
                 buffers: vec![Vec::new(); stripe_count],
                 random: RandomStream::new(&ciphers.randomness, Domain::HeapStripe, task),
                 lists,
@@ -107,7 +115,7 @@ pub(super) fn encode_lists(
 }
 
 struct ListOutput<'a> {
-    buffer_index: u16,
+    buffer_index: usize,
     /// By stripe.
     buffers: Vec<Vec<u8>>,
     random: RandomStream<'a>,
@@ -124,8 +132,9 @@ impl ListOutput<'_> {
         let label = label.rotate_left(32).to_le_bytes();
         *self.lists.split_off_first_mut().expect("each list has a descriptor") = EncodedList {
             label: *label.first_chunk().expect("a label has 16 bytes"),
-            stripe: stripe as u8,
-            buffer_index: self.buffer_index,
+            buffer_id: (stripe * MAX_TASKS + self.buffer_index)
+                .try_into()
+                .expect("a segment has at most 33 stripes"),
             start: start as u32,
             length: (buffer.len() - start) as u32,
             // The bit patterns of positive floating-point numbers have the order of their values.

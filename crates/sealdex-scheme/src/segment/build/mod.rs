@@ -13,7 +13,9 @@ mod vocabulary;
 use rayon::prelude::*;
 use sealdex_index::format::bits::{count_bits, get_packed_length};
 use sealdex_index::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES, insert_checksums};
-use sealdex_index::format::layout::{CELL_TAG_BYTES, CROSS_TAG_CELL_BYTES, Header, Layout};
+use sealdex_index::format::layout::{
+    CELL_TAG_BYTES, CROSS_TAG_CELL_BYTES, CROSS_TAG_CELL_START, Header, Layout,
+};
 use sealdex_index::format::list::get_header_length;
 
 use self::hash_table::{TableEntries, write_hash_table};
@@ -188,7 +190,11 @@ fn write_cross_tags(
         ciphers.cross_tag.encrypt_blocks(tags);
     };
     let entries = TableEntries { ciphers, count, generate, filler: Domain::CrossTagFiller };
-    write_hash_table::<CROSS_TAG_CELL_BYTES>(entries, &layout.cross_tags, payload);
+    write_hash_table::<CROSS_TAG_CELL_START, CROSS_TAG_CELL_BYTES>(
+        entries,
+        &layout.cross_tags,
+        payload,
+    );
 }
 
 /// Spreads the payload at the start of `file` over checksummed blocks, in place.

@@ -6,10 +6,14 @@ use super::mapped_array::MappedArray;
 
 /// Smaller tasks cost more to schedule and to merge than they gain.
 const MIN_TASK_ITEMS: usize = 8192;
+/// The index of a task and that of a heap stripe fit 16 bits together.
+pub(super) const MAX_TASKS: usize = 1024;
 
 /// Returns how many tasks `item_count` items merit, at most `tasks_per_thread` for each thread.
 pub(super) fn count_tasks(item_count: usize, tasks_per_thread: usize) -> usize {
-    (item_count / MIN_TASK_ITEMS).clamp(1, tasks_per_thread * rayon::current_num_threads())
+    (item_count / MIN_TASK_ITEMS)
+        .clamp(1, tasks_per_thread * rayon::current_num_threads())
+        .min(MAX_TASKS)
 }
 
 /// Divides `0..item_count` into `task_count` nearly equal ranges.
