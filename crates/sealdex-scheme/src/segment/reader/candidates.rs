@@ -61,7 +61,8 @@ impl Candidates {
     /// Drops the ordinals that are set in `hidden`, which may be shorter than the document count.
     #[inline]
     pub fn remove_hidden(&mut self, hidden: &FixedBitSet) {
-        if !hidden.is_empty() {
+        // Many segments have no deletions. Testing for that reads at most one word for each candidate.
+        if hidden.as_slice().len() > self.ordinals.len() || !hidden.is_clear() {
             retain_ordinals(&mut self.ordinals, |ordinal| !hidden.contains(ordinal as usize));
         }
     }
