@@ -132,7 +132,8 @@ async fn purge_removes_replaced_values_from_the_files_of_every_server() {
     };
     for server in 0..3 {
         cluster.wait_for_catch_up(server).await;
-        assert!(has_marker(server));
+        // A server outside the quorum may apply an entry before it has written it.
+        wait_until(async || has_marker(server)).await;
     }
     for server in 0..3 {
         let response = cluster.call_server(server, Request::Purge { index }).await;
