@@ -22,6 +22,8 @@ async fn stop_replicas(servers: &mut InProcessCluster, client: &Client) {
         BTreeSet::from_iter(&replicas) == BTreeSet::from_iter(&preferred)
     })
     .await;
+    // Repair would also reuse the unlisted file of a former substitute.
+    client.0.indexer.purge_servers().await.unwrap();
     for replica in replicas {
         let index = servers.seeds().iter().position(|seed| seed.number == replica.number);
         servers.stop_server(index.unwrap()).await;

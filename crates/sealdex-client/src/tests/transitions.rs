@@ -76,8 +76,13 @@ async fn delete_that_names_a_merged_run_ends_the_transition() {
     fixture.merge_runs().await;
     fixture.writer.0.snapshots.wait_for_transition().await.unwrap();
     fixture.assert_documents("d0 d1 d2 d3", 1).await;
-    fixture.writer.delete_document("d1").await.unwrap();
-    fixture.assert_documents("d0 d2 d3", 2).await;
+    // A delete whose lookup times out names no run, and the transition then continues.
+    wait_until(async || {
+        fixture.writer.delete_document("d1").await.unwrap();
+        assert_eq!(search_ids(&fixture.reader, "all").await, ["d0", "d2", "d3"]);
+        get_catalog_version(&fixture.reader) == 2
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -77,7 +77,6 @@ async fn nine_servers_survive_destroying_four_with_the_leader_twice() -> Result<
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nine_servers_rebuild_a_segment_whose_replicas_are_all_destroyed() -> Result<()> {
     run_under_load(9, async |cluster, workload| {
-        // These documents are never updated, so a merge seldom precedes the rebuild.
         let gateway = cluster.gateways[0].clone();
         import_documents(
             &gateway,
