@@ -7,6 +7,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use sealdex_protocol::command::{Rejection, Task};
+use sealdex_protocol::transport::Lane;
 use sealdex_scheme::keys::DocumentHash;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -196,7 +197,8 @@ impl Client {
                 ContentLocation::Stored { content_id, extents } => (content_id, extents),
             };
             let chunk = extents.slice(offset, CONTENT_CHUNK_BYTES);
-            let result = self.0.cluster.read_extents_with(&chunk, &document.layouts).await;
+            let result =
+                self.0.cluster.read_extents_with(&chunk, &document.layouts, Lane::Bulk).await;
             remaining_attempts -= 1;
             if result.is_ok() || remaining_attempts == 0 {
                 return result;

@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use sealdex_protocol::catalog::Envelope;
+use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{ObjectId, codec};
 use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
 use sealdex_scheme::keys::Purpose;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, Extents, run_blocking};
+use super::{Cluster, Extents, Layouts, run_blocking};
 use crate::{Error, Result};
 
 /// The format of every envelope's plaintext, and of the object data that it refers to.
@@ -59,10 +60,13 @@ impl Cluster {
         purpose: Purpose,
         associated: &[u8],
         envelope: &Envelope,
+        lane: Lane,
     ) -> Result<T> {
         let bytes = match self.decrypt_envelope(purpose, associated, envelope)? {
             Payload::Inline(bytes) => bytes,
-            Payload::Stored(extents) => self.read_extents(&extents).await?,
+            Payload::Stored(extents) => {
+                self.read_extents_with(&extents, &Layouts::default(), lane).await?
+            }
         };
         Ok(run_blocking(bytes.len(), move || codec::decode(&bytes)).await??)
     }

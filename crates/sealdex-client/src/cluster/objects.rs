@@ -6,6 +6,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::{Rejection, Upload};
+use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{ObjectId, SessionId, storage};
 use sealdex_scheme::envelope::ObjectCipher;
 use tokio::sync::SemaphorePermit;
@@ -125,7 +126,7 @@ impl Cluster {
     }
 
     pub async fn read_extents(&self, extents: &Extents) -> Result<Bytes> {
-        self.read_extents_with(extents, &Layouts::default()).await
+        self.read_extents_with(extents, &Layouts::default(), Lane::Bulk).await
     }
 
     /// Reads the plaintext of `object` with its padding.
@@ -133,12 +134,19 @@ impl Cluster {
         let layouts = self.get_layouts(std::iter::once(object));
         let layout = layouts.get(&object).ok_or(Rejection::ObjectMissing(object))?;
         let range = 0..ObjectCipher::get_plaintext_length(layout.length);
-        self.read_extent(&Extent { object, range }, &layouts).await
+        self.read_extent(&Extent { object, range }, &layouts, Lane::Bulk).await
     }
 
-    /// Reads `extents`, using `earlier` for objects that have left the catalog.
-    pub async fn read_extents_with(&self, extents: &Extents, earlier: &Layouts) -> Result<Bytes> {
-        let reads = extents.0.iter().map(|extent| self.read_extent(extent, earlier)).collect();
+    /// Reads `extents`, using `earlier` for objects that have left the catalog. A read that
+    /// searches wait for passes [`Lane::Large`], and so does not queue behind merges and uploads.
+    pub async fn read_extents_with(
+        &self,
+        extents: &Extents,
+        earlier: &Layouts,
+        lane: Lane,
+    ) -> Result<Bytes> {
+        let reads =
+            extents.0.iter().map(|extent| self.read_extent(extent, earlier, lane)).collect();
         let mut parts = run_concurrently(MAX_CONCURRENT_TRANSFERS, reads).await?;
         if parts.len() == 1 {
             return Ok(parts.remove(0).into());
@@ -146,9 +154,10 @@ impl Cluster {
         run_blocking(extents.get_length() as usize, move || parts.concat().into()).await
     }
 
-    async fn read_extent(&self, extent: &Extent, earlier: &Layouts) -> Result<Vec<u8>> {
+    async fn read_extent(&self, extent: &Extent, earlier: &Layouts, lane: Lane) -> Result<Vec<u8>> {
         let Extent { object, range } = extent.clone();
-        let _permit = self.reserve_transfer(extent.get_length() as usize).await?;
+        let counted_bytes = if lane == Lane::Bulk { extent.get_length() } else { 0 };
+        let _permit = self.reserve_transfer(counted_bytes as usize).await?;
         let get_layout = || self.read_state(|state| state.objects.get_layout(object).cloned());
         let layout = get_layout().or_else(|| earlier.get(&object).cloned());
         let mut layout = layout.ok_or(Rejection::ObjectMissing(object))?;
@@ -161,6 +170,7 @@ impl Cluster {
                 object,
                 &layout,
                 stored.clone(),
+                lane,
             )
             .await
             {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use sealdex_protocol::RunId;
 use sealdex_protocol::command::{Command, Rejection, Task};
+use sealdex_protocol::transport::Lane;
 use sealdex_scheme::keys::DocumentHash;
 
 use super::build::{LocatedRecords, count_pairs};
@@ -26,7 +27,8 @@ impl Indexer {
                 state.tail.iter().take_while(|entry| entry.index < session.id.0).cloned(),
             )
         });
-        let mut updates = load_updates(&self.cluster, &entries, &OwnUpdates::default()).await?;
+        let mut updates =
+            load_updates(&self.cluster, &entries, &OwnUpdates::default(), Lane::Bulk).await?;
         clear_refused_updates(&LatestVersions::default(), &mut updates);
         record_refusals(&self.cluster, &updates).await?;
         let (hashes, records) = run_blocking(usize::MAX, move || {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use sealdex_protocol::RunId;
 use sealdex_protocol::catalog::Catalog;
+use sealdex_protocol::transport::Lane;
 use sealdex_scheme::keys::Purpose;
 use sealdex_scheme::segment::SegmentReader;
 
@@ -36,7 +37,9 @@ impl CatalogView {
         let new_versions = (self.source.version + 1..=source.version).rev();
         let loads =
             new_versions.zip(source.deletions.iter().rev()).map(|(version, delta)| async move {
-                cluster.load_payload(Purpose::Deletions, &version.to_le_bytes(), delta).await
+                cluster
+                    .load_payload(Purpose::Deletions, &version.to_le_bytes(), delta, Lane::Large)
+                    .await
             });
         let deltas: Vec<DeletionDelta> = run_concurrently(16, loads.collect()).await?;
         let run_indexes = source.runs.iter().map(|run| run.id).zip(0..).collect();

@@ -22,6 +22,7 @@ pub(crate) use lookup::{ManifestCache, Resolution, find_ordinals};
 pub(crate) use own_updates::OwnUpdates;
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use run::{HashedRecord, PurgePoint, RunDescriptor, RunView, encode_run_identity};
+use sealdex_protocol::transport::Lane;
 use tail::Tail;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedUpdate, load_updates};
@@ -146,7 +147,7 @@ impl Snapshots {
             changes = read_changes(&catalog, false);
         }
         let Some((index, entries)) = changes else { return Ok(()) };
-        let updates = load_updates(&self.cluster, &entries, &self.own_updates).await?;
+        let updates = load_updates(&self.cluster, &entries, &self.own_updates, Lane::Large).await?;
         // Such an update names its superseded versions in runs that `catalog` lacks.
         let version = catalog.source.version;
         if updates.iter().any(|(_, update)| update.resolved_version > version)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use sealdex_protocol::RunId;
 use sealdex_protocol::state::TailEntry;
+use sealdex_protocol::transport::Lane;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 use serde::{Deserialize, Serialize};
 
@@ -58,12 +59,13 @@ pub(crate) async fn load_updates(
     cluster: &Cluster,
     entries: &[Arc<TailEntry>],
     own_updates: &OwnUpdates,
+    lane: Lane,
 ) -> Result<Vec<(u64, LoggedUpdate)>> {
     let loads = entries.iter().map(|entry| async {
         tokio::task::coop::consume_budget().await;
         let update = match own_updates.take_update(&entry.records) {
             Some(update) => update,
-            None => cluster.load_payload(Purpose::Update, &[], &entry.records).await?,
+            None => cluster.load_payload(Purpose::Update, &[], &entry.records, lane).await?,
         };
         Ok((entry.index, update))
     });

@@ -7,6 +7,7 @@ use sealdex_protocol::command::{Command, Publication, Rejection, RepairCommand};
 use sealdex_protocol::command::{Task, Update, Upload};
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage::{read_object, rewrite_object};
+use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{ObjectId, ServerAddress, ServerId, SessionId};
 
 use super::*;
@@ -116,7 +117,8 @@ async fn object_survives_an_uncommitted_encoding_and_the_loss_of_a_minority() {
         let (object, layout) = state.objects.iter_range(..).next().unwrap();
         (object, layout.clone())
     });
-    let read_data = || read_object(connections, &membership, object, &layout, 0..layout.length);
+    let read_data =
+        || read_object(connections, &membership, object, &layout, 0..layout.length, Lane::Bulk);
     let expected = read_data().await.unwrap();
     let session = cluster.open_session(Task::Upload).await.unwrap();
     let rewrite = rewrite_object(connections, &membership, session.id, object, expected.clone(), 1);

@@ -60,15 +60,18 @@ impl std::fmt::Display for Failures {
     }
 }
 
-/// Reads `range` of a fragment or a segment from `server`.
+/// Reads `range` of a fragment or a segment from `server`. A large range uses `large_lane`.
 pub async fn read_file(
     connections: &Connections,
     server: &ServerAddress,
     key: message::FileKey,
     range: std::ops::Range<u64>,
+    large_lane: Lane,
 ) -> Result<Bytes, CallError> {
     let length = range.end - range.start;
-    match call_storage(connections, server, StorageRequest::Read { key, range }, length).await? {
+    let (lane, timeout) = choose_lane(length, large_lane);
+    let request = Request::Storage(StorageRequest::Read { key, range });
+    match connections.call(server, lane, &request, timeout).await? {
         Response::Storage(StorageResponse::Data(data)) if data.len() as u64 == length => Ok(data),
         _ => {
             let reason = format!("the response does not hold the {length} requested bytes");
@@ -84,11 +87,16 @@ async fn call_storage(
     request: StorageRequest,
     byte_count: u64,
 ) -> Result<Response, CallError> {
-    let (lane, timeout) = match byte_count {
-        0..=MAX_INTERACTIVE_BYTES => (Lane::Interactive, Duration::from_secs(5)),
-        _ => (Lane::Bulk, Duration::from_secs(20) + estimate_transfer_time(byte_count)),
-    };
+    let (lane, timeout) = choose_lane(byte_count, Lane::Bulk);
     connections.call(server, lane, &Request::Storage(request), timeout).await
+}
+
+/// Returns the lane and the timeout for a transfer of `byte_count` bytes.
+fn choose_lane(byte_count: u64, large_lane: Lane) -> (Lane, Duration) {
+    match byte_count {
+        0..=MAX_INTERACTIVE_BYTES => (Lane::Interactive, Duration::from_secs(5)),
+        _ => (large_lane, Duration::from_secs(20) + estimate_transfer_time(byte_count)),
+    }
 }
 
 /// Returns the time to transfer `byte_count` bytes at 25 MB/s, the rate of a busy connection.

@@ -14,12 +14,12 @@ use super::{Failures, StorageError, erasure, estimate_transfer_time, read_file, 
 use crate::ObjectId;
 use crate::catalog::ObjectLayout;
 use crate::membership::{Member, Membership};
-use crate::transport::Connections;
+use crate::transport::{Connections, Lane};
 
 /// The least time without a response after which other fragments are requested.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 
-/// Reads `range` of `object`.
+/// Reads `range` of `object`. Large parts use `large_lane`.
 ///
 /// Repair may replace `layout` during the call. After [`StorageError::ObjectUnreadable`], a caller
 /// that finds a newer layout in the catalog should retry with it.
@@ -29,6 +29,7 @@ pub async fn read_object(
     object: ObjectId,
     layout: &ObjectLayout,
     range: Range<u64>,
+    large_lane: Lane,
 ) -> Result<Bytes, StorageError> {
     let Range { start, end } = range;
     if start > end || end > layout.length {
@@ -39,8 +40,15 @@ pub async fn read_object(
     }
     let data_count = usize::from(layout.data_fragments).max(1);
     let fragment_length = erasure::get_fragment_length(layout.length, data_count);
-    let reader =
-        ObjectReader { connections, membership, object, layout, data_count, fragment_length };
+    let reader = ObjectReader {
+        connections,
+        membership,
+        object,
+        layout,
+        large_lane,
+        data_count,
+        fragment_length,
+    };
     let boundary = (start + 1).next_multiple_of(fragment_length);
     if boundary < end && end - start < fragment_length {
         // The two parts share no column, so decoding them together would read whole fragments.
@@ -56,6 +64,7 @@ struct ObjectReader<'a> {
     membership: &'a Membership,
     object: ObjectId,
     layout: &'a ObjectLayout,
+    large_lane: Lane,
     data_count: usize,
     fragment_length: u64,
 }
@@ -72,7 +81,8 @@ impl ObjectReader<'_> {
         let holders = self.get_holders();
         let key = FileKey::for_fragment(self.object, self.layout.generation);
         let read_fragment = |index: usize, range: Range<u64>| {
-            let call = read_file(self.connections, &holders[&index].address, key, range.clone());
+            let server = &holders[&index].address;
+            let call = read_file(self.connections, server, key, range.clone(), self.large_lane);
             async move { (index, range, call.await) }
         };
 

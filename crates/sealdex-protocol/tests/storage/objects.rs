@@ -6,6 +6,7 @@ use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::membership::MemberState;
 use sealdex_protocol::storage::{StorageError, read_object, write_object};
+use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{ObjectId, SessionId};
 
 use crate::mock_cluster::{Fault, MockCluster, generate_bytes};
@@ -25,7 +26,7 @@ async fn read_range(
     range: Range<usize>,
 ) -> Result<Bytes, StorageError> {
     let range = range.start as u64..range.end as u64;
-    read_object(&cluster.connections, &cluster.membership, OBJECT, layout, range).await
+    read_object(&cluster.connections, &cluster.membership, OBJECT, layout, range, Lane::Bulk).await
 }
 
 /// Returns the server numbers of the first `count` holders, which include the data fragments'.

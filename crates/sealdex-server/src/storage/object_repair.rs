@@ -10,6 +10,7 @@ use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage::repair_plan::{ObjectDefect, ObjectPlanner};
 use sealdex_protocol::storage::{StorageError, read_object, rewrite_object};
+use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{ObjectId, SessionId};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -130,7 +131,8 @@ impl Storage {
             ObjectDefect::Degraded => usize::from(expected.data_fragments) + 1,
         };
         let data =
-            read_object(connections, membership, object, &expected, 0..expected.length).await?;
+            read_object(connections, membership, object, &expected, 0..expected.length, Lane::Bulk)
+                .await?;
         let layout = rewrite_object(connections, membership, session, object, data, min_data_count);
         let layout = Arc::new(layout.await?);
         let command = RepairCommand::SetObjectLayout { session, object, expected, layout };

@@ -163,6 +163,7 @@ impl Fixture {
                 *object,
                 layout,
                 0..layout.length,
+                Lane::Bulk,
             );
             assert!(actual.await.unwrap() == expected, "object {object} changed");
         }
