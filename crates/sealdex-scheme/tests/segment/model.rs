@@ -277,6 +277,16 @@ fn estimated_cost_grows_with_exclusions_and_with_requested_ids() {
 }
 
 #[test]
+fn estimated_cost_grows_with_the_length_of_the_ids() {
+    let [short, long] = [20, 1000].map(|length| {
+        let ids = (0..500).map(|number| format!("{number:0length$}").into_bytes());
+        let searcher = Corpus::new(ids.map(|id| (id, vec![0]))).open_searcher(1, 10);
+        searcher.reader().estimate_cost(&PlainQuery::from_keywords([0]).to_query(), u32::MAX)
+    });
+    assert!(long > 10 * short, "short = {short}, long = {long}");
+}
+
+#[test]
 fn concatenated_and_split_requests_equal_the_model() {
     let corpus = Corpus::generate(3, 3000, 200, 30);
     let searcher = corpus.open_searcher(1, 1);

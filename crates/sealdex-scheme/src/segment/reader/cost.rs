@@ -17,6 +17,9 @@ const POSTING_NANOSECONDS: f64 = 0.5;
 const COUNT_NANOSECONDS: f64 = 10.0;
 /// For an ID, for the probe of a candidate, and for each cross-tag of the filter round.
 const LOOKUP_NANOSECONDS: f64 = 100.0;
+/// For each byte of an ID cell beyond [`SHORT_ID_BYTES`].
+const ID_BYTE_NANOSECONDS: f64 = 3.0;
+const SHORT_ID_BYTES: usize = 28;
 /// Another group replaces the one with the fewest postings only if it is this many times cheaper.
 const MIN_PLAN_GAIN: f64 = 2.0;
 
@@ -71,10 +74,10 @@ impl SegmentReader {
             let lookup_count = if needs_filter { open_count } else { open_count.min(1) };
             lookups_per_candidate = lookups_per_candidate.max(lookup_count);
         }
-        let lookup_count = match lookups_per_candidate {
-            0 => f64::from(max_id_count).min(candidate_count),
-            count => count as f64 * candidate_count,
-        };
+        let id_count = f64::from(max_id_count).min(candidate_count);
+        let lookup_count = id_count.max(lookups_per_candidate as f64 * candidate_count);
+        let long_id_bytes = self.summary.id_text_bytes.saturating_sub(SHORT_ID_BYTES);
+        cost += ID_BYTE_NANOSECONDS * long_id_bytes as f64 * id_count;
         cost + f64::max(LOOKUP_NANOSECONDS * lookup_count, COUNT_NANOSECONDS * candidate_count)
     }
 
