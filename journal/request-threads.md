@@ -60,6 +60,6 @@ The searches of `peak` take 0.90 to 0.97, which includes [cheaper pages](page-or
 
 The limit is the operating system, which has half of the gateway's samples. In one profile the HTTP connections' `sendto`,
 `recvfrom` and `epoll_wait` took about 14 of the cluster's 52 µs, about a whole Tantivy search. No function of
-ours has 3% of the cluster's time. Several searches in one HTTP request would avoid that cost, but only for callers that have several at once.
+ours has 3% of the cluster's time. [Several searches in one HTTP request](multi-search.md) avoid that cost, but only for callers that have several at once.
 
 Besides the three published runs, three at `a4cc942` gave 0.40, 0.32 and 0.32 of Tantivy's rate. **The target of 0.5 is missed.**
