@@ -17,7 +17,7 @@ One search at a time with `limit` 100, for 1 s each, on a busy machine whose spe
 
 | Change | Search | Latency, ms | CPU, ms |
 |---|---|---|---|
-| Scan a group of rarer keywords if that is much cheaper | `term0 year:2010..2020` | 265 to 4.5 | 753 to 10 |
+| Scan the group of the rarest keywords (measured with the rejected cost model, which chose the same) | `term0 year:2010..2020` | 265 to 4.5 | 753 to 10 |
 | | `term50 year:2010..2020` | 27 to 2.0 | 59 to 2.9 |
 | | `client:0 year:2010..2020` | 19 to 1.6 | 42 to 2.1 |
 | Filter in chunks | `term0` with 60 exclusions; peak memory rose by 96 MiB | 650 to 396 | 2,726 to 1,643 |
@@ -29,7 +29,10 @@ One search at a time with `limit` 100, for 1 s each, on a busy machine whose spe
 
 ## Rejected
 
-- **Scan the group whose commonest keyword is rarest**, without a cost model. Thirty keywords of 900 documents would then be scanned
+- **Scan the group with the lowest estimated cost.** I built this first. A model review found that it buys speed with leakage: servers see the choice, and it
+  depends on the x-terms' counts in the whole segment. The rule that replaced it only compares counts, as each conjunction of the query would by itself.
+  It may scan several tiny lists where one would be cheaper.
+- **Scan the group whose commonest keyword is rarest.** Thirty keywords of 900 documents would then be scanned
   instead of one of 1,000 with thirty very rare ones, for 27 times as many cross-tags.
 - **Fetch the list of a rare excluded keyword, and subtract it.** `term0 -client:100` would cost about as much as `term0`, a third of its time. But servers
   would learn the excluded keyword's count outside the scanned documents. The same holds for a rare alternative beside a common one, so

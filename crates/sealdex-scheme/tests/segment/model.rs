@@ -237,29 +237,26 @@ fn pair_lists_settle_common_keywords_in_the_first_round() {
 }
 
 #[test]
-fn rarer_alternatives_are_scanned_if_that_saves_cross_tags() {
+fn alternatives_are_scanned_only_if_each_is_rarer_than_every_other_keyword() {
     // Keyword 0 has fewer postings than keywords 1 to 8 together, but more than each of them.
+    // Keyword 100 is the rarest.
     let corpus = Corpus::from_fn(9000, |number| {
-        [1 + number % 10, 100 + number % 900]
-            .into_iter()
-            .chain((number % 3 == 0).then_some(0))
-            .collect()
+        let keywords = [1 + number % 10, 100 + number % 900].into_iter();
+        keywords.chain((number % 3 == 0).then_some(0)).collect()
     });
-    let mut searcher = corpus.open_searcher(1, 10);
-    for (keyword, expected) in [(0, 2400), (100, 10), (109, 0)] {
-        for groups in
-            [vec![vec![keyword], (1..=8).collect()], vec![(1..=8).collect(), vec![keyword]]]
-        {
-            let query = PlainQuery { groups, excluded: vec![] };
-            let candidates =
-                searcher.find_candidates(&query.to_query(), &FixedBitSet::new()).unwrap();
+    let searcher = corpus.open_searcher(1, 10);
+    // A scan has a token for its s-term and for each x-term.
+    for (group, token_count, match_count) in
+        [(vec![0], 8 * 2, 2400), (vec![100], 9, 10), (vec![0, 100], 2 * 9, 2400)]
+    {
+        let mut query = PlainQuery { groups: vec![group, (1..=8).collect()], excluded: vec![] };
+        for _ in 0..2 {
             let (_, request, _) = exchange_messages(searcher.segment(), |request| {
                 searcher.reader().begin_scan(&query.to_query(), request)
             });
-            // A token with its header has 18 bytes: eight scans of two tokens, or one of nine.
-            assert_eq!(request.len(), 18 * if keyword == 0 { 16 } else { 9 }, "{query:?}");
-            assert!(keyword != 0 || candidates.is_exact());
-            check_query(&corpus, &query, expected);
+            assert_eq!(request.len(), 18 * token_count, "{query:?}");
+            check_query(&corpus, &query, match_count);
+            query.groups.reverse();
         }
     }
 }

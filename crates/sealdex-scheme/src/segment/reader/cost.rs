@@ -1,4 +1,4 @@
-//! Estimates the CPU time of a plan, and finds a cheaper plan for a query with alternatives.
+//! Estimates the CPU time of a search in one segment.
 
 use sealdex_index::format::list::MatrixKind;
 use sealdex_index::format::wire::MAX_SCAN_CLAUSES;
@@ -20,34 +20,12 @@ const LOOKUP_NANOSECONDS: f64 = 100.0;
 /// For each byte of an ID cell beyond [`SHORT_ID_BYTES`].
 const ID_BYTE_NANOSECONDS: f64 = 3.0;
 const SHORT_ID_BYTES: usize = 28;
-/// Another group replaces the one with the fewest postings only if it is this many times cheaper.
-const MIN_PLAN_GAIN: f64 = 2.0;
 
 impl SegmentReader {
     /// Estimates the nanoseconds of CPU time, client and server together, to count the matches of
     /// `query` and to fetch up to `max_id_count` of their IDs.
     pub fn estimate_cost(&self, query: &Query, max_id_count: u32) -> u64 {
         self.with_plan(query, |plan| self.estimate_plan_cost(plan, max_id_count)) as u64
-    }
-
-    /// Returns `plan`, or a much cheaper one that scans a group of rarer keywords.
-    ///
-    /// Only the rarer keyword of a pair has its pair list. So scanning a keyword that is commoner
-    /// than each of some alternatives needs a cross-tag for each posting and each alternative.
-    #[inline(never)]
-    pub(super) fn find_cheapest_plan<'a>(&self, plan: Plan<'a>) -> Plan<'a> {
-        let find_max_count = |plan: &Plan| plan.list_s_terms().map(|(_, term)| term.count).max();
-        let max_count = find_max_count(&plan);
-        let cheapest = (plan.list_all_plans())
-            .filter(|other| find_max_count(other) < max_count)
-            .map(|other| (self.estimate_plan_cost(&other, 0), other))
-            .min_by(|(left, _), (right, _)| left.total_cmp(right));
-        match cheapest {
-            Some((cost, other)) if cost * MIN_PLAN_GAIN < self.estimate_plan_cost(&plan, 0) => {
-                other
-            }
-            _ => plan,
-        }
     }
 
     fn estimate_plan_cost(&self, plan: &Plan, max_id_count: u32) -> f64 {

@@ -87,15 +87,24 @@ pub(super) struct Plan<'a> {
     scanned: Range<usize>,
 }
 
-impl<'a> Plan<'a> {
-    /// Returns a plan for each group of the query.
-    pub fn list_all_plans(&self) -> impl Iterator<Item = Plan<'a>> + use<'a> {
-        let (&Self { terms, estimates, .. }, mut end) = (self, 0);
-        let clauses = terms.chunk_by(|_, next| next.is_alternative);
-        clauses.take_while(|clause| !clause[0].is_excluded).map(move |group| {
-            end += group.len();
-            Plan { terms, estimates, scanned: end - group.len()..end }
-        })
+impl Plan<'_> {
+    /// Returns the indexes of the group whose keywords are each rarer than every keyword of the
+    /// other groups, if there is one. Only the rarer keyword of a pair has its pair list, so
+    /// scanning another group would need a cross-tag for each posting and each of those keywords.
+    ///
+    /// Its scans are those of the query's conjunctions. A choice by estimated cost would reveal
+    /// more about the counts of the x-terms (`journal/alternatives-and-exclusions.md`).
+    #[inline(never)]
+    fn find_rarest_group(&self) -> Option<Range<usize>> {
+        let Self { terms, estimates, .. } = self;
+        let required = 0..terms.partition_point(|term| !term.is_excluded);
+        let rarest = required.clone().min_by_key(|&index| estimates[index].count)?;
+        let start = terms[..=rarest].iter().rposition(|term| !term.is_alternative)?;
+        let group =
+            start..start + terms[start..].chunk_by(|_, next| next.is_alternative).next()?.len();
+        let max_count = estimates[group.clone()].iter().map(|estimate| estimate.count).max()?;
+        let mut others = required.filter(|index| !group.contains(index));
+        others.all(|index| estimates[index].count > max_count).then_some(group)
     }
 
     #[inline(always)]
@@ -149,7 +158,12 @@ impl SegmentReader {
             );
             (start, posting_count) = (index + 1, 0);
         }
-        let plan = Plan { terms, estimates, scanned };
-        use_plan(&if query.has_alternatives { self.find_cheapest_plan(plan) } else { plan })
+        let mut plan = Plan { terms, estimates, scanned };
+        if query.has_alternatives
+            && let Some(group) = plan.find_rarest_group()
+        {
+            plan.scanned = group;
+        }
+        use_plan(&plan)
     }
 }
