@@ -87,3 +87,57 @@ faulty: it is rebuilt only after the 10 s liveness timeout.
   There the writer had substituted server 6 for server 8, and repair copied the segment to server 8 after the test
   had read the list of replicas. One replica survived, so nothing was rebuilt; every answer was right. The test now
   waits until no server plans to copy or drop the segment. Its faults and assertions are unchanged.
+
+### Model review of that change
+
+A model that did not write the change checked it. **Verdict: the diagnosis fits, and the test is at least as strict.**
+A right answer from a segment that is still in the catalog requires a surviving replica. The wait excludes only
+runs in which one survives. With a planted substitution in every write, the changed test passed 16 of 16 runs.
+The old one also passed 35 of 35, so that experiment did not reproduce the failure.
+
+The review found an older weakness. With rebuilds disabled, the test failed only 2 of 6 runs. The others passed
+after about 90 s, because a merge also replaces a lost segment. The client test
+`lost_segment_is_rebuilt_in_the_background` now requires the same run to serve again, and failed 6 of 6 with that defect.
+
+## Repeated runs of the test suite
+
+Each test binary ran in a loop with 32 test threads on machines with 8 cores. A machine ran one `cluster` binary, or
+two of the next five. Some disks were capped at 5,000 operations a second. For overload, a machine ran six binaries;
+the first such column also includes machines with two binaries and 2,000 operations a second.
+
+| Failed runs | Before | After | Overload, only ports fixed | Overload, later |
+|---|--:|--:|--:|--:|
+| `cluster` | 0 of 80 | 0 of 133 | | |
+| `cli` | 1 of 105 | 0 of 184 | 1 of 134 | 0 of 106 |
+| `sealdex-client` | 1 of 104 | 0 of 181 | 18 of 128 | 4 of 100 |
+| `http` | 1 of 107 | 0 of 187 | 4 of 127 | 2 of 107 |
+| `log` | 0 of 106 | 0 of 182 | 1 of 131 | 0 of 105 |
+| `storage` of the server | 0 of 102 | 0 of 187 | 1 of 124 | 1 of 101 |
+| Each other Rust binary | 0 of 42 or more | 0 of 147 or more | | |
+| Python client, and web page | | 0 of 98 each | | |
+
+Causes in the product:
+
+1. **Two processes chose the same port,** because it was released until its server started. A UDP socket with the same
+   number now reserves it. A bound TCP socket does not exclude another process's probe with `SO_REUSEADDR`.
+2. **The gateway closed a connection after an unread body without `Connection: close`,** and the client lost its next request.
+3. **A reopened local cluster could find its port in use.** The new supervisor can take the lock before an old process
+   has seen its release. The processes now hold a second lock until they exit.
+4. **One purge timed out after 30 s.** By openraft's source, a purge that a leader has postponed does not resume after
+   it steps down, until the next snapshot. This cause is inferred: 5,800 runs with more logging did not repeat the failure.
+
+Wrong assumptions in tests, each replaced by a wait for the same condition: that a new cluster is ready within one
+operation timeout, that a server writes an entry before it applies it, that a delete's lookup takes under 250 ms, and that
+no election makes a rejection ambiguous. Client tests also assumed that stopping the listed replicas loses a segment.
+My first fix, a wait for its placement, still failed 5 of 16 runs on newly booted machines: a former substitute keeps
+an unlisted file, from which repair restores a replica. Those tests now purge the servers first.
+
+Of the 7 later failures under overload, one was the ambiguous rejection, fixed since. The other 6 were timeouts, an
+expired session and status 503. The likely cause is starvation of the low-priority threads that all servers of a test
+process share. No timeout was raised, and no run gave a wrong answer.
+
+## Power losses with log format 5
+
+`sealdex-faults clients --seed 1501 --duration 330 --rate 1000` ran against a development build with 5 servers and
+2 gateways on separate machines. Of 33 power losses that dropped unsynced writes, 18 hit all servers at once.
+301,701 successful operations had no violation, and no server had to discard its log.
