@@ -5,5 +5,6 @@ mod corruption;
 mod model;
 mod paging;
 mod pair_matrices;
+mod plans;
 mod privacy_at_rest;
 mod privacy_of_requests;
