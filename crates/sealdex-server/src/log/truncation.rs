@@ -26,7 +26,7 @@ pub(super) async fn run_truncation(replica: Arc<Replica>) {
         let previous = replica.get_metrics().snapshot;
         let last_applied = replica.machine.applied.read().meta.last_log_id;
         take_snapshot(&replica, last_applied).await;
-        purge_entries(&replica, previous).await;
+        purge_entries(&replica, previous, get_applied_term(&replica)).await;
         sleep(POLL_INTERVAL).await;
     }
 }
@@ -35,17 +35,21 @@ pub(super) async fn run_truncation(replica: Arc<Replica>) {
 /// memory or compared with it, so this also repairs damaged files.
 pub(super) async fn purge_history(replica: &Replica) -> Result<(), ServerError> {
     let describe_error = |error: std::io::Error| ServerError::Internal(error.to_string());
-    replica.store.check_writable()?;
-    // An entry can be applied before it is written, and must not go into the new chunk.
-    replica.store.wait_for_writes().await.map_err(describe_error)?;
-    replica.store.rotate_chunk().await.map_err(describe_error)?;
-    let last_log_id = replica.store.get_last_log_id();
-    take_snapshot(replica, last_log_id).await;
-    let machine = replica.machine.clone();
-    let repair = tokio::task::spawn_blocking(move || machine.repair_snapshot());
-    repair.await.map_err(Into::into).flatten().map_err(describe_error)?;
-    purge_entries(replica, last_log_id).await;
-    replica.store.wait_for_writes().await.map_err(describe_error)
+    loop {
+        replica.store.check_writable()?;
+        let term = get_applied_term(replica);
+        // An entry can be applied before it is written, and must not go into the new chunk.
+        replica.store.wait_for_writes().await.map_err(describe_error)?;
+        replica.store.rotate_chunk().await.map_err(describe_error)?;
+        let last_log_id = replica.store.get_last_log_id();
+        take_snapshot(replica, last_log_id).await;
+        let machine = replica.machine.clone();
+        let repair = tokio::task::spawn_blocking(move || machine.repair_snapshot());
+        repair.await.map_err(Into::into).flatten().map_err(describe_error)?;
+        if purge_entries(replica, last_log_id, term).await {
+            return replica.store.wait_for_writes().await.map_err(describe_error);
+        }
+    }
 }
 
 /// Returns when the snapshot file includes `log_id`.
@@ -63,11 +67,22 @@ async fn take_snapshot(replica: &Replica, log_id: Option<LogId>) {
     }
 }
 
-/// Returns when the entries up to `log_id`, which a snapshot includes, have left the store.
-async fn purge_entries(replica: &Replica, log_id: Option<LogId>) {
-    let Some(LogId { index, .. }) = log_id else { return };
+/// Returns `true` when the entries up to `log_id`, which a snapshot includes, have left the store.
+///
+/// Returns `false` once a later term than `term` is applied. Its leader may have removed `log_id`,
+/// and openraft resumes a purge that a former leader had postponed only after another snapshot.
+async fn purge_entries(replica: &Replica, log_id: Option<LogId>, term: Option<u64>) -> bool {
+    let Some(LogId { index, .. }) = log_id else { return true };
     while replica.get_metrics().purged.is_none_or(|purged| purged.index < index) {
+        if get_applied_term(replica) != term {
+            return false;
+        }
         _ = replica.raft.trigger().purge_log(index).await;
         sleep(POLL_INTERVAL).await;
     }
+    true
+}
+
+fn get_applied_term(replica: &Replica) -> Option<u64> {
+    Some(replica.machine.applied.read().meta.last_log_id?.leader_id.term)
 }
