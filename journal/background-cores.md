@@ -104,4 +104,4 @@ The change was not measured on a cluster of several machines.
 ## A cost found later
 
 In six runs against the baseline, the p99.9 of `peak`'s updates was 12 to 30 ms, against 10 to 13 ms. Their p99 did not change.
-The log's rotation now waits for a thread of lower priority, which is the suspect. It has not been traced.
+The suspect was the log's rotation on a thread of lower priority, but [the cause was the deletion of its chunks](update-latency.md).

@@ -41,6 +41,8 @@ the limit was lifted succeeded.
 
 ## Found in the source of `raft-log` 0.4.6
 
+The first write-ahead log used this crate. It was [replaced later](update-latency.md).
+
 - A record that ends beyond the file is taken for a torn write, and the file is truncated there. A
   flipped bit in a length could thus delete the rest of a chunk. Each length now has its complement
   beside it. A test flips every bit of a small log and never gets a shorter one.
