@@ -13,7 +13,7 @@ I had suspected AES, whose batch there is 30 blocks instead of 64. It had only a
 The loop that matches fingerprints alone had 16%, and two thirds of its samples were on the first load of a bucket **that had already been prefetched**.
 
 A C loop that checks the CRCs of 128 random cache lines shows the same effect, and gives the roofline. Values are ns a line, the median of three runs,
-with transparent huge pages requested. Real loads in place of the burst were no faster. The machine has no performance counters, so I could not confirm that
+with transparent huge pages requested. Real loads in place of the burst gained at most 4% on `real`. The machine has no performance counters, so I could not confirm that
 the processor drops prefetches.
 
 | Array | Dependent load | No prefetch | 8 ahead | 24 ahead | All 128 first |
@@ -55,7 +55,10 @@ Values are rates relative to Tantivy's. The index has 47.0 bytes a pair on `real
 | `firm` | 2.42; 2.68; 2.72 | 2.54; 2.63; 2.54 |
 | `common` | 15.2; 15.2; 14.4 | 15.0; 15.6; 15.0 |
 
-Both engines were slow in the two lowest runs. `firm` on four segments, with 128 searches in a message, fell from 5.8 to 5.6 µs (medians of nine).
+Both engines were slow in the two lowest runs. `firm` seemed slower, so both versions then ran in one process. In six pairs, the new one took
+0.98 to 1.02 of the time on `firm`. On `common` it took 0.97 to 0.99, and once 1.12.
+
+`firm` on four segments, with 128 searches in a message, fell from 5.8 to 5.6 µs (medians of nine).
 Most of that is the server's last round, which fell from 0.89 to 0.73 µs.
 
 ## Rejected
