@@ -54,13 +54,13 @@ if (($# > 0)); then
 fi
 duration=${DURATION:-10}
 run_benchmark firm "$duration" --mix firm --concurrency 256
-run_benchmark multi "$duration" --mix firm --concurrency 256 --searches-per-request 32
 run_benchmark common "$duration" --mix common --concurrency 8
 run_benchmark quiet "$duration" --mix firm --rate 3000
 run_benchmark commonest "$duration" --mix firm --rate 3000 --background commonest
 # The deletes of `peak` make the compaction rewrite the whole index.
 run_benchmark peak $((2 * duration)) --mix peak --rate 3000
 run_benchmark compact $((2 * duration)) --mix firm --rate 3000 --background compact
+run_benchmark multi "$duration" --mix firm --concurrency 256 --searches-per-request 32
 run_benchmark import "$duration" --mix firm --rate 3000 --background import
 run_benchmark batch "$duration" --mix firm --rate 3000 --background batch
 "$repository/scripts/summarize_reports.py" "$report_directory"
