@@ -170,3 +170,46 @@ The other four passed, although the unmodified code is correct. `09d5eee` has a 
 | The budget uses the exact document count | No test compared long documents at equal padded counts |
 
 The segment tests also pass with the prefix forced to its minimum, which is 11 bits for up to 4 terms.
+
+## Fifth model review: query plans, multi-search and segment format 5
+
+This is a model review of the index, the scheme and the client from `d532339` to `5cd98b0`, by a model that wrote
+none of that code, but proposed the final rule for the scanned group. Timing and cache side channels and the log's new
+file format were not examined.
+
+### The scanned group
+
+`b94b207` scanned another group if that halved the estimated cost. This bought speed with leakage: servers see the choice, and it was a
+threshold on the x-terms' counts in the whole segment. `5e76342` only compares estimates. The table gives the number of scanned lists in
+segments of 30,000 documents, each with 60 further Zipf draws, and a budget of 17. `years` is 11 alternatives.
+
+| Query | Counts | By cost | By comparison |
+|---|---|--:|--:|
+| `c years x` | `c` 700, each year 600. `x` shares no document with them, and has 800 to 1,500 | 1 | 11 |
+| | The same, but `x` has 1,700 to 8,000 | 11 | 11 |
+| `c\|r years` | `c` 6,000, `r` 6, each year 968 | 11 | 2 |
+
+Where the final rule departs from the fewest postings, each s-term is the rarest keyword of its conjunctions. That is within the scheme's
+leakage, but it is no subset of what `d532339` revealed for the same query. For `c years`, servers now learn each year's token and list
+length, and which of its positions hold each x-term. They no longer learn the token and list length of `c`, nor, where pair lists exist, a
+cross-tag for each of its documents and each year. Segments can differ: with `c` in a tenth of the documents and 31 years, those of 1 and 10
+documents scanned `c`, and those of 30 or more the years.
+
+### What held
+
+- Filter chunks send no slot, and their boundaries follow from the numbers of candidates and x-terms, which were visible.
+- A writer finds its own update by the whole salted ciphertext of a log entry, so it gets what a read would have returned.
+  Servers already knew which gateway wrote it.
+- The tail's index compares the keyword's bytes after each fingerprint match, and a record's keywords are distinct. Its model test also
+  passes with the hash reduced to 8 bits and all fingerprints equal. The hash has a random seed and never leaves the process.
+- The cell MAC and the keystream have the same inputs as before, and the tag sum is checked before any plaintext is used.
+- A dictionary entry's fingerprint is bits 0 to 10 of its label, and its offset mask is bits 16 to 47, so they do not overlap.
+  Buckets depend only on pseudorandom bits. A cross-tag still stores 96 bits, of which at least 80 are never sent.
+
+### Other findings
+
+| Severity | Finding | State |
+|---|---|---|
+| Low | A multi-search keeps the caller's order. If that is alphabetical or by year, servers learn the order of the tokens | Documented. Shuffling would hide it only within a batch, because results are streamed in order |
+| Low | A batch ends at a sum of estimated costs, which depend on the x-terms' counts. That was visible only under load; a multi-search makes it repeatable | Documented |
+| Low | The connection of a search now also depends on `limit`, the exclusions and the ID cell size. Servers see the last two anyway, and usually the size of a page | Documented |
