@@ -34,6 +34,7 @@ waking and switching threads. Each wake-up of an idle virtual CPU is an exit to 
   which spawns a task for each segment, and were no cheaper than groups of 16. Now each search is classified by itself.
 - Expensive searches run one after another. Started together, one request could hold all 32 permits while its client reads the first result.
 - Later searches may start minutes after the request, if the client reads slowly. So the API key is checked again for each result.
+- A model review noted that servers saw the caller's order, which is often alphabetical. Each group is now shuffled.
 - The reply is one JSON object and not JSON Lines, because a reply that is cut off must not be valid.
 - A test with 1,000-byte IDs failed with 503 in 2 of 107 runs on overloaded machines. The cost estimate ignored the length of IDs, so one
   batch had a reply of 40 MB. With 40 copies of the test on one core for 100 s, 23 failed before the estimate counted it, and none after.

@@ -3,4 +3,13 @@
 from sealdex._client import Client
 from sealdex._types import Delete, Document, Put, SealdexError, Search, SearchResult, Upload
 
-__all__ = ["Client", "Delete", "Document", "Put", "SealdexError", "Search", "SearchResult", "Upload"]
+__all__ = [
+    "Client",
+    "Delete",
+    "Document",
+    "Put",
+    "SealdexError",
+    "Search",
+    "SearchResult",
+    "Upload",
+]

@@ -43,13 +43,41 @@ impl Client {
 
 /// Returns one result for each search of `step`, also if it fails.
 async fn run_step(client: Client, step: Step) -> Vec<Result<SearchResults>> {
-    let group = match step {
+    let mut group = match step {
         Step::Batched(group) => group,
         Step::Large(search) => return vec![client.run_large_search(search).await],
     };
-    let search_count = group.searches.len();
-    match async { client.0.searcher.queue_group(group)?.await? }.await {
+    let swap_targets = shuffle_items(&mut group.searches);
+    let mut results: Vec<_> = match async { client.0.searcher.queue_group(group)?.await? }.await {
         Ok(results) => results.into_iter().map(Ok).collect(),
-        Err(error) => std::iter::repeat_n(error, search_count).map(Err).collect(),
+        Err(error) => std::iter::repeat_n(error, swap_targets.len()).map(Err).collect(),
+    };
+    restore_order(&mut results, &swap_targets);
+    results
+}
+
+/// Servers see the order within a batch, and the caller's order is often that of the keywords.
+/// Returns the index with which each item was swapped.
+fn shuffle_items<T>(items: &mut [T]) -> Vec<usize> {
+    let swap_targets = Vec::from_iter((0..items.len()).map(|index| rand::random_range(0..=index)));
+    swap_targets.iter().enumerate().for_each(|(index, &target)| items.swap(index, target));
+    swap_targets
+}
+
+fn restore_order<T>(items: &mut [T], swap_targets: &[usize]) {
+    swap_targets.iter().enumerate().rev().for_each(|(index, &target)| items.swap(index, target));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shuffle_changes_the_order_reversibly() {
+        let mut items = Vec::from_iter(0..100);
+        let swap_targets = shuffle_items(&mut items);
+        assert!(!items.is_sorted());
+        restore_order(&mut items, &swap_targets);
+        assert_eq!(items, Vec::from_iter(0..100));
     }
 }
