@@ -210,6 +210,6 @@ documents scanned `c`, and those of 30 or more the years.
 
 | Severity | Finding | State |
 |---|---|---|
-| Low | A multi-search keeps the caller's order. If that is alphabetical or by year, servers learn the order of the tokens | Documented. Shuffling would hide it only within a batch, because results are streamed in order |
+| Low | A multi-search keeps the caller's order. If that is alphabetical or by year, servers learn the order of the tokens | Shuffled within each batch after this review. The order of batches remains, and is documented |
 | Low | A batch ends at a sum of estimated costs, which depend on the x-terms' counts. That was visible only under load; a multi-search makes it repeatable | Documented |
 | Low | The connection of a search now also depends on `limit`, the exclusions and the ID cell size. Servers see the last two anyway, and usually the size of a page | Documented |

@@ -187,6 +187,7 @@ async fn late_retry_through_another_client_does_not_resurrect_a_document() {
         result => panic!("expected IdempotencyKeyReused, got {result:?}"),
     })
     .await;
+    assert!(search_ids(&client, "b").await.is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]
