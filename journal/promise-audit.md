@@ -317,3 +317,46 @@ showed nothing, since it already failed in the fixture. The changed size test ke
 
 Not checked: leakage beyond that reading, latency, power loss, separate machines, the purge deadline, and a segment
 that reaches the budget's limit of 768 MiB.
+
+## Model audit of log format 5, the tail index, multi-search and query plans
+
+A model audit of commit 7b289c6, by another model that wrote none of the product. It ran the earlier checks
+unchanged, except that it omitted the one for long documents, with two fault campaigns and four new checks.
+Each ran once, on new seeds, sharing 20 cores. **No promise was broken.**
+
+| Promise | Evidence |
+|---|---|
+| Durability, atomicity, exact results, at most once | six histories on 3 to 9 servers, one through multi-search (new): 143,493 reads, 46,717 updates, 195 faults, both planted errors rejected in each |
+| The same, by `sealdex-faults run` | `--seed 2321 --faults 120`: 170,696 operations, 123 faults; `--seed 2322 --faults 100 --servers 9`: 80,188 operations, 106 faults |
+| No partial results | 38 corpora, 56 corrupt segment files, and 18 streams, of which 12 were aborted; a revocation and a lost majority each aborted a streamed multi-search |
+| Availability | recovery after every round; searches resumed 11.7 s after a replica group was killed |
+| Confidentiality | no marker in a server's requests, files or logs |
+| The HTTP API, access control, and purge by `compact` | the 244 interface checks; the two that exceed documented limits still get 413 |
+| Definite errors after a lost reply, page order, a sync before the acknowledgment | 2,312 updates without a 504; 3,340 pages under 29 faults; the `strace` check |
+| The log keeps acknowledged entries (new) | 21,426 puts on 1, 3 and 5 servers survived 38 simulated power losses of all servers, 15 of them after short writes or failed syncs |
+| A damaged log is detected (new) | after each of 26 flipped, truncated, zeroed or removed chunks, the server rejoined as a new incarnation |
+| The tail is exact on every gateway (new) | 597 batches of 222,783 operations, with repeated IDs, replays and keyword rules: 11,034 exact searches under 52 faults; none of 430 large restricted batches that raced a put applied in part |
+| Alternatives and up to 60 exclusions are exact (new) | 12,306 counts, pages and whole results over 300,000 documents, under 54 faults |
+
+For a power loss, a preloaded library recorded each chunk's synced length, and the rest was truncated or zeroed from a random
+offset. A control on an earlier commit dropped synced bytes too, and the check reported the lost puts. By reading, a
+last record with a hole counts as corruption; [the log's documentation](../docs/storage.md#the-log) now says so.
+
+### Tests that changed since d532339
+
+No fault campaign's limits, timing, workload or seed changed. Only the first judgement rests on more than reading.
+
+| Test | Judgement |
+|---|---|
+| A delete that names a merged run, now repeated | As strict: every attempt asserts the IDs. Two planted bugs in that rule each failed 5 of 5 runs. |
+| A reused idempotency key, now retried after an unknown outcome | **Weaker in one respect:** it accepts an unknown outcome without an election. Since 7b289c6 it also asserts that the put applied nothing. |
+| Destroyed or stopped replicas, after a wait for their placement | As strict: the waits establish that no replica survives. |
+| Purge on every server, after a wait for the marker's write | As strict: only the precondition waits. |
+| In-process clusters, which now start when all servers are ready | The assertions are unchanged, but these tests no longer overlap a cluster's startup by chance. |
+| Flipped bits in the log, a failed write, a killed supervisor, `collect_matches` | Stricter. |
+| Bucket order in privacy at rest, reserved ports, new parameters | As strict; adapted to the new format and signatures. |
+
+The two purge fixes, 2c8d6cc and 278e82f, came without a regression test.
+
+Not checked: leakage, latency, separate machines, the purge deadline, real power loss, lost directory entries, and
+the durability of a vote other than by reading.
