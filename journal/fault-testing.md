@@ -132,7 +132,7 @@ no election makes a rejection ambiguous. Client tests also assumed that stopping
 My first fix, a wait for its placement, still failed 5 of 16 runs on newly booted machines: a former substitute keeps
 an unlisted file, from which repair restores a replica. Those tests now purge the servers first.
 
-Of the 7 later failures under overload, one was the ambiguous rejection, fixed since. The other 6 were timeouts, an
+Of the 7 later failures under overload, one was the ambiguous rejection. A retry there made the test weaker, and was removed again. The other 6 were timeouts, an
 expired session and status 503. The likely cause is starvation of the low-priority threads that all servers of a test
 process share. No timeout was raised, and no run gave a wrong answer.
 

@@ -349,7 +349,7 @@ No fault campaign's limits, timing, workload or seed changed. Only the first jud
 | Test | Judgement |
 |---|---|
 | A delete that names a merged run, now repeated | As strict: every attempt asserts the IDs. Two planted bugs in that rule each failed 5 of 5 runs. |
-| A reused idempotency key, now retried after an unknown outcome | **Weaker in one respect:** it accepts an unknown outcome without an election. Since 7b289c6 it also asserts that the put applied nothing. |
+| A reused idempotency key, now retried after an unknown outcome | **Weaker in one respect:** it accepts an unknown outcome without an election. Since 7b289c6 it also asserts that the put applied nothing. The retry was removed after this audit. |
 | Destroyed or stopped replicas, after a wait for their placement | As strict: the waits establish that no replica survives. |
 | Purge on every server, after a wait for the marker's write | As strict: only the precondition waits. |
 | In-process clusters, which now start when all servers are ready | The assertions are unchanged, but these tests no longer overlap a cluster's startup by chance. |

@@ -180,13 +180,8 @@ async fn late_retry_through_another_client_does_not_resurrect_a_document() {
     let other = connect_client(&servers).await;
     other.apply_batch(create_put("a"), Some("key")).await.unwrap();
     assert!(search_ids(&client, "a").await.is_empty());
-    // An election during an attempt makes its outcome unknown.
-    wait_until(async || match other.apply_batch(create_put("b"), Some("key")).await {
-        Err(Error::IdempotencyKeyReused) => true,
-        Err(Error::OutcomeUnknown(_)) => false,
-        result => panic!("expected IdempotencyKeyReused, got {result:?}"),
-    })
-    .await;
+    let reuse = other.apply_batch(create_put("b"), Some("key")).await;
+    assert!(matches!(reuse, Err(Error::IdempotencyKeyReused)));
     assert!(search_ids(&client, "b").await.is_empty());
 }
 
