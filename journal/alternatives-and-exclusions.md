@@ -39,3 +39,18 @@ One search at a time with `limit` 100, for 1 s each, on a busy machine whose spe
   `term3 term0|term1000` still takes 17 ms.
 - **Chunks of 8,192 candidates for the filter**, as for IDs. `term3 term0|term1000` took 121 ms of CPU against 75 with 65,536 cross-tags a chunk.
 - **Purging free memory every 8 s.** Page faults were 9% of the gateway's samples under `common`, but the change gained 2 to 3%, and an import's peak grew by 0.8 to 1.4 GiB.
+
+## Full scale
+
+With 50,000,000 documents on 40 servers, the CLI counted `term0 year:2010..2020` in 0.21 s, `term0` in 0.3 s, and `term0` with three exclusions in 1.1 to 1.2 s.
+
+On that cluster, `peak` at 30,000 searches a second had a p99 of 131, 117 and 73 ms in three runs of 30 s, against 39 to 60 ms on earlier clusters. It fell steadily
+during the third, with no change on our side, and one gateway's host had taken more than twice as much CPU time as any other's. But the new estimate also
+puts more pages into shared batches. So a second set of gateways, which charged a page for all its matches as before, alternated with the first.
+
+| p99 of the worst generator, 12 s each, ms | | | |
+|---|--:|--:|--:|
+| All matches | 61 | 58 | 59 |
+| **The page's IDs** | 87 | 57 | 63 |
+
+That explains little of the 131 ms, but does not exclude a cost at this scale. The limit on a batched search's cost grows with the number of servers, and a lower one for pages was not tried.
