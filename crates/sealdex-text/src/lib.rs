@@ -15,7 +15,11 @@ mod tokenizer;
 
 #[cfg(feature = "extract")]
 pub use extract::{
-    ExtractOptions, Extraction, WORKER_SUBCOMMAND, extract_file, run_extraction_worker,
+    ExtractOptions, Extraction, FileDate, FileFields, WORKER_SUBCOMMAND, extract_file,
+    run_extraction_worker,
 };
 pub use normalize::normalize_keyword;
 pub use tokenizer::{MAX_WORD_BYTES, TOKENIZER_VERSION, extract_words};
+
+/// Separates the parts of an extracted text, such as a message and its attachment. No phrase spans it.
+pub const PART_SEPARATOR: char = '\u{1e}';

@@ -161,3 +161,12 @@ fn keeps_the_text_that_precedes_a_worker_timeout() {
     assert_eq!(extraction.words, ["first", "page"]);
     assert_warns(&extraction, "timeout");
 }
+
+#[test]
+fn returns_the_text_and_fields_of_a_message() {
+    let extraction = extract_bytes("mail.eml", build_email(&[]));
+    assert_eq!(extraction.fields.from, ["Renée <renee@acme.example>"]);
+    assert_eq!(extraction.fields.to, ["Bob <bob@firm.example>"]);
+    let mut parts = extraction.text.split(sealdex_text::PART_SEPARATOR);
+    assert!(parts.any(|part| part.trim() == "Arbitration résumé"));
+}

@@ -73,7 +73,7 @@ pub(super) async fn receive_upload(
         state.admission.run_blocking(move || sealdex_text::extract_file(&path, &name, &options)),
         state.client.upload_content(ReaderStream::with_capacity(reader, SPOOL_BUFFER_BYTES)),
     );
-    let sealdex_text::Extraction { media_type, words, warning } = extraction?;
+    let sealdex_text::Extraction { media_type, words, warning, .. } = extraction?;
     let word_count = words.len();
     let body = Body::File { name: file.name, media_type, words, content: content? };
     Ok(Upload { keywords, body, word_count, warning })

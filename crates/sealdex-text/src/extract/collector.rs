@@ -2,7 +2,7 @@
 
 use indexmap::IndexSet;
 
-use super::{ExtractError, Extraction, TextSink};
+use super::{ExtractError, Extraction, Field, TextSink};
 use crate::extract_words;
 
 const MAX_WARNINGS: usize = 20;
@@ -14,6 +14,8 @@ const MAX_TOTAL_WORD_BYTES: usize = 12 << 20;
 #[derive(Default)]
 pub(super) struct WordCollector {
     words: IndexSet<String, foldhash::fast::RandomState>,
+    text: String,
+    fields: IndexSet<Field>,
     word_bytes: usize,
     max_words: usize,
     warnings: Vec<String>,
@@ -41,6 +43,9 @@ impl WordCollector {
         }
         Extraction {
             media_type: media_type.to_owned(),
+            readable_bytes: self.text.len(),
+            text: self.text,
+            fields: self.fields.into_iter().collect(),
             words: self.words.into_iter().collect(),
             warning: (!warnings.is_empty()).then(|| warnings.join("; ")),
         }
@@ -49,6 +54,7 @@ impl WordCollector {
 
 impl TextSink for WordCollector {
     fn add_text(&mut self, text: &str) -> Result<(), ExtractError> {
+        self.text.push_str(text);
         for word in extract_words(text) {
             if self.words.contains(&word) {
                 continue;
@@ -59,6 +65,11 @@ impl TextSink for WordCollector {
             self.word_bytes += word.len();
             self.words.insert(word);
         }
+        Ok(())
+    }
+
+    fn add_field(&mut self, field: Field) -> Result<(), ExtractError> {
+        self.fields.insert(field);
         Ok(())
     }
 

@@ -26,6 +26,7 @@ pub(super) fn extract_text(bytes: &[u8], sink: &mut dyn TextSink) -> Result<(), 
         let mut xml = BufReader::new(part.take(declared_bytes + 1));
         let result = read_part(&mut xml, &mut text);
         sink.add_text(&text)?;
+        sink.end_part()?;
         result.map_err(describe_damage)?;
         if xml.get_ref().limit() == 0 {
             return Err(describe_damage("a part is larger than its declared size"));

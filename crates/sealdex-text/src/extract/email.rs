@@ -1,7 +1,10 @@
 //! The text of an email: subject, addresses, bodies and attachments.
 
-use mail_parser::{HeaderValue, Message, MessageParser, MessagePart, MimeHeaders, PartType};
+use mail_parser::{
+    HeaderName, HeaderValue, Message, MessageParser, MessagePart, MimeHeaders, PartType,
+};
 
+use super::fields::{Field, FileDate, format_mailbox};
 use super::{ExtractError, Format, MAX_NESTING_DEPTH, TextSink, html, parse_bytes};
 
 pub(super) fn extract_text(
@@ -27,12 +30,31 @@ fn extract_message(
     for header in message.headers() {
         if let HeaderValue::Address(mailboxes) = header.value() {
             for mailbox in mailboxes.iter() {
-                sink.add_text(mailbox.name().unwrap_or_default())?;
-                sink.add_text(mailbox.address().unwrap_or_default())?;
+                let mailbox = format_mailbox(
+                    mailbox.name().unwrap_or_default(),
+                    mailbox.address().unwrap_or_default(),
+                );
+                sink.end_part()?;
+                sink.add_text(&mailbox)?;
+                match header.name {
+                    HeaderName::From | HeaderName::Sender => {
+                        sink.add_field(Field::From(mailbox))?
+                    }
+                    HeaderName::To | HeaderName::Cc | HeaderName::Bcc => {
+                        sink.add_field(Field::To(mailbox))?
+                    }
+                    _ => {}
+                }
             }
         }
     }
+    if let Some(date) = message.date() {
+        let unix_seconds = date.to_timestamp();
+        let utc_offset_seconds = (date.to_timestamp_local() - unix_seconds) as i32;
+        sink.add_field(Field::Date(FileDate { unix_seconds, utc_offset_seconds }))?;
+    }
     for part in &message.parts {
+        sink.end_part()?;
         let mut sink = PartSink { parent: sink, file_name: part.attachment_name() };
         match extract_part(part, depth + 1, &mut sink) {
             Ok(()) => {}
@@ -50,6 +72,7 @@ fn extract_part(
 ) -> Result<(), ExtractError> {
     let file_name = part.attachment_name().unwrap_or_default();
     sink.add_text(file_name)?;
+    sink.end_part()?;
     if part.is_encoding_problem {
         sink.add_warning("a MIME part is truncated or wrongly encoded".to_owned())?;
     }
@@ -81,6 +104,10 @@ struct PartSink<'a> {
 impl TextSink for PartSink<'_> {
     fn add_text(&mut self, text: &str) -> Result<(), ExtractError> {
         self.parent.add_text(text)
+    }
+
+    fn add_field(&mut self, field: Field) -> Result<(), ExtractError> {
+        self.parent.add_field(field)
     }
 
     fn add_warning(&mut self, warning: String) -> Result<(), ExtractError> {

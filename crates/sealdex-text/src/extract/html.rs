@@ -34,5 +34,6 @@ pub(super) fn extract_text(html: &str, sink: &mut dyn TextSink) -> Result<(), Ex
         }
     }
     sink.add_text(&String::from_utf8_lossy(&joined))?;
+    sink.end_part()?;
     sink.add_text(&String::from_utf8_lossy(&separated))
 }

@@ -3,6 +3,7 @@
 mod collector;
 mod docx;
 mod email;
+mod fields;
 mod format;
 mod html;
 mod pdf;
@@ -16,6 +17,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use collector::WordCollector;
+use fields::Field;
+pub use fields::{FileDate, FileFields};
 use format::Format;
 pub use worker::{WORKER_SUBCOMMAND, run_extraction_worker};
 
@@ -50,6 +53,12 @@ impl Default for ExtractOptions {
 pub struct Extraction {
     /// The media type, judged by content and then by file name.
     pub media_type: String,
+    /// The text in reading order, with [`crate::PART_SEPARATOR`] between parts.
+    pub text: String,
+    /// The length of the prefix of `text` that is for display. Alternative readings follow it.
+    pub readable_bytes: usize,
+    /// Senders, recipients and dates.
+    pub fields: FileFields,
     /// Normalized, distinct words.
     pub words: Vec<String>,
     /// Why `words` is empty or incomplete. It may quote the file, so do not log it.
@@ -87,7 +96,12 @@ impl ExtractError {
 /// Receives a parser's output. No word spans two calls.
 trait TextSink {
     fn add_text(&mut self, text: &str) -> Result<(), ExtractError>;
+    fn add_field(&mut self, field: Field) -> Result<(), ExtractError>;
     fn add_warning(&mut self, warning: String) -> Result<(), ExtractError>;
+
+    fn end_part(&mut self) -> Result<(), ExtractError> {
+        self.add_text(&crate::PART_SEPARATOR.to_string())
+    }
 }
 
 /// Extracts the words of the file at `path`, whose original name is `file_name`. Blocks.

@@ -55,9 +55,10 @@ pub(super) fn extract_text(bytes: &[u8], sink: &mut dyn TextSink) -> Result<(), 
         } else if !text.contains(char::is_alphanumeric) {
             textless_count += 1;
         }
-        sink.add_text(&text)?;
-        sink.add_text(&join_hyphenated_words(&text))?;
-        sink.add_text(&join_spaced_letters(&text))?;
+        for reading in [&text, &join_hyphenated_words(&text), &join_spaced_letters(&text)] {
+            sink.add_text(reading)?;
+            sink.end_part()?;
+        }
     }
     for (count, problem) in [
         (unreadable_count, "use a font that cannot be converted to text"),

@@ -16,7 +16,7 @@ use std::time::Duration;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
-use super::{ExtractError, Format, TextSink, parse_stream};
+use super::{ExtractError, Field, Format, TextSink, parse_stream};
 
 /// First argument of the worker process. The second is the request.
 pub const WORKER_SUBCOMMAND: &str = "extract-text";
@@ -35,6 +35,7 @@ struct WorkerRequest {
 #[derive(Serialize, Deserialize)]
 enum WorkerEvent<'a> {
     Text(Cow<'a, str>),
+    Field(Field),
     Warning(String),
     End,
 }
@@ -75,6 +76,10 @@ impl EventWriter {
 impl TextSink for EventWriter {
     fn add_text(&mut self, text: &str) -> Result<(), ExtractError> {
         Ok(self.write_event(&WorkerEvent::Text(text.into()))?)
+    }
+
+    fn add_field(&mut self, field: Field) -> Result<(), ExtractError> {
+        Ok(self.write_event(&WorkerEvent::Field(field))?)
     }
 
     fn add_warning(&mut self, warning: String) -> Result<(), ExtractError> {
@@ -122,6 +127,7 @@ fn forward_events(output: ChildStdout, sink: &mut dyn TextSink) -> Result<bool, 
         match serde_json::from_slice(&line?) {
             Ok(WorkerEvent::Text(text)) => sink.add_text(&text)?,
             Ok(WorkerEvent::Warning(warning)) => sink.add_warning(warning)?,
+            Ok(WorkerEvent::Field(field)) => sink.add_field(field)?,
             Ok(WorkerEvent::End) => return Ok(true),
             Err(_) => break,
         }
