@@ -19,7 +19,7 @@ use hyper::{Request, StatusCode, Uri};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use parking_lot::Mutex;
-use sealdex_search_reply::Decompressor;
+use sealdex_api::Decompressor;
 use tower_service::Service;
 
 use crate::error::BoxError;

@@ -16,7 +16,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
-use sealdex_search_reply::{ZSTD_CODING, is_loopback_host};
+use sealdex_api::{ZSTD_CODING, is_loopback_host};
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 

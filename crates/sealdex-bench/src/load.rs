@@ -12,7 +12,7 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::Method;
 use hyper::body::Frame;
 use parking_lot::Mutex;
-use sealdex_protocol::runtimes::get_bulk_runtime;
+use sealdex_transport::runtimes::get_bulk_runtime;
 use serde::Serialize;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;

@@ -1,7 +1,7 @@
 //! The requests and replies of the gateway's HTTP API that the benchmark uses.
 
 use hyper::Method;
-use sealdex_search_reply::ReplyParser;
+use sealdex_api::ReplyParser;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;

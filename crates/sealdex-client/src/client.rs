@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use sealdex_protocol::tls::TlsIdentity;
 use sealdex_protocol::{ClusterId, ServerAddress};
 use sealdex_scheme::keys::MasterKey;
+use sealdex_transport::tls::TlsIdentity;
 use tokio_util::sync::DropGuard;
 
 use crate::cluster::Cluster;

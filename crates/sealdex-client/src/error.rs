@@ -2,9 +2,9 @@
 
 use sealdex_protocol::codec::DecodeError;
 use sealdex_protocol::command::Rejection;
-use sealdex_protocol::storage::StorageError;
 use sealdex_scheme::envelope::AuthenticationError;
 use sealdex_scheme::segment::SchemeError;
+use sealdex_storage::StorageError;
 
 /// The result of a client operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;

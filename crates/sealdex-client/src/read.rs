@@ -7,8 +7,8 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use sealdex_protocol::command::{Rejection, Task};
-use sealdex_protocol::transport::Lane;
 use sealdex_scheme::keys::DocumentHash;
+use sealdex_transport::Lane;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{Cluster, Layouts, Session, retry_operation, run_blocking, run_concurrently};

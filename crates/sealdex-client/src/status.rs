@@ -7,8 +7,10 @@ use sealdex_protocol::command::{Command, MembershipCommand, Task};
 use sealdex_protocol::membership::{Member, MemberState};
 use sealdex_protocol::message::{Request, Response, ServerStatus};
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::transport::Lane;
-use sealdex_protocol::{ServerAddress, ServerId, placement, process};
+use sealdex_protocol::{ServerAddress, ServerId};
+use sealdex_storage::repair_plan;
+use sealdex_transport::Lane;
+use sealdex_transport::process;
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -123,7 +125,7 @@ impl Client {
         let voter_sets = cluster.get_voter_sets();
         let leader = cluster.get_leader_number().filter(|_| has_leader);
         Ok(tokio::task::spawn_blocking(move || {
-            let (segments, objects) = placement::count_pending_repairs(&state);
+            let (segments, objects) = repair_plan::count_pending_repairs(&state);
             ClusterStatus {
                 leader,
                 log_index: state.index,

@@ -6,8 +6,8 @@ use futures::StreamExt;
 use futures::future::join_all;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::message::{Request, Response};
-use sealdex_protocol::storage::message::{StorageRequest, StorageResponse};
-use sealdex_protocol::transport::Lane;
+use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
+use sealdex_transport::Lane;
 use serde::Serialize;
 
 use crate::{Client, Result};

@@ -9,7 +9,7 @@ use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, on};
 use axum::{Extension, Router};
-use sealdex_protocol::runtimes::get_bulk_runtime;
+use sealdex_transport::runtimes::get_bulk_runtime;
 use tower_service::Service;
 
 use crate::admission::RequestClass;

@@ -1,5 +1,5 @@
-//! What Sealdex servers and gateways share: wire types, the replicated state machine and the
-//! transport. This crate handles no key that protects documents.
+//! What Sealdex servers and gateways share: IDs, messages, the replicated state machine, placement
+//! and limits. This crate handles no key that protects documents.
 
 pub mod catalog;
 pub mod codec;
@@ -9,12 +9,7 @@ pub mod limits;
 pub mod membership;
 pub mod message;
 pub mod placement;
-pub mod priority;
-pub mod process;
-pub mod runtimes;
 pub mod state;
-pub mod storage;
-pub mod tls;
-pub mod transport;
+pub mod storage_message;
 
 pub use ids::{ClusterId, ObjectId, RunId, SegmentId, ServerAddress, ServerId, SessionId, Shard};

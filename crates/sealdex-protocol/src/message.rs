@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Proposal, Rejection};
 use crate::state::ClusterState;
-use crate::storage::message::{StorageRequest, StorageResponse};
+use crate::storage_message::{StorageRequest, StorageResponse};
 use crate::{SegmentId, ServerAddress, ServerId};
 
 /// The identity in a peer's certificate.
@@ -58,7 +58,7 @@ impl Request {
 pub struct SegmentRequest {
     /// The segment to evaluate them against.
     pub segment: SegmentId,
-    /// In the request format of `sealdex-index`.
+    /// In the request format of `sealdex-segment`.
     pub body: Bytes,
 }
 

@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 
 use crate::limits::SEGMENT_REPLICAS;
 use crate::membership::{Member, MemberState, Membership};
-pub use crate::storage::repair_plan::count_pending_repairs;
 use crate::{ServerId, Shard, codec};
 
 /// Returns the servers that should hold the segments of `shard`: at most [`SEGMENT_REPLICAS`]

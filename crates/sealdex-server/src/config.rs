@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use sealdex_protocol::tls::TlsIdentity;
 use sealdex_protocol::{ClusterId, ServerAddress};
+use sealdex_transport::tls::TlsIdentity;
 use serde::{Deserialize, Serialize};
 
 /// What [`run_server`](crate::run_server) needs.

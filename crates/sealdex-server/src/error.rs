@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use sealdex_protocol::ClusterId;
-use sealdex_protocol::tls::TlsError;
+use sealdex_transport::tls::TlsError;
 
 /// Why a server cannot start or continue.
 #[derive(Debug, thiserror::Error)]

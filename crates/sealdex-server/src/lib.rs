@@ -1,6 +1,7 @@
 //! The Sealdex server: one member of the replicated log, and a store of encrypted objects and
 //! segments. It handles no key that protects documents.
 
+pub mod bundle;
 mod config;
 mod error;
 pub mod log;

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use sealdex_protocol::message::{
     Request, Response, Role, SegmentRequest, ServerError, ServerStatus,
 };
-use sealdex_protocol::process::get_cpu_seconds;
-use sealdex_protocol::transport::{self, Connections, Handler, Lane};
+use sealdex_transport::process::get_cpu_seconds;
+use sealdex_transport::{Connections, Handler, Lane};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -32,7 +32,7 @@ pub async fn run_server(config: ServerConfig, shutdown: CancellationToken) -> Re
     let shutdown = shutdown.child_token();
     let serving = async {
         let _cancel_on_return = shutdown.drop_guard_ref();
-        transport::serve(listener, &config.tls, service.clone(), shutdown.clone()).await
+        sealdex_transport::serve(listener, &config.tls, service.clone(), shutdown.clone()).await
     };
     let incarnations = async {
         let _cancel_on_return = shutdown.drop_guard_ref();

@@ -6,12 +6,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use sealdex_protocol::message::Request;
-use sealdex_protocol::storage::message::StorageRequest;
-use sealdex_protocol::tls::{CertificateAuthority, TlsIdentity};
-use sealdex_protocol::transport::{Connections, Lane, ReservedPort};
+use sealdex_protocol::storage_message::StorageRequest;
 use sealdex_protocol::{ClusterId, ServerAddress};
 pub use sealdex_server::LogOptions;
 use sealdex_server::{ServerConfig, format_data_directory, run_server};
+use sealdex_transport::tls::{CertificateAuthority, TlsIdentity};
+use sealdex_transport::{Connections, Lane, ReservedPort};
 use tempfile::TempDir;
 use tokio::net::TcpStream;
 use tokio_util::sync::CancellationToken;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use reqwest::Method;
 use sealdex_protocol::ServerAddress;
-use sealdex_protocol::transport::ReservedPort;
+use sealdex_transport::ReservedPort;
 use serde::Deserialize;
 
 use crate::client::{ConnectionArguments, GatewayClient};

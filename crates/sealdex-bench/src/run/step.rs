@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::SeedableRng;
-use sealdex_protocol::runtimes::{get_bulk_runtime, get_large_runtime};
+use sealdex_transport::runtimes::{get_bulk_runtime, get_large_runtime};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, sleep_until, timeout_at};
 use tokio_util::task::TaskTracker;
@@ -165,7 +165,7 @@ impl Step {
         is_foreground: bool,
     ) -> bool {
         // Keeps the generator's searches off the cores of builds, and its own imports on them.
-        sealdex_protocol::priority::record_read();
+        sealdex_transport::priority::record_read();
         let (gateway, start) = (self.context.search_pool.select_gateway(), Instant::now());
         let deadline = scheduled + self.context.arguments.timeout;
         let answers = fetch_answers(gateway, &*self.context.model, &searches, deadline).await;

@@ -2,7 +2,7 @@
 
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::membership::{Member, Membership};
-use sealdex_protocol::transport::Lane;
+use sealdex_transport::Lane;
 use smallvec::{SmallVec, smallvec};
 
 use super::Cluster;

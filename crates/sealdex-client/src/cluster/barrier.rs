@@ -14,7 +14,7 @@ use sealdex_protocol::ServerId;
 use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::{Changes, Request, Response, SyncReply, Witness};
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::transport::Lane;
+use sealdex_transport::Lane;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 

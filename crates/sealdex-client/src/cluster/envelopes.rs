@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use sealdex_protocol::catalog::Envelope;
-use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{ObjectId, codec};
 use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
 use sealdex_scheme::keys::Purpose;
+use sealdex_transport::Lane;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

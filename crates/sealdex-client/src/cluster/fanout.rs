@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt};
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::{Request, Response, SegmentRequest, ServerError, Witness};
-use sealdex_protocol::transport::{CallError, Lane};
+use sealdex_transport::{CallError, Lane};
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};

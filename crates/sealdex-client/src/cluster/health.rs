@@ -5,7 +5,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use sealdex_protocol::membership::Member;
-use sealdex_protocol::transport::Lane;
+use sealdex_transport::Lane;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::{Rejection, Upload};
-use sealdex_protocol::transport::Lane;
-use sealdex_protocol::{ObjectId, SessionId, storage};
+use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::ObjectCipher;
+use sealdex_transport::Lane;
 use tokio::sync::SemaphorePermit;
 use tokio::task::JoinSet;
 
@@ -105,8 +105,13 @@ async fn upload_object(
     let bytes = run_blocking(plaintext.len(), move || cipher.encrypt_object(&plaintext)).await?;
     let _permit = cluster.reserve_transfer(bytes.len()).await?;
     let membership = cluster.get_membership();
-    let write =
-        storage::write_object(&cluster.connections, &membership, session, object, bytes.into());
+    let write = sealdex_storage::write_object(
+        &cluster.connections,
+        &membership,
+        session,
+        object,
+        bytes.into(),
+    );
     Ok(Upload { session, object, layout: Arc::new(write.await?) })
 }
 
@@ -164,7 +169,7 @@ impl Cluster {
         let stored = ObjectCipher::get_ciphertext_range(&range, layout.length);
         let bytes = loop {
             let membership = self.get_membership();
-            match storage::read_object(
+            match sealdex_storage::read_object(
                 &self.connections,
                 &membership,
                 object,

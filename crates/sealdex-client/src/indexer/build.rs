@@ -5,7 +5,7 @@ use futures::{StreamExt, TryStreamExt};
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::command::Upload;
-use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard, storage};
+use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{BuildOptions, RecordLocation, SegmentSource, build_segment};
 
@@ -150,8 +150,14 @@ impl Indexer {
         let _upload = self.workers.reserve_upload(weight).await?;
         let (length, membership) = (bytes.len() as u64, self.cluster.get_membership());
         let connections = &self.cluster.connections;
-        let write =
-            storage::write_segment(connections, &membership, session, id, shard, bytes.into());
+        let write = sealdex_storage::write_segment(
+            connections,
+            &membership,
+            session,
+            id,
+            shard,
+            bytes.into(),
+        );
         Ok(SegmentLayout { id, length, replicas: write.await? })
     }
 }

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use rand::seq::SliceRandom;
 use sealdex_protocol::command::{Command, Task};
 use sealdex_protocol::message::Request;
-use sealdex_protocol::transport::Lane;
+use sealdex_transport::Lane;
 use tokio::time::sleep;
 
 use super::Indexer;

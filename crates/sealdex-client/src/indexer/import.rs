@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sealdex_protocol::command::Task;
-use sealdex_protocol::runtimes::get_bulk_runtime;
+use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Indexer;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use sealdex_protocol::command::Task;
-use sealdex_protocol::runtimes::get_bulk_runtime;
+use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 

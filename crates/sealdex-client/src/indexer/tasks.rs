@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use sealdex_protocol::RunId;
 use sealdex_protocol::command::{Command, Rejection, Task};
-use sealdex_protocol::transport::Lane;
 use sealdex_scheme::keys::DocumentHash;
+use sealdex_transport::Lane;
 
 use super::build::{LocatedRecords, count_pairs};
 use super::contents::Repacking;

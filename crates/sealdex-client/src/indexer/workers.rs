@@ -1,7 +1,7 @@
 //! The threads and the memory that segment builds may use.
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use sealdex_protocol::priority::{ThreadPriority, set_thread_priority};
+use sealdex_transport::priority::{ThreadPriority, set_thread_priority};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use crate::{Error, Result};

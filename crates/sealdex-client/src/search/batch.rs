@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use sealdex_protocol::message::Witness;
-use sealdex_protocol::transport::Lane;
+use sealdex_transport::Lane;
 use tokio::sync::{SetOnce, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 

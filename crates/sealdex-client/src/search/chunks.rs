@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
-use sealdex_protocol::runtimes::get_large_runtime;
-use sealdex_protocol::transport::Lane;
+use sealdex_transport::Lane;
+use sealdex_transport::runtimes::get_large_runtime;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::IdBatch;

@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sealdex_protocol::message::Witness;
-use sealdex_protocol::transport::Lane;
 use sealdex_scheme::segment::{Candidates, Scan, SegmentReader};
+use sealdex_transport::Lane;
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use sealdex_protocol::RunId;
 use sealdex_protocol::catalog::Catalog;
-use sealdex_protocol::transport::Lane;
 use sealdex_scheme::keys::Purpose;
 use sealdex_scheme::segment::SegmentReader;
+use sealdex_transport::Lane;
 
 use super::{DeletionDelta, RunView};
 use crate::Result;

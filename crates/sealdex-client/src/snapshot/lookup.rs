@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use futures::future::join_all;
-use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{RunId, Shard};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::RecordLocation;
+use sealdex_transport::Lane;
 
 use super::{CatalogView, RunView, load_readers};
 use crate::Result;

@@ -22,7 +22,7 @@ pub(crate) use lookup::{ManifestCache, Resolution, find_ordinals};
 pub(crate) use own_updates::OwnUpdates;
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use run::{HashedRecord, PurgePoint, RunDescriptor, RunView, encode_run_identity};
-use sealdex_protocol::transport::Lane;
+use sealdex_transport::Lane;
 use tail::Tail;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedUpdate, load_updates};
@@ -108,7 +108,7 @@ impl Snapshots {
 
     /// Returns a snapshot at or after the replica's index. Release it before any I/O.
     pub async fn lock_snapshot(self: &Arc<Self>) -> Result<RwLockReadGuard<'_, Snapshot>> {
-        sealdex_protocol::priority::record_read();
+        sealdex_transport::priority::record_read();
         let required_index = self.cluster.get_index();
         let required_version = self.required_version.load(Ordering::Relaxed);
         let is_current = |snapshot: &Snapshot| {

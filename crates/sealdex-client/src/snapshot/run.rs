@@ -4,11 +4,11 @@ use std::sync::{Arc, Weak};
 
 use fixedbitset::FixedBitSet;
 use sealdex_protocol::catalog::Run;
-use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{RunId, Shard, codec};
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 use sealdex_scheme::segment::{RecordLocation, SegmentReader};
+use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OnceCell};
 

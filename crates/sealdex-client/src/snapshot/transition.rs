@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::join_all;
-use sealdex_protocol::runtimes::get_large_runtime;
 use sealdex_protocol::state::ClusterState;
+use sealdex_transport::runtimes::get_large_runtime;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::{ManifestCache, Snapshot, Snapshots, load_readers};

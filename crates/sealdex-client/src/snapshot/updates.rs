@@ -5,8 +5,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use sealdex_protocol::RunId;
 use sealdex_protocol::state::TailEntry;
-use sealdex_protocol::transport::Lane;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
+use sealdex_transport::Lane;
 use serde::{Deserialize, Serialize};
 
 use super::OwnUpdates;

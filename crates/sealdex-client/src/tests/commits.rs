@@ -6,9 +6,9 @@ use sealdex_protocol::catalog::{Envelope, ObjectLayout};
 use sealdex_protocol::command::{Command, Publication, Rejection, RepairCommand};
 use sealdex_protocol::command::{Task, Update, Upload};
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::storage::{read_object, rewrite_object};
-use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{ObjectId, ServerAddress, ServerId, SessionId};
+use sealdex_storage::{read_object, rewrite_object};
+use sealdex_transport::Lane;
 
 use super::*;
 

@@ -8,9 +8,9 @@ use sealdex_protocol::catalog::{Envelope, ObjectLayout};
 use sealdex_protocol::command::{Command, Proposal, Rejection, Task, Update, Upload};
 use sealdex_protocol::message::{Changes, Request, Response, Role};
 use sealdex_protocol::message::{ServerError, SyncReply, Witness};
-use sealdex_protocol::tls::CertificateAuthority;
-use sealdex_protocol::transport::{Handler, Lane, serve};
 use sealdex_protocol::{ClusterId, ObjectId, ServerAddress, ServerId, SessionId};
+use sealdex_transport::tls::CertificateAuthority;
+use sealdex_transport::{Handler, Lane, serve};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 

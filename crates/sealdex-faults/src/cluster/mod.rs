@@ -16,7 +16,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use reqwest::Method;
 use sealdex_protocol::ServerAddress;
-use sealdex_protocol::transport::ReservedPort;
+use sealdex_transport::ReservedPort;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::net::TcpListener;

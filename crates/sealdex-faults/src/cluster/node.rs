@@ -7,8 +7,8 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
-use sealdex_protocol::tls::TlsIdentity;
-use sealdex_protocol::transport::ReservedPort;
+use sealdex_transport::ReservedPort;
+use sealdex_transport::tls::TlsIdentity;
 use serde_json::Value;
 
 use super::{ClusterOptions, Disk};

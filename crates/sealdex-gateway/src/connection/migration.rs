@@ -7,7 +7,7 @@ use std::task::Poll;
 
 use axum::body::HttpBody;
 use futures::future::BoxFuture;
-use sealdex_protocol::runtimes::get_large_runtime;
+use sealdex_transport::runtimes::get_large_runtime;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::prefetch::prefetch_for_writing;

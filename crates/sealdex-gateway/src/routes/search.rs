@@ -3,8 +3,8 @@
 use axum::extract::Request;
 use axum::http::header::{ACCEPT_ENCODING, HeaderValue};
 use axum::response::Response;
+use sealdex_api::prefers_zstd;
 use sealdex_client::SearchRequest;
-use sealdex_search_reply::prefers_zstd;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -1,7 +1,7 @@
 //! The JSON of one search's results, written whole or streamed.
 
+use sealdex_api::ReplyEncoder;
 use sealdex_client::{SearchRequest, SearchResults};
-use sealdex_search_reply::ReplyEncoder;
 use utoipa::ToSchema;
 
 use crate::error::ApiError;

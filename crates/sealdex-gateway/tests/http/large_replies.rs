@@ -1,6 +1,6 @@
 //! Streamed search replies and their compression.
 
-use sealdex_search_reply::Decompressor;
+use sealdex_api::Decompressor;
 use serde_json::{Value, json};
 
 use crate::harness::{ExpectResponse, start_single_server};

@@ -7,10 +7,10 @@
 //! (`journal/search-kernels.md`).
 
 use bytemuck::cast;
-use sealdex_index::format::bits::decode_integer;
-use sealdex_index::format::cipher::{BlockCipher, xor_keystream};
-use sealdex_index::format::layout::CELL_TAG_BYTES;
-use sealdex_index::format::wire::{BATCH_CELLS, TAG_SUM_BYTES, take_array, take_bytes};
+use sealdex_segment::format::bits::decode_integer;
+use sealdex_segment::format::cipher::{BlockCipher, xor_keystream};
+use sealdex_segment::format::layout::CELL_TAG_BYTES;
+use sealdex_segment::format::wire::{BATCH_CELLS, TAG_SUM_BYTES, take_array, take_bytes};
 use wide::u32x4;
 
 use super::SchemeError;

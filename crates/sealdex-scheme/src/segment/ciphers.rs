@@ -5,7 +5,7 @@
 //! probability, and every PRF costs one AES block.
 
 use bytemuck::cast;
-use sealdex_index::format::cipher::{BlockCipher, PublicHash};
+use sealdex_segment::format::cipher::{BlockCipher, PublicHash};
 use serde::{Deserialize, Serialize};
 use wide::u32x4;
 

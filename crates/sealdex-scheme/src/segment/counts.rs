@@ -3,7 +3,7 @@
 //! They select the s-term and the pair lists. An estimate that is too high costs time, never a
 //! right answer.
 
-use sealdex_index::format::blocks::prefetch_value;
+use sealdex_segment::format::blocks::prefetch_value;
 use serde::{Deserialize, Serialize};
 
 use super::ciphers::Keyword;

@@ -1,7 +1,7 @@
 //! A hash table of the common keywords' counts. Unlike those of a `HashMap`, its entries can be
 //! prefetched (`journal/search-cpu.md`).
 
-use sealdex_index::format::blocks::prefetch_value;
+use sealdex_segment::format::blocks::prefetch_value;
 use serde::{Deserialize, Serialize};
 
 use super::ciphers::Keyword;

@@ -7,7 +7,7 @@ use std::ops::BitOr;
 
 use bytemuck::{cast, cast_slice, cast_slice_mut};
 use rayon::prelude::*;
-use sealdex_index::format::wire::BATCH_CELLS;
+use sealdex_segment::format::wire::BATCH_CELLS;
 use wide::u8x16;
 
 use super::SegmentSource;

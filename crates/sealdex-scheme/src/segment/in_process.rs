@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
-use sealdex_index::{IndexError, Segment};
+use sealdex_segment::{IndexError, Segment};
 
 use super::{Candidates, PaddedId, Query, RecordLocation, SchemeError, SegmentReader};
 use crate::keys::{DocumentHash, Keys};

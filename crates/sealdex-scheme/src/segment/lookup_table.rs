@@ -4,8 +4,8 @@
 //! whether the document exists nor its slot.
 
 use rayon::prelude::*;
-use sealdex_index::format::layout::CELL_TAG_BYTES;
-use sealdex_index::format::wire::{BATCH_CELLS, take_array};
+use sealdex_segment::format::layout::CELL_TAG_BYTES;
+use sealdex_segment::format::wire::{BATCH_CELLS, take_array};
 
 use super::cells::CellBatch;
 use super::ciphers::SegmentCiphers;

@@ -1,6 +1,6 @@
 //! The key-holding side of a segment: building it, and searching it through a server.
 //!
-//! [`build_segment`] produces the file that `sealdex_index::Segment` evaluates. A
+//! [`build_segment`] produces the file that `sealdex_segment::Segment` evaluates. A
 //! [`SegmentReader`] writes requests for that file and decrypts the replies. `docs/scheme.md`
 //! describes the format, the protocol and the leakage.
 
@@ -23,7 +23,7 @@ pub use build::{BuildOptions, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource,
 pub use id_table::PaddedId;
 pub use in_process::{InProcessError, InProcessSearcher};
 pub use reader::{Candidates, Filter, Lookup, Probe, Query, Scan, SegmentReader, select_window};
-use sealdex_index::format::wire::MalformedMessage;
+use sealdex_segment::format::wire::MalformedMessage;
 
 use crate::envelope::AuthenticationError;
 

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use sealdex_index::format::list::{MATRIX_COLUMNS, MatrixKind};
+use sealdex_segment::format::list::{MATRIX_COLUMNS, MatrixKind};
 use serde::{Deserialize, Serialize};
 
 use super::counts::Estimate;

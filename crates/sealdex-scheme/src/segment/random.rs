@@ -1,7 +1,7 @@
 //! Secret pseudorandom streams of a segment: AES in counter mode.
 
 use rayon::prelude::*;
-use sealdex_index::format::cipher::{BATCH_BLOCKS, BlockCipher};
+use sealdex_segment::format::cipher::{BATCH_BLOCKS, BlockCipher};
 
 /// The use of a stream. The discriminant of `Slots` is part of the stored format.
 #[derive(Clone, Copy)]

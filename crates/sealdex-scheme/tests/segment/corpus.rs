@@ -5,12 +5,12 @@ use std::collections::{BTreeSet, HashSet};
 use fixedbitset::FixedBitSet;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sealdex_index::Segment;
 use sealdex_scheme::keys::{DocumentHash, Keys, MasterKey};
 use sealdex_scheme::segment::{
     BuildOptions, InProcessError, InProcessSearcher, PaddedId, Query, RecordLocation,
     SegmentSource, build_segment,
 };
+use sealdex_segment::Segment;
 
 pub fn create_keys() -> Keys {
     Keys::new(&MasterKey::from_bytes([5; 32]), [6; 16])

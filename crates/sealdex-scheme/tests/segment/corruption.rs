@@ -5,13 +5,13 @@ use std::cell::Cell;
 use fixedbitset::FixedBitSet;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sealdex_index::format::blocks::{BLOCK_BYTES, insert_checksums};
-use sealdex_index::format::wire::TAG_SUM_BYTES;
-use sealdex_index::{IndexError, Segment};
 use sealdex_scheme::keys::{DocumentHash, Keys, MasterKey};
 use sealdex_scheme::segment::{
     InProcessError, InProcessSearcher, PaddedId, SchemeError, SegmentReader, SegmentSource,
 };
+use sealdex_segment::format::blocks::{BLOCK_BYTES, insert_checksums};
+use sealdex_segment::format::wire::TAG_SUM_BYTES;
+use sealdex_segment::{IndexError, Segment};
 
 use crate::corpus::{Corpus, PlainQuery, create_keys, exchange_messages, search_ids};
 

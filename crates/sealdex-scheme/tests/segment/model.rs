@@ -5,10 +5,10 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sealdex_index::format::table::count_buckets;
-use sealdex_index::format::wire::CandidateFormat;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{BuildOptions, FENCE_INTERVAL, PaddedId, SegmentSource};
+use sealdex_segment::format::table::count_buckets;
+use sealdex_segment::format::wire::CandidateFormat;
 
 use crate::corpus::{Corpus, PlainQuery, format_id, search_ids};
 

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::ops::Range;
 
-use sealdex_index::Segment;
+use sealdex_segment::Segment;
 
 use crate::corpus::{Corpus, PlainQuery, exchange_messages};
 

@@ -7,11 +7,11 @@ use fixedbitset::FixedBitSet;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
-use sealdex_index::format::cipher::{BlockCipher, PublicHash};
-use sealdex_index::format::list::{NO_COLUMN, mask_selector};
-use sealdex_index::format::wire::PairTerm;
 use sealdex_scheme::keys::Purpose;
 use sealdex_scheme::segment::SegmentReader;
+use sealdex_segment::format::cipher::{BlockCipher, PublicHash};
+use sealdex_segment::format::list::{NO_COLUMN, mask_selector};
+use sealdex_segment::format::wire::PairTerm;
 
 use crate::corpus::{
     Corpus, PlainQuery, create_keys, exchange_messages, format_keyword, search_ids,

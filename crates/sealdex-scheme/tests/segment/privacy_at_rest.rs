@@ -2,10 +2,10 @@
 
 use std::collections::HashSet;
 
-use sealdex_index::Segment;
-use sealdex_index::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES};
-use sealdex_index::format::layout::{Header, Layout};
-use sealdex_index::format::table::encode_bucket;
+use sealdex_segment::Segment;
+use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES};
+use sealdex_segment::format::layout::{Header, Layout};
+use sealdex_segment::format::table::encode_bucket;
 
 use crate::corpus::{Corpus, contains_plaintext, create_keys, format_keyword};
 use crate::pair_matrices;

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
-use sealdex_index::format::bits::read_bits;
-use sealdex_index::format::table::count_buckets;
-use sealdex_index::format::wire::{CandidateFormat, opcode, probe_flag, take_varint};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{InProcessSearcher, SegmentSource};
+use sealdex_segment::format::bits::read_bits;
+use sealdex_segment::format::table::count_buckets;
+use sealdex_segment::format::wire::{CandidateFormat, opcode, probe_flag, take_varint};
 
 use crate::corpus::{
     Corpus, PlainQuery, contains_plaintext, create_keys, exchange_messages, format_keyword,

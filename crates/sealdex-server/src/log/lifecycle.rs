@@ -12,8 +12,8 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use sealdex_protocol::command::{Command, MembershipCommand, Proposal};
 use sealdex_protocol::message::{Role, ServerError};
-use sealdex_protocol::transport::Connections;
 use sealdex_protocol::{ServerAddress, ServerId, codec};
+use sealdex_transport::Connections;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
 

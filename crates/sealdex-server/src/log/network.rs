@@ -16,7 +16,7 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::transport::{CallError, Connections};
+use sealdex_transport::{CallError, Connections};
 use serde::de::DeserializeOwned;
 
 use super::disk::LogStore;

@@ -8,8 +8,8 @@ use openraft::raft::{
 };
 use sealdex_protocol::command::Proposal;
 use sealdex_protocol::message::{Request, Response, ServerError};
-use sealdex_protocol::transport::{CallError, Connections, Lane};
 use sealdex_protocol::{ServerAddress, ServerId, codec};
+use sealdex_transport::{CallError, Connections, Lane};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

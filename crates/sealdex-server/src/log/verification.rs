@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sealdex_protocol::transport::Connections;
 use sealdex_protocol::{ServerAddress, ServerId};
+use sealdex_transport::Connections;
 use serde::{Deserialize, Serialize};
 
 use super::replica::Replica;

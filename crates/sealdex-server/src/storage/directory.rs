@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use sealdex_protocol::SessionId;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::storage::message::{FileKey, NewFile};
+use sealdex_protocol::storage_message::{FileKey, NewFile};
 
 use super::convert_io_error;
 use super::segment_file::SegmentState;

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use memmap2::{Advice, Mmap};
 use nix::sys::resource::{UsageWho, getrusage};
-use sealdex_index::Segment;
 use sealdex_protocol::message::{SegmentRequest, ServerError};
-use sealdex_protocol::runtimes::get_large_runtime;
-use sealdex_protocol::storage::message::FileKey;
-use sealdex_protocol::transport::Lane;
+use sealdex_protocol::storage_message::FileKey;
+use sealdex_segment::Segment;
+use sealdex_transport::Lane;
+use sealdex_transport::runtimes::get_large_runtime;
 
 use super::segment_file::convert_index_error;
 use super::{BlockingPool, MAX_QUEUED_READS, Storage};

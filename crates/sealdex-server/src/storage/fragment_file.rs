@@ -13,7 +13,7 @@ use std::os::unix::fs::FileExt;
 use bytes::{Buf, Bytes};
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::storage::message::{CHUNK_BYTES, FileKey, NewFile};
+use sealdex_protocol::storage_message::{CHUNK_BYTES, FileKey, NewFile};
 use sealdex_protocol::{ObjectId, SegmentId};
 
 use super::convert_io_error;

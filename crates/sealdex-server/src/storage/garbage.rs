@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::storage::message::FileKey;
+use sealdex_protocol::storage_message::FileKey;
 use sealdex_protocol::{ServerId, SessionId};
 
 use super::Storage;

@@ -23,11 +23,11 @@ use directory::Directory;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::runtimes::get_bulk_runtime;
-use sealdex_protocol::storage::message::{
+use sealdex_protocol::storage_message::{
     ChunkSource, FileKey, NewFile, StorageRequest, StorageResponse,
 };
-use sealdex_protocol::transport::{Connections, Lane};
+use sealdex_transport::runtimes::get_bulk_runtime;
+use sealdex_transport::{Connections, Lane};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -187,15 +187,9 @@ impl Storage {
                     ServerError::NotReady(format!("server {number} is not a known member"))
                 })?;
                 let (connections, range) = (&self.connections, file.get_chunk_range(chunk_index));
-                sealdex_protocol::storage::read_file(
-                    connections,
-                    &peer.address,
-                    file.key,
-                    range,
-                    Lane::Bulk,
-                )
-                .await
-                .map_err(|error| ServerError::NotReady(format!("server {number}: {error}")))?
+                sealdex_storage::read_file(connections, &peer.address, file.key, range, Lane::Bulk)
+                    .await
+                    .map_err(|error| ServerError::NotReady(format!("server {number}: {error}")))?
             }
         };
         self.access_files(move |directory| {

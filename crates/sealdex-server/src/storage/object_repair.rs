@@ -8,10 +8,10 @@ use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::{Command, RepairCommand};
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::storage::repair_plan::{ObjectDefect, ObjectPlanner};
-use sealdex_protocol::storage::{StorageError, read_object, rewrite_object};
-use sealdex_protocol::transport::Lane;
 use sealdex_protocol::{ObjectId, SessionId};
+use sealdex_storage::repair_plan::{ObjectDefect, ObjectPlanner};
+use sealdex_storage::{StorageError, read_object, rewrite_object};
+use sealdex_transport::Lane;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Storage;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sealdex_protocol::storage::message::FileKey;
+use sealdex_protocol::storage_message::FileKey;
 use sysinfo::{MemoryRefreshKind, System};
 
 use super::Storage;

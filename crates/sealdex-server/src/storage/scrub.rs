@@ -11,7 +11,7 @@ use sealdex_protocol::ObjectId;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::command::{Command, RepairCommand};
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::storage::message::{FileKey, StorageResponse};
+use sealdex_protocol::storage_message::{FileKey, StorageResponse};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 

@@ -1,4 +1,4 @@
-//! Receives, maps and verifies segment files. `sealdex-index` defines their format and checksums.
+//! Receives, maps and verifies segment files. `sealdex-segment` defines their format and checksums.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -10,10 +10,10 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use memmap2::{Advice, Mmap};
 use parking_lot::Mutex;
-use sealdex_index::{IndexError, Segment};
 use sealdex_protocol::SegmentId;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::storage::message::{FileKey, NewFile};
+use sealdex_protocol::storage_message::{FileKey, NewFile};
+use sealdex_segment::{IndexError, Segment};
 
 use super::convert_io_error;
 use super::directory::Directory;
@@ -125,7 +125,7 @@ pub fn verify(directory: &Directory, key: FileKey) -> Result<(), ServerError> {
     segment.verify().map_err(convert_index_error)
 }
 
-/// Classifies an error of `sealdex-index`.
+/// Classifies an error of `sealdex-segment`.
 pub fn convert_index_error(error: IndexError) -> ServerError {
     match error {
         IndexError::Corrupt(reason) => ServerError::Corrupt(reason.into()),

@@ -10,9 +10,9 @@ use sealdex_protocol::catalog::{Run, SegmentLayout};
 use sealdex_protocol::command::{Command, RepairCommand};
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::storage::message::{CHUNKS_IN_FLIGHT, ChunkSource, FileKey, NewFile};
-use sealdex_protocol::storage::repair_plan::{ReplicaAction, plan_replica};
+use sealdex_protocol::storage_message::{CHUNKS_IN_FLIGHT, ChunkSource, FileKey, NewFile};
 use sealdex_protocol::{SegmentId, SessionId};
+use sealdex_storage::repair_plan::{ReplicaAction, plan_replica};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::repair_session::run_in_session;

@@ -9,9 +9,9 @@ use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::{Command, Proposal, Rejection, Update};
 use sealdex_protocol::message::{Changes, Request, Response, ServerError, SyncReply, Witness};
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::transport::{CallError, Connections, Lane};
 use sealdex_server::LogOptions;
 use sealdex_testkit::InProcessCluster;
+use sealdex_transport::{CallError, Connections, Lane};
 
 /// Ends a test that would otherwise hang.
 const TIMEOUT: Duration = Duration::from_secs(60);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use sealdex_protocol::command::Proposal;
 use sealdex_protocol::message::Request;
-use sealdex_protocol::process::get_cpu_seconds;
+use sealdex_transport::process::get_cpu_seconds;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{Cluster, create_update};

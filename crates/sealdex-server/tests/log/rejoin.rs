@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use sealdex_protocol::message::{Request, ServerError};
-use sealdex_protocol::transport::CallError;
+use sealdex_transport::CallError;
 
 use crate::cluster::{Cluster, read_files, wait_until};
 

@@ -4,8 +4,8 @@ use futures::future::join_all;
 use sealdex_protocol::SessionId;
 use sealdex_protocol::command::{Command, Proposal, Rejection, Task};
 use sealdex_protocol::message::{Changes, Request, Response, ServerError};
-use sealdex_protocol::transport::CallError;
 use sealdex_server::LogOptions;
+use sealdex_transport::CallError;
 
 use crate::cluster::{Cluster, create_envelope, create_update, read_files, wait_until};
 

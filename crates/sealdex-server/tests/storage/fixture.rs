@@ -7,18 +7,18 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::prelude::*;
-use sealdex_index::format::blocks::insert_checksums;
-use sealdex_index::format::layout::{Header, Layout};
 use sealdex_protocol::catalog::{Envelope, Run, SegmentLayout};
 use sealdex_protocol::command::{Command, Proposal, Publication, Task, Update, Upload};
 use sealdex_protocol::message::{Changes, Request, Response, ServerError, SyncReply};
-use sealdex_protocol::placement::count_pending_repairs;
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::storage::message::{StorageRequest, StorageResponse};
-use sealdex_protocol::storage::{read_object, write_object, write_segment};
-use sealdex_protocol::transport::{CallError, Connections, Lane};
+use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
+use sealdex_segment::format::blocks::insert_checksums;
+use sealdex_segment::format::layout::{Header, Layout};
+use sealdex_storage::repair_plan::count_pending_repairs;
+use sealdex_storage::{read_object, write_object, write_segment};
 use sealdex_testkit::{InProcessCluster, LogOptions};
+use sealdex_transport::{CallError, Connections, Lane};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 

@@ -6,12 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use fixture::{Fixture, create_segment, generate_bytes, wait_until};
-use sealdex_index::format::wire::opcode;
 use sealdex_protocol::SegmentId;
 use sealdex_protocol::command::{Command, MembershipCommand, Task};
 use sealdex_protocol::message::{Request, Response, SegmentRequest, ServerError};
-use sealdex_protocol::storage::message::{ChunkSource, FileKey, NewFile, StorageRequest};
-use sealdex_protocol::transport::CallError;
+use sealdex_protocol::storage_message::{ChunkSource, FileKey, NewFile, StorageRequest};
+use sealdex_segment::format::wire::opcode;
+use sealdex_transport::CallError;
 
 /// Flips a byte in the first block of a fragment, or in the summary of a segment.
 fn corrupt_file(path: &Path) {

@@ -15,7 +15,6 @@ mod transfer;
 mod upload_form;
 
 use anyhow::Result;
-
 pub use gateway::GatewayClient;
 pub use settings::{ConnectionArguments, ConnectionSettings, get_default_local_directory};
 

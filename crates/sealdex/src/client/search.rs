@@ -9,7 +9,7 @@ use bytes::Bytes;
 use clap::Parser;
 use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use reqwest::{Method, RequestBuilder, Response};
-use sealdex_search_reply::{Decompressor, ReplyParser, ReplySummary, ZSTD_CODING};
+use sealdex_api::{Decompressor, ReplyParser, ReplySummary, ZSTD_CODING};
 use sealdex_text::extract_words;
 use sealdex_text::query::parse_terms;
 use serde_json::json;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reqwest::Url;
-use sealdex_search_reply::is_loopback_host;
+use sealdex_api::is_loopback_host;
 use serde::Deserialize;
 
 use super::gateway::{DEFAULT_RETRY_SECONDS, GatewayClient};

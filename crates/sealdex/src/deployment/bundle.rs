@@ -1,17 +1,14 @@
 //! A bundle is the directory with the configuration and the credentials of one process.
 
 use sealdex_client::IndexerConfig;
+pub use sealdex_process::DATA_DIRECTORY;
 use sealdex_protocol::ServerAddress;
-use sealdex_protocol::tls::TlsIdentity;
-use sealdex_server::LogOptions;
+pub use sealdex_server::bundle::{FOUNDER_FILE, SERVER_SETTINGS_FILE, ServerSettings};
+use sealdex_transport::tls::TlsIdentity;
 use serde::{Deserialize, Serialize};
 
 use super::Address;
 
-/// Holds [`ServerSettings`].
-pub const SERVER_SETTINGS_FILE: &str = "server.json";
-/// Lets a founding server format its data directory. The server removes it at its first start.
-pub const FOUNDER_FILE: &str = "founder";
 /// Holds [`GatewaySettings`].
 pub const GATEWAY_SETTINGS_FILE: &str = "gateway.json";
 /// Holds the [`KeyFile`](super::KeyFile). It is never in a server's bundle.
@@ -22,22 +19,6 @@ pub const API_KEY_FILE: &str = "api.key";
 pub const HTTPS_CERTIFICATE_FILE: &str = "https.crt";
 /// The private key of [`HTTPS_CERTIFICATE_FILE`].
 pub const HTTPS_KEY_FILE: &str = "https.key";
-/// The default data directory.
-pub const DATA_DIRECTORY: &str = "data";
-
-#[derive(Serialize, Deserialize)]
-pub struct ServerSettings {
-    #[serde(with = "hex")]
-    pub cluster_id: [u8; 16],
-    pub number: u16,
-    pub listen_address: Address,
-    /// Written only by an operator, so that a bundle does not pin the defaults of one release.
-    #[serde(default, skip_serializing)]
-    pub log: LogOptions,
-    /// Servers to contact first. In a founding server's bundle these are the founders.
-    pub seeds: Vec<ServerAddress>,
-    pub tls: TlsIdentity,
-}
 
 #[derive(Serialize, Deserialize)]
 pub struct GatewaySettings {

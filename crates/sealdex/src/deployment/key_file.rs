@@ -7,11 +7,10 @@ use std::{env, fs};
 use anyhow::{Context, Result, anyhow, ensure};
 use argon2::{Algorithm, Argon2, Params, Version};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use sealdex_process::files::{read_json_file, write_json_file};
 use sealdex_scheme::keys::MasterKey;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
-
-use super::files::{read_json_file, write_json_file};
 
 /// Holds the passphrase of the master key file.
 pub const PASSPHRASE_VARIABLE: &str = "SEALDEX_PASSPHRASE";

@@ -1,23 +1,23 @@
 //! The deployment directory: a cluster's certificate authority, its keys, and one bundle for each
 //! process.
 
-mod address;
 pub mod bundle;
 pub mod commands;
-pub mod files;
 pub mod key_file;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use sealdex_protocol::tls::CertificateAuthority;
+pub use sealdex_process::Address;
+use sealdex_process::files::{
+    create_private_directory, read_json_file, write_json_file, write_private_file,
+};
 use sealdex_protocol::{ClusterId, ServerAddress};
+use sealdex_transport::tls::CertificateAuthority;
 use serde::{Deserialize, Serialize};
 
-pub use self::address::Address;
 use self::bundle::{API_KEY_FILE, GatewaySettings, MASTER_KEY_FILE, ServerSettings};
-use self::files::{create_private_directory, read_json_file, write_json_file, write_private_file};
 pub use self::key_file::KeyFile;
 
 /// The certificate that HTTPS clients trust through `SEALDEX_CA_FILE`.
@@ -205,11 +205,11 @@ pub fn get_gateway_bundle(deployment_directory: &Path, number: usize) -> PathBuf
 
 /// Reads the admin API key from a deployment directory or a gateway's bundle.
 pub fn read_api_key(directory: &Path) -> Result<String> {
-    Ok(files::read_text_file(&directory.join(API_KEY_FILE))?.trim().into())
+    Ok(sealdex_process::files::read_text_file(&directory.join(API_KEY_FILE))?.trim().into())
 }
 
 fn lock_directory(directory: &Path) -> Result<File> {
-    let lock = files::open_for_append(&directory.join(LOCK_FILE))?;
+    let lock = sealdex_process::files::open_for_append(&directory.join(LOCK_FILE))?;
     lock.lock()?;
     Ok(lock)
 }

@@ -7,6 +7,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use sealdex_process::files::open_for_append;
 use serde::Serialize;
 use tokio::net::TcpStream;
 use tokio::process::Command;
@@ -16,7 +17,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::POLL_INTERVAL;
 use crate::deployment::Address;
 use crate::deployment::bundle::DATA_DIRECTORY;
-use crate::deployment::files::open_for_append;
 use crate::deployment::key_file::{PASSPHRASE_VARIABLE, Passphrase};
 
 /// How to start a process.

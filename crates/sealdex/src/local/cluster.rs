@@ -8,21 +8,21 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
+use sealdex_process::files::{
+    create_private_directory, open_for_append, remove_file_if_present, write_json_file,
+};
+use sealdex_process::supervisor_lock::{acquire_lock, wait_for_processes};
+use sealdex_process::threads::{MAX_LOCAL_THREADS, choose_thread_count};
+use sealdex_process::watch_termination_signals;
 use sealdex_protocol::ServerAddress;
 use serde::Serialize;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::child::{Child, ChildOptions};
-use super::supervisor_lock::{acquire_lock, wait_for_processes};
 use super::{ClusterArguments, MANIFEST_FILE, PortReservations};
 use crate::deployment::bundle::{API_KEY_FILE, MASTER_KEY_FILE};
-use crate::deployment::files::{
-    create_private_directory, open_for_append, remove_file_if_present, write_json_file,
-};
 use crate::deployment::{Inventory, KeyFile, get_gateway_bundle, get_server_bundle};
-use crate::process::watch_termination_signals;
-use crate::threads::{MAX_LOCAL_THREADS, choose_thread_count};
 
 const LOCK_FILE: &str = "supervisor.lock";
 /// How long the processes of a supervisor that was just killed may take to exit.

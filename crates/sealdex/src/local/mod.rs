@@ -2,7 +2,6 @@
 
 mod child;
 mod cluster;
-mod supervisor_lock;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
@@ -10,10 +9,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use sealdex_protocol::transport::ReservedPort;
+use sealdex_transport::ReservedPort;
 
 pub use self::cluster::LocalCluster;
-pub use self::supervisor_lock::watch_supervisor;
 use crate::client::{ConnectionSettings, get_default_local_directory};
 use crate::deployment::bundle::MASTER_KEY_FILE;
 use crate::deployment::commands::{KeyArguments, print_custody_warning, quote_path};

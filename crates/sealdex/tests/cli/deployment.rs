@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 
-use sealdex_protocol::transport::ReservedPort;
+use sealdex_transport::ReservedPort;
 use serde_json::Value;
 use tempfile::TempDir;
 

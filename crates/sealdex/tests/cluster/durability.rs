@@ -10,7 +10,7 @@ use sealdex_faults::cluster::{Cluster, NodeId};
 use sealdex_faults::faults::{Fault, FaultKind};
 use sealdex_faults::retry::{RECOVERY_TIMEOUT, retry_until_success};
 use sealdex_protocol::catalog::SegmentLayout;
-use sealdex_protocol::storage::repair_plan::plan_replica;
+use sealdex_storage::repair_plan::plan_replica;
 use serde_json::json;
 
 use crate::support::*;

@@ -8,14 +8,14 @@ use sealdex_faults::cluster::{Cluster, ClusterOptions, NodeId, list_files};
 use sealdex_faults::model::PLAINTEXT_MARKER;
 use sealdex_faults::report::check_cluster;
 use sealdex_faults::workload::Workload;
-use sealdex_index::Segment;
-use sealdex_index::format::wire::opcode;
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::{Command, Proposal};
 use sealdex_protocol::message::{Request, SegmentRequest};
 use sealdex_protocol::{SegmentId, codec};
 use sealdex_scheme::keys::{DocumentHash, Keys, MasterKey};
 use sealdex_scheme::segment::{BuildOptions, RecordLocation, SegmentSource, build_segment};
+use sealdex_segment::Segment;
+use sealdex_segment::format::wire::opcode;
 use serde_json::{Value, json};
 
 use crate::support::*;

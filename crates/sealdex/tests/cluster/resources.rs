@@ -1,7 +1,6 @@
 //! Each server's share of the index, overload, and disk use.
 
 use std::collections::BTreeMap;
-
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};

@@ -12,7 +12,7 @@ use sealdex_faults::retry::retry_until_success;
 use sealdex_faults::workload::{Workload, WorkloadOptions};
 use sealdex_protocol::message::{Changes, Request, Response, SyncReply};
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::transport::{Connections, Lane};
+use sealdex_transport::{Connections, Lane};
 use serde_json::{Value, json};
 
 pub const WORKLOAD_OPTIONS: WorkloadOptions =

@@ -7,9 +7,9 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use sealdex_index::format::bits::decode_integer;
-use sealdex_index::format::blocks::PAYLOAD_BYTES;
-use sealdex_index::format::table::{FINGERPRINT_BITS, HashTable, encode_bucket, select_bucket};
+use sealdex_segment::format::bits::decode_integer;
+use sealdex_segment::format::blocks::PAYLOAD_BYTES;
+use sealdex_segment::format::table::{FINGERPRINT_BITS, HashTable, encode_bucket, select_bucket};
 
 use super::mapped_array::MappedArray;
 use super::partition::{count_tasks, divide_range, split_slice};

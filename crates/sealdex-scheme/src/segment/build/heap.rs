@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 
 use rayon::prelude::*;
-use sealdex_index::format::blocks::prefetch_value;
-use sealdex_index::format::layout::Layout;
-use sealdex_index::format::list::{
+use sealdex_segment::format::blocks::prefetch_value;
+use sealdex_segment::format::layout::Layout;
+use sealdex_segment::format::list::{
     DICTIONARY_CELL_BYTES, DICTIONARY_CELL_START, encode_dictionary_entry,
 };
 

@@ -1,7 +1,7 @@
 //! The plaintext index from which the encrypted regions are generated.
 
 use rayon::prelude::*;
-use sealdex_index::format::blocks::prefetch_value;
+use sealdex_segment::format::blocks::prefetch_value;
 
 use super::SegmentSource;
 use super::partition::{Rows, split_slice};

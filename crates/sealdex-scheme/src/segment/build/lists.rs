@@ -2,11 +2,11 @@
 
 use bytemuck::{Pod, Zeroable};
 use rayon::prelude::*;
-use sealdex_index::format::bits::{append_packed, decode_integer, get_packed_length};
-use sealdex_index::format::list::{
+use sealdex_segment::format::bits::{append_packed, decode_integer, get_packed_length};
+use sealdex_segment::format::list::{
     MatrixKind, expand_tokens, get_header_length, mask_positions, write_header,
 };
-use sealdex_index::format::positions::PositionCodec;
+use sealdex_segment::format::positions::PositionCodec;
 
 use super::inverted_index::InvertedIndex;
 use super::mapped_array::MappedArray;

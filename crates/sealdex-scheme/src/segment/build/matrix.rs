@@ -1,6 +1,6 @@
 //! Encodes and masks pair matrices.
 
-use sealdex_index::format::list::{MATRIX_COLUMNS, MatrixKind, get_mask_input};
+use sealdex_segment::format::list::{MATRIX_COLUMNS, MatrixKind, get_mask_input};
 
 use super::inverted_index::InvertedIndex;
 use crate::segment::ciphers::SegmentCiphers;

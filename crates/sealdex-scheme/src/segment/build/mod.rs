@@ -11,12 +11,12 @@ mod threshold;
 mod vocabulary;
 
 use rayon::prelude::*;
-use sealdex_index::format::bits::{count_bits, get_packed_length};
-use sealdex_index::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES, insert_checksums};
-use sealdex_index::format::layout::{
+use sealdex_segment::format::bits::{count_bits, get_packed_length};
+use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES, insert_checksums};
+use sealdex_segment::format::layout::{
     CELL_TAG_BYTES, CROSS_TAG_CELL_BYTES, CROSS_TAG_CELL_START, Header, Layout,
 };
-use sealdex_index::format::list::get_header_length;
+use sealdex_segment::format::list::get_header_length;
 
 use self::hash_table::{TableEntries, write_hash_table};
 use self::inverted_index::InvertedIndex;

@@ -4,10 +4,10 @@
 //! posting is charged for its share of its keyword's pair lists.
 
 use rayon::prelude::*;
-use sealdex_index::format::list::{
+use sealdex_segment::format::list::{
     MATRIX_COLUMNS, MATRIX_SALT_BYTES, MatrixKind, get_header_length,
 };
-use sealdex_index::format::positions::{LONG_LIST_LENGTH, is_bitmap_preferred};
+use sealdex_segment::format::positions::{LONG_LIST_LENGTH, is_bitmap_preferred};
 
 use super::inverted_index::InvertedIndex;
 use crate::segment::counts::{Estimate, KeywordCounts, get_min_x_count};

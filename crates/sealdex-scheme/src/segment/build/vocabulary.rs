@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use rayon::prelude::*;
-use sealdex_index::format::bits::{decode_integer, read_word};
+use sealdex_segment::format::bits::{decode_integer, read_word};
 
 use super::partition::{Rows, divide_range, split_slice};
 use super::{MAX_PAIR_COUNT, SegmentSource};

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
-use sealdex_index::format::blocks::prefetch_value;
-use sealdex_index::format::loops::compact_values;
+use sealdex_segment::format::blocks::prefetch_value;
+use sealdex_segment::format::loops::compact_values;
 use smallvec::SmallVec;
 
 use super::query::Terms;

@@ -1,7 +1,7 @@
 //! Estimates the CPU time of a search in one segment.
 
-use sealdex_index::format::list::MatrixKind;
-use sealdex_index::format::wire::MAX_SCAN_CLAUSES;
+use sealdex_segment::format::list::MatrixKind;
+use sealdex_segment::format::wire::MAX_SCAN_CLAUSES;
 use smallvec::SmallVec;
 
 use super::SegmentReader;

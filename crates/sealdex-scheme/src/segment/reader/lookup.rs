@@ -1,6 +1,6 @@
 //! Finds documents by the keyed hash of their ID.
 
-use sealdex_index::format::wire::{BATCH_CELLS, opcode, write_cell_request};
+use sealdex_segment::format::wire::{BATCH_CELLS, opcode, write_cell_request};
 
 use super::SegmentReader;
 use crate::keys::DocumentHash;

@@ -12,9 +12,9 @@ mod query;
 mod scan;
 mod tags;
 
-use sealdex_index::format::bits::count_bits;
-use sealdex_index::format::table::count_buckets;
-use sealdex_index::format::wire::{opcode, take_bytes, take_varint};
+use sealdex_segment::format::bits::count_bits;
+use sealdex_segment::format::table::count_buckets;
+use sealdex_segment::format::wire::{opcode, take_bytes, take_varint};
 
 pub use self::candidates::{Candidates, select_window};
 pub use self::filter::Filter;

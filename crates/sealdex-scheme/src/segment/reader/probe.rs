@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use sealdex_index::format::blocks::prefetch_value;
-use sealdex_index::format::wire::{BATCH_CELLS, MalformedMessage, opcode, write_cell_request};
-use sealdex_index::specialize_text_bytes;
+use sealdex_segment::format::blocks::prefetch_value;
+use sealdex_segment::format::wire::{BATCH_CELLS, MalformedMessage, opcode, write_cell_request};
+use sealdex_segment::specialize_text_bytes;
 
 use super::candidates::{Ordinals, select_window};
 use super::tags::Confirmations;

@@ -1,11 +1,11 @@
 //! Round 1: fetches the s-terms' postings, filtered by the pair lists that exist.
 
 use fixedbitset::FixedBitSet;
-use sealdex_index::format::bits::{get_packed_length, unpack_values};
-use sealdex_index::format::cipher::BATCH_BLOCKS;
-use sealdex_index::format::list::{NO_COLUMN, get_selector_input, mask_selector};
-use sealdex_index::format::positions::PositionCodec;
-use sealdex_index::format::wire::{
+use sealdex_segment::format::bits::{get_packed_length, unpack_values};
+use sealdex_segment::format::cipher::BATCH_BLOCKS;
+use sealdex_segment::format::list::{NO_COLUMN, get_selector_input, mask_selector};
+use sealdex_segment::format::positions::PositionCodec;
+use sealdex_segment::format::wire::{
     MAX_SCAN_CLAUSES, MalformedMessage, PairTerm, opcode, take_packed, take_varint, write_varint,
 };
 use smallvec::SmallVec;

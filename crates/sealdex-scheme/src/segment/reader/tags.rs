@@ -3,15 +3,15 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use sealdex_index::format::bits::truncate_bits;
-use sealdex_index::format::cipher::{BATCH_BLOCKS, xor_blocks};
-use sealdex_index::format::layout::CELL_TAG_BYTES;
-use sealdex_index::format::table::select_bucket;
-use sealdex_index::format::wire::{
+use sealdex_segment::format::bits::truncate_bits;
+use sealdex_segment::format::cipher::{BATCH_BLOCKS, xor_blocks};
+use sealdex_segment::format::layout::CELL_TAG_BYTES;
+use sealdex_segment::format::table::select_bucket;
+use sealdex_segment::format::wire::{
     CandidateFormat, MalformedMessage, add_cross_tag, opcode, probe_flag, split_probe_hash,
     take_array, take_bytes, take_varint, write_varint,
 };
-use sealdex_index::specialize_value;
+use sealdex_segment::specialize_value;
 use smallvec::SmallVec;
 
 use super::SegmentReader;

@@ -9,7 +9,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use openraft::LogIdOptionExt;
-use sealdex_protocol::runtimes::get_bulk_runtime;
+use sealdex_transport::runtimes::get_bulk_runtime;
 use serde::{Deserialize, Serialize};
 
 use super::file::{create_corruption_error, ignore_missing, sync_parent};

@@ -19,7 +19,7 @@ use openraft::storage::IOFlushed;
 use openraft::type_config::TypeConfigExt;
 use parking_lot::{Condvar, Mutex};
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::priority::{ThreadPriority, set_thread_priority};
+use sealdex_transport::priority::{ThreadPriority, set_thread_priority};
 
 use super::is_disk_full;
 use super::wal::{Metadata, Record, Wal, count_entries_before};

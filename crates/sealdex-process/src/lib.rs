@@ -1,0 +1,14 @@
+//! Start-up code that the `sealdex` and `sealdex-server` binaries share.
+
+mod address;
+mod allocator;
+pub mod files;
+mod service;
+mod startup;
+pub mod supervisor_lock;
+pub mod threads;
+
+pub use address::Address;
+pub use mimalloc::MiMalloc as Allocator;
+pub use service::{DATA_DIRECTORY, ServiceArguments};
+pub use startup::{run_main, watch_termination_signals};

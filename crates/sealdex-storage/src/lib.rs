@@ -1,0 +1,119 @@
+//! Stores and reads objects and segments on the servers.
+
+mod erasure;
+mod health;
+mod object_reader;
+mod object_writer;
+pub mod repair_plan;
+mod segment_writer;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use object_reader::read_object;
+pub use object_writer::{get_data_fragment_count, rewrite_object, write_object};
+use sealdex_protocol::message::{Request, Response, ServerError};
+use sealdex_protocol::storage_message::{FileKey, StorageRequest, StorageResponse};
+use sealdex_protocol::{ObjectId, SegmentId, ServerAddress};
+use sealdex_transport::{CallError, Connections, Lane};
+pub use segment_writer::write_segment;
+
+/// Transfers up to this size use [`Lane::Interactive`], so that they do not queue behind chunks.
+const MAX_INTERACTIVE_BYTES: u64 = 128 << 10;
+/// Coding more bytes than this runs on a blocking thread.
+const MAX_INLINE_CODING_BYTES: u64 = 256 << 10;
+
+/// Why a file could not be stored or read.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error("an object of {length} bytes exceeds the limit of {limit} bytes")]
+    ObjectTooLarge { length: usize, limit: usize },
+    #[error("the range {start}..{end} is outside object {object} of {length} bytes")]
+    InvalidRange { object: ObjectId, start: u64, end: u64, length: u64 },
+    #[error("too few servers stored object {object}: {cause}")]
+    ObjectNotStored { object: ObjectId, cause: Failures },
+    #[error("too few fragments of object {object} are readable: {cause}")]
+    ObjectUnreadable { object: ObjectId, cause: Failures },
+    #[error("no server stored segment {segment}: {cause}")]
+    SegmentNotStored { segment: SegmentId, cause: Failures },
+    #[error("erasure coding failed: {0}")]
+    Coding(#[from] reed_solomon_simd::Error),
+}
+
+/// The last error from each server that failed, by server number.
+#[derive(Clone, Debug, Default)]
+pub struct Failures(std::collections::BTreeMap<u16, String>);
+
+impl Failures {
+    fn record_error(&mut self, server: &ServerAddress, error: &CallError) {
+        self.0.insert(server.number, error.to_string());
+    }
+}
+
+impl std::fmt::Display for Failures {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} servers failed", self.0.len())?;
+        let mut examples = self.0.iter().take(3);
+        examples.try_for_each(|(number, error)| write!(formatter, "; server {number}: {error}"))
+    }
+}
+
+/// Reads `range` of a fragment or a segment from `server`. A large range uses `large_lane`.
+pub async fn read_file(
+    connections: &Connections,
+    server: &ServerAddress,
+    key: FileKey,
+    range: std::ops::Range<u64>,
+    large_lane: Lane,
+) -> Result<Bytes, CallError> {
+    let length = range.end - range.start;
+    let (lane, timeout) = choose_lane(length, large_lane);
+    let request = Request::Storage(StorageRequest::Read { key, range });
+    match connections.call(server, lane, &request, timeout).await? {
+        Response::Storage(StorageResponse::Data(data)) if data.len() as u64 == length => Ok(data),
+        _ => {
+            let reason = format!("the response does not hold the {length} requested bytes");
+            Err(CallError::Server(ServerError::Internal(reason)))
+        }
+    }
+}
+
+/// Sends `request`, with the lane and the timeout that suit a transfer of `byte_count` bytes.
+async fn call_storage(
+    connections: &Connections,
+    server: &ServerAddress,
+    request: StorageRequest,
+    byte_count: u64,
+) -> Result<Response, CallError> {
+    let (lane, timeout) = choose_lane(byte_count, Lane::Bulk);
+    connections.call(server, lane, &Request::Storage(request), timeout).await
+}
+
+/// Returns the lane and the timeout for a transfer of `byte_count` bytes.
+fn choose_lane(byte_count: u64, large_lane: Lane) -> (Lane, Duration) {
+    match byte_count {
+        0..=MAX_INTERACTIVE_BYTES => (Lane::Interactive, Duration::from_secs(5)),
+        _ => (large_lane, Duration::from_secs(20) + estimate_transfer_time(byte_count)),
+    }
+}
+
+/// Returns the time to transfer `byte_count` bytes at 25 MB/s, the rate of a busy connection.
+fn estimate_transfer_time(byte_count: u64) -> Duration {
+    Duration::from_micros(byte_count / 25)
+}
+
+/// Runs `code`, which processes `byte_count` bytes, without stalling the runtime.
+async fn run_coding<T: Send + 'static>(
+    byte_count: u64,
+    code: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if byte_count <= MAX_INLINE_CODING_BYTES {
+        return code();
+    }
+    match tokio::task::spawn_blocking(code).await.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,173 @@
+//! Encodes an object and stores its fragments.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use sealdex_protocol::catalog::ObjectLayout;
+use sealdex_protocol::limits::MAX_OBJECT_BYTES;
+use sealdex_protocol::membership::{Member, MemberState, Membership};
+use sealdex_protocol::storage_message::{FileKey, NewFile, StorageRequest};
+use sealdex_protocol::{ObjectId, SessionId};
+use sealdex_transport::Connections;
+use tokio::time::{Instant, timeout_at};
+
+use super::{
+    Failures, StorageError, call_storage, erasure, estimate_transfer_time, health, run_coding,
+};
+
+/// The least time for which a durable write waits for its remaining fragments.
+const STRAGGLER_GRACE: Duration = Duration::from_millis(10);
+/// The least time without a response after which an attempt gives up on a minority of servers.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Stores `data` so that it survives the loss of any minority of the servers in `membership`.
+///
+/// Every attempt uses a new random generation, so the call may be repeated for the same `object`.
+pub async fn write_object(
+    connections: &Connections,
+    membership: &Membership,
+    session: SessionId,
+    object: ObjectId,
+    data: Bytes,
+) -> Result<ObjectLayout, StorageError> {
+    let writer = ObjectWriter { connections, membership, session, object, data, is_repair: false };
+    writer.write_durably(1).await
+}
+
+/// Like [`write_object`], for repair. It fails rather than use the space that servers reserve for
+/// other writes, or fewer than `min_data_count` data fragments.
+pub async fn rewrite_object(
+    connections: &Connections,
+    membership: &Membership,
+    session: SessionId,
+    object: ObjectId,
+    data: Bytes,
+    min_data_count: usize,
+) -> Result<ObjectLayout, StorageError> {
+    let writer = ObjectWriter { connections, membership, session, object, data, is_repair: true };
+    writer.write_durably(min_data_count).await
+}
+
+/// Returns the number of data fragments for an object stored on `servers`, or `None` if they are
+/// too few to make it durable. A third of the servers beyond a minority may then fail the write.
+pub fn get_data_fragment_count(membership: &Membership, servers: &[&Member]) -> Option<usize> {
+    let count_surplus = |in_set: fn(MemberState) -> bool| {
+        let count = servers.iter().filter(|member| in_set(member.state)).count();
+        count.saturating_sub(membership.get_minority_size(in_set))
+    };
+    let surplus = count_surplus(MemberState::is_current).min(count_surplus(MemberState::is_target));
+    (surplus > 0).then_some((surplus * 2 / 3).max(1))
+}
+
+struct ObjectWriter<'a> {
+    connections: &'a Connections,
+    membership: &'a Membership,
+    session: SessionId,
+    object: ObjectId,
+    data: Bytes,
+    is_repair: bool,
+}
+
+impl ObjectWriter<'_> {
+    /// Repeats the write on the servers that stored the previous attempt. Once those are too few,
+    /// a last attempt sends a copy to every server, whatever the hints say about it.
+    async fn write_durably(&self, min_data_count: usize) -> Result<ObjectLayout, StorageError> {
+        if self.data.len() > MAX_OBJECT_BYTES {
+            let length = self.data.len();
+            return Err(StorageError::ObjectTooLarge { length, limit: MAX_OBJECT_BYTES });
+        }
+        let mut voters: Vec<&Member> = self.membership.members.iter().collect();
+        voters.retain(|member| member.state != MemberState::Learner);
+        // Reads go to the data fragments, which come first.
+        voters.shuffle(&mut rand::rng());
+        voters.sort_by_key(|member| !member.state.is_target());
+        let mut servers = voters.clone();
+        servers.retain(|member| health::is_writable(self.connections, member));
+        let mut cause = Failures::default();
+        loop {
+            let (data_count, is_last) = match get_data_fragment_count(self.membership, &servers) {
+                Some(data_count) => (data_count, false),
+                None => (1, true),
+            };
+            if data_count < min_data_count {
+                break;
+            }
+            let targets = if is_last { &voters } else { &servers };
+            let layout = self.write_generation(targets, data_count, is_last, &mut cause).await?;
+            if self.membership.is_durable(&layout) {
+                return Ok(layout);
+            }
+            if is_last {
+                break;
+            }
+            for member in
+                servers.extract_if(.., |member| !layout.holders.contains(&Some(member.id)))
+            {
+                health::record_write_failure(&member.address);
+            }
+        }
+        Err(StorageError::ObjectNotStored { object: self.object, cause })
+    }
+
+    /// Sends one fragment to each of `servers`. The returned layout may not be durable.
+    async fn write_generation(
+        &self,
+        servers: &[&Member],
+        data_count: usize,
+        is_last: bool,
+        failures: &mut Failures,
+    ) -> Result<ObjectLayout, StorageError> {
+        let (data, total_count) = (self.data.clone(), servers.len());
+        let mut layout = ObjectLayout {
+            length: data.len() as u64,
+            generation: rand::random(),
+            data_fragments: data_count as u16,
+            holders: vec![None; total_count],
+        };
+        let encode = move || erasure::encode_fragments(&data, data_count, total_count);
+        let fragments = run_coding(layout.length, encode).await?;
+        let length = erasure::get_fragment_length(layout.length, data_count);
+        let key = FileKey::for_fragment(self.object, layout.generation);
+        let Self { connections, session, is_repair, .. } = *self;
+        let mut calls = FuturesUnordered::new();
+        for (index, data) in fragments.into_iter().enumerate() {
+            let Member { id, address, .. } = servers[index];
+            let file = NewFile { key, length, session, server: *id, is_repair };
+            let request = StorageRequest::WriteFragment { file, data };
+            let call = call_storage(connections, address, request, length);
+            calls.push(async move { (index, call.await) });
+        }
+
+        let start = Instant::now();
+        let stall_timeout = STALL_TIMEOUT + estimate_transfer_time(length);
+        let minority_size = self.membership.members.len() / 2;
+        let (mut deadline, mut is_durable) = (None, false);
+        loop {
+            let response = match deadline {
+                Some(deadline) => timeout_at(deadline, calls.next()).await.unwrap_or(None),
+                None => calls.next().await,
+            };
+            match response {
+                None => return Ok(layout),
+                Some((index, Ok(_))) => layout.holders[index] = Some(servers[index].id),
+                Some((index, Err(error))) => {
+                    failures.record_error(&servers[index].address, &error);
+                    health::record_write_failure(&servers[index].address);
+                }
+            }
+            if is_durable || calls.len() > minority_size {
+                continue;
+            }
+            // Both deadlines grow with the time that the other servers took, and thus with load.
+            is_durable = self.membership.is_durable(&layout);
+            if is_durable {
+                deadline = Some(Instant::now() + STRAGGLER_GRACE + start.elapsed() / 2);
+            } else if !is_last {
+                deadline = Some(Instant::now() + stall_timeout + start.elapsed() * 2);
+            }
+        }
+    }
+}

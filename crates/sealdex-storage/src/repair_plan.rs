@@ -1,0 +1,106 @@
+//! Decides which files need repair, and which server does it.
+
+use std::ops::Bound;
+
+use sealdex_protocol::catalog::{ObjectLayout, Run};
+use sealdex_protocol::limits::SEGMENT_REPLICAS;
+use sealdex_protocol::membership::{Member, MemberState, Membership};
+use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::{ObjectId, ServerId, placement};
+
+use super::get_data_fragment_count;
+
+/// Counts the segments that lack a preferred replica, and the objects that are not durable.
+/// Visits every object.
+pub fn count_pending_repairs(state: &ClusterState) -> (usize, usize) {
+    let membership = &state.membership;
+    let runs = state.catalog.runs.iter().filter(|run| {
+        let preferred = placement::get_preferred_replicas(membership, run.shard);
+        preferred.iter().any(|server| !run.segment.replicas.contains(server))
+    });
+    let objects = state.objects.iter_range(..).filter(|(_, layout)| !membership.is_durable(layout));
+    (runs.count(), objects.count())
+}
+
+/// What a server should do about a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplicaAction {
+    /// Copy it from another replica.
+    Copy {
+        /// 0 for a preferred replica. Otherwise the server's rank among those that substitute for
+        /// a preferred replica that is up but does not make its copy.
+        fallback_rank: usize,
+    },
+    /// Remove the local replica, provided that `min_remaining` others stay.
+    Drop { min_remaining: usize },
+}
+
+/// Returns what `server` should do about the segment of `run`.
+pub fn plan_replica(membership: &Membership, run: &Run, server: ServerId) -> Option<ReplicaAction> {
+    let mut ranking = placement::rank_servers(membership, run.shard);
+    let is_replica =
+        |member: &&&Member| !member.is_down && run.segment.replicas.contains(&member.id);
+    // Without a source there is nothing to copy. A gateway rebuilds the segment from its records.
+    ranking.iter().find(is_replica)?;
+    ranking.retain(|member| member.id == server || (member.state.is_target() && !member.is_down));
+    let rank = ranking.iter().position(|member| member.id == server && !member.is_down)?;
+    let is_target = ranking[rank].state.is_target();
+    let required_count = SEGMENT_REPLICAS.min(ranking.len() - usize::from(!is_target)).max(1);
+    if run.segment.replicas.contains(&server) {
+        let is_surplus = ranking[..rank].iter().filter(is_replica).count() >= required_count;
+        return is_surplus.then_some(ReplicaAction::Drop { min_remaining: required_count });
+    }
+    let fallback_rank = (rank + 1).saturating_sub(required_count);
+    let is_needed =
+        fallback_rank == 0 || ranking.iter().filter(is_replica).count() < required_count;
+    (is_target && is_needed).then_some(ReplicaAction::Copy { fallback_rank })
+}
+
+/// Why an object should be encoded again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectDefect {
+    /// It would not survive the loss of every minority. Members that are down are part of that
+    /// minority, so this arises only when a holder is replaced or removed or loses its fragment,
+    /// or when the cluster grows.
+    NotDurable,
+    /// It was encoded for fewer servers than are up now, and takes much more space than necessary.
+    Degraded,
+}
+
+/// The repair of objects under one membership.
+pub struct ObjectPlanner<'a> {
+    membership: &'a Membership,
+    live_servers: Vec<&'a Member>,
+    /// The data fragments of an object written now. `None` while no durable layout is possible.
+    data_count: Option<usize>,
+}
+
+impl<'a> ObjectPlanner<'a> {
+    /// Creates the planner for `membership`.
+    pub fn new(membership: &'a Membership) -> Self {
+        let mut live_servers: Vec<&Member> = membership.members.iter().collect();
+        live_servers.retain(|member| member.state != MemberState::Learner && !member.is_down);
+        let data_count = get_data_fragment_count(membership, &live_servers);
+        Self { membership, live_servers, data_count }
+    }
+
+    /// Returns the IDs of the objects that `server` repairs. The servers that are up divide the
+    /// IDs evenly.
+    pub fn get_object_range(&self, server: ServerId) -> Option<(Bound<ObjectId>, Bound<ObjectId>)> {
+        let index = self.live_servers.iter().position(|member| member.id == server)?;
+        let width = u128::MAX / self.live_servers.len() as u128;
+        let get_start = |index: usize| ObjectId((width * index as u128).to_be_bytes());
+        let is_last = index + 1 == self.live_servers.len();
+        let end = if is_last { Bound::Unbounded } else { Bound::Excluded(get_start(index + 1)) };
+        Some((Bound::Included(get_start(index)), end))
+    }
+
+    /// Returns the defect of `layout` that the servers that are up can remove.
+    pub fn find_defect(&self, layout: &ObjectLayout) -> Option<ObjectDefect> {
+        let data_count = self.data_count?;
+        if !self.membership.is_durable(layout) {
+            return Some(ObjectDefect::NotDurable);
+        }
+        (usize::from(layout.data_fragments) * 3 <= data_count * 2).then_some(ObjectDefect::Degraded)
+    }
+}

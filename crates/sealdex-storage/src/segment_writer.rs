@@ -1,0 +1,177 @@
+//! Uploads a segment to its replicas.
+//!
+//! The writer sends each chunk of a large segment once, to the replicas in turn, so that it uses
+//! all of their connections. The other replicas fetch the chunk from its first recipient.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
+use sealdex_protocol::limits::SEGMENT_REPLICAS;
+use sealdex_protocol::membership::{Member, Membership};
+use sealdex_protocol::storage_message::{
+    CHUNK_BYTES, CHUNKS_IN_FLIGHT, ChunkSource, FileKey, NewFile, StorageRequest,
+};
+use sealdex_protocol::{SegmentId, ServerId, SessionId, Shard, placement};
+use sealdex_transport::{CallError, Connections};
+use tokio::sync::{OnceCell, SetOnce};
+use tokio_util::sync::CancellationToken;
+
+use super::{Failures, StorageError, call_storage, estimate_transfer_time, health};
+
+/// The least time after which a substitute is started for an unfinished replica.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// How long a replica waits for a chunk from another replica before the writer sends it directly.
+const PEER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Stores `data` on [`SEGMENT_REPLICAS`] servers and returns them. It substitutes servers that
+/// fail or stall, and returns fewer, but at least one, only when no substitute is left.
+pub async fn write_segment(
+    connections: &Connections,
+    membership: &Membership,
+    session: SessionId,
+    segment: SegmentId,
+    shard: Shard,
+    data: Bytes,
+) -> Result<Vec<ServerId>, StorageError> {
+    let length = data.len() as u64;
+    let chunks = vec![Chunk::default(); length.div_ceil(CHUNK_BYTES) as usize];
+    let stripes = Default::default();
+    let writer = &SegmentWriter { connections, session, segment, data, chunks, stripes };
+    let mut ranking = placement::rank_servers(membership, shard);
+    ranking.sort_by_cached_key(|member| !health::is_writable(connections, member));
+    let mut candidates = ranking.into_iter().enumerate();
+
+    // A replica that waits for a stalled peer is not stalled itself.
+    let peer_delay = if length > CHUNK_BYTES { PEER_TIMEOUT * 3 / 2 } else { Duration::ZERO };
+    let hedge_delay = HEDGE_DELAY + peer_delay + estimate_transfer_time(length) * 4;
+    let mut uploads = FuturesUnordered::new();
+    // The servers whose upload has started and is not overdue.
+    let mut awaited = BTreeMap::new();
+    let (mut replicas, mut cause) = (Vec::new(), Failures::default());
+    while replicas.len() < SEGMENT_REPLICAS {
+        while replicas.len() + awaited.len() < SEGMENT_REPLICAS
+            && let Some((stripe, member)) = candidates.next()
+        {
+            awaited.insert(member.id, member);
+            uploads.push(async move { (member, writer.upload_replica(member, stripe).await) });
+        }
+        if !replicas.is_empty() && awaited.values().all(|member| member.is_down) {
+            break;
+        }
+        let Ok(upload) = tokio::time::timeout(hedge_delay, uploads.next()).await else {
+            awaited.values().for_each(|member| health::record_write_failure(&member.address));
+            awaited.clear();
+            continue;
+        };
+        let Some((member, result)) = upload else {
+            return Err(StorageError::SegmentNotStored { segment, cause });
+        };
+        awaited.remove(&member.id);
+        match result {
+            Ok(()) => replicas.push(member.id),
+            Err(error) => {
+                cause.record_error(&member.address, &error);
+                health::record_write_failure(&member.address);
+            }
+        }
+    }
+    Ok(replicas)
+}
+
+struct SegmentWriter<'a> {
+    connections: &'a Connections,
+    session: SessionId,
+    segment: SegmentId,
+    data: Bytes,
+    chunks: Vec<Chunk>,
+    /// Replica `i` is the first recipient of stripe `i`, until it stalls or ends and that is cancelled.
+    stripes: [CancellationToken; SEGMENT_REPLICAS],
+}
+
+#[derive(Clone, Default)]
+struct Chunk {
+    /// The number of the server that received it first.
+    holder: OnceCell<u16>,
+    /// Set after `holder`, which cannot be awaited without offering to initialize it.
+    stored: SetOnce<()>,
+}
+
+impl SegmentWriter<'_> {
+    async fn upload_replica(&self, member: &Member, stripe: usize) -> Result<(), CallError> {
+        let _release_stripe = self.stripes.get(stripe).map(CancellationToken::drop_guard_ref);
+        let file = NewFile {
+            key: FileKey::for_segment(self.segment),
+            length: self.data.len() as u64,
+            session: self.session,
+            server: member.id,
+            is_repair: false,
+        };
+        // A server that is likely to stall must not make other replicas wait for its chunks.
+        let uses_peers = file.count_chunks() > 1 && health::is_writable(self.connections, member);
+        if !uses_peers {
+            self.stripes.get(stripe).inspect(|stripe| stripe.cancel());
+        }
+        let uses_peers = &AtomicBool::new(uses_peers);
+        futures::stream::iter(0..file.count_chunks())
+            .map(|chunk_index| async move {
+                if chunk_index as usize % SEGMENT_REPLICAS != stripe
+                    && uses_peers.load(Ordering::Relaxed)
+                {
+                    self.wait_for_recipient(chunk_index as usize).await;
+                }
+                self.upload_chunk(member, file, chunk_index, uses_peers).await
+            })
+            .buffer_unordered(CHUNKS_IN_FLIGHT)
+            .try_collect::<()>()
+            .await?;
+        let request = StorageRequest::FinishSegment(file);
+        call_storage(self.connections, &member.address, request, file.length).await.map(drop)
+    }
+
+    /// Waits until the chunk's first recipient has stored it, or has given up its stripe.
+    async fn wait_for_recipient(&self, chunk_index: usize) {
+        let stripe = &self.stripes[chunk_index % SEGMENT_REPLICAS];
+        let stored = stripe.run_until_cancelled(self.chunks[chunk_index].stored.wait());
+        if tokio::time::timeout(PEER_TIMEOUT / 2, stored).await.is_err() {
+            stripe.cancel();
+        }
+    }
+
+    /// Gets one chunk to `member`. Clears `uses_peers` if another replica fails to provide it.
+    async fn upload_chunk(
+        &self,
+        member: &Member,
+        file: NewFile,
+        chunk_index: u64,
+        uses_peers: &AtomicBool,
+    ) -> Result<(), CallError> {
+        let range = file.get_chunk_range(chunk_index);
+        let chunk = self.data.slice(range.start as usize..range.end as usize);
+        let send_request = |source: ChunkSource| {
+            let request = StorageRequest::WriteChunk { file, chunk_index, source };
+            let call = call_storage(self.connections, &member.address, request, chunk.len() as u64);
+            async { call.await.map(|_| member.id.number) }
+        };
+        let send_inline = || send_request(ChunkSource::Inline(chunk.clone()));
+        if uses_peers.load(Ordering::Relaxed) {
+            let share_chunk = async {
+                let Chunk { holder, stored } = &self.chunks[chunk_index as usize];
+                let holder = *holder.get_or_try_init(send_inline).await?;
+                _ = stored.set(());
+                match holder {
+                    number if number == member.id.number => Ok(number),
+                    number => send_request(ChunkSource::Peer(number)).await,
+                }
+            };
+            if let Ok(Ok(_)) = tokio::time::timeout(PEER_TIMEOUT, share_chunk).await {
+                return Ok(());
+            }
+            uses_peers.store(false, Ordering::Relaxed);
+        }
+        send_inline().await.map(drop)
+    }
+}

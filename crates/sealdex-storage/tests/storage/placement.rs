@@ -1,0 +1,167 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use rand::prelude::*;
+use sealdex_protocol::catalog::{Envelope, ObjectLayout, Run, SegmentLayout};
+use sealdex_protocol::membership::{MemberState, Membership};
+use sealdex_protocol::placement::get_preferred_replicas;
+use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::{ObjectId, RunId, SegmentId, ServerAddress, Shard};
+use sealdex_storage::repair_plan::{ObjectDefect, ObjectPlanner, ReplicaAction, plan_replica};
+
+fn create_membership(numbers: impl Iterator<Item = u16>) -> Membership {
+    let addresses: Vec<_> =
+        numbers.map(|number| ServerAddress { number, address: String::new() }).collect();
+    Arc::unwrap_or_clone(ClusterState::new(&addresses).membership)
+}
+
+/// Returns the server numbers of the replicas of each shard at `depth`.
+fn assign_shards(membership: &Membership, depth: u8) -> Vec<BTreeSet<u16>> {
+    let replicas =
+        (0..1 << depth).map(|prefix| get_preferred_replicas(membership, Shard { depth, prefix }));
+    replicas.map(|servers| servers.iter().map(|server| server.number).collect()).collect()
+}
+
+/// Counts, for each server, the shards that it holds in `after` but not in `before`.
+fn count_copies(before: &Membership, after: &Membership, depth: u8) -> BTreeMap<u16, usize> {
+    let mut counts = BTreeMap::new();
+    for (before, after) in assign_shards(before, depth).iter().zip(assign_shards(after, depth)) {
+        after.difference(before).for_each(|&number| *counts.entry(number).or_default() += 1);
+    }
+    counts
+}
+
+#[test]
+fn groups_are_disjoint_and_balanced_and_shallow_shards_add_no_group() {
+    for server_count in [6, 7, 9, 20, 40, 100] {
+        let membership = create_membership(1..=server_count);
+        let mut shallower_groups = Vec::new();
+        for depth in 0..8 {
+            let mut counts: BTreeMap<_, usize> = BTreeMap::new();
+            for group in assign_shards(&membership, depth) {
+                *counts.entry(group).or_default() += 1;
+            }
+            assert_eq!(counts.len(), usize::from(server_count / 3).min(1 << depth));
+            assert_eq!(counts.keys().flatten().collect::<BTreeSet<_>>().len(), counts.len() * 3);
+            assert!(counts.values().max().unwrap() - counts.values().min().unwrap() <= 1);
+            assert!(shallower_groups.iter().all(|group| counts.contains_key(group)));
+            shallower_groups = counts.into_keys().collect();
+        }
+    }
+}
+
+#[test]
+fn no_server_of_four_or_five_holds_all_four_shards() {
+    for server_count in [4, 5] {
+        let counts = count_copies(&Membership::default(), &create_membership(1..=server_count), 2);
+        assert_eq!(counts.values().sum::<usize>(), 12);
+        assert_eq!(counts.values().max(), Some(&3));
+    }
+}
+
+#[test]
+fn growth_copies_shards_only_to_the_new_servers() {
+    for server_count in (6..60).step_by(3) {
+        let (before, after) =
+            (create_membership(1..=server_count), create_membership(1..=server_count + 3));
+        assert!(
+            count_copies(&before, &after, 7).into_keys().eq(server_count + 1..=server_count + 3)
+        );
+    }
+}
+
+#[test]
+fn a_removal_moves_at_most_one_group_and_one_server() {
+    for (server_count, max_copies) in [(40, 10), (39, 40)] {
+        let before = create_membership(1..=server_count);
+        for removed in 1..=server_count {
+            let after = create_membership((1..=server_count).filter(|&number| number != removed));
+            assert!(count_copies(&before, &after, 7).values().sum::<usize>() <= max_copies);
+        }
+    }
+}
+
+#[test]
+fn substitutes_for_a_down_server_are_spread() {
+    let before = create_membership(1..=40);
+    let mut after = before.clone();
+    after.members[4].is_down = true;
+    let counts = count_copies(&before, &after, 10);
+    assert_eq!(counts.values().sum::<usize>(), 79);
+    assert!(counts.len() >= 30, "{counts:?}");
+}
+
+#[test]
+fn replica_actions_converge_to_the_preferred_replicas() {
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..300 {
+        let mut membership = create_membership(1..=random.random_range(1..12));
+        for member in &mut membership.members[1..] {
+            use MemberState::{Active, Joining, Leaving};
+            member.state = *[Active, Joining, Leaving].choose(&mut random).unwrap();
+            member.is_down = random.random_bool(0.2);
+        }
+        let live_members = membership.members.iter().filter(|member| !member.is_down);
+        let mut servers: Vec<_> = live_members.map(|member| member.id).collect();
+        let replica_count = random.random_range(1..5);
+        let replicas = servers.choose_multiple(&mut random, replica_count).copied().collect();
+        let mut run = Run {
+            id: RunId([0; 16]),
+            shard: Shard { depth: 4, prefix: random.random_range(0..16) },
+            version: 1,
+            descriptor: Envelope::default(),
+            segment: SegmentLayout { id: SegmentId([0; 16]), length: 1, replicas },
+        };
+        for _ in 0..2 {
+            servers.shuffle(&mut random);
+            for &server in &servers {
+                match plan_replica(&membership, &run, server) {
+                    Some(ReplicaAction::Copy { .. }) => run.segment.replicas.push(server),
+                    Some(ReplicaAction::Drop { min_remaining }) => {
+                        run.segment.replicas.retain(|&replica| replica != server);
+                        assert!(run.segment.replicas.len() >= min_remaining);
+                    }
+                    None => {}
+                }
+            }
+        }
+        let expected = BTreeSet::from_iter(get_preferred_replicas(&membership, run.shard));
+        assert_eq!(BTreeSet::from_iter(run.segment.replicas), expected);
+    }
+}
+
+#[test]
+fn replaced_holders_cause_object_repair_and_down_holders_do_not() {
+    let mut membership = create_membership(1..=40);
+    let holders = membership.members.iter().map(|member| Some(member.id)).collect();
+    let layout = ObjectLayout { length: 1, generation: 0, data_fragments: 14, holders };
+    let degraded = ObjectLayout { data_fragments: 7, ..layout.clone() };
+    assert_eq!(
+        ObjectPlanner::new(&membership).find_defect(&degraded),
+        Some(ObjectDefect::Degraded)
+    );
+
+    membership.members[..19].iter_mut().for_each(|member| member.is_down = true);
+    assert_eq!(ObjectPlanner::new(&membership).find_defect(&degraded), None);
+    membership.members[..7].iter_mut().for_each(|member| member.id.incarnation = 1);
+    assert_eq!(ObjectPlanner::new(&membership).find_defect(&layout), None);
+    membership.members[7].id.incarnation = 1;
+    assert_eq!(
+        ObjectPlanner::new(&membership).find_defect(&layout),
+        Some(ObjectDefect::NotDurable)
+    );
+}
+
+#[test]
+fn exactly_one_live_server_repairs_each_object() {
+    let mut membership = create_membership(1..=8);
+    membership.members[2].is_down = true;
+    let planner = ObjectPlanner::new(&membership);
+    for object in (0..=255).map(|byte| ObjectId([byte; 16])) {
+        let owners = membership.members.iter().filter(|member| {
+            planner.get_object_range(member.id).is_some_and(|range| range.contains(&object))
+        });
+        assert_eq!(owners.map(|member| member.is_down).collect::<Vec<_>>(), [false]);
+    }
+}

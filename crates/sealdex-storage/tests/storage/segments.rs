@@ -1,0 +1,60 @@
+use sealdex_protocol::storage_message::{CHUNK_BYTES, FileKey};
+use sealdex_protocol::{SegmentId, SessionId, Shard};
+use sealdex_storage::{StorageError, write_segment};
+
+use crate::mock_cluster::{Fault, MockCluster, generate_bytes};
+
+const LARGE_LENGTH: usize = CHUNK_BYTES as usize * 2 + 1000;
+
+/// Writes a segment, checks every replica's copy and returns their server numbers in order.
+async fn write_and_check(cluster: &MockCluster, length: usize) -> Result<Vec<u16>, StorageError> {
+    let MockCluster { connections, membership, servers } = cluster;
+    let (segment, data) = (SegmentId::generate(), generate_bytes(length));
+    let replicas =
+        write_segment(connections, membership, SessionId(1), segment, Shard::ROOT, data.clone());
+    let mut numbers: Vec<u16> = replicas.await?.iter().map(|replica| replica.number).collect();
+    for &number in &numbers {
+        assert!(
+            servers.lock()[usize::from(number) - 1].files[&FileKey::for_segment(segment)] == data
+        );
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+#[tokio::test]
+async fn the_writer_sends_a_large_segment_once() {
+    let cluster = MockCluster::start(6).await;
+    assert_eq!(write_and_check(&cluster, LARGE_LENGTH).await.unwrap().len(), 3);
+    let sent_bytes: usize =
+        cluster.servers.lock().iter().map(|server| server.inline_chunk_bytes).sum();
+    assert_eq!(sent_bytes, LARGE_LENGTH);
+}
+
+#[tokio::test]
+async fn replicas_that_cannot_reach_each_other_get_their_chunks_from_the_writer() {
+    let cluster = MockCluster::start(6).await;
+    cluster.set_fault(&[1, 2, 3, 4, 5, 6], Fault::Isolate);
+    assert_eq!(write_and_check(&cluster, LARGE_LENGTH).await.unwrap().len(), 3);
+}
+
+#[tokio::test]
+async fn failed_and_stalled_servers_are_substituted() {
+    for (fault, length) in
+        [(Fault::Refuse, LARGE_LENGTH), (Fault::Stall, 1000), (Fault::Stall, LARGE_LENGTH)]
+    {
+        let cluster = MockCluster::start(5).await;
+        cluster.set_fault(&[1, 3], fault);
+        assert_eq!(write_and_check(&cluster, length).await.unwrap(), [2, 4, 5], "{fault:?}");
+    }
+}
+
+#[tokio::test]
+async fn fewer_replicas_are_accepted_only_without_substitutes() {
+    let cluster = MockCluster::start(3).await;
+    cluster.set_fault(&[2], Fault::Stall);
+    assert_eq!(write_and_check(&cluster, 1000).await.unwrap(), [1, 3]);
+    cluster.set_fault(&[1, 2, 3], Fault::Refuse);
+    let result = write_and_check(&cluster, 1000).await;
+    assert!(matches!(result, Err(StorageError::SegmentNotStored { .. })));
+}

@@ -1,0 +1,147 @@
+//! The calling end of one connection.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use sealdex_protocol::ServerAddress;
+use sealdex_protocol::message::Request;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+
+use super::channel::{
+    Channel, Event, HEARTBEAT_CALL_ID, OutgoingFrame, TICK_INTERVAL, configure_socket,
+};
+use super::{CallError, Lane};
+use crate::tls::get_server_name;
+
+/// Covers one retransmission of a SYN. A new attempt is faster than the kernel's later ones.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bytes of encoded requests that wait for one connection. A larger request waits alone.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// What a small request counts against `MAX_QUEUED_BYTES`.
+const MIN_CALL_BYTES: usize = 256;
+/// Above this many unwritten bytes, calls stay in the queue, where they can still be cancelled.
+const MAX_WRITE_BYTES: usize = 256 << 10;
+
+/// The payload of the response frame.
+type CallResult = Result<Vec<u8>, CallError>;
+
+struct QueuedCall {
+    frame: OutgoingFrame,
+    result_sender: oneshot::Sender<CallResult>,
+    _queue_permit: OwnedSemaphorePermit,
+}
+
+/// A handle to the task that owns a connection. Dropping it closes the connection.
+pub(super) struct Caller {
+    /// Bounded in bytes by `queue_capacity`.
+    queue: mpsc::UnboundedSender<QueuedCall>,
+    queue_capacity: Arc<Semaphore>,
+}
+
+impl Caller {
+    /// Connects to `server` and verifies its certificate.
+    pub async fn connect(
+        connector: &TlsConnector,
+        server: &ServerAddress,
+        lane: Lane,
+    ) -> io::Result<(Self, CallerTask)> {
+        let addresses: Vec<_> = tokio::net::lookup_host(&server.address).await?.collect();
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&*addresses)).await??;
+        let handshake =
+            connector.connect(get_server_name(server.number), configure_socket(socket)?);
+        let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        stream.write_u8(lane as u8).await?;
+        let (sender, queue) = mpsc::unbounded_channel();
+        let channel = Channel::new(stream);
+        Ok((
+            Self { queue: sender, queue_capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) },
+            CallerTask { channel, lane, queue, unanswered_calls: HashMap::default() },
+        ))
+    }
+
+    /// Queues `request`. If this future is dropped, the request is not sent.
+    pub async fn send_request(
+        &self,
+        request: &Request,
+    ) -> Result<oneshot::Receiver<CallResult>, CallError> {
+        let length = OutgoingFrame::measure_payload(request)
+            .map_err(|error| CallError::NotSent(error.to_string()))?;
+        let permit_count = length.clamp(MIN_CALL_BYTES, MAX_QUEUED_BYTES) as u32;
+        let permit = self.queue_capacity.clone().acquire_many_owned(permit_count).await;
+        let (result_sender, result_receiver) = oneshot::channel();
+        let call = QueuedCall {
+            frame: OutgoingFrame::encode(request, length),
+            result_sender,
+            _queue_permit: permit.expect("the semaphore is never closed"),
+        };
+        self.queue.send(call).map_err(|_| CallError::NotSent("the connection closed".into()))?;
+        Ok(result_receiver)
+    }
+}
+
+/// The state of the task that owns a connection.
+pub(super) struct CallerTask {
+    channel: Channel,
+    lane: Lane,
+    queue: mpsc::UnboundedReceiver<QueuedCall>,
+    /// Includes cancelled calls. The server bounds their number: it stops reading.
+    unanswered_calls: HashMap<u64, oneshot::Sender<CallResult>>,
+}
+
+impl CallerTask {
+    /// Runs until the connection fails or its [`Caller`] is dropped.
+    pub async fn exchange_frames(&mut self) -> io::Result<()> {
+        let mut last_call_id = HEARTBEAT_CALL_ID;
+        // A sum of ticks, not elapsed time: a pause of this process is not the server's silence.
+        let mut silence = Duration::ZERO;
+        loop {
+            tokio::select! {
+                biased;
+                call = self.queue.recv(), if self.channel.queued_bytes() < MAX_WRITE_BYTES => {
+                    let Some(call) = call else { return Ok(()) };
+                    if !call.result_sender.is_closed() {
+                        last_call_id += 1;
+                        self.channel.queue_frame(last_call_id, call.frame);
+                        self.unanswered_calls.insert(last_call_id, call.result_sender);
+                    }
+                }
+                event = self.channel.next_event(true) => match event? {
+                    Event::Frame { call_id, payload } => {
+                        if let Some(result_sender) = self.unanswered_calls.remove(&call_id) {
+                            let _ = result_sender.send(Ok(payload));
+                        }
+                    }
+                    Event::Tick(_) if self.unanswered_calls.is_empty() => silence = Duration::ZERO,
+                    Event::Tick(activity) => {
+                        silence += TICK_INTERVAL;
+                        if activity.has_received {
+                            silence = Duration::ZERO;
+                        } else if silence >= self.lane.get_silence_timeout() {
+                            let message = format!("the server sent nothing for {silence:?}");
+                            return Err(io::Error::new(io::ErrorKind::TimedOut, message));
+                        }
+                        self.channel.schedule_tick();
+                    }
+                },
+            }
+        }
+    }
+
+    /// Closes the connection and reports `reason` to each of its calls.
+    pub fn fail_calls(mut self, reason: &str) {
+        self.queue.close();
+        while let Ok(call) = self.queue.try_recv() {
+            let _ = call.result_sender.send(Err(CallError::NotSent(reason.into())));
+        }
+        for result_sender in self.unanswered_calls.into_values() {
+            let _ = result_sender.send(Err(CallError::Disconnected(reason.into())));
+        }
+    }
+}

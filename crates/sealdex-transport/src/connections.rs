@@ -1,0 +1,201 @@
+//! The connection pool: one connection for each server and lane, opened on demand.
+
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::RwLock;
+use sealdex_protocol::message::{Request, Response, ServerError};
+use sealdex_protocol::{ServerAddress, codec};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+use tokio_rustls::TlsConnector;
+
+use super::caller::Caller;
+use super::{CallError, Lane};
+use crate::tls::{TlsError, TlsIdentity};
+
+/// Time after a failed connection attempt in which calls fail without another attempt.
+const RECONNECT_BACKOFF: Duration = Duration::from_millis(50);
+/// How long calls wait for an attempt to reach a server that was unreachable. The attempt goes on
+/// without them, so a paused or partitioned server does not cost each call its whole timeout.
+const RECONNECT_WAIT: Duration = Duration::from_millis(100);
+const LANE_COUNT: usize = Lane::Bulk as usize + 1;
+
+#[derive(Clone, Default)]
+enum ConnectionState {
+    #[default]
+    Closed,
+    Connecting,
+    Open(Arc<Caller>),
+    Unreachable {
+        reason: Arc<str>,
+        retry_time: Instant,
+    },
+    Reconnecting {
+        reason: Arc<str>,
+        wait_deadline: Instant,
+    },
+}
+
+type Endpoint = watch::Sender<ConnectionState>;
+
+/// Calls servers under one identity. Clones share their connections.
+#[derive(Clone)]
+pub struct Connections(Arc<Pool>);
+
+struct Pool {
+    connector: TlsConnector,
+    /// Runs the connections of the lanes that have no runtime of their own.
+    runtime: Handle,
+    endpoints: RwLock<HashMap<ServerAddress, [Arc<Endpoint>; LANE_COUNT]>>,
+}
+
+impl Connections {
+    /// Creates an empty pool that authenticates with `identity`.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn new(identity: &TlsIdentity) -> Result<Self, TlsError> {
+        let connector = identity.build_client_config()?.into();
+        Ok(Self(Arc::new(Pool {
+            connector,
+            runtime: Handle::current(),
+            endpoints: RwLock::default(),
+        })))
+    }
+
+    /// Sends `request` at most once and waits up to `timeout`, connecting included, for a response.
+    ///
+    /// Dropping the future affects no other call. The server may still execute the request.
+    pub async fn call(
+        &self,
+        server: &ServerAddress,
+        lane: Lane,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Response, CallError> {
+        let mut is_queued = false;
+        let exchange = async {
+            let result_receiver =
+                self.get_caller(server, lane).await?.send_request(request).await?;
+            is_queued = true;
+            let result = result_receiver.await;
+            result.map_err(|_| CallError::Disconnected("the connection closed".into()))?
+        };
+        let payload = match tokio::time::timeout(timeout, exchange).await {
+            Ok(result) => result?,
+            Err(_) if is_queued => return Err(CallError::Timeout),
+            Err(_) => {
+                let reason = format!("{} accepted no request for {timeout:?}", server.address);
+                return Err(CallError::NotSent(reason));
+            }
+        };
+        let result: Result<Response, ServerError> =
+            codec::decode(&payload).map_err(|error| CallError::Disconnected(error.to_string()))?;
+        Ok(result?)
+    }
+
+    async fn get_caller(
+        &self,
+        server: &ServerAddress,
+        lane: Lane,
+    ) -> Result<Arc<Caller>, CallError> {
+        if let Some(endpoints) = self.0.endpoints.read().get(server)
+            && let ConnectionState::Open(caller) = &*endpoints[lane as usize].borrow()
+        {
+            return Ok(caller.clone());
+        }
+        // Boxing keeps the future of a call on an open connection small.
+        Box::pin(self.wait_for_connection(server, lane)).await
+    }
+
+    async fn wait_for_connection(
+        &self,
+        server: &ServerAddress,
+        lane: Lane,
+    ) -> Result<Arc<Caller>, CallError> {
+        let endpoint =
+            self.0.endpoints.write().entry(server.clone()).or_default()[lane as usize].clone();
+        if endpoint.send_if_modified(begin_attempt) {
+            let (connector, endpoint) = (self.0.connector.clone(), Arc::downgrade(&endpoint));
+            let runtime = lane.get_runtime().unwrap_or(&self.0.runtime);
+            runtime.spawn(run_connection(connector, server.clone(), lane, endpoint));
+        }
+        let mut states = endpoint.subscribe();
+        let reason = loop {
+            let state = states.borrow_and_update().clone();
+            match state {
+                ConnectionState::Open(caller) => return Ok(caller),
+                ConnectionState::Closed => break "the connection closed".into(),
+                ConnectionState::Unreachable { reason, .. } => break reason,
+                ConnectionState::Connecting => {
+                    states.changed().await.expect("this function holds the sender");
+                }
+                ConnectionState::Reconnecting { reason, wait_deadline } => {
+                    if Instant::now() >= wait_deadline
+                        || timeout_at(wait_deadline, states.changed()).await.is_err()
+                    {
+                        break reason;
+                    }
+                }
+            }
+        };
+        // A caller that retries without a delay must not starve the connection attempt.
+        tokio::task::yield_now().await;
+        Err(CallError::NotSent(reason.to_string()))
+    }
+}
+
+/// Returns whether the caller must start a connection attempt, and records it in `state`.
+fn begin_attempt(state: &mut ConnectionState) -> bool {
+    *state = match state {
+        ConnectionState::Closed => ConnectionState::Connecting,
+        ConnectionState::Unreachable { reason, retry_time } if *retry_time <= Instant::now() => {
+            let wait_deadline = Instant::now() + RECONNECT_WAIT;
+            ConnectionState::Reconnecting { reason: reason.clone(), wait_deadline }
+        }
+        _ => return false,
+    };
+    true
+}
+
+/// Opens one connection and runs it until it fails or the pool is dropped.
+async fn run_connection(
+    connector: TlsConnector,
+    server: ServerAddress,
+    lane: Lane,
+    endpoint: Weak<Endpoint>,
+) {
+    let set_state = |state| drop(endpoint.upgrade().map(|endpoint| endpoint.send_replace(state)));
+    let describe_error = |error: &io::Error| -> Arc<str> {
+        let ServerAddress { number, address } = &server;
+        tracing::debug!(number, address, ?lane, %error, "connection failed");
+        match error.kind() {
+            io::ErrorKind::UnexpectedEof => format!("server {number} at {address} disconnected"),
+            _ => format!("server {number} at {address}: {error}"),
+        }
+        .into()
+    };
+    let (caller, mut task) = match Caller::connect(&connector, &server, lane).await {
+        Ok(connection) => connection,
+        Err(error) => {
+            let (reason, retry_time) = (describe_error(&error), Instant::now() + RECONNECT_BACKOFF);
+            return set_state(ConnectionState::Unreachable { reason, retry_time });
+        }
+    };
+    set_state(ConnectionState::Open(Arc::new(caller)));
+    if let Err(error) = task.exchange_frames().await {
+        let reason = describe_error(&error);
+        // The state changes first, so that the retry of a failed call gets a new connection.
+        set_state(match error.kind() {
+            io::ErrorKind::TimedOut => {
+                ConnectionState::Unreachable { reason: reason.clone(), retry_time: Instant::now() }
+            }
+            _ => ConnectionState::Closed,
+        });
+        task.fail_calls(&reason);
+    }
+}

@@ -1,0 +1,206 @@
+//! The answering end of connections.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use sealdex_protocol::codec;
+use sealdex_protocol::message::{Request, Response, Role, ServerError};
+use tokio::io::{AsyncReadExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::Lane;
+use super::channel::{Channel, Event, HEARTBEAT_CALL_ID, OutgoingFrame, configure_socket};
+use crate::tls::{TlsError, TlsIdentity, parse_role};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+/// A connection is not read while its running requests have this many bytes.
+const MAX_RUNNING_BYTES: usize = 128 << 20;
+/// What a small request counts against `MAX_RUNNING_BYTES`: at most 16,384 run at once.
+const MIN_REQUEST_BYTES: usize = 8 << 10;
+/// A connection is not read while this many bytes of responses are unwritten.
+const MAX_UNWRITTEN_BYTES: usize = 8 << 20;
+
+type AcceptedStream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
+
+/// Executes the requests that a server receives.
+pub trait Handler: Send + Sync + 'static {
+    /// Answers `request`, which the certificate of `peer` allows.
+    ///
+    /// The connection's task polls the future once, in the order of arrival, and spawns it only if
+    /// it is pending. Work before the first suspension therefore delays that connection's other
+    /// requests. The future outlives its connection, and is dropped only when [`serve`] stops.
+    fn handle(
+        self: &Arc<Self>,
+        peer: Role,
+        lane: Lane,
+        request: Request,
+    ) -> impl Future<Output = Result<Response, ServerError>> + Send;
+}
+
+/// Answers calls on `listener` until `shutdown` is cancelled.
+///
+/// On return, the listener, every connection and every future of `handler` have been dropped.
+pub async fn serve(
+    listener: TcpListener,
+    identity: &TlsIdentity,
+    handler: Arc<impl Handler>,
+    shutdown: CancellationToken,
+) -> Result<(), TlsError> {
+    let acceptor = TlsAcceptor::from(identity.build_server_config()?);
+    let tasks = TaskGroup { tracker: TaskTracker::new(), shutdown: shutdown.child_token() };
+    let _cancel_on_drop = tasks.shutdown.clone().drop_guard();
+    while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
+        match accepted {
+            Ok((socket, address)) => {
+                let (acceptor, handler) = (acceptor.clone(), handler.clone());
+                tasks.spawn(start_connection(socket, address, acceptor, handler, tasks.clone()));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_BACKOFF).await;
+            }
+        }
+    }
+    drop(listener);
+    tasks.tracker.close();
+    tasks.tracker.wait().await;
+    Ok(())
+}
+
+/// Tasks that stop together.
+#[derive(Clone)]
+struct TaskGroup {
+    tracker: TaskTracker,
+    shutdown: CancellationToken,
+}
+
+impl TaskGroup {
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tracker.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+}
+
+async fn accept_peer(
+    socket: TcpStream,
+    acceptor: TlsAcceptor,
+) -> io::Result<(AcceptedStream, Role, Lane)> {
+    let mut stream = acceptor.accept(configure_socket(socket)?).await?;
+    let certificates = stream.get_ref().1.peer_certificates();
+    let role = certificates.and_then(|chain| parse_role(chain.first()?));
+    let role = role.ok_or_else(|| io::Error::other("the peer's certificate has no role"))?;
+    let code = stream.read_u8().await?;
+    let lane = Lane::from_code(code).ok_or_else(|| io::Error::other(format!("no lane {code}")))?;
+    Ok((stream, role, lane))
+}
+
+/// Completes the handshake, and serves the connection on the runtime of its lane.
+async fn start_connection(
+    socket: TcpStream,
+    address: SocketAddr,
+    acceptor: TlsAcceptor,
+    handler: Arc<impl Handler>,
+    tasks: TaskGroup,
+) {
+    let log_error = move |error: io::Error| tracing::debug!(%address, %error, "connection closed");
+    let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept_peer(socket, acceptor)).await;
+    match accepted.map_err(io::Error::from).flatten() {
+        Ok((stream, peer, lane)) => {
+            let _runtime_guard = lane.get_runtime().map(Handle::enter);
+            let connection = serve_connection(stream, peer, lane, handler, tasks.clone());
+            tasks.spawn(connection.map(move |Err(error)| log_error(error)));
+        }
+        Err(error) => log_error(error),
+    }
+}
+
+async fn serve_connection(
+    mut stream: AcceptedStream,
+    peer: Role,
+    lane: Lane,
+    handler: Arc<impl Handler>,
+    tasks: TaskGroup,
+) -> io::Result<std::convert::Infallible> {
+    if lane.get_runtime().is_some() {
+        // Registers the socket with this runtime, so that its events wake no thread of another.
+        let socket = stream.get_mut().0.get_mut();
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    }
+    let mut channel = Channel::new(stream);
+    // Bounded by `running_bytes`.
+    let (response_sender, mut responses) = mpsc::unbounded_channel();
+    let mut running_bytes = 0;
+    loop {
+        let may_read =
+            running_bytes < MAX_RUNNING_BYTES && channel.queued_bytes() < MAX_UNWRITTEN_BYTES;
+        let event = tokio::select! {
+            biased;
+            Some((call_id, request_bytes, frame)) = responses.recv(), if running_bytes > 0 => {
+                running_bytes -= request_bytes;
+                channel.queue_frame(call_id, frame);
+                continue;
+            }
+            event = channel.next_event(may_read) => event?,
+        };
+        match event {
+            Event::Frame { call_id, payload } => {
+                let request_bytes = payload.len().max(MIN_REQUEST_BYTES);
+                let mut response = Box::pin(answer_request(handler.clone(), peer, lane, payload));
+                if let Some(frame) = response.as_mut().now_or_never() {
+                    channel.queue_frame(call_id, frame);
+                } else {
+                    running_bytes += request_bytes;
+                    let response_sender = response_sender.clone();
+                    tasks.spawn(async move {
+                        let _ = response_sender.send((call_id, request_bytes, response.await));
+                    });
+                }
+            }
+            // A heartbeat lets the caller tell a slow request or upload from a dead connection.
+            Event::Tick(activity) if activity.has_received || running_bytes > 0 => {
+                if !activity.has_sent && channel.queued_bytes() == 0 {
+                    channel.queue_frame(HEARTBEAT_CALL_ID, OutgoingFrame::encode(&(), 0));
+                }
+                channel.schedule_tick();
+            }
+            Event::Tick(_) => {}
+        }
+    }
+}
+
+async fn answer_request(
+    handler: Arc<impl Handler>,
+    peer: Role,
+    lane: Lane,
+    payload: Vec<u8>,
+) -> OutgoingFrame {
+    let execution = async move {
+        let request: Request = codec::decode(&payload)
+            .map_err(|error| ServerError::InvalidRequest(error.to_string()))?;
+        drop(payload);
+        if !request.is_allowed_for(peer) {
+            return Err(ServerError::Forbidden);
+        }
+        handler.handle(peer, lane, request).await
+    };
+    let mut result = AssertUnwindSafe(execution)
+        .catch_unwind()
+        .await
+        .unwrap_or_else(|_| Err(ServerError::Internal("the request handler panicked".into())));
+    loop {
+        match OutgoingFrame::measure_payload(&result) {
+            Ok(length) => return OutgoingFrame::encode(&result, length),
+            Err(error) => result = Err(ServerError::Internal(error.to_string())),
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! Certificates and mutual TLS 1.3 between the processes of a cluster.
+//!
+//! Each cluster has its own certificate authority. A certificate has one DNS name, which encodes
+//! its [`Role`], so an identity does not depend on the address at which a process runs.
+
+use std::fmt;
+use std::sync::Arc;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use sealdex_protocol::message::Role;
+use serde::{Deserialize, Serialize};
+
+/// The version of frames and messages. The handshake fails between different versions (ALPN).
+const PROTOCOL_VERSION: &[u8] = b"sealdex/6";
+const GATEWAY_NAME: &str = "gateway.sealdex.invalid";
+const SERVER_NAME_PREFIX: &str = "server-";
+const NAME_SUFFIX: &str = ".sealdex.invalid";
+
+/// A certificate or key could not be created or used.
+#[derive(Debug, thiserror::Error)]
+pub enum TlsError {
+    #[error("cannot issue the certificate: {0}")]
+    Issue(#[from] rcgen::Error),
+    #[error("malformed PEM certificate or key: {0}")]
+    Pem(#[from] rustls::pki_types::pem::Error),
+    #[error("unusable certificate or key: {0}")]
+    Configuration(#[from] rustls::Error),
+    #[error("unusable CA certificate: {0}")]
+    Verifier(#[from] rustls::server::VerifierBuilderError),
+    #[error("host name {0:?} is reserved for the roles of a cluster")]
+    ReservedHostName(String),
+}
+
+/// Issues the certificates of one cluster. Its holder can admit servers and gateways.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CertificateAuthority {
+    certificate_pem: String,
+    private_key_pem: String,
+}
+
+impl CertificateAuthority {
+    /// Generates an authority with a new key.
+    pub fn generate() -> Result<Self, TlsError> {
+        let key = KeyPair::generate()?;
+        let certificate = build_authority_parameters()?.self_signed(&key)?;
+        Ok(Self { certificate_pem: certificate.pem(), private_key_pem: key.serialize_pem() })
+    }
+
+    /// The certificate that peers and HTTPS clients trust.
+    pub fn certificate_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
+    /// Issues the identity of server `number`, which both accepts and opens connections.
+    pub fn issue_server(&self, number: u16) -> Result<TlsIdentity, TlsError> {
+        let usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        self.issue_identity("Sealdex server", vec![format_server_name(number)], usages)
+    }
+
+    /// Issues the identity of a gateway, which only opens connections.
+    pub fn issue_gateway(&self) -> Result<TlsIdentity, TlsError> {
+        let usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        self.issue_identity("Sealdex gateway", vec![GATEWAY_NAME.into()], usages)
+    }
+
+    /// Issues an HTTPS certificate for `hosts` (DNS names or IP addresses). It has no [`Role`].
+    pub fn issue_https(&self, hosts: &[String]) -> Result<TlsIdentity, TlsError> {
+        if let Some(host) = hosts.iter().find(|host| host.to_lowercase().ends_with(NAME_SUFFIX)) {
+            return Err(TlsError::ReservedHostName(host.clone()));
+        }
+        let usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        self.issue_identity("Sealdex HTTPS", hosts.to_vec(), usages)
+    }
+
+    fn issue_identity(
+        &self,
+        common_name: &str,
+        names: Vec<String>,
+        usages: Vec<ExtendedKeyUsagePurpose>,
+    ) -> Result<TlsIdentity, TlsError> {
+        let authority_key = KeyPair::from_pem(&self.private_key_pem)?;
+        let issuer = Issuer::new(build_authority_parameters()?, authority_key);
+        let mut parameters = build_parameters(common_name, names)?;
+        parameters.is_ca = IsCa::ExplicitNoCa;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = usages;
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        Ok(TlsIdentity {
+            authority_pem: self.certificate_pem.clone(),
+            certificate_pem: parameters.signed_by(&key, &issuer)?.pem(),
+            private_key_pem: key.serialize_pem(),
+        })
+    }
+}
+
+/// What one process needs to authenticate itself and its peers.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TlsIdentity {
+    /// The certificate of the cluster's authority.
+    pub authority_pem: String,
+    /// The certificate of this process.
+    pub certificate_pem: String,
+    /// The key of `certificate_pem`.
+    pub private_key_pem: String,
+}
+
+impl fmt::Debug for TlsIdentity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("TlsIdentity").finish_non_exhaustive()
+    }
+}
+
+impl TlsIdentity {
+    /// Builds the configuration of connections that this process opens.
+    pub fn build_client_config(&self) -> Result<Arc<ClientConfig>, TlsError> {
+        let mut config = ClientConfig::builder_with_provider(build_provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(self.parse_roots()?)
+            .with_client_auth_cert(self.parse_chain()?, self.parse_key()?)?;
+        config.alpn_protocols = vec![PROTOCOL_VERSION.to_vec()];
+        config.resumption = rustls::client::Resumption::disabled();
+        Ok(Arc::new(config))
+    }
+
+    /// Builds the configuration of connections that this process accepts.
+    pub fn build_server_config(&self) -> Result<Arc<ServerConfig>, TlsError> {
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(self.parse_roots()?, build_provider());
+        let mut config = ServerConfig::builder_with_provider(build_provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier.build()?)
+            .with_single_cert(self.parse_chain()?, self.parse_key()?)?;
+        config.alpn_protocols = vec![PROTOCOL_VERSION.to_vec()];
+        config.send_tls13_tickets = 0;
+        Ok(Arc::new(config))
+    }
+
+    fn parse_roots(&self) -> Result<Arc<RootCertStore>, TlsError> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(self.authority_pem.as_bytes())?)?;
+        Ok(Arc::new(roots))
+    }
+
+    fn parse_chain(&self) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+        Ok(vec![CertificateDer::from_pem_slice(self.certificate_pem.as_bytes())?])
+    }
+
+    fn parse_key(&self) -> Result<PrivateKeyDer<'static>, TlsError> {
+        Ok(PrivateKeyDer::from_pem_slice(self.private_key_pem.as_bytes())?)
+    }
+}
+
+/// Returns the name that the certificate of server `number` must have.
+pub fn get_server_name(number: u16) -> ServerName<'static> {
+    ServerName::try_from(format_server_name(number)).expect("the name is a valid DNS name")
+}
+
+/// Returns the role in `certificate`, which the handshake must already have verified.
+pub(crate) fn parse_role(certificate: &CertificateDer<'_>) -> Option<Role> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    let name = certificate.valid_dns_names().next()?;
+    if name == GATEWAY_NAME {
+        return Some(Role::Gateway);
+    }
+    name.strip_prefix(SERVER_NAME_PREFIX)?.strip_suffix(NAME_SUFFIX)?.parse().ok().map(Role::Server)
+}
+
+fn format_server_name(number: u16) -> String {
+    format!("{SERVER_NAME_PREFIX}{number}{NAME_SUFFIX}")
+}
+
+fn build_provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![
+        aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384,
+    ];
+    Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() })
+}
+
+fn build_authority_parameters() -> Result<CertificateParams, TlsError> {
+    let mut parameters = build_parameters("Sealdex cluster CA", Vec::new())?;
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    Ok(parameters)
+}
+
+fn build_parameters(common_name: &str, names: Vec<String>) -> Result<CertificateParams, TlsError> {
+    let mut parameters = CertificateParams::new(names)?;
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    // The validity period covers every clock value, so a clock jump cannot partition a cluster.
+    parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
+    parameters.not_after = rcgen::date_time_ymd(9999, 12, 31);
+    Ok(parameters)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::pki_types::UnixTime;
+    use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+    use super::*;
+
+    #[test]
+    fn certificates_are_valid_at_any_clock_value() -> Result<(), TlsError> {
+        let identity = CertificateAuthority::generate()?.issue_server(7)?;
+        let roots = identity.parse_roots()?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, build_provider()).build()?;
+        for seconds in [0, 1 << 31, 1 << 37] {
+            let time = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
+            verifier.verify_client_cert(&identity.parse_chain()?[0], &[], time)?;
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn the_handshake_needs_equal_protocol_versions() -> Result<(), TlsError> {
+        let identity = CertificateAuthority::generate()?.issue_server(7)?;
+        for version in [PROTOCOL_VERSION, b"sealdex/0"] {
+            let mut config = identity.build_client_config()?;
+            Arc::make_mut(&mut config).alpn_protocols = vec![version.to_vec()];
+            let (caller, callee) = tokio::io::duplex(1 << 16);
+            let (connected, _) = tokio::join!(
+                TlsConnector::from(config).connect(get_server_name(7), caller),
+                TlsAcceptor::from(identity.build_server_config()?).accept(callee),
+            );
+            assert_eq!(connected.is_ok(), version == PROTOCOL_VERSION);
+        }
+        Ok(())
+    }
+}
