@@ -1,0 +1,102 @@
+//! Runs the current binary on a copy of the released bundles and data directories.
+
+use std::fs;
+use std::net::TcpStream;
+use std::process::Command;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use rustix::process::Signal;
+use sealdex_transport::ReservedPort;
+use tempfile::TempDir;
+
+use crate::process::{Process, wait_until};
+
+const ARCHIVE: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/compatibility/fixtures/0.1.0.tar.xz");
+/// The released log holds these ports, so only one copy of the fixture can run at a time.
+const SERVER_PORTS: [u16; 3] = [9811, 9812, 9813];
+
+pub struct Fixture {
+    processes: Vec<Process>,
+    directory: TempDir,
+    gateway_port: ReservedPort,
+    server_ports: Vec<ReservedPort>,
+    _lock: MutexGuard<'static, ()>,
+}
+
+impl Fixture {
+    pub fn unpack() -> Self {
+        static LOCK: Mutex<()> = Mutex::new(());
+        let lock = LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut server_ports = Vec::new();
+        for port in SERVER_PORTS {
+            wait_until("the ports of the fixture are free", || {
+                ReservedPort::reserve_number(port).map(|port| server_ports.push(port)).is_ok()
+            });
+        }
+        let directory = TempDir::new().unwrap();
+        let status = Command::new("tar").args(["xf", ARCHIVE]).current_dir(&directory).status();
+        assert!(status.unwrap().success());
+        let gateway_port = ReservedPort::reserve_any().unwrap();
+        Self { processes: Vec::new(), directory, gateway_port, server_ports, _lock: lock }
+    }
+
+    /// Keeps only the master key of the released cluster.
+    pub fn replace_with_empty_cluster(&self) {
+        let servers = Vec::from_iter(self.server_ports.iter().map(|port| port.address.to_string()));
+        let servers = format!("--servers={}", servers.join(","));
+        let gateways = format!("--gateways={}", self.gateway_port.address);
+        self.run_command(&["init", "new", "--master-key=cluster/master.key", &servers, &gateways]);
+        let cluster = self.directory.path().join("cluster");
+        fs::remove_dir_all(&cluster).unwrap();
+        fs::rename(self.directory.path().join("new"), cluster).unwrap();
+    }
+
+    pub fn start_processes(&mut self) {
+        let listen = format!("--listen={}", self.gateway_port.address);
+        for arguments in [
+            &["server", "cluster/server-1"][..],
+            &["server", "cluster/server-2"],
+            &["server", "cluster/server-3"],
+            &["gateway", "cluster/gateway-1", &listen],
+        ] {
+            self.processes.push(Process::spawn(&mut self.build_command(arguments)));
+        }
+    }
+
+    pub fn wait_for_gateway(&mut self) {
+        wait_until("the gateway listens", || {
+            assert!(self.processes.iter_mut().all(Process::is_running), "a process exited");
+            TcpStream::connect(self.gateway_port.address).is_ok()
+        });
+    }
+
+    pub fn kill_processes(&mut self) {
+        for mut process in self.processes.drain(..) {
+            assert!(process.is_running(), "a process exited");
+            process.stop_with(Signal::KILL);
+        }
+    }
+
+    pub fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.directory.path().join(name)).unwrap()
+    }
+
+    pub fn build_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_sealdex"));
+        command.args(arguments).current_dir(&self.directory);
+        command.env("SEALDEX_URL", format!("http://{}", self.gateway_port.address));
+        command.env("SEALDEX_API_KEY", self.read_file("cluster/api.key").trim());
+        command.env("SEALDEX_RETRY_SECONDS", "120");
+        command
+    }
+
+    /// Returns the standard output of a command, which must succeed.
+    #[track_caller]
+    pub fn run_command(&self, arguments: &[&str]) -> String {
+        let output = self.build_command(arguments).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{arguments:?}: {stderr}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+}

@@ -1,0 +1,119 @@
+//! Opens what release 0.1.0 (commit 6692c29) stored. `scripts/create_fixture.py` made the fixture,
+//! which must never be regenerated with a later binary.
+
+mod fixture;
+#[path = "../cli/process.rs"]
+mod process;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use fixture::Fixture;
+use serde_json::{Value, json};
+
+const FILE_IDS: [&str; 5] =
+    ["files/long.txt", "files/notice.eml", "files/supply.txt", "files/unknown.bin", "late.txt"];
+
+fn list_case_numbers() -> impl Iterator<Item = u32> {
+    (1..90).chain(110..500).chain(501..1004)
+}
+
+fn list_ids(has_case: impl Fn(&u32) -> bool, file_ids: &[&str]) -> BTreeSet<String> {
+    let case_ids = list_case_numbers().filter(has_case).map(|number| format!("case-{number}"));
+    case_ids.chain(file_ids.iter().map(|&id| id.into())).collect()
+}
+
+fn assert_documents(fixture: &Fixture) {
+    let export = fixture.run_command(&["export"]);
+    let documents = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let documents: BTreeMap<String, Value> =
+        documents.map(|document| (document["id"].as_str().unwrap().into(), document)).collect();
+    assert_eq!(export.lines().count(), documents.len());
+    assert!(documents.keys().eq(&list_ids(|_| true, &FILE_IDS)));
+    for line in fixture.read_file("export.jsonl").lines() {
+        let expected: Value = serde_json::from_str(line).unwrap();
+        let actual = &documents[expected["id"].as_str().unwrap()];
+        for pointer in ["/keywords", "/text", "/file/name", "/file/content_base64"] {
+            assert_eq!(actual.pointer(pointer), expected.pointer(pointer), "{}", expected["id"]);
+        }
+    }
+    assert_eq!(
+        documents["case-1003"]["keywords"],
+        json!(["client:c1", "matter:m2", "version:unsealed"])
+    );
+    for id in FILE_IDS {
+        assert_eq!(fixture.run_command(&["get", id]), fixture.read_file(id));
+    }
+}
+
+fn assert_searches(fixture: &Fixture) {
+    let assert_search = |arguments: &[&str], has_case: fn(&u32) -> bool, file_ids: &[&str]| {
+        let output = fixture.run_command(&[&["search"], arguments].concat());
+        let mut ids = Vec::from_iter(output.lines());
+        ids.sort_unstable();
+        assert_eq!(ids, Vec::from_iter(list_ids(has_case, file_ids)), "{arguments:?}");
+    };
+    assert_search(&["lease", "march"], |_| true, &[]);
+    assert_search(&["version:imported"], |number| (110..995).contains(number), &[]);
+    assert_search(&["version:sealed"], |&number| number < 90, &[]);
+    assert_search(&["version:unsealed"], |&number| number >= 995, &[]);
+    assert_search(&["client:c1", "matter:m1", "lease"], |number| number % 21 == 1, &[]);
+    assert_search(&["force majeure"], |_| false, &FILE_IDS[..4]);
+    assert_search(&["nestlé", "third-party"], |_| false, &["files/supply.txt"]);
+    assert_search(&["counsel@example.com", "terminate"], |_| false, &["files/notice.eml"]);
+    assert_search(&["müller", "client:c1"], |_| false, &["late.txt"]);
+
+    let [walled, word, revoked] = ["walled", "word", "revoked"]
+        .map(|name| format!("--api-key={}", fixture.read_file(&format!("{name}.key")).trim()));
+    assert_search(&[&walled, "march"], |number| number % 3 == 0 && number % 7 != 1, &[]);
+    assert_search(&[&word, "force majeure"], |_| false, &FILE_IDS[1..4]);
+    let output = fixture.build_command(&["search", &revoked, "lease"]).output().unwrap();
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("revoked")
+    );
+}
+
+fn assert_released_data(fixture: &Fixture) {
+    assert_searches(fixture);
+    assert_documents(fixture);
+}
+
+#[test]
+fn released_cluster_opens_whole_and_accepts_updates() {
+    let mut fixture = Fixture::unpack();
+    fixture.start_processes();
+    fixture.wait_for_gateway();
+    assert_released_data(&fixture);
+    fixture.run_command(&["compact"]);
+    fixture.run_command(&["verify"]);
+    fixture.kill_processes();
+    fixture.start_processes();
+    fixture.wait_for_gateway();
+    assert_released_data(&fixture);
+    fixture.run_command(&["delete", "late.txt"]);
+    assert_eq!(fixture.run_command(&["search", "müller"]), "");
+}
+
+#[test]
+fn released_cluster_survives_crashes_during_its_migration() {
+    let mut fixture = Fixture::unpack();
+    // From 4 ms to 2 s, so that some crash falls into each step on a fast and on a slow machine.
+    for step in 0..19 {
+        fixture.start_processes();
+        std::thread::sleep(Duration::from_millis(4).mul_f64(2f64.sqrt().powi(step)));
+        fixture.kill_processes();
+    }
+    fixture.start_processes();
+    fixture.wait_for_gateway();
+    assert_released_data(&fixture);
+}
+
+#[test]
+fn released_backup_restores_into_a_new_cluster() {
+    let mut fixture = Fixture::unpack();
+    fixture.replace_with_empty_cluster();
+    fixture.start_processes();
+    fixture.wait_for_gateway();
+    fixture.run_command(&["restore", "cluster.backup"]);
+    assert_released_data(&fixture);
+}
