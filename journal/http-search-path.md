@@ -77,3 +77,22 @@ in batches, for 256 connections of `wrk`. Nine alternating runs:
 
 We had expected io_uring to win, but entering the kernel is not the cost. On loopback a send also runs the client's
 TCP input and wakes it, which was half of the gateway's time in `writev`.
+
+## Back to hyper alone
+
+**Problem.** At 50,000,000 documents a search costs the cluster about 500 µs, not the 50 that the loop was built for.
+The two paths had also begun to differ: a client that closed its sending side got its response from the loop, but
+not from hyper, and a complete `PUT` with `Connection: close`, followed by a close, applied 2 times in 20.
+
+**Decision.** hyper serves every request. The three mechanisms below are in `experiments/search-loop/`. Their costs are
+the earlier measurements, which were not repeated.
+
+| Removed | What it had gained | Source |
+|---|---|---|
+| The search loop | 8 µs a search: 1.6% at full scale, and about 16% of the gateway's time at 1,000,000 documents | above |
+| The prefetch of a connection's future | 1 µs of user time; the totals, 33.7 and 32.2 µs, were within the noise | `search-cpu.md` |
+| Moving a connection with a large body to another runtime | Nothing that could be separated from the machine's load | `search-path-tuning.md` |
+
+The lost `PUT` was hyper's default: it reads ahead while a handler runs, takes the end of the input for a
+disconnect, and drops the handler, sometimes before its first poll. `half_close(true)` stops that read. The price is
+that a search whose client has gone still runs, as it did in the loop.

@@ -1,8 +1,8 @@
 //! Bounds on concurrent requests and on their memory. A request over a bound gets 429 at once.
 
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 
+use sealdex_transport::priority::get_core_count;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{ApiError, ErrorCode};
@@ -44,7 +44,7 @@ pub(crate) struct MemoryReservation(Option<OwnedSemaphorePermit>);
 
 impl Admission {
     pub fn new() -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let core_count = get_core_count();
         Self {
             request_slots: CLASS_LIMITS.map(|(_, limit)| Arc::new(Semaphore::new(limit))),
             buffered_bytes: Arc::new(Semaphore::new(limits::MAX_BUFFERED_BYTES)),

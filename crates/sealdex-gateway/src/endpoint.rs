@@ -39,11 +39,8 @@ macro_rules! endpoint {
     };
 }
 
-pub(crate) static SEARCH: &Endpoint =
-    endpoint!(POST "/v1/search", Read, Read, search::search_documents);
-
 pub(crate) static ENDPOINTS: &[&Endpoint] = &[
-    SEARCH,
+    endpoint!(POST "/v1/search", Read, Read, search::search_documents),
     endpoint!(POST "/v1/multi-search", Read, Read, multi_search::search_many),
     endpoint!(GET "/v1/documents/{id}", Read, Read, documents::get_document),
     endpoint!(GET "/v1/documents/{id}/content", Read, Read, documents::get_content),

@@ -34,6 +34,12 @@ pub const MAX_CONCURRENT_ADMINISTRATION: usize = 64;
 pub const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a client may send or read nothing in the middle of a body.
 pub const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Bytes of an unread request body that are discarded to keep its connection open.
+pub const MAX_DISCARDED_BODY_BYTES: usize = 8 << 10;
+/// How long a response waits for those bytes.
+pub const DISCARDED_BODY_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long input is discarded after the last response of a connection.
+pub const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a TLS handshake may take.
 pub const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 

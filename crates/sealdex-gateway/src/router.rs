@@ -1,71 +1,24 @@
 //! Routing, and the steps that every authenticated request takes around its handler.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
 use axum::extract::Request;
-use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
+use axum::http::{HeaderMap, HeaderValue, Method, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, on};
 use axum::{Extension, Router};
 use sealdex_transport::runtimes::get_bulk_runtime;
-use tower_service::Service;
 
 use crate::admission::RequestClass;
 use crate::audit::AuditRecord;
 use crate::context::{GatewayState, RequestContext};
-use crate::endpoint::{ENDPOINTS, Endpoint, SEARCH};
+use crate::endpoint::{ENDPOINTS, Endpoint, HandlerResult};
 use crate::error::{ApiError, ErrorCode};
-use crate::request::parse_json_object;
-use crate::routes::{cluster, openapi, search, web};
+use crate::routes::{cluster, openapi, web};
 
-/// The values of the headers that a search reads.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct SearchHeaders<'a> {
-    pub authorization: Option<&'a [u8]>,
-    pub accept_encoding: Option<&'a [u8]>,
-}
-
-/// Turns requests into responses.
-pub(crate) struct Dispatcher {
-    state: Arc<GatewayState>,
-    router: Router,
-}
-
-impl Dispatcher {
-    pub fn new(state: Arc<GatewayState>) -> Self {
-        Self { router: build_router(&state), state }
-    }
-
-    pub async fn dispatch_request(&self, peer: SocketAddr, mut request: Request) -> Response {
-        request.extensions_mut().insert(peer);
-        let Ok(response) = self.router.clone().call(request).await;
-        response
-    }
-
-    /// Runs a search whose whole `body` has arrived. Returns its response, or `None` after it has
-    /// appended a small result to the buffer from `start_json`.
-    pub async fn dispatch_search<'a>(
-        &self,
-        peer: SocketAddr,
-        headers: SearchHeaders<'_>,
-        body: &[u8],
-        start_json: impl FnOnce() -> &'a mut Vec<u8>,
-    ) -> Option<Response> {
-        let mut steps = RequestSteps::start(&self.state, SEARCH, peer);
-        let context = steps.authorize_request(headers.authorization).await;
-        let result = match context.and_then(|context| Ok((context, parse_json_object(body)?))) {
-            Ok((context, body)) => {
-                search::run_search(context, body, headers.accept_encoding, start_json).await
-            }
-            Err(error) => Err(error),
-        };
-        steps.finish_request(result).unwrap_or_else(|error| Some(error.into_response()))
-    }
-}
-
-fn build_router(state: &Arc<GatewayState>) -> Router {
+pub(crate) fn build_router(state: &Arc<GatewayState>) -> Router {
     let mut router = web::build_router()
         .route("/health", get(cluster::get_health))
         .route("/openapi.json", get(openapi::get_openapi));
@@ -100,73 +53,53 @@ async fn serve_request(
     peer: SocketAddr,
     request: Request,
 ) -> Response {
-    let mut steps = RequestSteps::start(&state, endpoint, peer);
-    let authorization = request.headers().get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
-    let result = match steps.authorize_request(authorization).await {
-        Ok(context) => (endpoint.handler)(context, request).await,
-        Err(error) => Err(error),
+    let start_time = Instant::now();
+    let (result, context) = match authenticate_request(&state, endpoint, request.headers()).await {
+        Ok(mut context) => (run_handler(&mut context, endpoint, request).await, Some(context)),
+        Err(error) => (Err(error), None),
     };
-    steps.finish_request(result).into_response()
+    let response = result.into_response();
+    let status = response.status().as_u16();
+    state.metrics.record_request(endpoint.operation, status, start_time.elapsed());
+    state.audit_log.append_record(&AuditRecord {
+        api_key: context.as_ref().map(|context| context.api_key.name.as_str()),
+        peer: peer.ip(),
+        operation: endpoint.operation,
+        status,
+        target_json: context.as_ref().map_or(&[], |context| &context.audit_target),
+    });
+    response
 }
 
-/// What precedes and follows the handler of one request.
-struct RequestSteps<'a> {
-    state: &'a Arc<GatewayState>,
-    endpoint: &'static Endpoint,
-    peer: IpAddr,
-    start_time: Instant,
-    /// Set once the request is authenticated.
-    context: Option<RequestContext>,
+async fn authenticate_request(
+    state: &Arc<GatewayState>,
+    endpoint: &Endpoint,
+    headers: &HeaderMap,
+) -> Result<RequestContext, ApiError> {
+    let permit = Some(state.admission.admit_request(endpoint.class)?);
+    let authorization = headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
+    let api_key = state.key_store.authenticate(authorization).await?;
+    Ok(RequestContext { state: state.clone(), api_key, permit, audit_target: Vec::new() })
 }
 
-impl<'a> RequestSteps<'a> {
-    fn start(state: &'a Arc<GatewayState>, endpoint: &'static Endpoint, peer: SocketAddr) -> Self {
-        let (peer, start_time) = (peer.ip(), Instant::now());
-        Self { state, endpoint, peer, start_time, context: None }
+/// Runs the handler if the request's API key is authorized.
+async fn run_handler(
+    context: &mut RequestContext,
+    endpoint: &Endpoint,
+    request: Request,
+) -> HandlerResult {
+    context.api_key.check_scope(endpoint.scope)?;
+    // A revocation through another gateway is certain to be visible only after a read barrier.
+    // A read runs one anyway, so it is checked afterwards and pays no extra round trip.
+    if endpoint.class == RequestClass::Read {
+        let result = (endpoint.handler)(context, request).await;
+        return context.check_not_revoked().and(result);
     }
-
-    /// Admits, authenticates and authorizes the request, and returns the context for its handler.
-    async fn authorize_request(
-        &mut self,
-        authorization: Option<&[u8]>,
-    ) -> Result<&mut RequestContext, ApiError> {
-        let (state, endpoint) = (self.state, self.endpoint);
-        let permit = Some(state.admission.admit_request(endpoint.class)?);
-        let api_key = state.key_store.authenticate(authorization).await?;
-        let context =
-            RequestContext { state: state.clone(), api_key, permit, audit_target: Vec::new() };
-        let context = self.context.insert(context);
-        context.api_key.check_scope(endpoint.scope)?;
-
-        // A revocation through another gateway is certain to be visible only after a read barrier.
-        // A read runs one anyway, so it is checked afterwards and pays no extra round trip.
-        if endpoint.class != RequestClass::Read && !state.key_store.is_built_in(&context.api_key) {
-            Box::pin(state.client.synchronize()).await?;
-            context.check_not_revoked()?;
-        }
-        Ok(context)
+    if !context.state.key_store.is_built_in(&context.api_key) {
+        Box::pin(context.state.client.synchronize()).await?;
+        context.check_not_revoked()?;
     }
-
-    /// Withholds the `result` of a read from a revoked key, and records the request.
-    fn finish_request<T>(&self, mut result: Result<T, ApiError>) -> Result<T, ApiError> {
-        let Self { state, endpoint, peer, start_time, context } = self;
-        if let Some(context) = context
-            && endpoint.class == RequestClass::Read
-        {
-            result = context.check_not_revoked().and(result);
-        }
-        let status = result.as_ref().err().map_or(StatusCode::OK, |error| error.code.to_status());
-        let status = status.as_u16();
-        state.metrics.record_request(endpoint.operation, status, start_time.elapsed());
-        state.audit_log.append_record(&AuditRecord {
-            api_key: context.as_ref().map(|context| context.api_key.name.as_str()),
-            peer: *peer,
-            operation: endpoint.operation,
-            status,
-            target_json: context.as_ref().map_or(&[], |context| &context.audit_target),
-        });
-        result
-    }
+    (endpoint.handler)(context, request).await
 }
 
 async fn reject_unknown_path(uri: Uri) -> ApiError {

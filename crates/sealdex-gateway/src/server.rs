@@ -18,7 +18,7 @@ use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
 use crate::connection::Connection;
 use crate::context::GatewayState;
 use crate::limits::{MAX_CONNECTIONS, MIN_API_KEY_BYTES};
-use crate::router::Dispatcher;
+use crate::router::build_router;
 
 const LISTEN_BACKLOG: u32 = 8192;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -84,12 +84,18 @@ impl Gateway {
     }
 
     async fn accept_connections(&self, slots: &Arc<Semaphore>, shutdown: &CancellationToken) {
-        let dispatcher = Arc::new(Dispatcher::new(self.state.clone()));
+        let router = build_router(&self.state);
         while let Ok(slot) = slots.clone().acquire_owned().await {
             match self.listener.accept().await {
                 Ok((stream, peer)) => {
-                    let connection = Connection::new(dispatcher.clone(), peer, shutdown);
-                    tokio::spawn(connection.into_task(stream, self.tls.clone(), slot));
+                    let connection = Connection::new(router.clone(), peer, shutdown);
+                    let tls = self.tls.clone();
+                    tokio::spawn(async move {
+                        if let Err(error) = connection.serve_tcp(stream, tls).await {
+                            tracing::debug!(%peer, %error, "HTTP connection failed");
+                        }
+                        drop(slot);
+                    });
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept an HTTP connection");

@@ -1,136 +1,92 @@
-//! One HTTP/1.1 connection.
-//!
-//! The loop here answers a small search by itself, with far fewer allocations and cache misses than
-//! hyper (`journal/http-search-path.md`). Any other small request is passed to hyper alone. From the
-//! first request that is large, slow or unusual, hyper has the connection until it closes.
+//! One HTTP/1.1 connection, served by hyper.
 
-mod general;
-mod migration;
-mod prefetch;
 mod shared_body;
-mod small_message;
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::Arc;
-use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use axum::Router;
+use axum::extract::Request;
+use axum::http::{HeaderValue, header};
+use axum::response::Response;
+use hyper::body::{Body, Incoming};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tower_service::Service;
 
-use self::migration::Migration;
-use self::small_message::{ResponseBuffer, SmallRequest};
-use crate::limits::{REQUEST_HEAD_TIMEOUT, TLS_HANDSHAKE_TIMEOUT};
-use crate::router::Dispatcher;
-
-/// Some clients write the head and the body separately. hyper takes over if the body takes longer.
-const SMALL_BODY_TIMEOUT: Duration = Duration::from_millis(100);
+use self::shared_body::SharedBody;
+use crate::limits::{LINGER_TIMEOUT, REQUEST_HEAD_TIMEOUT, TLS_HANDSHAKE_TIMEOUT};
 
 pub(crate) struct Connection {
-    dispatcher: Arc<Dispatcher>,
+    router: Router,
     peer: SocketAddr,
     shutdown: CancellationToken,
-    migration: Migration,
 }
 
-trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
-
 impl Connection {
-    pub fn new(
-        dispatcher: Arc<Dispatcher>,
-        peer: SocketAddr,
-        shutdown: &CancellationToken,
-    ) -> Self {
+    pub fn new(router: Router, peer: SocketAddr, shutdown: &CancellationToken) -> Self {
         // A child token has its own lock, so polling it contends with no other task.
-        Self { dispatcher, peer, shutdown: shutdown.child_token(), migration: Migration::default() }
+        Self { router, peer, shutdown: shutdown.child_token() }
     }
 
-    /// Returns the task that serves `stream`, and holds `slot` until it is closed.
-    pub fn into_task(
-        self,
-        stream: TcpStream,
-        tls: Option<TlsAcceptor>,
-        slot: OwnedSemaphorePermit,
-    ) -> impl Future<Output = ()> {
-        self.migration.clone().run_connection(Box::pin(async move {
-            if let Err(error) = self.serve_tcp(stream, tls).await {
-                tracing::debug!(peer = %self.peer, %error, "HTTP connection failed");
-            }
-            drop(slot);
-        }))
-    }
-
-    async fn serve_tcp(&self, mut stream: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
+    /// Serves `stream` until it is closed.
+    pub async fn serve_tcp(&self, stream: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
         stream.set_nodelay(true)?;
-        let Some(tls) = tls else { return self.serve_requests(&mut stream).await };
-        // Boxing keeps the large TLS state out of what `Migration` prefetches.
+        let Some(tls) = tls else { return self.serve_requests(stream).await };
+        // Boxing keeps the large TLS state out of the tasks of plain connections.
         let handshake = Box::pin(async { tls.accept(stream).await.map(Box::new) });
-        let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
-        self.serve_requests(&mut stream).await
+        self.serve_requests(timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??).await
     }
 
-    async fn serve_requests(&self, stream: &mut impl Stream) -> io::Result<()> {
-        let mut input = Vec::with_capacity(SmallRequest::MAX_BYTES);
-        let mut shutdown = pin!(self.shutdown.cancelled());
-        let mut idle_timer = pin!(sleep(REQUEST_HEAD_TIMEOUT));
-        loop {
-            if input.is_empty() {
-                idle_timer.as_mut().reset(Instant::now() + REQUEST_HEAD_TIMEOUT);
-                let read_length = tokio::select! {
-                    biased;
-                    result = stream.read_buf(&mut input) => result?,
-                    () = &mut shutdown => 0,
-                    () = &mut idle_timer => 0,
-                };
-                if read_length == 0 {
-                    return stream.shutdown().await;
-                }
-            }
-            let Some(request) = SmallRequest::parse_head(&input) else { break };
-            let request_length = request.body.end;
-            if input.len() < request_length {
-                _ = timeout(SMALL_BODY_TIMEOUT, stream.read_buf(&mut input)).await;
-                if input.len() < request_length {
-                    break;
-                }
-                continue;
-            }
-            self.answer_small_request(stream, request, &input[..request_length]).await?;
-            input.drain(..request_length);
-            // A client that pipelines its requests never makes this loop wait for `shutdown`.
-            if self.shutdown.is_cancelled() {
-                return stream.shutdown().await;
-            }
-        }
-        Box::pin(self.serve_remaining_requests(stream, &input)).await
-    }
-
-    async fn answer_small_request(
+    async fn serve_requests(
         &self,
-        stream: &mut impl Stream,
-        request: SmallRequest<'_>,
-        request_bytes: &[u8],
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
     ) -> io::Result<()> {
-        let mut response = None;
-        if request.is_search {
-            let (body, mut output) = (&request_bytes[request.body], ResponseBuffer::default());
-            response = self
-                .dispatcher
-                .dispatch_search(self.peer, request.headers, body, || output.start_response())
-                .await;
-            if response.is_none() {
-                stream.write_all(output.finish_response()).await?;
-                output.release_buffer();
-                return stream.flush().await;
-            }
+        {
+            let service = service_fn(|request| self.answer_request(request));
+            let mut connection = pin!(
+                http1::Builder::new()
+                    .timer(TokioTimer::new())
+                    .header_read_timeout(REQUEST_HEAD_TIMEOUT)
+                    .serve_connection(TokioIo::new(&mut stream), service)
+            );
+            let result = match self.shutdown.run_until_cancelled(connection.as_mut()).await {
+                Some(result) => result,
+                None => {
+                    connection.as_mut().graceful_shutdown();
+                    connection.await
+                }
+            };
+            result.map_err(io::Error::other)?;
         }
-        Box::pin(self.serve_single_request(stream, request_bytes, response)).await
+        // Closing a socket with unread input resets it, and a client that is still sending a
+        // refused body would lose the error response.
+        let mut sink = tokio::io::sink();
+        let discard_input = timeout(LINGER_TIMEOUT, tokio::io::copy(&mut stream, &mut sink));
+        self.shutdown.run_until_cancelled(discard_input).await;
+        Ok(())
+    }
+
+    /// hyper closes the connection after an unread body. The response must announce that, or the
+    /// client may send its next request there and lose it.
+    async fn answer_request(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
+        let mut request = request.map(SharedBody::new);
+        request.extensions_mut().insert(self.peer);
+        let body = request.body().clone();
+        // A read would send `100 Continue` for a body that was refused.
+        let may_read = !request.headers().contains_key(header::EXPECT);
+        let mut response = self.router.clone().call(request).await?;
+        if !(body.is_end_stream() || (may_read && body.discard_rest().await)) {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        Ok(response)
     }
 }

@@ -10,7 +10,7 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{SMALL_BODY_TIMEOUT, SmallRequest};
+use crate::limits::{DISCARDED_BODY_TIMEOUT, MAX_DISCARDED_BODY_BYTES};
 
 /// Holds `None` after the last frame.
 #[derive(Clone)]
@@ -23,8 +23,8 @@ impl SharedBody {
 
     /// Discards the unread part if it is small and arrives promptly. Returns whether it has ended.
     pub async fn discard_rest(self) -> bool {
-        let rest = Limited::new(self, SmallRequest::MAX_BYTES).collect();
-        matches!(timeout(SMALL_BODY_TIMEOUT, rest).await, Ok(Ok(_)))
+        let rest = Limited::new(self, MAX_DISCARDED_BODY_BYTES).collect();
+        matches!(timeout(DISCARDED_BODY_TIMEOUT, rest).await, Ok(Ok(_)))
     }
 }
 

@@ -1,8 +1,7 @@
 //! `POST /v1/search`.
 
 use axum::extract::Request;
-use axum::http::header::{ACCEPT_ENCODING, HeaderValue};
-use axum::response::Response;
+use axum::http::header::ACCEPT_ENCODING;
 use sealdex_api::prefers_zstd;
 use sealdex_client::SearchRequest;
 use serde::{Deserialize, Serialize};
@@ -53,29 +52,16 @@ pub(crate) async fn search_documents(
     request: Request,
 ) -> HandlerResult {
     let (head, body) = request.into_parts();
-    let accept_encoding = head.headers.get(ACCEPT_ENCODING).map(HeaderValue::as_bytes);
-    let body = read_json(&context.state.admission, body).await?;
-    let mut json = Vec::with_capacity(1024);
-    let large_response = run_search(context, body, accept_encoding, || &mut json).await?;
-    Ok(large_response.unwrap_or_else(|| respond_with_body(JSON_MEDIA_TYPE, json)))
-}
-
-/// Appends a small result to the buffer from `start_json` and returns `None`, or returns the
-/// response for a large one.
-pub(crate) async fn run_search<'a>(
-    context: &mut RequestContext,
-    body: SearchBody,
-    accept_encoding: Option<&[u8]>,
-    start_json: impl FnOnce() -> &'a mut Vec<u8>,
-) -> Result<Option<Response>, ApiError> {
+    let body: SearchBody = read_json(&context.state.admission, body).await?;
     context.set_audit_target(&body);
     let search = body.into_search_request(&context.api_key)?;
     let options = ReplyOptions::new(&search);
     let results = context.state.client.search(search).await?;
     let mut reply = SearchReply::new(results, options);
     if reply.count_ids() <= MAX_INLINE_IDS {
-        reply.append_json(start_json()).await?;
-        return Ok(None);
+        let mut json = Vec::with_capacity(1024);
+        reply.append_json(&mut json).await?;
+        return Ok(respond_with_body(JSON_MEDIA_TYPE, json));
     }
     let produce = async move |mut writer: BodyWriter| {
         reply.stream_json(&mut writer).await?;
@@ -83,9 +69,9 @@ pub(crate) async fn run_search<'a>(
     };
     let body = Box::pin(stream_body(context.permit.take(), produce)).await?;
     let response = respond_with_body(JSON_MEDIA_TYPE, body);
-    let is_compressed =
-        accept_encoding.is_some_and(|value| str::from_utf8(value).is_ok_and(prefers_zstd));
-    Ok(Some(if is_compressed { compress_streamed_response(response) } else { response }))
+    let accept_encoding = head.headers.get(ACCEPT_ENCODING);
+    let is_compressed = accept_encoding.is_some_and(|value| value.to_str().is_ok_and(prefers_zstd));
+    Ok(if is_compressed { compress_streamed_response(response) } else { response })
 }
 
 impl SearchBody {

@@ -1,4 +1,4 @@
-//! HTTP/1.1 framing on one connection, as requests alternate between the search loop and hyper.
+//! HTTP/1.1 framing on one connection.
 
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -67,7 +67,7 @@ async fn pipelined_requests_are_answered_in_order_wherever_they_are_split() {
             assert_eq!(&body["ids"], expected_ids, "{request}");
             heads.push(head);
         }
-        assert_eq!(heads[2], heads[6], "the search loop and hyper must write the same head");
+        assert_eq!(heads[2], heads[6], "the framing of a request must not change the response");
     }
     // Each request but the one without a route has exactly one audit record.
     let expected_count = write_lengths.len() * (exchanges.len() - 1);
