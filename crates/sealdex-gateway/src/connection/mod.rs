@@ -54,6 +54,8 @@ impl Connection {
             let service = service_fn(|request| self.answer_request(request));
             let mut connection = pin!(
                 http1::Builder::new()
+                    // Otherwise the end of the input drops a complete request, at times unstarted.
+                    .half_close(true)
                     .timer(TokioTimer::new())
                     .header_read_timeout(REQUEST_HEAD_TIMEOUT)
                     .serve_connection(TokioIo::new(&mut stream), service)

@@ -102,3 +102,20 @@ async fn shutdown_starts_no_further_pipelined_request() {
     stream.read_to_string(&mut responses).await.unwrap();
     assert!((1..REQUEST_COUNT).contains(&responses.matches("200 OK").count()), "{responses}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn complete_put_applies_although_its_client_closes_at_once() {
+    const PUT_COUNT: usize = 40;
+    let (_system, admin) = start_single_server().await;
+    let writer = admin.create_key(json!({ "name": "writer", "scope": "write" })).await;
+    for number in 0..PUT_COUNT {
+        let body = json!({ "keywords": ["k"], "text": "a ".repeat(number / 30 * 100_000) });
+        let (body, route) = (body.to_string(), format!("PUT /v1/documents/d{number}"));
+        drop([&admin, &writer][number % 2].send_raw(&route, body.len(), &body).await);
+    }
+    wait_until(async || admin.search_ids("k").await.len() == PUT_COUNT).await;
+
+    let mut stream = admin.send_raw("POST /v1/search", SEARCH_BODY.len(), SEARCH_BODY).await;
+    stream.shutdown().await.unwrap();
+    assert_eq!(read_response(&mut BufReader::new(stream)).await.1["count"], PUT_COUNT);
+}
