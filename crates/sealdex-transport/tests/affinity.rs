@@ -22,7 +22,7 @@ fn wait_for_core_count(is_expected: impl Fn(u32) -> bool) {
 }
 
 #[test]
-fn only_an_inherited_restriction_is_lifted() {
+fn only_registered_threads_are_restricted() {
     let process_core_count = count_thread_cores();
     let parallelism = thread::available_parallelism().unwrap().get();
     // With four cores or fewer, bulk threads keep all of them.
@@ -32,8 +32,6 @@ fn only_an_inherited_restriction_is_lifted() {
         set_thread_priority(ThreadPriority::Bulk);
         wait_for_core_count(is_bulk_count);
         assert_eq!(get_core_count(), parallelism);
-        let wait_for_release = move || wait_for_core_count(|count| count == process_core_count);
-        thread::spawn(wait_for_release).join().unwrap();
         assert!(is_bulk_count(count_thread_cores()));
     });
     let pinned_thread = thread::spawn(|| {

@@ -12,14 +12,12 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 
-use super::restriction::{Restriction, RestrictionPolicy, split_cores};
+use super::restriction::{Restriction, RestrictionPolicy};
 use super::{IS_ALWAYS_SEPARATED, READ_COUNT, ThreadPriority};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// Fewer reads than this in a sample end the restriction.
 const MIN_READS_PER_SAMPLE: u32 = 40;
-/// Samples between two searches for threads that have inherited a restriction.
-const SAMPLES_PER_THREAD_SCAN: u32 = 4;
 
 static REGISTRY: Mutex<Registry> =
     Mutex::new(Registry { threads: Vec::new(), restriction: Restriction::NONE });
@@ -52,8 +50,7 @@ pub(super) fn register_thread(priority: ThreadPriority) {
 
 fn monitor_load() {
     let mut policy = RestrictionPolicy::default();
-    let mut must_scan = false;
-    for sample_index in (0..SAMPLES_PER_THREAD_SCAN).cycle() {
+    loop {
         std::thread::sleep(SAMPLE_INTERVAL);
         let is_separated = READ_COUNT.swap(0, Ordering::Relaxed) >= MIN_READS_PER_SAMPLE
             || IS_ALWAYS_SEPARATED.load(Ordering::Relaxed);
@@ -67,35 +64,6 @@ fn monitor_load() {
         let mut registry = REGISTRY.lock();
         if std::mem::replace(&mut registry.restriction, restriction) != restriction {
             set_affinities(&registry.threads, restriction);
-        }
-        drop(registry);
-        must_scan |= is_separated;
-        if must_scan && sample_index == 0 {
-            release_unregistered_threads();
-            must_scan = is_separated;
-        }
-    }
-}
-
-/// Returns all cores to the unregistered threads that have inherited a restriction from their
-/// creator, such as a library's workers. A thread with any other affinity has chosen it itself.
-fn release_unregistered_threads() {
-    let allowed_cores = list_allowed_cores();
-    let groups = split_cores(&allowed_cores);
-    if groups[0].is_empty() {
-        return;
-    }
-    let restricted_sets = groups.map(create_core_set);
-    let entries = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    for thread_id in
-        entries.flat_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
-    {
-        // The lock keeps the thread from registering between the check and the change.
-        let registry = REGISTRY.lock();
-        if registry.threads.iter().all(|&(registered_id, _)| registered_id != thread_id)
-            && sched_getaffinity(Some(thread_id)).is_ok_and(|set| restricted_sets.contains(&set))
-        {
-            _ = sched_setaffinity(Some(thread_id), &create_core_set(&allowed_cores));
         }
     }
 }

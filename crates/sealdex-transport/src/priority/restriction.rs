@@ -82,7 +82,7 @@ impl SaturationDetector {
 }
 
 /// Returns the interactive and the background cores. All processes on a machine choose the same.
-pub(super) fn split_cores(allowed_cores: &[usize]) -> [&[usize]; 2] {
+fn split_cores(allowed_cores: &[usize]) -> [&[usize]; 2] {
     let max_count = allowed_cores.len().saturating_sub(MIN_BACKGROUND_CORES);
     let interactive_count = (allowed_cores.len() / 2).max(MIN_INTERACTIVE_CORES).min(max_count);
     allowed_cores.split_at(interactive_count).into()
