@@ -48,7 +48,7 @@ mod verify;
 pub use client::{Client, ClientConfig};
 pub use document::{Body, BodyKind, Content, Document, Operation};
 pub use error::{Error, Result};
-pub use indexer::{EncodedDocuments, Importer, IndexerConfig};
+pub use indexer::{EncodedDocuments, Importer, IndexerConfig, StalledTask};
 pub use read::StoredDocument;
 pub use restriction::Restriction;
 pub use sealdex_scheme::keys::MasterKey;

@@ -15,7 +15,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::snapshot::CatalogView;
-use crate::{Client, Result};
+use crate::{Client, Result, StalledTask};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -48,6 +48,10 @@ pub struct ClusterStatus {
     pub pending_merges: usize,
     /// The kind of each task that is running in the cluster.
     pub active_tasks: Vec<&'static str>,
+    /// This client's tasks that make no progress.
+    pub stalled_tasks: Vec<StalledTask>,
+    /// How many such tasks this client has cancelled, to run them again.
+    pub restarted_task_count: u64,
     /// What is waiting for repair.
     pub repairs: PendingRepairs,
     /// User and system time of this process.
@@ -121,6 +125,8 @@ impl Client {
             membership.members.iter().map(|member| self.describe_server(member, &catalog));
         let servers = join_all(servers).await;
         let pending_merges = self.0.indexer.plan_merges(&catalog, 0).len();
+        let stalled_tasks = self.0.indexer.watchdog.list_stalled_tasks();
+        let restarted_task_count = self.0.indexer.watchdog.count_restarts();
         let state = cluster.read_state(ClusterState::clone);
         let voter_sets = cluster.get_voter_sets();
         let leader = cluster.get_leader_number().filter(|_| has_leader);
@@ -140,6 +146,8 @@ impl Client {
                 membership_change_pending: state.membership.is_changing(),
                 pending_merges,
                 active_tasks: state.sessions.values().map(|open| name_task(&open.task)).collect(),
+                stalled_tasks,
+                restarted_task_count,
                 repairs: PendingRepairs { segments, objects },
                 gateway_cpu_seconds: process::get_cpu_seconds(),
                 gateway_memory_bytes: process::get_memory_bytes(),

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use rand::seq::SliceRandom;
 use sealdex_protocol::command::Upload;
 use sealdex_protocol::{ObjectId, SessionId};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Result;
 use crate::cluster::{Cluster, Extent, Extents, OBJECT_BYTES, ObjectWriter, run_blocking};
@@ -52,7 +53,11 @@ pub(super) async fn pack_contents(
     let mut moved = HashMap::default();
     let reads = Vec::from_iter(copies.into_iter().map(|(object, extents)| async move {
         // Reading only the live extents would show the servers which contents were deleted.
-        Ok::<_, crate::Error>((cluster.read_whole_object(object).await?, extents))
+        // The read holds a transfer permit, for which `append_bytes` below may wait while `sources`
+        // is not polled. So it must be a task of its own.
+        let cluster = cluster.clone();
+        let read = tokio::spawn(async move { cluster.read_whole_object(object).await });
+        Ok::<_, crate::Error>((AbortOnDropHandle::new(read).await??, extents))
     }));
     let mut sources = futures::stream::iter(reads).buffer_unordered(8);
     while let Some((source, extents)) = sources.try_next().await? {

@@ -11,6 +11,7 @@ mod policy;
 mod publish;
 mod scheduler;
 mod tasks;
+mod watchdog;
 mod workers;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ pub(crate) use policy::MergePlan;
 use policy::RunSummary;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+pub use watchdog::StalledTask;
 
 use crate::cluster::{Cluster, retry_operation};
 use crate::snapshot::{CatalogView, PurgePoint, RunView, Snapshots};
@@ -46,6 +48,7 @@ pub(crate) struct Indexer {
     snapshots: Arc<Snapshots>,
     config: IndexerConfig,
     workers: workers::BuildWorkers,
+    pub watchdog: watchdog::Watchdog,
     /// Bound the concurrent merges and rebuilds: the small ones, and the large ones.
     merge_permits: [Arc<Semaphore>; 2],
 }
@@ -60,6 +63,7 @@ impl Indexer {
             snapshots,
             config,
             workers: workers::BuildWorkers::new()?,
+            watchdog: watchdog::Watchdog::default(),
             merge_permits: [3, 2].map(|count| Arc::new(Semaphore::new(count))),
         });
         if indexer.config.enabled {
@@ -103,6 +107,15 @@ impl Indexer {
             self.snapshots.load_catalog().await
         })
         .await
+    }
+
+    /// Runs `work`, and cancels it if it makes no progress.
+    fn watch_task<T>(
+        &self,
+        task: &'static str,
+        work: impl Future<Output = Result<T>>,
+    ) -> impl Future<Output = Result<T>> {
+        self.watchdog.watch_task(task, || self.workers.is_building(), work)
     }
 
     fn count_servers(&self) -> usize {

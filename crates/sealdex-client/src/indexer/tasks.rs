@@ -113,11 +113,13 @@ impl Indexer {
     }
 
     pub(super) async fn seal_tail(&self) -> Result<bool> {
-        self.publish_if_claimed(self.prepare_seal().await?).await
+        let seal = async { self.publish_if_claimed(self.prepare_seal().await?).await };
+        self.watch_task("seal", seal).await
     }
 
     pub async fn merge_runs(&self, plan: &MergePlan) -> Result<bool> {
-        self.publish_if_claimed(self.prepare_merge(plan).await?).await
+        let merge = async { self.publish_if_claimed(self.prepare_merge(plan).await?).await };
+        self.watch_task("merge", merge).await
     }
 
     /// Builds a new segment for a run from its records. Its ordinals and deletion set stay valid.
@@ -129,7 +131,7 @@ impl Indexer {
         let Some(run) = catalog.get_run(id).filter(|run| self.is_segment_lost(run)) else {
             return Ok(false);
         };
-        self.replace_segment(&session, run).await.map(|()| true)
+        self.watch_task("rebuild", self.replace_segment(&session, run)).await.map(|()| true)
     }
 
     pub async fn replace_segment(&self, session: &Session, run: &RunView) -> Result<()> {

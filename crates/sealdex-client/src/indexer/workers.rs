@@ -1,7 +1,9 @@
 //! The threads and the memory that segment builds may use.
 
+use std::sync::Arc;
+
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use sealdex_transport::priority::{ThreadPriority, set_thread_priority};
+use sealdex_transport::priority::{ThreadPriority, get_core_count, set_thread_priority};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use crate::{Error, Result};
@@ -21,11 +23,13 @@ pub(super) struct BuildWorkers {
     throttled_pool: ThreadPool,
     memory: Semaphore,
     uploads: Semaphore,
+    /// Each queued or running build holds a clone.
+    build_token: Arc<()>,
 }
 
 impl BuildWorkers {
     pub fn new() -> Result<Self> {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = get_core_count();
         let create_pool = |thread_count: usize| {
             ThreadPoolBuilder::new()
                 .num_threads(thread_count)
@@ -42,6 +46,7 @@ impl BuildWorkers {
             small_pool: create_pool((core_count / 2).clamp(1, 4))?,
             large_pool: create_pool(large_thread_count)?,
             throttled_pool: create_pool((core_count / 4).max(4).min(large_thread_count))?,
+            build_token: Arc::default(),
             uploads: Semaphore::new(MAX_LARGE_UPLOADS),
             memory: Semaphore::new(MAX_WEIGHT_IN_MEMORY as usize),
         })
@@ -60,6 +65,10 @@ impl BuildWorkers {
         Ok(self.uploads.acquire_many((weight > MAX_SMALL_WEIGHT).into()).await?)
     }
 
+    pub fn is_building(&self) -> bool {
+        Arc::strong_count(&self.build_token) > 1
+    }
+
     pub async fn run_build<T: Send + 'static>(
         &self,
         weight: u64,
@@ -72,7 +81,11 @@ impl BuildWorkers {
             _ => &self.large_pool,
         };
         let (sender, receiver) = oneshot::channel();
-        pool.spawn(move || _ = sender.send(build()));
+        let token = self.build_token.clone();
+        pool.spawn(move || {
+            _ = sender.send(build());
+            drop(token);
+        });
         Ok(receiver.await?)
     }
 }

@@ -64,3 +64,20 @@ async fn scan_returns_one_snapshot_while_documents_are_deleted_and_merged() {
     assert_eq!(read_bytes(&client, &sealed).await, create_bytes(50_000));
     assert!(scan.try_next().await.unwrap().is_none());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn merge_repacks_more_large_files_than_may_be_in_transfer() {
+    let (_servers, client) = start_cluster(1).await;
+    let bytes = create_bytes(20_000_000);
+    for number in 0..12 {
+        client
+            .put_document(create_file(&format!("f{number}"), bytes.clone().into()))
+            .await
+            .unwrap();
+    }
+    let compaction = tokio::time::timeout(Duration::from_secs(100), client.compact());
+    compaction.await.expect("the merge is deadlocked").unwrap();
+    let document = client.get_document("f7").await.unwrap().unwrap();
+    assert!(read_bytes(&client, &document).await == bytes);
+    assert_eq!(client.get_status().await.unwrap().restarted_task_count, 0);
+}

@@ -84,6 +84,14 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
     }
     let tasks = task_counts.iter().map(|(task, count)| format!("{count} {task}"));
     rows.push(["Tasks".to_owned(), format_value(&tasks.collect())]);
+    for stalled in status["stalled_tasks"].as_array().into_iter().flatten() {
+        let task = format_value(&stalled["task"]);
+        let description = format!("{task}, no progress for {} s", stalled["idle_seconds"]);
+        rows.push(["Stalled".to_owned(), description]);
+    }
+    if status["restarted_task_count"].as_u64() > Some(0) {
+        rows.push(["Restarted".to_owned(), count(&status["restarted_task_count"], "stalled task")]);
+    }
     if status["membership_change_pending"] == true {
         rows.push(["Membership", "a change is in progress"].map(str::to_owned));
     }
