@@ -182,7 +182,7 @@ impl Client {
         drop(snapshot);
         let live = catalog.find_live_documents(cluster, sealed).await?;
         let resolution = Resolution::new(&catalog, &live);
-        let reads = live.into_values().map(|(run, hit)| run.read_record(cluster, hit.location));
+        let reads = live.into_values().map(|(run, ordinal)| run.read_record(cluster, ordinal));
         records.extend(run_concurrently(64, reads.collect()).await?);
         Ok(CurrentRecords { index, records, resolution })
     }

@@ -60,7 +60,7 @@ impl Client {
                 .problems
                 .extend(problems.iter().map(|problem| format!("server {number}: {problem}")));
         }
-        for run in &state.catalog.runs {
+        for run in state.catalog.iter_segment_runs() {
             if run.segment.replicas.iter().all(|&id| state.membership.get_member(id).is_none()) {
                 report.problems.push(format!("segment {} has no replica", run.segment.id));
             }

@@ -24,9 +24,14 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// Iterates over the runs that have a segment.
+    pub fn iter_segment_runs(&self) -> impl Iterator<Item = &Arc<Run>> {
+        self.runs.iter().filter(|run| run.has_segment())
+    }
+
     /// Returns the run that `segment` indexes.
     pub fn find_segment(&self, segment: SegmentId) -> Option<&Arc<Run>> {
-        self.runs.iter().find(|run| run.segment.id == segment)
+        self.iter_segment_runs().find(|run| run.segment.id == segment)
     }
 }
 
@@ -41,8 +46,15 @@ pub struct Run {
     pub version: u64,
     /// Locates the records, and references every object that holds records or contents.
     pub descriptor: Envelope,
-    /// The encrypted index of the records.
+    /// The encrypted index of the records, or [`SegmentLayout::ABSENT`].
     pub segment: SegmentLayout,
+}
+
+impl Run {
+    /// Whether servers store an index of the run. Gateways index a small run in memory instead.
+    pub fn has_segment(&self) -> bool {
+        self.segment.id != SegmentLayout::ABSENT.id
+    }
 }
 
 /// A message that only gateways can decrypt, with the objects that must exist as long as it does.
@@ -70,6 +82,11 @@ pub struct SegmentLayout {
     pub length: u64,
     /// The servers that have fsynced the file. IDs that are no longer members do not count.
     pub replicas: Vec<ServerId>,
+}
+
+impl SegmentLayout {
+    /// The layout of a run without a segment.
+    pub const ABSENT: Self = Self { id: SegmentId([0; 16]), length: 0, replicas: Vec::new() };
 }
 
 /// How an object is erasure-coded, and where its fragments are stored.

@@ -14,7 +14,7 @@ use super::get_data_fragment_count;
 /// Visits every object.
 pub fn count_pending_repairs(state: &ClusterState) -> (usize, usize) {
     let membership = &state.membership;
-    let runs = state.catalog.runs.iter().filter(|run| {
+    let runs = state.catalog.iter_segment_runs().filter(|run| {
         let preferred = placement::get_preferred_replicas(membership, run.shard);
         preferred.iter().any(|server| !run.segment.replicas.contains(server))
     });

@@ -7,13 +7,15 @@ use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::command::Upload;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
 use sealdex_scheme::keys::DocumentHash;
-use sealdex_scheme::segment::{BuildOptions, RecordLocation, SegmentSource, build_segment};
+use sealdex_scheme::segment::{BuildOptions, SegmentSource, build_segment};
 
 use super::contents::{Repacking, RunRecords, pack_contents};
 use super::{Indexer, policy};
 use crate::Result;
 use crate::cluster::{ObjectWriter, run_blocking};
-use crate::snapshot::{HashedRecord, PurgePoint, RunDescriptor};
+use crate::snapshot::{
+    HashedRecord, PurgePoint, RecordLocation, RunDescriptor, RunFormat, RunTable,
+};
 
 const MAX_CONCURRENT_RUNS: usize = 10;
 
@@ -23,6 +25,7 @@ pub(super) struct BuiltRun {
     pub shard: Shard,
     pub descriptor: RunDescriptor,
     pub segment: SegmentLayout,
+    /// The document hashes, by ordinal.
     pub manifest: Vec<DocumentHash>,
     /// Every object that the run references.
     pub objects: Vec<ObjectId>,
@@ -100,7 +103,7 @@ impl Indexer {
     ) -> Result<BuiltRun> {
         let RunRecords { records, mut uploads, has_foreign_content } = run;
         let (id, document_count) = (RunId::generate(), records.len() as u32);
-        let (manifest, pair_count, mut objects, (data, located)) =
+        let (manifest, pair_count, mut objects, (data, format, located)) =
             run_blocking(usize::MAX, move || {
                 let extents =
                     records.iter().flat_map(|hashed| hashed.record.get_content_extents().0);
@@ -126,7 +129,7 @@ impl Indexer {
         objects.extend(data.iter_objects());
         uploads.extend(data_uploads);
         let descriptor =
-            RunDescriptor { document_count, pair_count, data, has_foreign_content, purged };
+            RunDescriptor { document_count, pair_count, data, has_foreign_content, purged, format };
         Ok(BuiltRun { id, shard, descriptor, segment, manifest, objects, uploads })
     }
 
@@ -164,23 +167,26 @@ impl Indexer {
 
 /// Lays out [`RunDescriptor::data`]. The records are shuffled, so that the range that a get reads
 /// says nothing about the document's hash.
-fn serialize_records(records: Vec<HashedRecord>) -> (Bytes, LocatedRecords) {
-    let lengths = records.iter().map(|hashed| size_of_val(&hashed.hash) + hashed.record.0.len());
-    let mut data = Vec::with_capacity(lengths.sum());
-    records.iter().for_each(|hashed| data.extend(hashed.hash.0.to_le_bytes()));
-    let unassigned = RecordLocation { offset: 0, length: 0 };
+fn serialize_records(records: Vec<HashedRecord>) -> (Bytes, RunFormat, LocatedRecords) {
+    let unassigned = RecordLocation::default();
     let mut located = Vec::from_iter(records.into_iter().map(|record| (record, unassigned)));
-    let mut order = Vec::from_iter(&mut located);
+    let mut order = Vec::from_iter(0..located.len());
     order.shuffle(&mut rand::rng());
-    for (HashedRecord { record, .. }, location) in order {
-        *location = RecordLocation { offset: data.len() as u64, length: record.0.len() as u32 };
-        data.extend_from_slice(&record.0);
+    let mut offset = 0;
+    for &ordinal in &order {
+        let (HashedRecord { record, .. }, location) = &mut located[ordinal];
+        *location = RecordLocation { offset, length: record.0.len() as u32 };
+        offset += u64::from(location.length);
     }
+    let mut data = RunTable::encode(&located);
+    let table_bytes = data.len();
+    data.reserve_exact(offset as usize);
+    order.iter().for_each(|&ordinal| data.extend_from_slice(&located[ordinal].0.record.0));
     // This frees the input buffers of a merge, so that a build holds each record only once.
     let data = Bytes::from(data);
     for (HashedRecord { record, .. }, location) in &mut located {
-        let start = location.offset as usize;
+        let start = table_bytes + location.offset as usize;
         record.0 = data.slice(start..start + record.0.len());
     }
-    (data, LocatedRecords(located))
+    (data, RunFormat::WithTable { table_bytes: table_bytes as u64 }, LocatedRecords(located))
 }

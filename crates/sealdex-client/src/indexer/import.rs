@@ -9,7 +9,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Indexer;
 use crate::cluster::{Session, run_blocking};
 use crate::record::Record;
-use crate::snapshot::{HashedRecord, ManifestCache};
+use crate::snapshot::HashedRecord;
 use crate::update::Uploaded;
 use crate::{Client, Document, Error, Result};
 
@@ -46,7 +46,7 @@ pub struct Importer {
     client: Client,
     pending: EncodedDocuments,
     /// The publication of the previous chunk.
-    publishing: Option<AbortOnDropHandle<Result<ManifestCache>>>,
+    publishing: Option<AbortOnDropHandle<Result<()>>>,
     document_count: u64,
     /// Tells the indexers to postpone large merges.
     _session: Session,
@@ -95,13 +95,14 @@ impl Importer {
         let is_first = self.publishing.is_none();
         let previous = match self.publishing.take() {
             Some(previous) => previous.await.map_err(Error::from).flatten(),
-            None => Ok(ManifestCache::default()),
+            None => Ok(()),
         };
-        let status = previous.as_ref().map(|_| ()).map_err(Error::clone);
+        let status = previous.clone();
         let (indexer, chunk) = (self.client.0.indexer.clone(), std::mem::take(&mut self.pending));
         // A failure passes from chunk to chunk, so that `finish` cannot succeed after it.
         self.publishing = Some(AbortOnDropHandle::new(get_bulk_runtime().spawn(async move {
-            match import_chunk(indexer, chunk, previous?, !is_first).await {
+            previous?;
+            match import_chunk(indexer, chunk, !is_first).await {
                 Err(Error::Unavailable(reason) | Error::Overloaded(reason)) if !is_first => {
                     Err(Error::OutcomeUnknown(format!("a part was imported, then: {reason}")))
                 }
@@ -112,12 +113,7 @@ impl Importer {
     }
 }
 
-async fn import_chunk(
-    indexer: Arc<Indexer>,
-    chunk: EncodedDocuments,
-    mut manifests: ManifestCache,
-    is_bulk: bool,
-) -> Result<ManifestCache> {
+async fn import_chunk(indexer: Arc<Indexer>, chunk: EncodedDocuments, is_bulk: bool) -> Result<()> {
     let keys = indexer.cluster.keys.clone();
     let records = Arc::new(
         run_blocking(chunk.byte_count, move || {
@@ -146,7 +142,7 @@ async fn import_chunk(
             pending
                 .other_uploads
                 .extend(chunk.streamed.iter().flat_map(|stored| stored.uploads.clone()));
-            indexer.publish_runs(pending, &mut manifests).await
+            indexer.publish_runs(pending).await
         };
         match result.await {
             Err(Error::Unavailable(reason)) if attempt < MAX_CHUNK_ATTEMPTS => {
@@ -154,7 +150,7 @@ async fn import_chunk(
             }
             result => {
                 tokio::task::spawn_blocking(move || drop(records));
-                return result.map(|()| manifests);
+                return result;
             }
         }
     }

@@ -74,7 +74,20 @@ impl Indexer {
 
     /// Returns the merges that are due, with a compaction of what precedes `compaction_version`.
     pub fn plan_merges(&self, catalog: &CatalogView, compaction_version: u64) -> Vec<MergePlan> {
-        policy::plan_merges(&self.summarize_runs(catalog, compaction_version), self.count_servers())
+        let summaries = self.summarize_runs(catalog, compaction_version);
+        // Searches wait for the rewrite of outdated runs, so it precedes every other merge.
+        let outdated = summaries.iter().zip(&catalog.runs).filter(|(_, run)| run.is_outdated());
+        let rewrites = Vec::from_iter(outdated.map(|(run, _)| MergePlan {
+            inputs: vec![run.id],
+            depth: run.shard.depth,
+            weight: run.weight,
+            is_purge: false,
+        }));
+        if rewrites.is_empty() {
+            policy::plan_merges(&summaries, self.count_servers())
+        } else {
+            rewrites
+        }
     }
 
     fn summarize_runs(&self, catalog: &CatalogView, compaction_version: u64) -> Vec<RunSummary> {
@@ -130,7 +143,9 @@ impl Indexer {
     fn is_segment_lost(&self, run: &RunView) -> bool {
         let membership = self.cluster.get_membership();
         let replicas = run.run.segment.replicas.iter();
-        replicas.filter_map(|&id| membership.get_member(id)).all(|member| member.is_down)
+        run.run.has_segment()
+            && !run.is_outdated()
+            && replicas.filter_map(|&id| membership.get_member(id)).all(|member| member.is_down)
     }
 
     fn get_merge_permits(&self, weight: u64) -> &Arc<Semaphore> {

@@ -13,7 +13,7 @@ use super::Indexer;
 use super::build::BuiltRun;
 use crate::Result;
 use crate::cluster::{ObjectWriter, POLL_INTERVAL, Payload, Session, run_blocking};
-use crate::snapshot::{CatalogView, DeletionDelta, ManifestCache, RunView, SPARSE_ENTRY_BITS};
+use crate::snapshot::{CatalogView, DeletionDelta, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{encode_run_identity, find_ordinals};
 
 /// After this many deltas, the next one is a checkpoint that replaces them.
@@ -39,21 +39,17 @@ pub(super) enum Replaced {
 
 impl Indexer {
     /// Commits `pending`. If another publication comes first, only the deletions are recomputed.
-    pub(super) async fn publish_runs(
-        &self,
-        pending: PendingPublication,
-        manifests: &mut ManifestCache,
-    ) -> Result<()> {
+    pub(super) async fn publish_runs(&self, pending: PendingPublication) -> Result<()> {
         let (mut superseded, mut failure_count) = (HashMap::default(), 0);
         loop {
             let catalog = self.load_latest_catalog().await?;
-            manifests.retain(|&run, _| catalog.get_run(run).is_some());
+
             let deletions = match &pending.replaces {
                 Replaced::Runs(inputs) => translate_deletions(&catalog, inputs, &pending.runs),
                 Replaced::Documents(hashes) => {
                     let mut runs = Vec::from_iter(&catalog.runs);
                     runs.retain(|run| !superseded.contains_key(&run.run.id));
-                    let ordinals = find_ordinals(&self.cluster, &runs, hashes, manifests).await;
+                    let ordinals = find_ordinals(&self.cluster, &runs, hashes).await;
                     // A merge may have removed a run. A retry is cheaper than another build.
                     if ordinals.is_err() && failure_count < MAX_LOOKUP_FAILURES {
                         failure_count += 1;
@@ -62,7 +58,9 @@ impl Indexer {
                     }
                     superseded.extend(runs.iter().map(|run| run.run.id).zip(ordinals?));
                     Vec::from_iter(catalog.runs.iter().map(|run| {
-                        let mut ordinals: Vec<u32> = superseded[&run.run.id].clone();
+                        let versions: &Vec<_> = &superseded[&run.run.id];
+                        let mut ordinals =
+                            Vec::from_iter(versions.iter().map(|&(_, ordinal)| ordinal));
                         ordinals.retain(|&ordinal| !run.deleted.contains(ordinal as usize));
                         (run.run.id, ordinals)
                     }))

@@ -72,7 +72,9 @@ impl Indexer {
             let members = &state.membership.members;
             let is_degraded = members.len() > 9
                 && members.iter().filter(|member| member.is_down).count() * 4 > members.len();
-            let is_busy = is_rebuilding || is_degraded || state.has_task(&Task::Import);
+            let is_migrating = catalog.runs.iter().any(|run| run.is_outdated());
+            let is_busy =
+                !is_migrating && (is_rebuilding || is_degraded || state.has_task(&Task::Import));
             lost.retain(|run| !state.is_run_claimed(run.run.id));
             plans.retain(|plan| {
                 let can_wait = plan.weight > MAX_SMALL_WEIGHT

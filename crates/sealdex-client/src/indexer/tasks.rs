@@ -14,7 +14,7 @@ use super::publish::{PendingPublication, Replaced};
 use super::{Indexer, get_purge_point};
 use crate::Result;
 use crate::cluster::{Session, run_blocking, run_concurrently};
-use crate::snapshot::{HashedRecord, LatestVersions, ManifestCache, OwnUpdates, RunView};
+use crate::snapshot::{HashedRecord, LatestVersions, OwnUpdates, RunView};
 use crate::snapshot::{clear_refused_updates, load_updates, record_refusals};
 
 impl Indexer {
@@ -153,6 +153,6 @@ impl Indexer {
 
     pub async fn publish_if_claimed(&self, pending: Option<PendingPublication>) -> Result<bool> {
         let Some(pending) = pending else { return Ok(false) };
-        self.publish_runs(pending, &mut ManifestCache::default()).await.map(|()| true)
+        self.publish_runs(pending).await.map(|()| true)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sealdex_protocol::RunId;
 
-use super::{CatalogView, LoggedOperation, LoggedUpdate, ManifestCache, Snapshot};
+use super::{CatalogView, LoggedOperation, LoggedUpdate, Snapshot};
 use super::{clear_refused_updates, find_ordinals};
 use crate::Result;
 use crate::cluster::Cluster;
@@ -13,7 +13,7 @@ impl Snapshot {
     /// Moves to `index`. All I/O precedes the first change, so an error leaves `self` as it was.
     pub(super) async fn advance_to(
         &mut self,
-        cluster: &Cluster,
+        cluster: &Arc<Cluster>,
         index: u64,
         catalog: Arc<CatalogView>,
         mut updates: Vec<(u64, LoggedUpdate)>,
@@ -52,7 +52,7 @@ impl Snapshot {
     /// runs that are newer than an update's own lookup need another one.
     async fn find_superseded(
         &self,
-        cluster: &Cluster,
+        cluster: &Arc<Cluster>,
         catalog: &CatalogView,
         sealed_count: usize,
         new_updates: &[(u64, LoggedUpdate)],
@@ -79,11 +79,9 @@ impl Snapshot {
             unresolved.dedup();
             let runs =
                 Vec::from_iter(catalog.runs.iter().filter(|run| run.run.version > oldest_version));
-            let (hashes, manifests) = (&Arc::new(unresolved), &mut ManifestCache::default());
-            for (run, ordinals) in
-                runs.iter().zip(find_ordinals(cluster, &runs, hashes, manifests).await?)
-            {
-                superseded.extend(ordinals.into_iter().map(|ordinal| (run.run.id, ordinal)));
+            let found = find_ordinals(cluster, &runs, &Arc::new(unresolved)).await?;
+            for (run, versions) in runs.iter().zip(found) {
+                superseded.extend(versions.into_iter().map(|(_, ordinal)| (run.run.id, ordinal)));
             }
         }
         Ok(superseded)

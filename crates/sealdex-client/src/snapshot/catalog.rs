@@ -9,7 +9,8 @@ use sealdex_scheme::keys::Purpose;
 use sealdex_scheme::segment::SegmentReader;
 use sealdex_transport::Lane;
 
-use super::{DeletionDelta, RunView};
+use super::deletions::DeletionDelta;
+use super::run::{MAX_CONCURRENT_LOADS, RunView};
 use crate::Result;
 use crate::cluster::{Cluster, run_blocking, run_concurrently};
 
@@ -32,8 +33,7 @@ impl CatalogView {
     ) -> Result<Self> {
         let runs = source.runs.iter().map(|run| RunView::open(cluster, run, self.get_run(run.id)));
         let runs = runs.collect::<Result<Vec<_>>>()?;
-        let new_runs = runs.iter().filter(|run| run.run.version > self.source.version);
-        prefetch_readers(cluster, new_runs.cloned().collect());
+
         let new_versions = (self.source.version + 1..=source.version).rev();
         let loads =
             new_versions.zip(source.deletions.iter().rev()).map(|(version, delta)| async move {
@@ -68,12 +68,14 @@ impl CatalogView {
     pub fn get_run(&self, run: RunId) -> Option<&RunView> {
         self.get_run_index(run).map(|index| &self.runs[index])
     }
-}
 
-/// Starts to load the segment readers of `runs`. Their first user repeats a load that failed.
-fn prefetch_readers(cluster: &Arc<Cluster>, runs: Vec<RunView>) {
-    let shared = cluster.clone();
-    cluster.spawn_task(async move { _ = load_readers(&shared, &Vec::from_iter(&runs)).await });
+    /// Loads what searches and updates need of each run.
+    pub async fn load_runs(&self, cluster: &Arc<Cluster>) -> Result<()> {
+        load_readers(cluster, &Vec::from_iter(&self.runs)).await?;
+        let runs = self.runs.iter().filter(|run| !run.is_outdated());
+        let loads = runs.map(|run| run.load_table(cluster));
+        run_concurrently(MAX_CONCURRENT_LOADS, loads.collect()).await.map(drop)
+    }
 }
 
 /// Returns the segment reader of each of `runs`.

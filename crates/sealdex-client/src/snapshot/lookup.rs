@@ -1,27 +1,18 @@
-//! Finds documents in runs by the hash of their ID.
+//! Finds documents in runs by the hash of their ID. Servers see no part of a lookup.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use futures::future::join_all;
 use sealdex_protocol::{RunId, Shard};
 use sealdex_scheme::keys::DocumentHash;
-use sealdex_scheme::segment::RecordLocation;
-use sealdex_transport::Lane;
 
-use super::{CatalogView, RunView, load_readers};
+use super::catalog::CatalogView;
+use super::run::{MAX_CONCURRENT_LOADS, RunView};
 use crate::Result;
-use crate::cluster::{Cluster, Fanout, run_blocking, run_concurrently};
+use crate::cluster::{Cluster, run_blocking, run_concurrently};
 
-/// Above this many hashes, reading whole manifests is cheaper than lookups in segments.
-const MAX_LOOKUP_HASHES: usize = 50_000;
-
-/// A document version in a run.
-pub(crate) struct Hit {
-    pub hash: DocumentHash,
-    pub ordinal: u32,
-    pub location: RecordLocation,
-}
+/// The number of copied bytes that take as long as one lookup in a table.
+const LOOKUP_WORK_BYTES: usize = 256;
 
 /// Where the live versions of some documents are.
 #[derive(Default)]
@@ -32,123 +23,54 @@ pub(crate) struct Resolution {
 }
 
 impl Resolution {
-    pub fn new(catalog: &CatalogView, live: &HashMap<DocumentHash, (&RunView, Hit)>) -> Self {
-        let ordinals = live.iter().map(|(hash, (run, hit))| (*hash, (run.run.id, hit.ordinal)));
+    pub fn new(catalog: &CatalogView, live: &HashMap<DocumentHash, (&RunView, u32)>) -> Self {
+        let ordinals = live.iter().map(|(hash, (run, ordinal))| (*hash, (run.run.id, *ordinal)));
         Self { version: catalog.source.version, ordinals: ordinals.collect() }
     }
 }
 
-/// Manifests that an import or a transition keeps in memory.
-pub(crate) type ManifestCache = HashMap<RunId, Arc<Vec<DocumentHash>>>;
-
 impl CatalogView {
-    /// Returns the version that is not deleted of each of `hashes` that has one.
+    /// Returns the run and ordinal of the version that is not deleted, for each of `hashes` that
+    /// has one.
     pub async fn find_live_documents(
         &self,
-        cluster: &Cluster,
+        cluster: &Arc<Cluster>,
         mut hashes: Vec<DocumentHash>,
-    ) -> Result<HashMap<DocumentHash, (&RunView, Hit)>> {
+    ) -> Result<HashMap<DocumentHash, (&RunView, u32)>> {
         hashes.sort_unstable();
         hashes.dedup();
-        let runs = Vec::from_iter(&self.runs);
+        let found = find_ordinals(cluster, &Vec::from_iter(&self.runs), &Arc::new(hashes)).await?;
         let mut live = HashMap::default();
-        for (run, hits) in self.runs.iter().zip(look_up_hashes(cluster, &runs, &hashes).await?) {
-            let hits = hits.into_iter().filter(|hit| !run.deleted.contains(hit.ordinal as usize));
-            live.extend(hits.map(|hit| (hit.hash, (run, hit))));
+        for (run, mut versions) in self.runs.iter().zip(found) {
+            versions.retain(|&(_, ordinal)| !run.deleted.contains(ordinal as usize));
+            live.extend(versions.into_iter().map(|(hash, ordinal)| (hash, (run, ordinal))));
         }
         Ok(live)
     }
 }
 
-/// Returns the ordinals that the ascending `hashes` have in each of `runs`. If a segment is
-/// unavailable, the manifests answer instead, so this needs only a majority of the servers.
+/// Returns for each of `runs` those of the ascending `hashes` that it has, with their ordinals.
+/// This needs no segment, and so only a majority of the servers.
 pub(crate) async fn find_ordinals(
-    cluster: &Cluster,
+    cluster: &Arc<Cluster>,
     runs: &[&RunView],
     hashes: &Arc<Vec<DocumentHash>>,
-    manifests: &mut ManifestCache,
-) -> Result<Vec<Vec<u32>>> {
-    manifests.extend(runs.iter().filter_map(|run| Some((run.run.id, run.get_manifest()?))));
-    let mut unanswered = runs.to_vec();
-    unanswered.retain(|run| !manifests.contains_key(&run.run.id));
-    let mut ordinals = HashMap::default();
-    if hashes.len() <= MAX_LOOKUP_HASHES && !unanswered.is_empty() {
-        ordinals = look_up_ordinals(cluster, &unanswered, hashes).await;
-        unanswered.retain(|run| !ordinals.contains_key(&run.run.id));
-    }
-    let reads =
-        unanswered.iter().map(|run| async { Ok((run.run.id, run.load_manifest(cluster).await?)) });
-    manifests.extend(run_concurrently(8, reads.collect()).await?);
-
-    let searched = Vec::from_iter(
-        runs.iter().filter_map(|run| Some((run.run.clone(), manifests.get(&run.run.id)?.clone()))),
-    );
-    let hashes = hashes.clone();
-    let found = run_blocking(size_of_val(&hashes[..]) * searched.len(), move || {
-        Vec::from_iter(searched.iter().map(|(run, manifest)| {
-            let hashes = select_shard(&hashes, run.shard).iter();
-            let matches = hashes.flat_map(|hash| manifest.binary_search(hash));
-            (run.id, matches.map(|ordinal| ordinal as u32).collect())
-        }))
-    });
-    ordinals.extend(found.await?);
-    Ok(runs.iter().map(|run| ordinals.remove(&run.run.id).expect("each run is answered")).collect())
-}
-
-/// Returns the ordinals of the ascending `hashes` in those `runs` whose segments answer.
-async fn look_up_ordinals(
-    cluster: &Cluster,
-    runs: &[&RunView],
-    hashes: &[DocumentHash],
-) -> HashMap<RunId, Vec<u32>> {
-    let answers = match look_up_hashes(cluster, runs, hashes).await {
-        Ok(hits) => Vec::from_iter(hits.into_iter().map(Some)),
-        // Asking each segment by itself limits the manifest reads to those that are unavailable.
-        Err(_) => {
-            let lookups = runs.chunks(1).map(|run| look_up_hashes(cluster, run, hashes));
-            let results = join_all(Vec::from_iter(lookups)).await;
-            results.into_iter().map(|hits| hits.ok()?.pop()).collect()
+) -> Result<Vec<Vec<(DocumentHash, u32)>>> {
+    let lookups = runs.iter().map(|run| async {
+        let shard = run.run.shard;
+        let hash_count = select_shard(hashes, shard).len();
+        if hash_count == 0 {
+            return Ok(Vec::new());
         }
-    };
-    let answered = runs.iter().zip(answers).filter_map(|(run, hits)| {
-        Some((run.run.id, hits?.iter().map(|hit| hit.ordinal).collect()))
+        let table = run.load_table(cluster).await?.clone();
+        let (cluster, hashes) = (cluster.clone(), hashes.clone());
+        run_blocking(hash_count * LOOKUP_WORK_BYTES, move || {
+            let find_version = |&hash| Some((hash, table.find_ordinal(&cluster.keys, hash).ok()?));
+            select_shard(&hashes, shard).iter().filter_map(find_version).collect()
+        })
+        .await
     });
-    answered.collect()
-}
-
-/// Asks the segment of each run for the ascending `hashes` that are in its shard, in one round.
-async fn look_up_hashes(
-    cluster: &Cluster,
-    runs: &[&RunView],
-    hashes: &[DocumentHash],
-) -> Result<Vec<Vec<Hit>>> {
-    let select_hashes = |run: &RunView| select_shard(hashes, run.run.shard);
-    let (indexes, asked): (Vec<usize>, Vec<&RunView>) =
-        runs.iter().copied().enumerate().filter(|(_, run)| !select_hashes(run).is_empty()).unzip();
-    let readers = load_readers(cluster, &asked).await?;
-    let mut fanout =
-        Fanout::new(cluster, if hashes.len() > 256 { Lane::Large } else { Lane::Interactive });
-    let mut lookups = Vec::new();
-    for (run, reader) in asked.iter().zip(readers) {
-        // In ascending order, a token's index would reveal its document's hash approximately.
-        let mut shuffled = select_hashes(run).to_vec();
-        rand::seq::SliceRandom::shuffle(&mut shuffled[..], &mut rand::rng());
-        let mut request = Vec::new();
-        lookups.push((reader, reader.begin_lookup(&shuffled, &mut request), shuffled));
-        fanout.add_request(&run.run.segment, request.into());
-    }
-    let replies = fanout.collect_replies().await?;
-    let mut hits: Vec<Vec<Hit>> = runs.iter().map(|_| Vec::new()).collect();
-    for ((index, reply), (reader, lookup, shuffled)) in
-        indexes.into_iter().zip(replies).zip(lookups)
-    {
-        for (found, hash) in
-            reader.read_lookup(lookup, &mut &reply.body[..])?.into_iter().zip(shuffled)
-        {
-            hits[index].extend(found.map(|(ordinal, location)| Hit { hash, ordinal, location }));
-        }
-    }
-    Ok(hits)
+    run_concurrently(MAX_CONCURRENT_LOADS, lookups.collect()).await
 }
 
 fn select_shard(hashes: &[DocumentHash], shard: Shard) -> &[DocumentHash] {

@@ -7,6 +7,7 @@ mod lookup;
 mod own_updates;
 mod refusals;
 mod run;
+mod run_table;
 mod tail;
 mod tail_index;
 mod transition;
@@ -18,10 +19,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub(crate) use catalog::{CatalogView, load_readers};
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 use fixedbitset::FixedBitSet;
-pub(crate) use lookup::{ManifestCache, Resolution, find_ordinals};
+pub(crate) use lookup::{Resolution, find_ordinals};
 pub(crate) use own_updates::OwnUpdates;
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
-pub(crate) use run::{HashedRecord, PurgePoint, RunDescriptor, RunView, encode_run_identity};
+pub(crate) use run::{PurgePoint, RunDescriptor, RunFormat, RunView, encode_run_identity};
+pub(crate) use run_table::{HashedRecord, RecordLocation, RunTable};
 use sealdex_transport::Lane;
 use tail::Tail;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
@@ -38,6 +40,8 @@ pub(crate) struct Snapshots {
     pub own_updates: OwnUpdates,
     /// Held while a transition to a new catalog runs.
     pub transition: Arc<Mutex<()>>,
+    /// Held while the runs of the current catalog are loaded in the background.
+    prefetch: Arc<Mutex<()>>,
     /// The last catalog view that was loaded. Held while the next one is loaded.
     loaded_catalog: Mutex<Arc<CatalogView>>,
     /// The catalog of `current`.
@@ -65,6 +69,7 @@ impl Snapshots {
             search_activity: SearchActivity::default(),
             own_updates: OwnUpdates::default(),
             transition: Arc::default(),
+            prefetch: Arc::default(),
             loaded_catalog: Mutex::default(),
             cached_catalog: parking_lot::Mutex::default(),
             required_version: AtomicU64::new(0),
@@ -132,7 +137,7 @@ impl Snapshots {
         let read_changes = |catalog: &CatalogView, may_be_previous: bool| {
             self.cluster.read_state(|state| {
                 if state.catalog.version > snapshot.catalog.source.version.max(required_version) {
-                    self.start_transition(!state.tail.is_empty());
+                    self.start_transition();
                 }
                 let entries = state.get_tail_after(snapshot.index).cloned();
                 let is_usable = Arc::ptr_eq(&state.catalog, &catalog.source)
@@ -169,9 +174,14 @@ impl Snapshots {
     async fn follow_log(self: &Arc<Self>) -> Result<()> {
         self.cluster.run_barrier().await?;
         let catalog = self.lock_snapshot().await?.catalog.clone();
-        let runs = Vec::from_iter(&catalog.runs);
-        // An unreachable segment must not delay the next barrier for long.
-        _ = tokio::time::timeout(10 * POLL_INTERVAL, load_readers(&self.cluster, &runs)).await;
+        // A large table or an unreachable segment must not delay the next barrier.
+        if let Ok(guard) = self.prefetch.clone().try_lock_owned() {
+            let cluster = self.cluster.clone();
+            self.cluster.spawn_task(async move {
+                _ = catalog.load_runs(&cluster).await;
+                drop(guard);
+            });
+        }
         Ok(())
     }
 }

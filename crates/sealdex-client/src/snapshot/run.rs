@@ -1,34 +1,55 @@
-//! A run as a client sees it: its descriptor, its records and its segment's reader.
+//! A run as a client sees it: its descriptor, its records, its table and its segment's reader.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
+use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::{RunId, Shard, codec};
-use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
-use sealdex_scheme::segment::{RecordLocation, SegmentReader};
+use sealdex_scheme::segment::SegmentReader;
 use sealdex_transport::Lane;
-use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, OnceCell};
+use sealdex_transport::runtimes::get_large_runtime;
+use serde::{Deserialize, Deserializer, Serialize};
+use tokio::sync::OnceCell;
+use tokio_util::task::AbortOnDropHandle;
 
+use super::run_table::{HashedRecord, RecordLocation, RunTable};
 use crate::Result;
-use crate::cluster::{Cluster, Extents, Fanout, run_blocking};
+use crate::cluster::{Cluster, Extents, Fanout, Layouts, run_blocking};
 use crate::record::Record;
 
-pub(crate) const HASH_BYTES: usize = size_of::<DocumentHash>();
+/// The number of runs that one caller loads at once.
+pub(super) const MAX_CONCURRENT_LOADS: usize = 8;
 
 /// The encrypted part of a run's catalog entry.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RunDescriptor {
     pub document_count: u32,
     pub pair_count: u64,
-    /// The manifest (the document hashes in ascending order), then the records in random order.
+    /// What `format` describes, then the records in random order.
     pub data: Extents,
     /// Whether the run's content objects may also hold contents that are not the run's.
     pub has_foreign_content: bool,
     /// The run's files hold no document that was deleted before this point.
     pub purged: PurgePoint,
+    #[serde(deserialize_with = "deserialize_format")]
+    pub format: RunFormat,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum RunFormat {
+    /// Written by version 0.1: the data starts with the document hashes, and the segment cannot be
+    /// verified. A merge rewrites the run, and searches fail until then.
+    Outdated,
+    /// The data starts with the run's table.
+    WithTable { table_bytes: u64 },
+}
+
+/// An outdated descriptor ends before this field. A descriptor is authenticated, so no other
+/// error is possible.
+fn deserialize_format<'a, D: Deserializer<'a>>(deserializer: D) -> Result<RunFormat, D::Error> {
+    Ok(RunFormat::deserialize(deserializer).unwrap_or(RunFormat::Outdated))
 }
 
 /// A moment, as a catalog version and by the clock.
@@ -46,16 +67,8 @@ pub(crate) struct RunView {
     /// The ordinals of the documents that a seal or an import deleted or replaced.
     pub deleted: Arc<FixedBitSet>,
     pub deleted_count: u32,
+    table: Arc<OnceCell<Arc<RunTable>>>,
     reader: Arc<OnceCell<SegmentReader>>,
-    /// Shared by imports and transitions, and freed after the last one.
-    manifest: Arc<Mutex<Weak<Vec<DocumentHash>>>>,
-}
-
-/// A record with the hash of its ID.
-#[derive(Clone)]
-pub(crate) struct HashedRecord {
-    pub hash: DocumentHash,
-    pub record: Record,
 }
 
 /// Returns the associated data that binds a descriptor to the unencrypted fields of its run.
@@ -80,9 +93,13 @@ impl RunView {
             descriptor,
             deleted,
             deleted_count: 0,
+            table: Arc::default(),
             reader: Arc::default(),
-            manifest: Arc::default(),
         })
+    }
+
+    pub fn is_outdated(&self) -> bool {
+        self.descriptor.format == RunFormat::Outdated
     }
 
     /// Returns the segment's reader if its summary has been fetched.
@@ -105,27 +122,24 @@ impl RunView {
         self.reader.get_or_try_init(fetch_summary).await
     }
 
-    /// Returns the manifest if it is in memory.
-    pub fn get_manifest(&self) -> Option<Arc<Vec<DocumentHash>>> {
-        self.manifest.try_lock().ok()?.upgrade()
+    /// Returns the table, and reads all of it on first use. A read of single blocks would show the
+    /// servers which documents are results.
+    pub async fn load_table(&self, cluster: &Arc<Cluster>) -> Result<&Arc<RunTable>> {
+        let read_table = || run_on_large_runtime(self.clone().read_table(cluster.clone()));
+        self.table.get_or_try_init(read_table).await
     }
 
-    /// Reads the document hashes, by ordinal.
-    pub async fn load_manifest(&self, cluster: &Cluster) -> Result<Arc<Vec<DocumentHash>>> {
-        let mut shared = self.manifest.lock().await;
-        if let Some(manifest) = shared.upgrade() {
-            return Ok(manifest);
-        }
-        let extents = self.descriptor.data.slice(0, self.get_padded_manifest_length());
-        let mut bytes = cluster.read_extents(&extents).await?;
-        bytes.truncate(self.get_manifest_length() as usize);
-        let manifest = run_blocking(bytes.len(), move || {
-            let hashes = bytes.as_chunks().0.iter().copied().map(u128::from_le_bytes);
-            Arc::new(hashes.map(DocumentHash).collect())
-        })
-        .await?;
-        *shared = Arc::downgrade(&manifest);
-        Ok(manifest)
+    async fn read_table(self, cluster: Arc<Cluster>) -> Result<Arc<RunTable>> {
+        let bytes = match self.descriptor.format {
+            RunFormat::WithTable { table_bytes } => {
+                self.read_data(&cluster, 0, table_bytes, Lane::Large).await?
+            }
+            RunFormat::Outdated => {
+                let records = self.read_records(&cluster).await?;
+                run_blocking(usize::MAX, move || RunTable::encode(&records).into()).await?
+            }
+        };
+        RunTable::open(&bytes).map(Arc::new)
     }
 
     /// Reads all records with their locations, by ordinal.
@@ -133,9 +147,12 @@ impl RunView {
         &self,
         cluster: &Cluster,
     ) -> Result<Vec<(HashedRecord, RecordLocation)>> {
-        let mut offset = self.get_manifest_length();
-        // A read that skipped the manifest would reveal its length, and so the document count.
-        let mut bytes = cluster.read_extents(&self.descriptor.data).await?.slice(offset as usize..);
+        // A read that skipped the hashes of an outdated run would reveal its document count.
+        let mut bytes = cluster
+            .read_extents(&self.descriptor.data)
+            .await?
+            .slice(self.get_records_start() as usize..);
+        let mut offset = 0;
         let keys = cluster.keys.clone();
         let mut records = Vec::with_capacity(self.descriptor.document_count as usize);
         run_blocking(bytes.len(), move || {
@@ -152,17 +169,37 @@ impl RunView {
         .await?
     }
 
-    pub async fn read_record(&self, cluster: &Cluster, location: RecordLocation) -> Result<Record> {
-        let extents = self.descriptor.data.slice(location.offset, location.length.into());
-        cluster.read_extents(&extents).await.map(Record)
+    pub async fn read_record(&self, cluster: &Arc<Cluster>, ordinal: u32) -> Result<Record> {
+        let location = self.load_table(cluster).await?.get_location(ordinal);
+        let offset = self.get_records_start() + location.offset;
+        self.read_data(cluster, offset, location.length.into(), Lane::Bulk).await.map(Record)
     }
 
-    /// Returns the length of a read of the manifest, which must not reveal the document count.
-    pub(super) fn get_padded_manifest_length(&self) -> u64 {
-        pad_length(self.get_manifest_length() as usize) as u64
+    /// Returns the offset in the data from which record locations count.
+    fn get_records_start(&self) -> u64 {
+        match self.descriptor.format {
+            RunFormat::Outdated => {
+                u64::from(self.descriptor.document_count) * size_of::<DocumentHash>() as u64
+            }
+            RunFormat::WithTable { table_bytes } => table_bytes,
+        }
     }
 
-    fn get_manifest_length(&self) -> u64 {
-        u64::from(self.descriptor.document_count) * HASH_BYTES as u64
+    async fn read_data(
+        &self,
+        cluster: &Cluster,
+        offset: u64,
+        length: u64,
+        lane: Lane,
+    ) -> Result<Bytes> {
+        let extents = self.descriptor.data.slice(offset, length);
+        cluster.read_extents_with(&extents, &Layouts::default(), lane).await
     }
+}
+
+/// Searches wait for a load, so it must run neither on their threads nor at the priority of merges.
+async fn run_on_large_runtime<T: Send + 'static>(
+    load: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<T> {
+    AbortOnDropHandle::new(get_large_runtime().spawn(load)).await?
 }

@@ -9,12 +9,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use futures::future::join_all;
+
 use sealdex_protocol::state::ClusterState;
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio::time::{sleep, sleep_until, timeout};
 
-use super::{ManifestCache, Snapshot, Snapshots, load_readers};
+use super::{Snapshot, Snapshots};
 use crate::Result;
 use crate::cluster::{POLL_INTERVAL, retry_operation};
 
@@ -23,11 +23,6 @@ use crate::cluster::{POLL_INTERVAL, retry_operation};
 const MIN_TRANSITION_TIME: Duration = Duration::from_millis(100);
 /// After this long, reads wait for whatever is still missing.
 const MAX_TRANSITION_TIME: Duration = Duration::from_secs(1);
-/// How long manifests outlast a transition, for updates that were resolved before it ended.
-const MANIFEST_RETENTION: Duration = Duration::from_secs(1);
-/// The bytes of manifests that one transition may load, at 16 for each document. For the remaining
-/// runs, reads wait for a lookup of the tail's documents.
-const MAX_MANIFEST_BYTES: u64 = 4 << 20;
 
 impl Snapshot {
     /// Whether this snapshot can reach the index of `state` without a change of its catalog.
@@ -66,14 +61,11 @@ impl Snapshots {
     }
 
     /// Starts the transition to the replica's catalog, unless one is running.
-    pub(super) fn start_transition(self: &Arc<Self>, needs_manifests: bool) {
+    pub(super) fn start_transition(self: &Arc<Self>) {
         let Ok(guard) = self.transition.clone().try_lock_owned() else { return };
         let snapshots = self.clone();
         self.cluster.spawn_task_on(get_large_runtime(), async move {
-            let mut manifests = ManifestCache::default();
-            let budget = if needs_manifests { MAX_MANIFEST_BYTES } else { 0 };
-            let preparation = snapshots.prepare_catalog(&mut manifests, budget);
-            let result = timeout(MAX_TRANSITION_TIME, preparation).await;
+            let result = timeout(MAX_TRANSITION_TIME, snapshots.prepare_catalog()).await;
             tracing::debug!(?result, "prepared the catalog");
             // In this order, a concurrent publication is required or starts its own transition.
             drop(guard);
@@ -81,38 +73,18 @@ impl Snapshots {
             // Switching now, between batches, saves the next one a scan of the previous runs.
             let switching = snapshots.clone();
             snapshots.cluster.spawn_task(async move { _ = switching.lock_snapshot().await });
-            sleep(MANIFEST_RETENTION).await;
         });
     }
 
-    /// Loads the deletion deltas, the summaries, and the manifests of new runs up to
-    /// `byte_budget` in all. Repeats that if another publication comes in between.
-    async fn prepare_catalog(
-        self: &Arc<Self>,
-        manifests: &mut ManifestCache,
-        mut byte_budget: u64,
-    ) -> Result<()> {
+    /// Loads the deletion deltas and the new runs, again if another publication comes in between.
+    async fn prepare_catalog(self: &Arc<Self>) -> Result<()> {
         let earliest_end = tokio::time::Instant::now() + MIN_TRANSITION_TIME;
-        let mut prepared_version = self.get_cached_catalog().source.version;
+
         loop {
             let catalog = self.load_catalog().await?;
-            let runs = Vec::from_iter(&catalog.runs);
-            let mut reads = Vec::new();
-            for run in runs.iter().filter(|run| run.run.version > prepared_version) {
-                if let Some(rest) = byte_budget.checked_sub(run.get_padded_manifest_length()) {
-                    byte_budget = rest;
-                    reads.push(async {
-                        run.load_manifest(&self.cluster).await.map(|hashes| (run.run.id, hashes))
-                    });
-                }
-            }
-            let (readers, loaded) =
-                tokio::join!(load_readers(&self.cluster, &runs), join_all(reads));
-            manifests.extend(loaded.into_iter().flatten());
-            readers?;
-            prepared_version = catalog.source.version;
+            catalog.load_runs(&self.cluster).await?;
             sleep_until(earliest_end).await;
-            if prepared_version == self.get_latest_version() {
+            if catalog.source.version == self.get_latest_version() {
                 return Ok(());
             }
         }

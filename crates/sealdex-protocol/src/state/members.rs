@@ -48,7 +48,7 @@ impl ClusterState {
         let membership = &self.membership;
         let is_live_target = |member: &&Member| member.state.is_target() && !member.is_down;
         let required = membership.members.iter().filter(is_live_target).count();
-        let are_segments_replicated = self.catalog.runs.iter().all(|run| {
+        let are_segments_replicated = self.catalog.iter_segment_runs().all(|run| {
             let replicas = run.segment.replicas.iter().filter_map(|&id| membership.get_member(id));
             replicas.filter(is_live_target).count() >= required.min(SEGMENT_REPLICAS)
         });

@@ -1,0 +1,167 @@
+//! A run's table: the ID, hash prefix, date and record location of each ordinal, and the vocabulary.
+//!
+//! The stored form is also the form in memory. Each integer column has the width of its largest
+//! value, so a document takes about 14 bytes besides its ID (`journal/ids-on-the-gateway.md`).
+
+use bytes::Bytes;
+use sealdex_protocol::codec;
+use sealdex_scheme::envelope::pad_length;
+use sealdex_scheme::keys::{DocumentHash, Keys};
+
+use crate::Result;
+use crate::record::Record;
+
+/// A record with the hash of its ID.
+#[derive(Clone)]
+pub(crate) struct HashedRecord {
+    pub hash: DocumentHash,
+    pub record: Record,
+}
+
+pub(crate) use sealdex_scheme::segment::RecordLocation;
+
+pub(crate) struct RunTable {
+    /// Four bytes for each ordinal. The rest of a hash is computed from the ID.
+    hash_prefixes: Bytes,
+    /// The start of each ID in `ids`, and then the end of the last.
+    id_offsets: Column,
+    ids: Bytes,
+    record_offsets: Column,
+    record_lengths: Column,
+}
+
+/// Little-endian integers of `width` bytes each, followed by 8 bytes of padding.
+struct Column {
+    width: usize,
+    bytes: Bytes,
+}
+
+/// Returns the highest bits of `hash`.
+pub(crate) fn get_hash_prefix(hash: DocumentHash) -> u32 {
+    (hash.0 >> 96) as u32
+}
+
+impl RunTable {
+    /// Encodes and pads the table of `records`, which are ordered by hash.
+    pub fn encode(records: &[(HashedRecord, RecordLocation)]) -> Vec<u8> {
+        let mut hash_prefixes = Vec::with_capacity(4 * records.len());
+        let mut ids = Vec::new();
+        let mut id_offsets = vec![0];
+        for (HashedRecord { hash, record }, _) in records {
+            hash_prefixes.extend(get_hash_prefix(*hash).to_le_bytes());
+            ids.extend_from_slice(record.get_header().id);
+            id_offsets.push(ids.len() as u64);
+        }
+        let sections = [
+            hash_prefixes,
+            Column::encode(id_offsets.iter().copied()),
+            ids,
+            Column::encode(records.iter().map(|(_, location)| location.offset)),
+            Column::encode(records.iter().map(|(_, location)| location.length.into())),
+        ];
+        let mut bytes = codec::encode(&sections.map(Bytes::from));
+        bytes.resize(pad_length(bytes.len()), 0);
+        bytes
+    }
+
+    /// Opens the authenticated output of [`Self::encode`] without copying it.
+    pub fn open(bytes: &Bytes) -> Result<Self> {
+        let sections: [&[u8]; _] = codec::decode(bytes)?;
+        let [hash_prefixes, id_offsets, ids, record_offsets, record_lengths] =
+            sections.map(|section| bytes.slice_ref(section));
+        Ok(Self {
+            hash_prefixes,
+            id_offsets: Column::open(id_offsets),
+            ids,
+            record_offsets: Column::open(record_offsets),
+            record_lengths: Column::open(record_lengths),
+        })
+    }
+
+    #[inline]
+    pub fn get_id(&self, ordinal: u32) -> &[u8] {
+        let start = self.id_offsets.get_value(ordinal) as usize;
+        &self.ids[start..self.id_offsets.get_value(ordinal + 1) as usize]
+    }
+
+    pub fn get_location(&self, ordinal: u32) -> RecordLocation {
+        let length = self.record_lengths.get_value(ordinal) as u32;
+        RecordLocation { offset: self.record_offsets.get_value(ordinal), length }
+    }
+
+    /// Returns the ordinal of `hash`, or as the error the first ordinal with a greater hash.
+    pub fn find_ordinal(&self, keys: &Keys, hash: DocumentHash) -> Result<u32, u32> {
+        let prefixes = self.hash_prefixes.as_chunks().0;
+        let prefix = get_hash_prefix(hash);
+        let mut ordinal =
+            prefixes.partition_point(|&bytes| u32::from_le_bytes(bytes) < prefix) as u32;
+        while prefixes.get(ordinal as usize) == Some(&prefix.to_le_bytes()) {
+            match keys.hash_document_id(self.get_id(ordinal)).cmp(&hash) {
+                std::cmp::Ordering::Less => ordinal += 1,
+                std::cmp::Ordering::Equal => return Ok(ordinal),
+                std::cmp::Ordering::Greater => break,
+            }
+        }
+        Err(ordinal)
+    }
+}
+
+impl Column {
+    /// Returns the width in one byte, and then the column.
+    fn encode(values: impl Iterator<Item = u64> + Clone) -> Vec<u8> {
+        let width = 8 - values.clone().max().unwrap_or(0).leading_zeros() as usize / 8;
+        let mut bytes = vec![width as u8];
+        values.for_each(|value| bytes.extend_from_slice(&value.to_le_bytes()[..width]));
+        bytes.extend([0; 8]);
+        bytes
+    }
+
+    fn open(section: Bytes) -> Self {
+        Self { width: section[0].into(), bytes: section.slice(1..) }
+    }
+
+    #[inline]
+    fn get_value(&self, index: u32) -> u64 {
+        let bytes = self.bytes[index as usize * self.width..].first_chunk();
+        let mask = !u64::MAX.unbounded_shl(8 * self.width as u32);
+        u64::from_le_bytes(*bytes.expect("a column is padded")) & mask
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Body, Document, MasterKey};
+
+    #[test]
+    fn table_finds_each_document_and_no_other_also_among_equal_hash_prefixes() {
+        let keys = Keys::new(&MasterKey::from_bytes([1; 32]), [0; 16]);
+        let ids = (0..300_000).map(|number| format!("{}{number}", "é".repeat(number % 3)));
+        let mut hashed_ids =
+            Vec::from_iter(ids.map(|id| (keys.hash_document_id(id.as_bytes()), id)));
+        hashed_ids.sort();
+        let pairs = hashed_ids.windows(2);
+        let ties = pairs.filter(|pair| get_hash_prefix(pair[0].0) == get_hash_prefix(pair[1].0));
+        assert!(ties.count() >= 3);
+
+        // Every third document is left out.
+        let stored = hashed_ids.chunks(3).flat_map(|chunk| &chunk[..2]);
+        let records = Vec::from_iter(stored.zip(0..).map(|((hash, id), ordinal)| {
+            let document = Document { id: id.clone(), keywords: Vec::new(), body: Body::Empty };
+            let location =
+                RecordLocation { offset: u64::from(ordinal) << 20, length: ordinal % 300 };
+            (HashedRecord { hash: *hash, record: Record::encode(&document).unwrap() }, location)
+        }));
+        let table = RunTable::open(&RunTable::encode(&records).into()).unwrap();
+        for ((hash, id), rank) in hashed_ids.iter().zip(0..) {
+            let ordinal = rank - rank / 3;
+            if rank % 3 == 2 {
+                assert_eq!(table.find_ordinal(&keys, *hash), Err(ordinal));
+                continue;
+            }
+            assert_eq!(table.find_ordinal(&keys, *hash), Ok(ordinal));
+            assert_eq!(table.get_id(ordinal), id.as_bytes());
+            assert_eq!(table.get_location(ordinal), records[ordinal as usize].1);
+        }
+    }
+}
