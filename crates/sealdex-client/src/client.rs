@@ -9,6 +9,7 @@ use tokio_util::sync::DropGuard;
 
 use crate::cluster::Cluster;
 use crate::indexer::Indexer;
+use crate::memory::MemoryBudget;
 use crate::search::Searcher;
 use crate::snapshot::Snapshots;
 use crate::update::Uploader;
@@ -23,6 +24,8 @@ pub struct ClientConfig {
     pub seeds: Vec<ServerAddress>,
     /// A gateway certificate of the cluster.
     pub tls: TlsIdentity,
+    /// The memory for requests and background work. `None` is 60% of what the process may use.
+    pub memory_budget_bytes: Option<usize>,
     /// The key under which the cluster's data is encrypted.
     pub master_key: MasterKey,
     /// Settings of the background seals and merges.
@@ -66,6 +69,11 @@ impl Client {
             snapshots,
             _shutdown: shutdown,
         })))
+    }
+
+    /// Returns the budget to which callers charge the memory of their requests.
+    pub fn get_memory_budget(&self) -> &MemoryBudget {
+        &self.0.cluster.memory
     }
 
     /// Waits until this client has seen every change that was acknowledged before the call.

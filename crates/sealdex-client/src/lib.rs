@@ -12,6 +12,7 @@
 //!     cluster_id: servers.cluster_id(),
 //!     seeds: servers.seeds(),
 //!     tls: servers.gateway_identity(),
+//!     memory_budget_bytes: None,
 //!     master_key: MasterKey::generate(),
 //!     indexer: Default::default(),
 //! })
@@ -33,6 +34,7 @@ mod cluster;
 mod document;
 mod error;
 mod indexer;
+mod memory;
 mod read;
 mod record;
 mod restriction;
@@ -49,6 +51,7 @@ pub use client::{Client, ClientConfig};
 pub use document::{Body, BodyKind, Content, Document, Operation};
 pub use error::{Error, Result};
 pub use indexer::{EncodedDocuments, Importer, IndexerConfig, StalledTask};
+pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation};
 pub use read::StoredDocument;
 pub use restriction::Restriction;
 pub use sealdex_scheme::keys::MasterKey;

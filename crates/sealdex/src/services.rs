@@ -34,10 +34,17 @@ pub async fn run_gateway(arguments: ServiceArguments) -> Result<()> {
 
 /// Reads the connection settings and the master key in a gateway's `bundle`.
 pub fn read_client_config(bundle: &Path) -> Result<ClientConfig> {
-    let GatewaySettings { cluster_id, seeds, tls, indexer, .. } =
+    let GatewaySettings { cluster_id, seeds, tls, indexer, memory_budget_bytes, .. } =
         read_json_file(&bundle.join(bundle::GATEWAY_SETTINGS_FILE))?;
     let master_key = KeyFile::read(&bundle.join(bundle::MASTER_KEY_FILE))?.unlock_key()?;
-    Ok(ClientConfig { cluster_id: ClusterId(cluster_id), seeds, tls, master_key, indexer })
+    Ok(ClientConfig {
+        cluster_id: ClusterId(cluster_id),
+        seeds,
+        tls,
+        memory_budget_bytes,
+        master_key,
+        indexer,
+    })
 }
 
 fn read_https_config(bundle: &Path) -> Result<Option<HttpsConfig>> {

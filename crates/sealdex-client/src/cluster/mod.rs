@@ -32,6 +32,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::memory::MemoryBudget;
 use crate::{ClientConfig, Error, Result};
 
 /// How long an operation retries before it fails.
@@ -42,6 +43,7 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct Cluster {
     pub keys: Keys,
     pub connections: Connections,
+    pub memory: MemoryBudget,
     seeds: Vec<ServerAddress>,
     /// A replica of the servers' state machine. It has no members until the first sync.
     state: RwLock<ClusterState>,
@@ -70,6 +72,7 @@ impl Cluster {
             keys: Keys::new(&config.master_key, config.cluster_id.0),
             connections: Connections::new(&config.tls)
                 .map_err(|error| Error::from_input("tls", format!("is invalid: {error}")))?,
+            memory: MemoryBudget::from_config(config.memory_budget_bytes)?,
             seeds: config.seeds.clone(),
             state: RwLock::default(),
             member_count: AtomicU32::new(0),

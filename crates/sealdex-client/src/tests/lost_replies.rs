@@ -80,6 +80,7 @@ async fn submit_command(
     });
     tokio::spawn(async move { serve(listener, &identity, leader, CancellationToken::new()).await });
     let (cluster, _shutdown) = Cluster::start(&ClientConfig {
+        memory_budget_bytes: None,
         cluster_id: ClusterId([1; 16]),
         seeds: vec![ServerAddress { number: 1, address }],
         tls: authority.issue_gateway().unwrap(),

@@ -22,6 +22,7 @@ fn create_config(servers: &InProcessCluster) -> ClientConfig {
         cluster_id: servers.cluster_id(),
         seeds: servers.seeds(),
         tls: servers.gateway_identity(),
+        memory_budget_bytes: None,
         master_key: MasterKey::from_bytes([1; 32]),
         indexer: IndexerConfig { enabled: false, ..IndexerConfig::default() },
     }

@@ -40,6 +40,7 @@ impl TestSystem {
                 cluster_id: self.cluster.cluster_id(),
                 seeds: self.cluster.seeds(),
                 tls: self.cluster.gateway_identity(),
+                memory_budget_bytes: None,
                 master_key: self.master_key.clone(),
                 indexer: Default::default(),
             },

@@ -28,6 +28,8 @@ pub struct GatewaySettings {
     /// Written only by an operator, so that a bundle does not pin the defaults of one release.
     #[serde(default, skip_serializing)]
     pub indexer: IndexerConfig,
+    #[serde(default, skip_serializing)]
+    pub memory_budget_bytes: Option<usize>,
     /// Servers to contact first.
     pub seeds: Vec<ServerAddress>,
     pub tls: TlsIdentity,

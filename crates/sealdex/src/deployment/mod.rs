@@ -149,6 +149,7 @@ impl Deployment {
         let settings = GatewaySettings {
             cluster_id: *cluster_id,
             listen_address: address.to_listen_address(),
+            memory_budget_bytes: None,
             indexer: Default::default(),
             seeds: servers.clone(),
             tls: authority.issue_gateway()?,
