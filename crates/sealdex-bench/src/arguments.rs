@@ -35,6 +35,9 @@ pub(crate) struct LoadArguments {
     /// Seed of the corpus
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Load the corpus of the text mix, synthesized from the texts in this JSONL file
+    #[arg(long)]
+    pub text_file: Option<PathBuf>,
     /// This process's share of the corpus, as INDEX/COUNT with INDEX from 0
     #[arg(long, default_value = "0/1")]
     pub partition: Partition,
@@ -72,7 +75,7 @@ pub(crate) struct RunArguments {
     /// Seconds of load before each step that are checked but not measured
     #[arg(long, default_value = "2", value_parser = parse_seconds)]
     pub warmup: Duration,
-    /// Updates a second, all sent by partition 0 [default: 800 for peak, otherwise 0]
+    /// Updates a second, all sent by partition 0 [default: 800 for peak and day, 100 for text, otherwise 0]
     #[arg(long, conflicts_with = "file")]
     pub update_rate: Option<u32>,
     /// Bytes of content in each put, sent as a multipart file
@@ -84,6 +87,15 @@ pub(crate) struct RunArguments {
     /// The JSONL corpus of the real mix, already loaded with `sealdex import`
     #[arg(long, required_if_eq("mix", "real"))]
     pub file: Option<PathBuf>,
+    /// The file from which the corpus of the text mix was loaded
+    #[arg(long, required_if_eq("mix", "text"), conflicts_with_all = ["file", "background", "content_bytes"])]
+    pub text_file: Option<PathBuf>,
+    /// Users of the day mix over all partitions. Each is an API key with its own walls
+    #[arg(long, default_value = "6000")]
+    pub users: NonZeroUsize,
+    /// Send no query twice
+    #[arg(long)]
+    pub no_repeats: bool,
     /// Seed of the queries and arrival times
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -139,6 +151,10 @@ pub(crate) enum Mix {
     Common,
     /// 99% firm and 1% common, with 800 updates a second
     Peak,
+    /// 1 to 6 keywords from users behind walls; the count and 100 IDs, with 800 updates a second
+    Day,
+    /// Words, phrases, prefixes and proximity in full text; 20 IDs, with 100 updates a second
+    Text,
     /// 1 to 6 words of a random document of --file; every ID
     Real,
     /// Every ID of the commonest keyword; use with --concurrency
@@ -178,7 +194,11 @@ impl FromStr for Partition {
 
 impl RunArguments {
     pub fn get_update_rate(&self) -> u32 {
-        self.update_rate.unwrap_or(if self.mix == Mix::Peak { 800 } else { 0 })
+        self.update_rate.unwrap_or(match self.mix {
+            Mix::Peak | Mix::Day => 800,
+            Mix::Text => 100,
+            _ => 0,
+        })
     }
 }
 

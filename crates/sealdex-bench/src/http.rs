@@ -49,13 +49,22 @@ pub(crate) struct Request {
     pub path: String,
     pub content_type: &'static str,
     pub idempotency_key: Option<String>,
+    /// Replaces the `Authorization` header of the gateway's settings.
+    pub authorization: Option<HeaderValue>,
     pub body: Bytes,
 }
 
 impl Request {
     pub fn new(method: Method, path: impl Into<String>, body: impl Into<Bytes>) -> Self {
         let (path, body) = (path.into(), body.into());
-        Self { method, path, content_type: "application/json", idempotency_key: None, body }
+        Self {
+            method,
+            path,
+            content_type: "application/json",
+            idempotency_key: None,
+            authorization: None,
+            body,
+        }
     }
 
     /// Adds a fresh `Idempotency-Key`, so that retries apply at most once.
@@ -224,6 +233,9 @@ impl Gateway {
         headers.insert(CONTENT_TYPE, HeaderValue::from_static(request.content_type));
         if let Some(key) = &request.idempotency_key {
             headers.insert("idempotency-key", key.try_into()?);
+        }
+        if let Some(authorization) = &request.authorization {
+            headers.insert(AUTHORIZATION, authorization.clone());
         }
         let path = [self.path_prefix.as_str(), &request.path].concat();
         let mut request = hyper::Request::builder().method(&request.method).uri(path).body(body)?;

@@ -22,7 +22,7 @@ use crate::http::{Gateway, GatewayPool, Request};
 use crate::report::{print_usage, write_json_file};
 use crate::state::ModelState;
 use crate::status::{ClusterUsage, StatusSample};
-use crate::workload::Corpus;
+use crate::workload::{Corpus, Passages, get_keyword_names};
 use crate::{BenchError, GatewaySettings, RequestError};
 
 const DOCUMENTS_PER_FRAME: u32 = 1024;
@@ -48,6 +48,8 @@ pub(crate) struct Importer {
     corpus: Corpus,
     /// Precedes every ID and keyword. A non-empty prefix keeps the documents out of the model.
     prefix: &'static str,
+    /// The source of the text that replaces a document's terms.
+    passages: Option<Arc<Passages>>,
     sent_count: Arc<AtomicU64>,
 }
 
@@ -65,9 +67,11 @@ pub(crate) async fn load_corpus(
         )));
     }
     let numbers = get_partition_range(corpus.document_count, arguments.partition);
+    let passages = arguments.text_file.as_deref().map(Passages::read_file).transpose()?;
+    let importer = Importer { passages: passages.map(Arc::new), ..Importer::new(corpus, "") };
     let initial_sample = fetch_status_with_retries(&pool).await?;
     let start = Instant::now();
-    Importer::new(corpus, "").import_in_parallel(&pool, numbers.clone(), arguments).await?;
+    importer.import_in_parallel(&pool, numbers.clone(), arguments).await?;
     let import_seconds = start.elapsed().as_secs_f64();
     pool.send_control_request(&state.build_put()).await?;
     if arguments.wait_for_merges {
@@ -86,7 +90,7 @@ pub(crate) async fn load_corpus(
 
 impl Importer {
     pub fn new(corpus: Corpus, prefix: &'static str) -> Self {
-        Self { corpus, prefix, sent_count: Arc::default() }
+        Self { corpus, prefix, passages: None, sent_count: Arc::default() }
     }
 
     /// Imports documents `numbers` in one request.
@@ -155,6 +159,15 @@ impl Importer {
         self.sent_count.fetch_add(numbers.len() as u64, Ordering::Relaxed);
         let mut lines = String::new();
         for document in numbers.map(|number| self.corpus.generate_document(number)) {
+            if let Some(passages) = &self.passages {
+                let line = serde_json::json!({
+                    "id": document.id().as_str(),
+                    "keywords": get_keyword_names(document.get_labels()),
+                    "text": passages.generate_text(document.number, 0),
+                });
+                lines.extend([&line.to_string(), "\n"]);
+                continue;
+            }
             lines.extend([r#"{"id":""#, self.prefix, document.id().as_str(), r#"","keywords":["#]);
             for keyword in document.keywords.map(|keyword| keyword.as_str()) {
                 lines.extend(["\"", self.prefix, keyword, "\","]);

@@ -50,6 +50,17 @@ pub(crate) fn build_search(keywords: &[&str], limit: Option<usize>) -> Request {
     Request::new(Method::POST, "/v1/search", body)
 }
 
+/// Builds a search in the query syntax that skips the count.
+pub(crate) fn build_query_search(query: &str, limit: usize) -> Request {
+    let body = json!({ "query": query, "limit": limit, "count": false });
+    Request::new(Method::POST, "/v1/search", body.to_string())
+}
+
+pub(crate) fn build_text_put(id: &str, keywords: &[&str], text: &str) -> Request {
+    let body = json!({ "keywords": keywords, "text": text });
+    Request::new(Method::PUT, get_document_path(id), body.to_string())
+}
+
 /// Combines requests from [`build_search`].
 pub(crate) fn build_multi_search<'a>(searches: impl Iterator<Item = &'a Request>) -> Request {
     let bodies = Vec::from_iter(searches.map(|search| &search.body[..])).join(&b',');

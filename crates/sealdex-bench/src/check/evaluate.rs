@@ -13,6 +13,7 @@ const CHUNK_LENGTH: usize = 16_384;
 /// A distinct query among the recorded searches.
 pub(super) struct ModelQuery<'a> {
     pub keywords: &'a [Keyword],
+    pub walls: &'a [Keyword],
     /// The largest number of IDs in an answer. A digest of more matches is never compared.
     pub digest_limit: u64,
 }
@@ -64,6 +65,7 @@ struct ChunkIndex {
     rows: Vec<(u32, u8)>,
     updated_rows: FixedBitSet,
     bitmaps: HashMap<Keyword, FixedBitSet>,
+    rows_by_client: HashMap<Keyword, Vec<usize>>,
 }
 
 impl ChunkIndex {
@@ -76,7 +78,9 @@ impl ChunkIndex {
         for &keyword in queries.iter().flat_map(|query| query.keywords) {
             bitmaps.entry(keyword).or_insert_with(|| FixedBitSet::with_capacity(rows.len()));
         }
+        let mut rows_by_client = HashMap::<_, Vec<_>>::default();
         for (row, &(number, version)) in rows.iter().enumerate() {
+            rows_by_client.entry(history.corpus.get_client(number)).or_default().push(row);
             updated_rows.set(row, history.is_updated(number));
             for keyword in history.corpus.generate_version(number, version).keywords {
                 if let Some(bitmap) = bitmaps.get_mut(&keyword) {
@@ -84,13 +88,18 @@ impl ChunkIndex {
                 }
             }
         }
-        Self { rows, updated_rows, bitmaps }
+        Self { rows, updated_rows, bitmaps, rows_by_client }
     }
 
     fn add_matches(&self, query: &ModelQuery, matches: &mut Matches) {
         let mut matching_rows = self.bitmaps[&query.keywords[0]].clone();
         for keyword in &query.keywords[1..] {
             matching_rows.intersect_with(&self.bitmaps[keyword]);
+        }
+        for &row in
+            query.walls.iter().filter_map(|client| self.rows_by_client.get(client)).flatten()
+        {
+            matching_rows.remove(row);
         }
         let updated_matches = &matching_rows & &self.updated_rows;
         matches.updated.extend(updated_matches.ones().map(|row| self.rows[row]));

@@ -7,6 +7,7 @@ mod evaluate;
 mod history;
 #[cfg(test)]
 mod tests;
+mod text;
 
 use std::fmt::Debug;
 use std::time::Instant;
@@ -17,9 +18,10 @@ pub(crate) use history::{UpdateLog, UpdateWindow};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+pub(crate) use text::{RecordedTextSearch, check_text_searches};
 
 use crate::BenchError;
-use crate::workload::{Corpus, Keyword, Query};
+use crate::workload::{Corpus, Keyword, Query, Walls};
 
 /// The document number recorded for an ID that is not in the corpus.
 pub(crate) const UNKNOWN_DOCUMENT: u32 = u32::MAX;
@@ -37,6 +39,7 @@ pub(crate) struct Answer {
 #[derive(Clone, Debug)]
 pub(crate) struct RecordedSearch {
     pub query: Query,
+    pub walls: Walls,
     pub limit: Option<usize>,
     pub start: Instant,
     pub end: Instant,
@@ -62,8 +65,8 @@ pub(crate) enum Violation {
     UnknownId,
     #[error("document {0} was returned, but no visible version of it matches")]
     Extra(u32),
-    #[error("updated document {0} is missing")]
-    MissingUpdated(u32),
+    #[error("document {0} is missing")]
+    Missing(u32),
     #[error("a matching document that this run did not update is missing")]
     MissingStable,
     #[error("count is {actual}, expected {minimum} to {maximum}")]
@@ -117,8 +120,9 @@ pub(crate) fn check_searches(
         .collect();
     numbers_by_client.par_sort_unstable();
     // Years ascend with numbers, so the documents of one client and year are adjacent.
-    let list_candidates = |scope: (Keyword, Keyword)| {
-        let get_key = |&(client, number): &(Keyword, u32)| (client, corpus.get_year(number));
+    let list_candidates = |scope: (Keyword, Option<Keyword>)| {
+        let get_key =
+            |&(client, number): &(Keyword, u32)| (client, scope.1.map(|_| corpus.get_year(number)));
         let start = numbers_by_client.partition_point(|entry| get_key(entry) < scope);
         let end = numbers_by_client.partition_point(|entry| get_key(entry) <= scope);
         numbers_by_client[start..end].iter().map(|&(_, number)| number).collect()
@@ -126,7 +130,11 @@ pub(crate) fn check_searches(
 
     searches.par_iter_mut().for_each(|search| search.answer.numbers.sort_unstable());
     searches.par_sort_unstable_by(|left, right| {
-        (get_scope(left), &left.query).cmp(&(get_scope(right), &right.query))
+        (get_scope(left), &left.query, &left.walls).cmp(&(
+            get_scope(right),
+            &right.query,
+            &right.walls,
+        ))
     });
     let summary = Mutex::new(CheckSummary::default());
     searches.par_chunk_by(|left, right| get_scope(left) == get_scope(right)).for_each(|group| {
@@ -148,9 +156,10 @@ pub(crate) fn check_static_answer(mut answer: Answer, expected: &[u32]) -> Resul
     Err(extra.map_or(Violation::MissingStable, |&number| Violation::Extra(number)))
 }
 
-/// The client and year that confine a `firm` search, or `None` if any document may match.
-fn get_scope(search: &RecordedSearch) -> Option<(Keyword, Keyword)> {
-    (search.query[0] >= Keyword::from_client(0)).then(|| (search.query[0], search.query[1]))
+/// The client, and the year if any, that confine a search, or `None` if any document may match.
+fn get_scope(search: &RecordedSearch) -> Option<(Keyword, Option<Keyword>)> {
+    let year = search.query.get(1).copied().filter(|&keyword| keyword >= Keyword::from_year(0));
+    (search.query[0] >= Keyword::from_client(0)).then_some((search.query[0], year))
 }
 
 /// Checks `searches`, which are sorted by query and match no document outside `candidates`.
@@ -160,10 +169,12 @@ fn check_group(
     searches: &[RecordedSearch],
     summary: &Mutex<CheckSummary>,
 ) {
-    let searches_by_query: Vec<_> =
-        searches.chunk_by(|left, right| left.query == right.query).collect();
+    let searches_by_query: Vec<_> = searches
+        .chunk_by(|left, right| left.query == right.query && left.walls == right.walls)
+        .collect();
     let queries = searches_by_query.iter().map(|searches| ModelQuery {
         keywords: &searches[0].query,
+        walls: &searches[0].walls,
         digest_limit: searches
             .iter()
             .map(|search| search.answer.numbers.len() as u64)
@@ -199,7 +210,7 @@ fn check_search(
         if is_allowed && numbers.binary_search(&number).is_ok() {
             returned_updated.push(number);
         } else if is_required && has_every_id {
-            return Err(Violation::MissingUpdated(number));
+            return Err(Violation::Missing(number));
         }
     }
     let expected_digest =
@@ -232,8 +243,9 @@ fn check_id_list(answer: &Answer, limit: Option<usize>) -> Result<(), Violation>
 fn find_extra_document(history: &History, search: &RecordedSearch) -> Option<u32> {
     search.answer.numbers.iter().copied().find(|&number| {
         let mut versions = history.list_visible_states(number, search.start, search.end).flatten();
-        !versions.any(|version| {
-            history.corpus.generate_version(number, version).matches_query(&search.query)
-        })
+        search.walls.binary_search(&history.corpus.get_client(number)).is_ok()
+            || !versions.any(|version| {
+                history.corpus.generate_version(number, version).matches_query(&search.query)
+            })
     })
 }

@@ -52,7 +52,8 @@ fn find_violation(
     let log = UpdateLog { first_sequence: FIRST_SEQUENCE, windows: windows.collect() };
     let answer = Answer { count: count as u64, numbers: numbers.into() };
     let (start, end) = (get_time(seconds.start), get_time(seconds.end));
-    let search = RecordedSearch { query: query.clone(), limit, start, end, answer };
+    let search =
+        RecordedSearch { query: query.clone(), walls: Walls::default(), limit, start, end, answer };
     let mut summary = check_searches(CORPUS, &log, vec![search]);
     assert_eq!(
         (summary.checked_answers, summary.wrong_answers),
@@ -137,4 +138,31 @@ fn concurrent_updates_do_not_hide_a_missing_stable_document() {
     numbers.remove(0);
     let violation = find_violation(&query, None, 0..9000, numbers.len(), &numbers).unwrap();
     assert!(violation.contains("did not update is missing"), "{violation}");
+}
+
+#[test]
+fn document_behind_a_wall_is_neither_returned_nor_counted() {
+    let query: Query = smallvec![Keyword::from_term(0)];
+    let client = Keyword::from_client(0);
+    let all_matches = scan_corpus(&query, 0);
+    let (hidden, visible): (Vec<_>, Vec<_>) =
+        all_matches.iter().partition(|&&number| CORPUS.get_client(number) == client);
+    for (count, number, wrong_answers) in [
+        (visible.len(), visible[0], 0),
+        (visible.len(), hidden[0], 1),
+        (all_matches.len(), visible[0], 1),
+    ] {
+        let answer = Answer { count: count as u64, numbers: [number].into() };
+        let start = Instant::now();
+        let search = RecordedSearch {
+            query: query.clone(),
+            walls: [client].into(),
+            limit: Some(1),
+            start,
+            end: start,
+            answer,
+        };
+        let log = UpdateLog { first_sequence: 0, windows: Vec::new() };
+        assert_eq!(check_searches(CORPUS, &log, vec![search]).wrong_answers, wrong_answers);
+    }
 }

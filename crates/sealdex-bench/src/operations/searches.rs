@@ -115,7 +115,14 @@ impl Session {
             let (keywords, start) = (&get_keyword_names(&query), Instant::now());
             let answer = interface.execute_call(Call::Search { keywords, limit }).await?.answer;
             let end = Instant::now();
-            self.corpus_searches.lock().push(RecordedSearch { query, limit, start, end, answer });
+            self.corpus_searches.lock().push(RecordedSearch {
+                query,
+                walls: [].into(),
+                limit,
+                start,
+                end,
+                answer,
+            });
             Ok(end - start)
         };
         self.time_scenario(name, take_sample).await

@@ -9,10 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) use file::{read_json_file, write_json_file};
 pub(crate) use latency::Latencies;
 use serde::{Deserialize, Serialize};
-pub(crate) use summary::print_usage;
+pub(crate) use summary::{merge_report_files, print_usage};
 
-use crate::BenchError;
-use crate::arguments::{Background, MergeArguments, Mix};
+use crate::arguments::{Background, Mix};
 use crate::check::CheckSummary;
 use crate::status::ClusterUsage;
 
@@ -56,6 +55,14 @@ pub(crate) enum RequestKind {
     Firm,
     Common,
     Real,
+    /// A `day` search with a client.
+    Narrow,
+    /// A `day` search without one.
+    Broad,
+    Words,
+    Phrase,
+    Prefix,
+    Proximity,
     Commonest,
     Update,
     Compact,
@@ -98,25 +105,7 @@ pub(crate) struct ErrorGroup {
     pub example: String,
 }
 
-/// `sealdex bench merge`.
-pub(crate) fn merge_report_files(arguments: &MergeArguments) -> Result<(), BenchError> {
-    let mut merged: RunReport = read_json_file(&arguments.inputs[0])?;
-    for path in &arguments.inputs[1..] {
-        merged.merge_from(read_json_file(path)?).map_err(BenchError::for_file(path))?;
-    }
-    merged.publish_results(arguments.report.as_deref())
-}
-
 impl RunReport {
-    /// Prints the summary and writes the report to `path`. Fails if an answer was wrong.
-    pub fn publish_results(&self, path: Option<&std::path::Path>) -> Result<(), BenchError> {
-        summary::print_summary(self);
-        if let Some(path) = path {
-            write_json_file(path, self)?;
-        }
-        self.check.report_result()
-    }
-
     fn merge_from(&mut self, other: Self) -> Result<(), &'static str> {
         let list_loads =
             |report: &Self| report.steps.iter().map(|step| step.load).collect::<Vec<_>>();

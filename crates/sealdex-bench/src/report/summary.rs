@@ -2,10 +2,33 @@
 
 use std::fmt::Debug;
 
+use super::file::{read_json_file, write_json_file};
 use super::{Load, RunReport, RunSettings, StepReport};
+use crate::BenchError;
+use crate::arguments::MergeArguments;
 use crate::status::ClusterUsage;
 
-pub(super) fn print_summary(report: &RunReport) {
+/// `sealdex bench merge`.
+pub(crate) fn merge_report_files(arguments: &MergeArguments) -> Result<(), BenchError> {
+    let mut merged: RunReport = read_json_file(&arguments.inputs[0])?;
+    for path in &arguments.inputs[1..] {
+        merged.merge_from(read_json_file(path)?).map_err(BenchError::for_file(path))?;
+    }
+    merged.publish_results(arguments.report.as_deref())
+}
+
+impl RunReport {
+    /// Prints the summary and writes the report to `path`. Fails if an answer was wrong.
+    pub fn publish_results(&self, path: Option<&std::path::Path>) -> Result<(), BenchError> {
+        print_summary(self);
+        if let Some(path) = path {
+            write_json_file(path, self)?;
+        }
+        self.check.report_result()
+    }
+}
+
+fn print_summary(report: &RunReport) {
     let RunReport { settings, partitions, steps, .. } = report;
     if partitions.len() < settings.partition_count as usize {
         println!("partitions {partitions:?} of {}", settings.partition_count);

@@ -5,12 +5,16 @@ mod recorder;
 mod schedule;
 mod search;
 mod step;
+mod text_model;
 mod update;
+mod users;
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use search::{GeneratedModel, RealModel, SearchModel};
+use step::RunContext;
+use text_model::TextModel;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -22,7 +26,7 @@ use crate::arguments::{Mix, RunArguments};
 use crate::http::GatewayPool;
 use crate::report::{Load, RunReport, RunSettings, StepReport};
 use crate::state::ModelState;
-use crate::workload::{RealCorpus, create_rng};
+use crate::workload::{Passages, RealCorpus, create_rng};
 use crate::{BenchError, GatewaySettings};
 
 const CONTROL_CONNECTION_LIMIT: usize = 64;
@@ -30,23 +34,15 @@ const CONTROL_CONNECTION_LIMIT: usize = 64;
 /// measurement would add load and latency exactly when the cluster is slow.
 const PRECONNECTED_SECONDS: f64 = 0.25;
 
-/// What all steps of a run share.
-struct RunContext {
-    arguments: RunArguments,
-    search_pool: GatewayPool,
-    /// Separate connections, so that status and state requests never queue behind searches.
-    control_pool: GatewayPool,
-    model: Arc<dyn SearchModel>,
-    /// `None` if this process sends no updates.
-    writer: Option<Arc<UpdateWriter>>,
-}
-
 pub(crate) async fn run_workload(
     arguments: RunArguments,
     settings: &GatewaySettings,
 ) -> Result<(), BenchError> {
     // Started later by a blocking thread, the pool would inherit that thread's restricted cores.
     _ = rayon::ThreadPoolBuilder::new().build_global();
+    if arguments.text_file.is_some() && arguments.mix != Mix::Text {
+        return Err(BenchError::InvalidArguments("--text-file requires --mix text".to_owned()));
+    }
     match &arguments.file {
         None => run_on_generated_corpus(arguments, settings).await,
         Some(path) if arguments.mix == Mix::Real => {
@@ -63,6 +59,12 @@ async fn run_on_generated_corpus(
     settings: &GatewaySettings,
 ) -> Result<(), BenchError> {
     let update_pool = GatewayPool::new(settings, arguments.connections.get())?;
+    let passages =
+        arguments.text_file.as_deref().map(Passages::read_file).transpose()?.map(Arc::new);
+    let users = match arguments.mix {
+        Mix::Day => users::create_users(&update_pool, &arguments).await?,
+        _ => Vec::new(),
+    };
     let mut state_read_start = Instant::now();
     let mut state = ModelState::fetch_required(&update_pool).await?;
     let state_file = arguments.state_file.clone();
@@ -71,14 +73,20 @@ async fn run_on_generated_corpus(
     save_state(state)?;
     let is_first_partition = arguments.partition.index == 0;
     if is_first_partition {
-        complete_reserved_updates(&update_pool, &mut state).await?;
+        complete_reserved_updates(&update_pool, passages.as_deref(), &mut state).await?;
         let update_load = Load::Rate(arguments.get_update_rate().into());
         update_pool.open_connections(count_initial_connections(update_load, 1)).await;
     }
     let tracker = Arc::new(UpdateTracker::new(&state));
-    let writer = (is_first_partition && arguments.get_update_rate() > 0)
-        .then(|| Arc::new(UpdateWriter::new(update_pool, tracker.clone(), &arguments)));
-    let model = Arc::new(GeneratedModel::new(tracker.clone(), arguments.check_fraction));
+    let writer = (is_first_partition && arguments.get_update_rate() > 0).then(|| {
+        Arc::new(UpdateWriter::new(update_pool, tracker.clone(), passages.clone(), &arguments))
+    });
+    let model: Arc<dyn SearchModel> = match passages {
+        Some(passages) => {
+            Arc::new(TextModel::new(tracker.clone(), passages, arguments.check_fraction))
+        }
+        None => Arc::new(GeneratedModel::new(tracker.clone(), users, arguments.check_fraction)),
+    };
     let context = RunContext::new(arguments, settings, model, writer.clone())?;
 
     let steps = if let Some(writer) = writer {
@@ -117,7 +125,14 @@ impl RunContext {
         let control_pool = GatewayPool::new(settings, CONTROL_CONNECTION_LIMIT)?;
         // The first query builds the generators' tables, which must not delay scheduled searches.
         model.clone().prepare_search(arguments.mix, &mut create_rng(0, 0));
-        Ok(Arc::new(Self { arguments, search_pool, control_pool, model, writer }))
+        Ok(Arc::new(Self {
+            arguments,
+            search_pool,
+            control_pool,
+            model,
+            writer,
+            sent_searches: Default::default(),
+        }))
     }
 
     async fn run_steps(self: &Arc<Self>) -> Vec<StepReport> {

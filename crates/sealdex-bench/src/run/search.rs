@@ -7,11 +7,12 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rayon::prelude::*;
 use smallvec::smallvec;
 
 use super::update::UpdateTracker;
+use super::users::User;
 use crate::RequestError;
 use crate::arguments::Mix;
 use crate::check::{Answer, CheckSummary, RecordedSearch, check_searches, check_static_answer};
@@ -19,8 +20,8 @@ use crate::http::{Gateway, Request};
 use crate::report::RequestKind;
 use crate::requests::{AnswerParser, build_multi_search, build_search, split_multi_search_reply};
 use crate::workload::{
-    COMMON_LIMIT, DocumentId, Keyword, Query, RealCorpus, WorkloadRng, generate_common_query,
-    generate_query_for_document, get_keyword_names,
+    COMMON_LIMIT, DAY_LIMIT, Document, DocumentId, Keyword, RealCorpus, WorkloadRng,
+    generate_common_query, generate_day_query, generate_query_for_document, get_keyword_names,
 };
 
 const PEAK_COMMON_FRACTION: f64 = 0.01;
@@ -50,6 +51,8 @@ pub(super) trait SearchModel: Send + Sync {
 /// The generated corpus. Answers are recorded, and checked after the run.
 pub(super) struct GeneratedModel {
     tracker: Arc<UpdateTracker>,
+    /// Empty unless the mix is `day`.
+    users: Vec<User>,
     check_fraction: f64,
     /// A `Vec` would stall every search while it grows.
     searches: Mutex<LinkedList<RecordedSearch>>,
@@ -86,17 +89,16 @@ pub(super) async fn fetch_answers(
 }
 
 impl GeneratedModel {
-    pub fn new(tracker: Arc<UpdateTracker>, check_fraction: f64) -> Self {
-        Self { tracker, check_fraction, searches: Mutex::default() }
+    pub fn new(tracker: Arc<UpdateTracker>, users: Vec<User>, check_fraction: f64) -> Self {
+        Self { tracker, users, check_fraction, searches: Mutex::default() }
     }
 
-    fn generate_recent_update_query(&self, rng: &mut WorkloadRng) -> Option<Query> {
+    fn choose_recent_version(&self, rng: &mut WorkloadRng) -> Option<Document> {
         if !rng.random_bool(RECENT_UPDATE_FRACTION) {
             return None;
         }
         let sequence = self.tracker.get_last_acknowledged()?;
-        let document = self.tracker.corpus.generate_updated_versions(sequence).choose(rng)?;
-        Some(generate_query_for_document(&document, rng))
+        self.tracker.corpus.generate_updated_versions(sequence).choose(rng)
     }
 }
 
@@ -107,16 +109,39 @@ impl SearchModel for GeneratedModel {
             (RequestKind::Commonest, smallvec![Keyword::from_term(0)], None)
         } else if mix == Mix::Common || mix == Mix::Peak && rng.random_bool(PEAK_COMMON_FRACTION) {
             (RequestKind::Common, generate_common_query(rng), Some(COMMON_LIMIT))
-        } else if let Some(query) = self.generate_recent_update_query(rng) {
-            is_checked = true;
-            (RequestKind::Firm, query, None)
         } else {
-            (RequestKind::Firm, self.tracker.corpus.generate_firm_query(rng), None)
+            let corpus = self.tracker.corpus;
+            let recent_version = self.choose_recent_version(rng);
+            is_checked |= recent_version.is_some();
+            let document = recent_version.unwrap_or_else(|| {
+                corpus.generate_document(rng.random_range(0..corpus.document_count))
+            });
+            if mix == Mix::Day {
+                let query = generate_day_query(&document, rng);
+                let has_client = query[0] == document.keywords[0];
+                (
+                    if has_client { RequestKind::Narrow } else { RequestKind::Broad },
+                    query,
+                    Some(DAY_LIMIT),
+                )
+            } else {
+                (RequestKind::Firm, generate_query_for_document(&document, rng), None)
+            }
         };
-        let request = build_search(&get_keyword_names(&query), limit);
+        let user = self.users.choose(rng).filter(|_| mix == Mix::Day);
+        let walls = user.map(|user| user.walls.clone()).unwrap_or_default();
+        let mut request = build_search(&get_keyword_names(&query), limit);
+        request.authorization = user.map(|user| user.authorization.clone());
         let handle_answer = Box::new(move |answer, Range { start, end }| {
             if is_checked {
-                self.searches.lock().push_back(RecordedSearch { query, limit, start, end, answer });
+                self.searches.lock().push_back(RecordedSearch {
+                    query,
+                    walls,
+                    limit,
+                    start,
+                    end,
+                    answer,
+                });
             }
         });
         PreparedSearch { kind, request, handle_answer }

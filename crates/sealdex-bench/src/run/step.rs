@@ -1,29 +1,48 @@
 //! One step of a run: a warm-up and a measured period at one level of load.
 
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use foldhash::quality::FixedState;
+use parking_lot::Mutex;
 use rand::SeedableRng;
 use sealdex_transport::runtimes::{get_bulk_runtime, get_large_runtime};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, sleep_until, timeout_at};
 use tokio_util::task::TaskTracker;
 
-use super::RunContext;
 use super::background::send_background_request;
 use super::recorder::Recorder;
 use super::schedule::spawn_arrivals;
-use super::search::{PreparedSearch, fetch_answers};
+use super::search::{PreparedSearch, SearchModel, fetch_answers};
 use super::update::UpdateWriter;
 use crate::RequestError;
-use crate::arguments::{Background, Mix};
+use crate::arguments::{Background, Mix, RunArguments};
+use crate::http::GatewayPool;
 use crate::report::{Load, RequestKind, StepReport};
 use crate::status::StatusSample;
 use crate::workload::WorkloadRng;
 
 /// The pause of a closed loop after a failed request.
 const ERROR_DELAY: Duration = Duration::from_millis(10);
+/// With `--no-repeats`, a mix counts as exhausted after this many repeats in a row.
+const MAX_REJECTED_REPEATS: usize = 1000;
+
+/// What all steps of a run share.
+pub(super) struct RunContext {
+    pub arguments: RunArguments,
+    pub search_pool: GatewayPool,
+    /// Separate connections, so that status and state requests never queue behind searches.
+    pub control_pool: GatewayPool,
+    pub model: Arc<dyn SearchModel>,
+    /// `None` if this process sends no updates.
+    pub writer: Option<Arc<UpdateWriter>>,
+    /// Hashes of the bodies of the searches so far, with `--no-repeats`.
+    pub sent_searches: Mutex<BTreeSet<u64>>,
+}
 
 struct Step {
     context: Arc<RunContext>,
@@ -142,7 +161,17 @@ impl Step {
         count: usize,
         rng: &mut WorkloadRng,
     ) -> Vec<PreparedSearch> {
-        (0..count).map(|_| self.context.model.clone().prepare_search(mix, rng)).collect()
+        let RunContext { arguments, model, sent_searches, .. } = &*self.context;
+        let is_allowed = |search: &PreparedSearch| {
+            !arguments.no_repeats
+                || sent_searches.lock().insert(FixedState::default().hash_one(&search.request.body))
+        };
+        let mut searches = std::iter::repeat_with(|| model.clone().prepare_search(mix, rng));
+        let prepare_search = |_| {
+            let search = searches.by_ref().take(MAX_REJECTED_REPEATS).find(is_allowed);
+            search.expect("--no-repeats needs a mix with more distinct queries")
+        };
+        (0..count).map(prepare_search).collect()
     }
 
     async fn repeat_searches(self: Arc<Self>, mix: Mix, is_foreground: bool, mut rng: WorkloadRng) {

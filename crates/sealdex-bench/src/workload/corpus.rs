@@ -76,6 +76,11 @@ impl Document {
         DocumentId::new(self.number)
     }
 
+    /// Returns the client and the year.
+    pub fn get_labels(&self) -> &[Keyword] {
+        &self.keywords[..2]
+    }
+
     /// Whether the document has every keyword of `query`.
     pub fn matches_query(&self, query: &[Keyword]) -> bool {
         query.iter().all(|keyword| self.keywords.contains(keyword))

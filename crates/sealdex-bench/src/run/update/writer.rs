@@ -11,7 +11,7 @@ use super::{STATE_INTERVAL, UpdateTracker};
 use crate::arguments::RunArguments;
 use crate::http::{GatewayPool, Request};
 use crate::state::ModelState;
-use crate::workload::{Corpus, DocumentId, create_rng, get_keyword_names};
+use crate::workload::{Corpus, DocumentId, Passages, create_rng, get_keyword_names};
 use crate::{RequestError, requests};
 
 /// Sequence numbers are reserved for this many seconds of updates.
@@ -21,6 +21,7 @@ const RECOVERY_BATCH_LENGTH: usize = 1000;
 pub(crate) struct UpdateWriter {
     pool: GatewayPool,
     tracker: Arc<UpdateTracker>,
+    passages: Option<Arc<Passages>>,
     content: Vec<u8>,
     reservation_length: u64,
     next_sequence: AtomicU64,
@@ -30,13 +31,18 @@ pub(crate) struct UpdateWriter {
 
 impl UpdateWriter {
     /// Requires that every reserved update of `tracker` has been acknowledged.
-    pub fn new(pool: GatewayPool, tracker: Arc<UpdateTracker>, arguments: &RunArguments) -> Self {
+    pub fn new(
+        pool: GatewayPool,
+        tracker: Arc<UpdateTracker>,
+        passages: Option<Arc<Passages>>,
+        arguments: &RunArguments,
+    ) -> Self {
         let mut content = vec![0; arguments.content_bytes];
         create_rng(arguments.seed, 0).fill_bytes(&mut content);
         let reservation_length = RESERVATION_SECONDS * u64::from(arguments.get_update_rate());
         let first_sequence = tracker.get_state().acknowledged;
         let (next_sequence, reserved) = (first_sequence.into(), watch::Sender::new(first_sequence));
-        Self { pool, tracker, content, reservation_length, next_sequence, reserved }
+        Self { pool, tracker, passages, content, reservation_length, next_sequence, reserved }
     }
 
     /// Publishes the progress so far and reserves the next sequence numbers.
@@ -95,6 +101,9 @@ impl UpdateWriter {
     }
 
     fn build_request(&self, sequence: u64) -> Request {
+        if let Some(passages) = &self.passages {
+            return build_text_update(&self.tracker.corpus, passages, sequence);
+        }
         match describe_update(&self.tracker.corpus, sequence) {
             (id, None) => requests::build_delete(id.as_str()),
             (id, Some(keywords)) if self.content.is_empty() => {
@@ -108,8 +117,17 @@ impl UpdateWriter {
 /// Applies every update that an interrupted run may or may not have applied.
 pub(crate) async fn complete_reserved_updates(
     pool: &GatewayPool,
+    passages: Option<&Passages>,
     state: &mut ModelState,
 ) -> Result<(), RequestError> {
+    while let Some(passages) = passages
+        && state.acknowledged < state.reserved
+    {
+        let request = build_text_update(&state.corpus, passages, state.acknowledged);
+        pool.send_control_request(&request.with_idempotency_key()).await?;
+        state.acknowledged += 1;
+        pool.send_control_request(&state.build_put()).await?;
+    }
     while state.acknowledged < state.reserved {
         let sequences = (state.acknowledged..state.reserved).take(RECOVERY_BATCH_LENGTH);
         let updates: Vec<_> =
@@ -122,6 +140,14 @@ pub(crate) async fn complete_reserved_updates(
         pool.send_control_request(&state.build_put()).await?;
     }
     Ok(())
+}
+
+fn build_text_update(corpus: &Corpus, passages: &Passages, sequence: u64) -> Request {
+    let update = corpus.get_update(sequence);
+    let id = DocumentId::new(update.number);
+    let Some(version) = update.version else { return requests::build_delete(id.as_str()) };
+    let labels = get_keyword_names(corpus.generate_version(update.number, version).get_labels());
+    requests::build_text_put(id.as_str(), &labels, &passages.generate_text(update.number, version))
 }
 
 /// Returns the ID that update `sequence` targets, and the new keywords unless it is a delete.
