@@ -4,7 +4,9 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use sealdex_protocol::limits::{MAX_ID_BYTES, MAX_KEYWORD_BYTES};
+use sealdex_text::ExtractedText;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::error::{Error, Result, check_limit};
 use crate::update::Uploaded;
@@ -22,13 +24,24 @@ pub struct Document {
 
 /// The content of a [`Document`].
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "a document is encoded soon after it is built")]
 pub enum Body {
     /// No content.
     Empty,
     /// Text whose words are indexed.
     Text(String),
-    /// Any bytes, indexed by the `words` that the caller extracted from them.
-    File { name: String, media_type: String, words: Vec<String>, content: Content },
+    /// Any bytes, indexed by their `name` and by what the caller extracted from them.
+    File {
+        name: String,
+        media_type: String,
+        /// Further words, which have no position in the text.
+        words: Vec<String>,
+        content: Content,
+        /// Where the file came from, such as `host:/path`.
+        source: Option<String>,
+        /// With `None`, the document is outdated until a gateway has extracted its text.
+        extracted: Option<ExtractedText>,
+    },
 }
 
 /// Which [`Body`] a stored document was given.
@@ -49,7 +62,21 @@ pub struct Content(pub(crate) ContentSource);
 #[derive(Clone)]
 pub(crate) enum ContentSource {
     Memory(Bytes),
-    Uploaded { uploaded: Uploaded, hash: blake3::Hash },
+    Uploaded { uploaded: Uploaded, hash: [u8; 32] },
+}
+
+impl Content {
+    /// Returns the SHA-256 of the bytes.
+    pub fn get_hash(&self) -> [u8; 32] {
+        match &self.0 {
+            ContentSource::Memory(bytes) => hash_content(bytes),
+            ContentSource::Uploaded { hash, .. } => *hash,
+        }
+    }
+}
+
+pub(crate) fn hash_content(content: &[u8]) -> [u8; 32] {
+    Sha256::digest(content).into()
 }
 
 impl From<Bytes> for Content {
@@ -66,6 +93,7 @@ impl std::fmt::Debug for Content {
 
 /// One step of a batch.
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "most operations are puts")]
 pub enum Operation {
     /// Adds a document, or replaces its whole earlier version.
     Put(Document),

@@ -53,6 +53,7 @@ pub use error::{Error, Result};
 pub use indexer::{EncodedDocuments, Importer, IndexerConfig, StalledTask};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation};
 pub use read::StoredDocument;
+pub use record::build_source_query;
 pub use restriction::Restriction;
 pub use sealdex_scheme::keys::MasterKey;
 pub use search::{IdBatch, SearchRequest, SearchResults, TraceMessage};

@@ -8,6 +8,9 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use sealdex_protocol::command::{Rejection, Task};
 use sealdex_scheme::keys::DocumentHash;
+use sealdex_text::query::Query;
+use sealdex_text::term::is_internal;
+use sealdex_text::{DocumentDate, ExtractedText, FileFields, restore_text};
 use sealdex_transport::Lane;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,12 +30,22 @@ pub struct StoredDocument {
     pub id: String,
     /// The keywords that were given explicitly, normalized and without repeats.
     pub keywords: Vec<String>,
-    /// The indexed words of the content that are not in `keywords`.
+    /// The indexed words of the content.
     pub words: Vec<String>,
     /// What kind of content it has.
     pub kind: BodyKind,
     /// The content's size in bytes.
     pub content_length: u64,
+    /// The SHA-256 of the content. It is unknown without content, and for some outdated documents.
+    pub content_hash: Option<[u8; 32]>,
+    /// Where its file came from.
+    pub source: Option<String>,
+    /// Why its text is not completely indexed.
+    pub warning: Option<String>,
+    /// The date by which it is sorted.
+    pub date: Option<DocumentDate>,
+    /// What was extracted from its file besides the text.
+    pub fields: FileFields,
     pub(crate) record: Record,
     layouts: Layouts,
     /// Keeps the content readable if the document came from a scan.
@@ -40,10 +53,23 @@ pub struct StoredDocument {
 }
 
 impl StoredDocument {
+    /// Whether this version matches `query`.
+    pub fn matches(&self, query: &Query) -> bool {
+        self.record.matches(query)
+    }
+
+    /// Returns what indexes a copy of this file as it is indexed now, together with its `words`.
+    /// The text is normalized. An outdated document has none.
+    pub fn get_extracted_text(&self) -> Option<ExtractedText> {
+        let details = self.record.get_details().filter(|_| !self.record.is_outdated())?;
+        let stream = &details.stream[..details.text_stream_bytes as usize];
+        let text = restore_text(&self.record.list_words(), stream);
+        Some(ExtractedText { text, fields: details.fields, warning: self.warning.clone() })
+    }
+
     fn decode(cluster: &Cluster, record: Record) -> Self {
-        let header = record.get_header();
-        let to_string = |bytes| String::from_utf8_lossy(bytes).into_owned();
-        let mut keywords: Vec<_> = header.iter_keywords().map(to_string).collect();
+        let details = record.get_details().unwrap_or_default();
+        let words = record.list_words().into_iter().filter(|word| !is_internal(word.as_bytes()));
         let (content_length, layouts) = match record.get_content() {
             ContentLocation::Inline(bytes) => (bytes.len() as u64, Layouts::default()),
             ContentLocation::Stored { extents, .. } => {
@@ -51,9 +77,14 @@ impl StoredDocument {
             }
         };
         Self {
-            id: to_string(header.id),
-            words: keywords.split_off(header.explicit_count as usize),
-            keywords,
+            id: String::from_utf8_lossy(record.get_header().id).into_owned(),
+            words: words.map(str::to_owned).collect(),
+            keywords: record.list_labels().into_iter().map(str::to_owned).collect(),
+            content_hash: details.content_hash,
+            source: details.source.map(str::to_owned),
+            warning: details.warning.map(str::to_owned),
+            date: details.dates.first().copied(),
+            fields: details.fields,
             kind: record.get_kind(),
             content_length,
             layouts,

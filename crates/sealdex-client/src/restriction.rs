@@ -1,5 +1,8 @@
 //! Keyword rules that limit which documents a caller may access.
 
+use std::sync::Arc;
+
+use sealdex_text::query::{Query, parse_denied_keyword};
 use serde::{Deserialize, Serialize};
 
 use crate::document::validate_keywords;
@@ -7,22 +10,52 @@ use crate::record::Record;
 use crate::{Error, Result, StoredDocument};
 
 /// Allows the documents that have every required keyword and no denied one. The default allows all.
+/// A clone is cheap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Restriction {
+#[serde(from = "Keywords", into = "Keywords")]
+pub struct Restriction(Option<Arc<Rule>>);
+
+/// The form in which updates in the log store a restriction.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Keywords {
     require: Vec<String>,
     deny: Vec<String>,
 }
 
+#[derive(Debug)]
+struct Rule {
+    keywords: Keywords,
+    required: Vec<Query>,
+    denied: Vec<Query>,
+    /// All of `required` and none of `denied`.
+    allowed: Query,
+}
+
 impl Restriction {
-    /// Normalizes and validates the keywords.
+    /// Normalizes and validates the keywords. A denied one covers everything that it may have been
+    /// meant as, such as both labels of `matter:a|matter:b`, and is refused if that is unknown.
     pub fn new(require: &[String], deny: &[String]) -> Result<Self> {
         let require = validate_keywords("require", require)?;
-        Ok(Self { require, deny: validate_keywords("deny", deny)? })
+        let deny = validate_keywords("deny", deny)?;
+        if let Some(error) = deny.iter().find_map(|keyword| parse_denied_keyword(keyword).err()) {
+            return Err(Error::from_input("deny", error.to_string()));
+        }
+        Ok(Keywords { require, deny }.into())
     }
 
     /// Whether every document is allowed.
     pub fn is_empty(&self) -> bool {
-        self.require.is_empty() && self.deny.is_empty()
+        self.0.is_none()
+    }
+
+    /// Returns the queries that an allowed document matches.
+    pub fn get_required(&self) -> &[Query] {
+        self.0.as_ref().map_or(&[], |rule| &rule.required)
+    }
+
+    /// Returns the queries that it does not match. Their leaves are all terms.
+    pub fn get_denied(&self) -> &[Query] {
+        self.0.as_ref().map_or(&[], |rule| &rule.denied)
     }
 
     /// Whether `document` is allowed.
@@ -44,9 +77,28 @@ impl Restriction {
     }
 
     pub(crate) fn allows_record(&self, record: &Record) -> bool {
-        let header = record.get_header();
-        let has_keyword =
-            |keyword: &String| header.iter_keywords().any(|stored| stored == keyword.as_bytes());
-        self.require.iter().all(has_keyword) && !self.deny.iter().any(has_keyword)
+        self.0.as_ref().is_none_or(|rule| record.matches(&rule.allowed))
+    }
+}
+
+impl From<Keywords> for Restriction {
+    fn from(keywords: Keywords) -> Self {
+        if keywords.require.is_empty() && keywords.deny.is_empty() {
+            return Self(None);
+        }
+        let required = keywords.require.iter().map(|keyword| Query::from_keyword(keyword));
+        let required = Vec::from_iter(required);
+        // Only an update that an older version logged has an invalid keyword, and took it literally.
+        let denied = Vec::from_iter(keywords.deny.iter().flat_map(|keyword| {
+            parse_denied_keyword(keyword).unwrap_or_else(|_| vec![Query::from_keyword(keyword)])
+        }));
+        let allowed = Query::all([Query::all(required.clone()), !Query::any(denied.clone())]);
+        Self(Some(Arc::new(Rule { keywords, required, denied, allowed })))
+    }
+}
+
+impl From<Restriction> for Keywords {
+    fn from(restriction: Restriction) -> Self {
+        restriction.0.map(|rule| rule.keywords.clone()).unwrap_or_default()
     }
 }

@@ -17,6 +17,7 @@ use axum::body::Body;
 use bytes::{Bytes, BytesMut};
 use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
 use sealdex_scheme::keys::{Keys, MasterKey, Purpose};
+use sealdex_text::ExtractedText;
 use serde::{Deserialize, Serialize};
 
 use crate::access::ApiKey;
@@ -48,7 +49,19 @@ pub(crate) enum Entry {
 pub(crate) enum EntryKind {
     Empty,
     Text,
-    File { name: String, media_type: String, words: Vec<String> },
+    /// Only version 0.1 writes this.
+    File {
+        name: String,
+        media_type: String,
+        words: Vec<String>,
+    },
+    ExtractedFile {
+        name: String,
+        media_type: String,
+        words: Vec<String>,
+        source: Option<String>,
+        extracted: Box<Option<ExtractedText>>,
+    },
 }
 
 /// The keys of one backup, and the position in its sequence of frames.

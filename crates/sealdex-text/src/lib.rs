@@ -4,22 +4,37 @@
 //! use sealdex_text::{extract_words, normalize_keyword};
 //!
 //! assert_eq!(normalize_keyword(" Force Majeure "), "force majeure");
-//! assert_eq!(extract_words("“Non-compete.”"), ["non-compete", "non", "compete"]);
+//! assert_eq!(extract_words("“Non-compete.”"), ["non", "compete", "non-compete"]);
 //! ```
 
+mod analyzer;
+mod compound;
+mod date;
+pub mod exact_words;
 #[cfg(feature = "extract")]
 mod extract;
+mod extracted;
+pub mod flat_query;
+mod fold;
+mod label;
+pub mod limits;
 mod normalize;
 pub mod query;
+mod stream;
+pub mod term;
 mod tokenizer;
+mod vocabulary;
 
+pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words, restore_text};
+pub use date::DocumentDate;
 #[cfg(feature = "extract")]
 pub use extract::{
-    ExtractOptions, Extraction, FileDate, FileFields, WORKER_SUBCOMMAND, extract_file,
-    run_extraction_worker,
+    ExtractOptions, Extraction, WORKER_SUBCOMMAND, extract_file, run_extraction_worker,
 };
+pub use extracted::{ExtractedText, FileDate, FileFields};
+pub use label::{list_implied_labels, may_imply_labels};
 pub use normalize::normalize_keyword;
-pub use tokenizer::{MAX_WORD_BYTES, TOKENIZER_VERSION, extract_words};
+pub use vocabulary::Vocabulary;
 
 /// Separates the parts of an extracted text, such as a message and its attachment. No phrase spans it.
 pub const PART_SEPARATOR: char = '\u{1e}';

@@ -70,7 +70,7 @@ fn every_encoding_gives_the_same_words() {
 #[test]
 fn no_word_is_split_between_chunks() {
     let extraction = extract_bytes("large.txt", "générale ".repeat(300_000) + "end");
-    assert_eq!(extraction.words, ["générale", "end"]);
+    assert_eq!(extraction.words, ["generale", "end"]);
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn html_markup_is_not_indexed() {
         <b>L</b>ease<td>one<td>two";
     assert_eq!(
         extract_bytes("page", html).words,
-        ["title", "café", "lease", "one", "two", "l", "ease"]
+        ["title", "cafe", "lease", "one", "two", "l", "ease"]
     );
 }
 
@@ -117,7 +117,7 @@ fn reads_email_past_a_damaged_attachment() {
     for attachment in [LEASE_DOCX, LEASE_PDF] {
         let email = build_email(&[("broken.pdf", b"%PDF-1.4"), ("lease", attachment)]);
         let extraction = extract_bytes("mail.eml", email);
-        assert_has_words(&extraction, "renée bob@firm.example kündigung arbitration résumé");
+        assert_has_words(&extraction, "renee bob@firm.example kundigung arbitration resume");
         assert_has_words(&extraction, LEASE_WORDS);
         assert_warns(&extraction, "attachment \"broken.pdf\": damaged PDF");
     }

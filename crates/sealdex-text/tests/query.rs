@@ -1,45 +1,166 @@
-//! The typed query syntax.
+//! The typed query syntax. What queries match is tested on records, in `sealdex-client`.
 
-use sealdex_text::query::{QueryError, parse_query, parse_terms};
+use rand::prelude::*;
+use sealdex_text::query::SyntaxProblem::*;
+use sealdex_text::query::{Query, QueryError, join_arguments, list_required_operands, parse_query};
+use sealdex_text::{Vocabulary, limits};
 
-#[test]
-fn parses_every_kind_of_term() {
-    let query =
-        parse_query(" Client:Acme “Force Majeure” a|b | c -draft|old year:2019..2021 ").unwrap();
-    assert_eq!(query.keywords, ["client:acme", "force majeure"]);
-    assert_eq!(query.any_of, [["a", "b", "c"], ["year:2019", "year:2020", "year:2021"]]);
-    assert_eq!(query.exclude, ["draft", "old"]);
+fn build_terms<const N: usize>(terms: [&str; N]) -> [Query; N] {
+    terms.map(Query::from_term)
 }
 
 #[test]
-fn quotes_turn_operators_off() {
-    let query = parse_query(r#""-5" "a|b" "1..3" client:"Acme Inc" non-compete -"x y""#).unwrap();
-    assert_eq!(query.keywords, ["-5", "a|b", "1..3", "client:acme inc", "non-compete"]);
-    assert_eq!(query.exclude, ["x y"]);
+fn plain_keywords_are_one_term_each() {
+    let query = parse_query(" Client:Acme a|b | c -draft|old month:2020-09..10 client:“Acme Inc” ");
+    let expected = Query::all([
+        Query::from_term("client:acme"),
+        Query::any(build_terms(["a", "b", "c"])),
+        !Query::any(build_terms(["draft", "old"])),
+        Query::any(build_terms(["month:2020-09", "month:2020-10"])),
+        Query::from_term("client:acme inc"),
+    ]);
+    assert_eq!(query, Ok(expected));
 }
 
 #[test]
-fn an_argument_with_spaces_is_one_keyword() {
-    assert_eq!(parse_terms(&["force majeure".into()]).unwrap().keywords, ["force majeure"]);
-}
-
-#[test]
-fn expands_padded_ranges_and_curly_apostrophes() {
-    let query = parse_query("month:2020-09..10 O’Brien").unwrap();
-    assert_eq!(query.any_of, [["month:2020-09", "month:2020-10"], ["o'brien", "o’brien"]]);
-}
-
-#[test]
-fn rejects_invalid_queries() {
-    for (query, expected) in [
-        (" ", QueryError::NoPositiveTerm),
-        ("-draft", QueryError::NoPositiveTerm),
-        ("a \"b", QueryError::UnclosedQuote("a \"b".into())),
-        ("a|", QueryError::EmptyKeyword("a|".into())),
-        ("a - b", QueryError::EmptyKeyword("-".into())),
-        ("9..1", QueryError::InvalidRange("9..1".into())),
-        ("1..33", QueryError::InvalidRange("1..33".into())),
+fn equivalent_spellings_give_one_tree() {
+    for spellings in [
+        &["a b", "a AND b", "a && b", "(a) AND(b)", "a & b", "§ a b", "\u{feff}a\r\n\tb"][..],
+        &["a|b", "a OR b", "a || b", "((a) OR (b))"],
+        &["a -b", "a NOT b", "a AND NOT b", "a BUT NOT b", "a NOT(b)", "a -(b)"],
+        &["a|b -c", "a OR b NOT c", "(a OR b) -c"],
+        &["(a b) OR c", "a AND b OR c"],
+        &["a w/5 b", "a /5 b", "a W/5 b", "a NEAR/5 b", "(a) w/5(b)"],
+        &["12(b)(6)|x", "(12(b)(6) OR x)", "\"12(b)(6)\"|x"],
+        &["\"force majeure\"", "“Force Majeure”", "„force majeure“"],
+        &["signed:2004-02-28..2004-02-29", "signed:2004-02-28|signed:2004-02-29"],
     ] {
-        assert_eq!(parse_query(query), Err(expected));
+        let expected = parse_query(spellings[0]).unwrap();
+        for spelling in spellings {
+            assert_eq!(parse_query(spelling).as_ref(), Ok(&expected), "{spelling}");
+        }
     }
+}
+
+#[test]
+fn refusals_give_the_position_and_the_problem() {
+    for (query, expected_position, expected_problem) in [
+        ("é \"b", 3, UnclosedQuote),
+        ("a (b OR c", 3, UnbalancedParenthesis),
+        ("a b)", 4, UnbalancedParenthesis),
+        ("a|", 2, MissingOperand),
+        ("OR a", 1, MissingOperand),
+        ("a AND", 3, MissingOperand),
+        ("a \"\"", 3, MissingOperand),
+        ("a - b", 3, AmbiguousDash),
+        ("a –draft", 3, AmbiguousDash),
+        ("client:a b OR c", 12, AmbiguousOr),
+        ("a NOT b OR c", 9, AmbiguousOr),
+        ("a /s b", 3, UnsupportedScope),
+        ("a w/p b", 3, UnsupportedScope),
+        ("a % b", 3, UnsupportedOperator),
+        ("a +5 b", 3, UnsupportedOperator),
+        ("a !b", 3, UnsupportedOperator),
+        ("a NEAR b", 3, UnsupportedOperator),
+        ("licen?e", 1, UnsupportedWildcard),
+        ("a *tion", 3, UnsupportedWildcard),
+        ("wom*n", 1, UnsupportedWildcard),
+        ("*", 1, UnsupportedWildcard),
+        ("lease~", 1, UnsupportedFuzziness),
+        ("\"a b\"~5", 1, UnsupportedFuzziness),
+        ("a^2", 1, UnsupportedBoost),
+        ("client:ac*", 1, InexactLabel),
+        ("client:(a OR b)", 1, InexactLabel),
+        ("client:a,client:b", 1, InexactLabel),
+        ("year:>2000", 1, InexactLabel),
+        ("year:[1950 TO 2000]", 1, InexactLabel),
+        ("a w/0 b", 3, InvalidDistance),
+        ("a w/ 5 b", 3, InvalidDistance),
+        ("a NOT w/5 b", 7, MissingOperand),
+        ("a w/5 client:b", 3, InvalidProximityOperand),
+        ("(a b) w/5 c", 7, InvalidProximityOperand),
+        ("9..1", 1, InvalidRange),
+        ("year:2018..", 1, InvalidRange),
+        ("1..99999", 1, InvalidRange),
+        ("date:8/1/2002", 1, InvalidDate),
+        ("date:2002-02-30", 1, InvalidDate),
+        ("date:2003..2002", 1, InvalidDate),
+        (&"a ".repeat(limits::MAX_QUERY_WORDS + 1), 2 * limits::MAX_QUERY_WORDS + 1, TooManyWords),
+        (&"(".repeat(100_000), limits::MAX_QUERY_DEPTH + 2, TooDeep),
+        (&["a"; 10].join(" /1 "), 43, ProximityTooDeep),
+    ] {
+        let Err(QueryError::Syntax { position, problem, .. }) = parse_query(query) else {
+            panic!("{query} is accepted")
+        };
+        assert_eq!((position, problem), (expected_position, expected_problem), "{query:.40}");
+    }
+    assert_eq!(parse_query(" "), Err(QueryError::Empty));
+}
+
+#[test]
+fn exclusions_alone_are_unbounded() {
+    for (query, expected) in
+        [("-a", false), ("a OR NOT b", false), ("a -b", true), ("date:2002", true)]
+    {
+        assert_eq!(parse_query(query).unwrap().is_bounded(), expected, "{query}");
+    }
+    let operands = list_required_operands("a (b OR c) -d e w/2 f").unwrap();
+    assert_eq!(
+        Vec::from_iter(operands.iter().map(|(text, _)| *text)),
+        ["a", "(b OR c)", "e w/2 f"]
+    );
+}
+
+#[test]
+fn an_argument_with_spaces_and_no_operator_is_one_term() {
+    for (arguments, expected) in [
+        (&["force majeure", " -work product"][..], r#""force majeure" -"work product""#),
+        (&["client:Acme (UK) Ltd"], r#"client:"Acme (UK) Ltd""#),
+        (&["Smith - Jones & Co"], r#""Smith - Jones & Co""#),
+        (&["a", "OR", "b"], "a OR b"),
+        (&["x", "a OR b"], "x (a OR b)"),
+        (&["x", "(a", "OR", "b", ")"], "x (a OR b )"),
+        (&["a w/5 b"], "a w/5 b"),
+        (&[" -draft lease"], "-draft lease"),
+        (&["client:acme year:2019"], "client:acme year:2019"),
+        (&["lease licen?e"], "lease licen?e"),
+    ] {
+        let arguments = Vec::from_iter(arguments.iter().map(|&argument| argument.to_owned()));
+        assert_eq!(join_arguments(&arguments), expected);
+    }
+}
+
+#[test]
+fn expansions_are_padded_and_limited() {
+    let words =
+        Vec::from_iter((0..=limits::MAX_PREFIX_EXPANSIONS).map(|index| format!("w{index}")));
+    let vocabulary =
+        Vocabulary::open(Vocabulary::build(words.iter().map(String::as_bytes))).unwrap();
+    let expand_query = |query| parse_query(query).unwrap().expand_prefixes(&[&vocabulary]);
+    // Two more terms are the label that the prefix spells and the marker of documents with text.
+    for (query, expected_count) in [("x*", 4 + 2), ("w999*", 16 + 2), ("w9*", 2048 + 2)] {
+        let mut term_count = 0;
+        expand_query(query).unwrap().visit_leaves(&mut |_| term_count += 1);
+        assert_eq!(term_count, expected_count, "{query}");
+    }
+    assert_eq!(expand_query("w*"), Err(QueryError::TooManyExpansions { prefix: "w".into() }));
+}
+
+#[test]
+fn random_input_is_parsed_or_refused_inside_the_query() {
+    let pieces = "a é 合 9 date: from: x: \" “ ( ) | - + * ! .. / w/2 AND OR NOT \u{200b} . ,";
+    let pieces = Vec::from_iter(pieces.split(' ').chain([" "; 8]));
+    let mut random = StdRng::seed_from_u64(1);
+    let mut accepted_count = 0;
+    for _ in 0..50_000 {
+        let query = String::from_iter((0..7).map(|_| *pieces.choose(&mut random).unwrap()));
+        join_arguments(std::slice::from_ref(&query));
+        match parse_query(&query) {
+            Err(QueryError::Syntax { position, excerpt, .. }) => {
+                assert!(String::from_iter(query.chars().skip(position - 1)).starts_with(&excerpt));
+            }
+            result => accepted_count += usize::from(result.is_ok()),
+        }
+    }
+    assert!(accepted_count > 5000, "accepted_count = {accepted_count}");
 }

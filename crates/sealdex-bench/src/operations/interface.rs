@@ -198,7 +198,14 @@ async fn call_library(client: &Client, call: Call<'_>) -> sealdex_client::Result
                 Body::Empty
             } else {
                 let (name, media_type) = (id.to_owned(), "application/octet-stream".to_owned());
-                Body::File { name, media_type, words: Vec::new(), content: content.into() }
+                Body::File {
+                    name,
+                    media_type,
+                    words: Vec::new(),
+                    content: content.into(),
+                    source: None,
+                    extracted: Some(Default::default()),
+                }
             };
             client.put_document(create_document(id, keywords, body)).await?;
         }

@@ -1,11 +1,12 @@
 //! The updates that are not sealed yet, and the search among their documents.
 
-use compact_str::CompactString;
 use foldhash::fast::RandomState;
-use smallvec::SmallVec;
+use sealdex_scheme::keys::DocumentHash;
+use sealdex_text::query::Query;
 
-use super::tail_index::{HashedKeyword, KeywordGroup, MAX_INDEX_WEIGHT, Put, TailIndex};
+use super::tail_index::{MAX_INDEX_WEIGHT, Put, TailIndex};
 use super::updates::{LatestVersions, LoggedUpdate};
+use crate::record::Record;
 
 /// New puts are indexed together with each preceding index of at most this many times their weight.
 const MERGE_RATIO: usize = 4;
@@ -26,8 +27,8 @@ impl Tail {
         for &(log_index, ref update) in &updates {
             self.versions.apply_update(log_index, update);
             for operation in &update.operations {
-                let Some(record) = operation.record.clone() else { continue };
-                let put = Put { log_index, hash: operation.get_hash(), record };
+                let Some(record) = &operation.record else { continue };
+                let put = Put::new(log_index, operation.get_hash(), record);
                 let put_weight = put.get_weight();
                 if weight + put_weight > MAX_INDEX_WEIGHT {
                     self.append_index(std::mem::take(&mut puts), std::mem::take(&mut weight));
@@ -72,25 +73,21 @@ impl Tail {
     /// Calls `on_id` for each document with a keyword of every group and none of `excluded`.
     pub fn find_matches<'a>(
         &self,
-        groups: impl Iterator<Item = &'a [CompactString]>,
-        excluded: &'a [CompactString],
+        groups: impl Iterator<Item = &'a [compact_str::CompactString]>,
+        excluded: &'a [compact_str::CompactString],
         mut on_id: impl FnMut(&[u8]),
     ) {
-        if self.indexes.is_empty() {
-            return;
-        }
-        let hash_group = |keywords: &'a [CompactString]| -> KeywordGroup<'a> {
-            keywords
-                .iter()
-                .map(|keyword| HashedKeyword::new(&self.hasher, keyword.as_bytes()))
-                .collect()
-        };
-        let groups = SmallVec::<[_; 4]>::from_iter(groups.map(hash_group));
-        let excluded = hash_group(excluded);
+        let find_any = |group: &[_]| Query::any(group.iter().cloned().map(Query::Term));
+        let query = Query::all(groups.map(find_any).chain([!find_any(excluded)]));
+        self.visit_matches(&query, |_, record| on_id(record.get_header().id));
+    }
+
+    /// Calls `on_match` with the hash and the upgraded record of each document that matches `query`.
+    pub fn visit_matches(&self, query: &Query, mut on_match: impl FnMut(DocumentHash, &Record)) {
         for index in &self.indexes {
-            index.find_matches(&groups, &excluded, |put| {
+            index.find_matches(&self.hasher, query, |put| {
                 if self.is_latest(put) {
-                    on_id(put.record.get_header().id);
+                    on_match(put.hash, &put.record);
                 }
             });
         }
@@ -98,8 +95,7 @@ impl Tail {
 
     fn is_latest(&self, put: &Put) -> bool {
         let (log_index, Some(record)) = &self.versions.0[&put.hash] else { return false };
-        // One update can put a document twice, even with equal records.
-        *log_index == put.log_index && record.0.as_ptr() == put.record.0.as_ptr()
+        *log_index == put.log_index && record.0.as_ptr().addr() == put.logged_address
     }
 }
 
@@ -107,12 +103,11 @@ impl Tail {
 mod tests {
     use std::collections::{BTreeMap, BTreeSet};
 
+    use compact_str::CompactString;
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
-    use sealdex_scheme::keys::DocumentHash;
 
     use super::*;
-    use crate::record::Record;
     use crate::snapshot::LoggedOperation;
     use crate::{Body, Document};
 
@@ -162,9 +157,9 @@ mod tests {
             for group_count in [1, 1, 2, 2, 3] {
                 let groups = Vec::from_iter((0..group_count).map(|_| draw_keywords(rng, 1..4)));
                 let (excluded, mut ids) = (draw_keywords(rng, 0..3), Vec::new());
-                tail.find_matches(groups.iter().map(Vec::as_slice), &excluded, |id| {
-                    ids.push(id.to_vec())
-                });
+                let find_any = |group: &Vec<_>| Query::any(group.iter().cloned().map(Query::Term));
+                let query = Query::all(groups.iter().map(find_any).chain([!find_any(&excluded)]));
+                tail.visit_matches(&query, |_, record| ids.push(record.get_header().id.to_vec()));
                 ids.sort();
                 let expected = model.iter().filter(|(_, (_, keywords))| {
                     let has_any = |group: &Vec<_>| group.iter().any(|word| keywords.contains(word));

@@ -7,6 +7,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
 use sealdex_scheme::keys::DocumentHash;
+use sealdex_text::query::Query;
 use smallvec::SmallVec;
 
 use crate::record::Record;
@@ -18,17 +19,20 @@ pub(super) const MAX_INDEX_WEIGHT: usize = u16::MAX as usize;
 pub(super) struct Put {
     pub log_index: u64,
     pub hash: DocumentHash,
+    /// The address of the logged record. One update can put a document twice, even with equal records.
+    pub logged_address: usize,
+    /// Upgraded to the current format.
     pub record: Record,
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct HashedKeyword<'a> {
+struct HashedKeyword<'a> {
     bytes: &'a [u8],
     hash: u64,
 }
 
-/// Alternatives, or excluded keywords.
-pub(super) type KeywordGroup<'a> = SmallVec<[HashedKeyword<'a>; 1]>;
+/// Buckets whose postings include every match of a query.
+type Buckets<'a> = SmallVec<[&'a [Posting]; 1]>;
 
 pub(super) struct TailIndex {
     pub puts: Vec<Put>,
@@ -49,13 +53,17 @@ struct Posting {
 }
 
 impl Put {
+    pub fn new(log_index: u64, hash: DocumentHash, logged: &Record) -> Self {
+        Self { log_index, hash, logged_address: logged.0.as_ptr().addr(), record: logged.upgrade() }
+    }
+
     pub fn get_weight(&self) -> usize {
         1 + self.record.get_header().keyword_count as usize
     }
 }
 
 impl<'a> HashedKeyword<'a> {
-    pub fn new(hasher: &RandomState, bytes: &'a [u8]) -> Self {
+    fn new(hasher: &RandomState, bytes: &'a [u8]) -> Self {
         Self { bytes, hash: hasher.hash_one(bytes) }
     }
 
@@ -93,30 +101,45 @@ impl TailIndex {
         Self { puts, weight, bucket_starts, postings }
     }
 
-    /// Calls `on_put` for each put with a keyword of each of `groups` and none of `excluded`.
-    pub fn find_matches(
-        &self,
-        groups: &[KeywordGroup],
-        excluded: &[HashedKeyword],
-        mut on_put: impl FnMut(&Put),
-    ) {
-        let count_postings = |group: &&KeywordGroup| -> usize {
-            group.iter().map(|&keyword| self.get_bucket(keyword).len()).sum()
-        };
-        let rarest = groups.iter().min_by_key(count_postings).expect("a query has a group");
-        for (keyword_index, &keyword) in rarest.iter().enumerate() {
-            for posting in self.get_bucket(keyword) {
-                let has_any = |keywords: &[HashedKeyword]| {
-                    keywords.iter().any(|&keyword| self.has_keyword(posting.put_index, keyword))
-                };
-                if self.is_posting_of(posting, keyword)
-                    && groups.iter().all(|group| std::ptr::eq(group, rarest) || has_any(group))
-                    && !has_any(excluded)
-                    && !has_any(&rarest[..keyword_index])
-                {
-                    on_put(&self.puts[usize::from(posting.put_index)]);
-                }
+    /// Calls `on_put` for each put that matches `query`.
+    pub fn find_matches(&self, hasher: &RandomState, query: &Query, mut on_put: impl FnMut(&Put)) {
+        let test_put = |put_index: u16| {
+            let put = &self.puts[usize::from(put_index)];
+            let find_term =
+                |term: &[u8]| Some(self.has_keyword(put_index, HashedKeyword::new(hasher, term)));
+            if put.record.matches_with(query, find_term) {
+                on_put(put);
             }
+        };
+        let Some(buckets) = self.select_buckets(hasher, query) else {
+            return (0..self.puts.len() as u16).for_each(test_put);
+        };
+        let postings = buckets.iter().copied().flatten();
+        let mut candidates: SmallVec<[u16; 64]> =
+            postings.map(|posting| posting.put_index).collect();
+        if buckets.len() > 1 {
+            candidates.sort_unstable();
+        }
+        candidates.dedup();
+        candidates.into_iter().for_each(test_put);
+    }
+
+    /// Returns the smallest buckets that cover `query`, or `None` if its terms do not bound it.
+    fn select_buckets(&self, hasher: &RandomState, query: &Query) -> Option<Buckets<'_>> {
+        let select = |part| self.select_buckets(hasher, part);
+        match query {
+            Query::Term(term) => {
+                Some([self.get_bucket(HashedKeyword::new(hasher, term.as_bytes()))].into())
+            }
+            Query::All(parts) => parts
+                .iter()
+                .filter_map(select)
+                .min_by_key(|buckets| buckets.iter().map(|bucket| bucket.len()).sum::<usize>()),
+            Query::Any(parts) => parts.iter().try_fold(Buckets::new(), |mut buckets, part| {
+                buckets.extend(select(part)?);
+                Some(buckets)
+            }),
+            _ => None,
         }
     }
 

@@ -5,8 +5,14 @@ use bytes::Bytes;
 use super::*;
 
 fn create_file(id: &str, content: Content) -> Document {
-    let body =
-        Body::File { name: id.into(), media_type: "image/png".into(), words: Vec::new(), content };
+    let body = Body::File {
+        name: id.into(),
+        media_type: "image/png".into(),
+        words: Vec::new(),
+        content,
+        source: None,
+        extracted: Some(Default::default()),
+    };
     Document { body, ..create_document(id, "file") }
 }
 

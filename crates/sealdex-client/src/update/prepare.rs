@@ -9,7 +9,7 @@ use sealdex_scheme::keys::{Keys, Purpose};
 
 use super::Uploaded;
 use crate::cluster::{Cluster, run_blocking};
-use crate::document::{Body, Content, ContentSource, Operation, validate_id};
+use crate::document::{Body, Operation, validate_id};
 use crate::error::{Result, check_limit};
 use crate::record::Record;
 use crate::snapshot::LoggedOperation;
@@ -91,12 +91,6 @@ fn hash_body(body: &Body) -> Option<(Option<&str>, [u8; 32])> {
     match body {
         Body::Empty => None,
         Body::Text(text) => Some((None, blake3::hash(text.as_bytes()).into())),
-        Body::File { name, content: Content(source), .. } => {
-            let hash = match source {
-                ContentSource::Memory(bytes) => blake3::hash(bytes),
-                ContentSource::Uploaded { hash, .. } => *hash,
-            };
-            Some((Some(name), hash.into()))
-        }
+        Body::File { name, content, .. } => Some((Some(name), content.get_hash())),
     }
 }

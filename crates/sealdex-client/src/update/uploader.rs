@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use sealdex_protocol::command::{Task, Upload};
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
+use sha2::{Digest, Sha256};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
@@ -65,12 +66,14 @@ impl Client {
         &self,
         stream: impl Stream<Item = std::io::Result<Bytes>>,
     ) -> Result<Content> {
-        let mut hasher = blake3::Hasher::new();
+        let mut hasher = Sha256::new();
+        let mut length = 0;
         let mut chunks = Box::pin(stream.fuse().map(|chunk| {
             let chunk = chunk
                 .map_err(|error| Error::from_input("content", format!("is unreadable: {error}")))?;
-            let length = hasher.update(&chunk).count();
-            check_limit("content", length as usize, MAX_CONTENT_BYTES as usize).map(|()| chunk)
+            hasher.update(&chunk);
+            length += chunk.len();
+            check_limit("content", length, MAX_CONTENT_BYTES as usize).map(|()| chunk)
         }));
         let mut prefix = Vec::new();
         while prefix.len() <= MAX_GROUP_BYTES {
@@ -82,7 +85,7 @@ impl Client {
         let session = Arc::new(self.0.cluster.open_session(Task::Upload).await?);
         let parts = futures::stream::iter([Ok(prefix.into())]).chain(chunks);
         let uploaded = write_parts(&self.0.cluster, session, parts).await?;
-        Ok(Content(ContentSource::Uploaded { uploaded, hash: hasher.finalize() }))
+        Ok(Content(ContentSource::Uploaded { uploaded, hash: hasher.finalize().into() }))
     }
 }
 

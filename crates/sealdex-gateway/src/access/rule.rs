@@ -1,8 +1,11 @@
 //! The keyword rule that decides which documents an API key can access.
 
+use std::sync::OnceLock;
+
 use sealdex_client::{Restriction, SearchRequest};
 use sealdex_protocol::limits::MAX_KEYWORD_BYTES;
 use sealdex_text::normalize_keyword;
+use sealdex_text::query::{Query, parse_required_keyword};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ApiError, ErrorCode};
@@ -10,10 +13,18 @@ use crate::limits::MAX_RULE_KEYWORDS;
 
 /// Permits the documents that match every keyword of `require` and none of `deny`. As in a
 /// search, the words of a document's content count as its keywords.
-#[derive(Debug, Default, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
 pub(crate) struct AccessRule {
     pub require: Vec<String>,
     pub deny: Vec<String>,
+    #[serde(skip)]
+    restriction: OnceLock<sealdex_client::Result<Restriction>>,
+}
+
+impl PartialEq for AccessRule {
+    fn eq(&self, other: &Self) -> bool {
+        self.require == other.require && self.deny == other.deny
+    }
 }
 
 impl AccessRule {
@@ -25,13 +36,18 @@ impl AccessRule {
             return Err(ApiError::new(ErrorCode::TooLarge, message));
         }
         let require = normalize_keywords("require", require)?;
+        let require = require.iter().map(|keyword| parse_required_keyword(keyword));
+        let require = require
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(|error| ApiError::invalid_input(format!("require {error}")))?;
         let deny = normalize_keywords("deny", deny)?;
         if let Some(keyword) = require.iter().find(|keyword| deny.contains(keyword)) {
             return Err(ApiError::invalid_input(format!(
                 "{keyword:?} is in both require and deny"
             )));
         }
-        Ok(Self { require, deny })
+        let restriction = Ok(Restriction::new(&require, &deny)?).into();
+        Ok(Self { require, deny, restriction })
     }
 
     pub fn is_restricted(&self) -> bool {
@@ -39,14 +55,27 @@ impl AccessRule {
     }
 
     /// Adds the rule to the query, so that counts and pages cover permitted documents only.
-    pub fn restrict_search(&self, search: &mut SearchRequest) {
+    pub fn restrict_search(&self, search: &mut SearchRequest) -> Result<(), ApiError> {
         search.keywords.extend_from_slice(&self.require);
-        search.exclude.extend_from_slice(&self.deny);
+        for denied in self.to_restriction()?.get_denied() {
+            let label = if let Query::Any(parts) = denied { &parts[0] } else { denied };
+            if let Query::Term(term) = label {
+                search.exclude.push(term.to_string());
+            }
+        }
+        Ok(())
     }
 
     /// Returns the form in which the client checks documents against the rule.
+    ///
+    /// An older version accepted rules that have no safe reading. Such a rule permits nothing.
     pub fn to_restriction(&self) -> Result<Restriction, ApiError> {
-        Ok(Restriction::new(&self.require, &self.deny)?)
+        let restriction =
+            self.restriction.get_or_init(|| Restriction::new(&self.require, &self.deny));
+        restriction.clone().map_err(|error| {
+            let message = format!("an administrator must correct this API key's rule: {error}");
+            ApiError::new(ErrorCode::Forbidden, message)
+        })
     }
 }
 

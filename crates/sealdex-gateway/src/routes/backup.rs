@@ -84,11 +84,19 @@ pub(crate) async fn restore_backup(
 }
 
 fn build_document_entry(document: StoredDocument) -> Entry {
-    let StoredDocument { id, keywords, words, kind, .. } = document;
+    let is_file = matches!(document.kind, BodyKind::File { .. });
+    let extracted = is_file.then(|| document.get_extracted_text()).flatten();
+    let StoredDocument { id, keywords, words, kind, source, .. } = document;
     let kind = match kind {
         BodyKind::Empty => EntryKind::Empty,
         BodyKind::Text => EntryKind::Text,
-        BodyKind::File { name, media_type } => EntryKind::File { name, media_type, words },
+        BodyKind::File { name, media_type } => EntryKind::ExtractedFile {
+            name,
+            media_type,
+            words,
+            source,
+            extracted: extracted.into(),
+        },
     };
     Entry::Document { id, keywords, kind }
 }
@@ -124,8 +132,17 @@ fn build_body(kind: EntryKind, content: Vec<u8>) -> Result<Body, ApiError> {
         EntryKind::Text => String::from_utf8(content)
             .map(Body::Text)
             .map_err(|_| ApiError::new(ErrorCode::InvalidBackup, "a text is not valid UTF-8")),
-        EntryKind::File { name, media_type, words } => {
-            Ok(Body::File { name, media_type, words, content: Bytes::from(content).into() })
+        EntryKind::ExtractedFile { name, media_type, words, source, extracted } => {
+            let content = Bytes::from(content).into();
+            Ok(Body::File { name, media_type, words, content, source, extracted: *extracted })
         }
+        EntryKind::File { name, media_type, words } => Ok(Body::File {
+            name,
+            media_type,
+            words,
+            content: Bytes::from(content).into(),
+            source: None,
+            extracted: None,
+        }),
     }
 }

@@ -56,6 +56,14 @@ async fn write_line(
             append_json(line, media_type);
             line.extend_from_slice(br#","words":"#);
             append_json(line, &document.words);
+            if let Some(source) = &document.source {
+                line.extend_from_slice(br#","source":"#);
+                append_json(line, source);
+            }
+            if let Some(extracted) = document.get_extracted_text() {
+                line.extend_from_slice(br#","extracted":"#);
+                append_json(line, &extracted);
+            }
             line.extend_from_slice(br#","content_base64":"#);
             write_base64_string(writer, content).await?;
             writer.buffer.push(b'}');

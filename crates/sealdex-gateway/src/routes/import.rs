@@ -42,8 +42,15 @@ pub(super) struct DocumentLine {
 struct FileField {
     name: String,
     media_type: String,
-    /// The words to index. An import extracts none from the content.
+    /// Words to index besides those of the text.
+    #[serde(default)]
     words: Vec<String>,
+    /// Where the file came from.
+    source: Option<String>,
+    /// The text, fields and warning, as an export writes them. Without it, a gateway extracts them
+    /// after the import.
+    #[schema(value_type = Option<Object>)]
+    extracted: Option<sealdex_text::ExtractedText>,
     content_base64: String,
 }
 
@@ -222,12 +229,18 @@ fn parse_document(line: &[u8]) -> Result<Document, ApiError> {
         return Err(ApiError::invalid_input("a document has text or file, not both"));
     }
     let mut document = build_document(id, keywords, text);
-    if let Some(FileField { name, media_type, words, content_base64 }) = file {
+    if let Some(FileField { name, media_type, words, source, extracted, content_base64 }) = file {
         let content = BASE64_STANDARD
             .decode(content_base64)
             .map_err(|error| ApiError::invalid_input(error).with_location("file.content_base64"))?;
-        document.body =
-            Body::File { name, media_type, words, content: Bytes::from(content).into() };
+        document.body = Body::File {
+            name,
+            media_type,
+            words,
+            content: Bytes::from(content).into(),
+            source,
+            extracted,
+        };
     }
     Ok(document)
 }

@@ -86,7 +86,7 @@ impl SearchBody {
             trace: self.trace.unwrap_or_default(),
         };
         if let Some(query) = self.query {
-            let parsed = sealdex_text::query::parse_query(&query)
+            let parsed = sealdex_text::flat_query::parse_query(&query)
                 .map_err(|error| ApiError::invalid_input(error).with_location("query"))?;
             search.keywords.extend(parsed.keywords);
             search.any_of.extend(parsed.any_of);
@@ -100,7 +100,7 @@ impl SearchBody {
         if search.trace {
             api_key.check_unrestricted("trace")?;
         }
-        api_key.rule.restrict_search(&mut search);
+        api_key.rule.restrict_search(&mut search)?;
         Ok(search)
     }
 }

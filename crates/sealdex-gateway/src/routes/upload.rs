@@ -9,6 +9,7 @@ use axum::http::{HeaderMap, header};
 use multer::{Field, Multipart};
 use sealdex_client::Body;
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
+use sealdex_text::{ExtractedText, Extraction};
 use tempfile::NamedTempFile;
 use tokio::io::{AsyncWriteExt, BufWriter};
 use tokio_util::io::ReaderStream;
@@ -69,13 +70,26 @@ pub(super) async fn receive_upload(
     let (path, name) = (file.spool.path().to_owned(), file.name.clone());
     let reader = tokio::fs::File::open(&path).await.map_err(convert_spool_error)?;
     let options = state.extract_options.clone();
+    let extract_text = move || {
+        let Extraction { media_type, text, fields, warning, .. } =
+            sealdex_text::extract_file(&path, &name, &options);
+        let extracted = ExtractedText { text, fields, warning };
+        let (analyzer, warning) = extracted.analyze_text();
+        (media_type, Some(extracted), analyzer.iter_words().len(), warning)
+    };
     let (extraction, content) = tokio::join!(
-        state.admission.run_blocking(move || sealdex_text::extract_file(&path, &name, &options)),
+        state.admission.run_blocking(extract_text),
         state.client.upload_content(ReaderStream::with_capacity(reader, SPOOL_BUFFER_BYTES)),
     );
-    let sealdex_text::Extraction { media_type, words, warning, .. } = extraction?;
-    let word_count = words.len();
-    let body = Body::File { name: file.name, media_type, words, content: content? };
+    let (media_type, extracted, word_count, warning) = extraction?;
+    let body = Body::File {
+        name: file.name,
+        media_type,
+        words: Vec::new(),
+        content: content?,
+        source: None,
+        extracted,
+    };
     Ok(Upload { keywords, body, word_count, warning })
 }
 

@@ -2,25 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The distinct field values of all messages and documents in a file.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct FileFields {
-    /// Senders, each as `Name <address>`, or as the half that is known.
-    pub from: Vec<String>,
-    /// Recipients in `To`, `Cc` and `Bcc`, in the same form.
-    pub to: Vec<String>,
-    /// Sending and creation dates. The first is the date of the file as a whole.
-    pub dates: Vec<FileDate>,
-}
-
-/// An instant, with the time zone in which the file states it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct FileDate {
-    /// Seconds since 1970 in UTC.
-    pub unix_seconds: i64,
-    /// What to add to `unix_seconds` for the local time.
-    pub utc_offset_seconds: i32,
-}
+pub(super) use crate::extracted::{FileDate, FileFields};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum Field {

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use collector::WordCollector;
 use fields::Field;
-pub use fields::{FileDate, FileFields};
+use fields::FileFields;
 use format::Format;
 pub use worker::{WORKER_SUBCOMMAND, run_extraction_worker};
 

@@ -11,7 +11,7 @@ use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use reqwest::{Method, RequestBuilder, Response};
 use sealdex_api::{Decompressor, ReplyParser, ReplySummary, ZSTD_CODING};
 use sealdex_text::extract_words;
-use sealdex_text::query::parse_terms;
+use sealdex_text::flat_query::parse_terms;
 use serde_json::json;
 
 use super::ConnectionArguments;

@@ -1,7 +1,10 @@
 //! The words that a text is indexed under.
 
 use rand::prelude::*;
-use sealdex_text::{MAX_WORD_BYTES, extract_words, normalize_keyword};
+use sealdex_text::limits::MAX_TERM_BYTES;
+use sealdex_text::query::Query;
+use sealdex_text::term::{Field, HAS_TEXT};
+use sealdex_text::{Analyzer, extract_words, normalize_keyword, restore_text};
 
 #[test]
 fn words_are_found_as_people_type_them() {
@@ -19,8 +22,11 @@ fn words_are_found_as_people_type_them() {
     ] {
         let words = extract_words(text);
         for typed_word in typed_words.split(' ') {
-            let keyword = normalize_keyword(typed_word).into_owned();
-            assert!(words.contains(&keyword), "{keyword} is not in {words:?}");
+            let is_found = Query::from_keyword(typed_word).evaluate(&mut |leaf| {
+                let Query::Term(term) = leaf else { return None };
+                Some(term == HAS_TEXT || words.iter().any(|word| word == term))
+            });
+            assert_eq!(is_found, Some(true), "{typed_word} is not in {words:?}");
         }
     }
 }
@@ -31,9 +37,9 @@ fn text_cannot_produce_a_label_that_access_rules_use() {
 }
 
 #[test]
-fn oversized_words_are_skipped_but_their_parts_are_not() {
-    let longest = "a".repeat(MAX_WORD_BYTES);
-    assert_eq!(extract_words(&format!("{longest}b {longest}-c")), [&longest, "c"]);
+fn oversized_words_are_truncated() {
+    let longest = "a".repeat(MAX_TERM_BYTES);
+    assert_eq!(extract_words(&format!("{longest}b {longest}d-c")), [&longest, "c"]);
     assert_eq!(extract_words(&"a's".repeat(100_000)), ["a", "sa", "s"]);
 }
 
@@ -48,9 +54,21 @@ fn words_are_normalized_distinct_and_independent_of_context() {
         let mut expected = [extract_words(&left), extract_words(&right)].concat();
         expected.sort();
         expected.dedup();
-        let mut words = extract_words(&format!("{left} {right}"));
+        let mut words = extract_words(&format!("{left} ; {right}"));
         words.sort();
         assert_eq!(words, expected, "{left:?} {right:?}");
         assert!(words.iter().all(|word| !word.is_empty() && normalize_keyword(word) == *word));
     }
+}
+
+#[test]
+fn restored_text_gives_the_same_token_stream() {
+    let analyze_text = |text: &str| {
+        let mut analyzer = Analyzer::default();
+        analyzer.add_text(Field::Text, text);
+        restore_text(&Vec::from_iter(analyzer.iter_words()), analyzer.get_stream())
+    };
+    let restored = analyze_text("Acmé, L.L.C.\u{1e}合同，法律x 관계 약속");
+    assert_eq!(restored, "acme l\u{200b}l\u{200b}c \u{1e}合同;法律x 관계;약속");
+    assert_eq!(analyze_text(&restored), restored);
 }

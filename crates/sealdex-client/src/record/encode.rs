@@ -1,0 +1,303 @@
+//! Builds records: from a document, or from another record with other labels or a new analysis.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use foldhash::{HashSet, HashSetExt};
+use sealdex_protocol::codec;
+use sealdex_protocol::limits::{MAX_CONTENT_BYTES, MAX_DOCUMENT_KEYWORDS, MAX_FILE_NAME_BYTES};
+use sealdex_text::query::Query;
+use sealdex_text::term::{self, Field};
+use sealdex_text::{ANALYZER_VERSION, Analyzer, DocumentDate, ExtractedText};
+use sealdex_text::{list_implied_labels, may_imply_labels};
+
+use super::layout::{ContentLocation, Details, RECORD_FORMAT, Record};
+use crate::document::{Body, BodyKind, Content, ContentSource, Document};
+use crate::document::{hash_content, validate_id, validate_keyword};
+use crate::error::{Result, check_limit};
+
+impl Record {
+    /// Validates, analyzes and encodes `document`.
+    pub fn encode(document: &Document) -> Result<Self> {
+        validate_id(&document.id)?;
+        let labels = normalize_labels(&document.keywords)?;
+        let (kind, content) = describe_body(&document.body)?;
+        let mut parts = Parts::new(document.id.as_bytes(), &labels, kind, content);
+        let mut analysis = match &document.body {
+            Body::Empty => return Ok(parts.encode()),
+            Body::Text(text) => {
+                parts.details.content_hash = Some(hash_content(text.as_bytes()));
+                Analysis::from_text(text)
+            }
+            Body::File { name, words, content, source, extracted, .. } => {
+                check_limit("source", source.as_ref().map_or(0, String::len), MAX_FILE_NAME_BYTES)?;
+                parts.details.content_hash = Some(content.get_hash());
+                parts.details.source = source.as_deref();
+                let mut analysis = Analysis::from_file(name, extracted.as_ref());
+                for word in words {
+                    analysis.analyzer.add_unordered_word(&validate_keyword("words", word)?);
+                }
+                analysis
+            }
+        };
+        if let Body::Text(text) | Body::File { extracted: Some(ExtractedText { text, .. }), .. } =
+            &document.body
+        {
+            let exact_words = sealdex_text::exact_words::extract_words(text);
+            let accented = exact_words.iter().filter(|word| !word.is_ascii());
+            accented.for_each(|word| analysis.analyzer.add_unordered_word(word));
+        }
+        parts.set_analysis(&analysis);
+        parts.check_size()?;
+        Ok(parts.encode())
+    }
+
+    /// Returns this version with `labels` instead of its own.
+    #[allow(dead_code)]
+    pub fn replace_labels(&self, labels: &[String]) -> Result<Self> {
+        let labels = normalize_labels(labels)?;
+        let upgraded = self.upgrade();
+        let mut parts = Parts::decode(&upgraded);
+        parts.details.labels = labels.iter().map(Cow::as_ref).collect();
+        parts.check_size()?;
+        Ok(parts.encode())
+    }
+
+    /// Returns this version in the current format, as far as that needs no content: its words are
+    /// folded and its labels get their evident meaning. It stays outdated.
+    pub fn upgrade(&self) -> Self {
+        if self.get_header().format == RECORD_FORMAT {
+            return self.clone();
+        }
+        let name = match self.get_kind() {
+            BodyKind::Empty if self.get_header().iter_keywords().all(is_plain_label) => {
+                return self.clone();
+            }
+            BodyKind::File { name, .. } => name,
+            _ => String::new(),
+        };
+        let mut analysis = Analysis::from_file(&name, None);
+        let mut parts = Parts::decode(self);
+        parts.words.iter().for_each(|word| analysis.analyzer.add_unordered_word(word));
+        parts.set_analysis(&analysis);
+        parts.encode()
+    }
+}
+
+/// Returns the query for the files whose source starts with `directory`, which ends with `/`.
+pub fn build_source_query(directory: &str) -> Query {
+    Query::from_term(build_source_term(directory))
+}
+
+fn build_source_term(directory: &str) -> String {
+    format!("S:{}", &blake3::hash(directory.as_bytes()).to_hex()[..32])
+}
+
+/// The searchable form of a document's content.
+struct Analysis<'a> {
+    analyzer: Analyzer,
+    analyzer_version: u8,
+    text_stream_bytes: usize,
+    extracted: Option<&'a ExtractedText>,
+    warning: Option<String>,
+}
+
+impl<'a> Analysis<'a> {
+    fn from_text(text: &str) -> Self {
+        let mut analyzer = Analyzer::with_limits(MAX_DOCUMENT_KEYWORDS + 1, usize::MAX);
+        analyzer.add_text(Field::Text, text);
+        Self {
+            analyzer_version: ANALYZER_VERSION,
+            text_stream_bytes: analyzer.get_stream().len(),
+            extracted: None,
+            warning: analyzer.describe_omission(),
+            analyzer,
+        }
+    }
+
+    fn from_file(name: &str, extracted: Option<&'a ExtractedText>) -> Self {
+        let (mut analyzer, warning) =
+            extracted.map(ExtractedText::analyze_text).unwrap_or_default();
+        let text_stream_bytes = analyzer.get_stream().len();
+        analyzer.add_file_fields(name, extracted.map(|extracted| &extracted.fields));
+        let analyzer_version = if extracted.is_some() { ANALYZER_VERSION } else { 0 };
+        Self { analyzer, analyzer_version, text_stream_bytes, extracted, warning }
+    }
+}
+
+/// What a record is derived from.
+struct Parts<'a> {
+    id: &'a [u8],
+    words: Vec<&'a str>,
+    details: Details<'a>,
+    kind: BodyKind,
+    content: ContentLocation,
+}
+
+impl<'a> Parts<'a> {
+    fn new(id: &'a [u8], labels: &'a [Cow<str>], kind: BodyKind, content: ContentLocation) -> Self {
+        let labels = labels.iter().map(Cow::as_ref).collect();
+        Self {
+            id,
+            words: Vec::new(),
+            details: Details { labels, ..Details::default() },
+            kind,
+            content,
+        }
+    }
+
+    fn decode(record: &'a Record) -> Self {
+        let labels = record.list_labels();
+        Self {
+            id: record.get_header().id,
+            words: record.list_words(),
+            details: Details { labels, ..record.get_details().unwrap_or_default() },
+            kind: record.get_kind(),
+            content: record.get_content(),
+        }
+    }
+
+    fn set_analysis(&mut self, analysis: &'a Analysis) {
+        self.words = analysis.analyzer.iter_words().collect();
+        let details = &mut self.details;
+        details.analyzer_version = analysis.analyzer_version;
+        details.word_count = self.words.len() as u32;
+        details.stream = analysis.analyzer.get_stream();
+        details.text_stream_bytes = analysis.text_stream_bytes as u32;
+        details.fields = analysis.extracted.map(|text| text.fields.clone()).unwrap_or_default();
+        details.warning = analysis.warning.as_deref();
+    }
+
+    fn check_size(&self) -> Result<()> {
+        check_limit("keywords", self.words.len() + self.details.labels.len(), MAX_DOCUMENT_KEYWORDS)
+    }
+
+    fn encode(mut self) -> Record {
+        let labels = &self.details.labels;
+        let mut terms = PackedTerms::with_capacity(labels.len() + self.words.len());
+        let mut details = Vec::new();
+        let mut explicit_count = 0;
+        if self.kind == BodyKind::Empty
+            && labels.iter().all(|label| is_plain_label(label.as_bytes()))
+        {
+            terms.append_terms(labels);
+            explicit_count = terms.count;
+        } else {
+            self.details.dates = self.list_dates();
+            terms.append_terms(&self.words);
+            self.append_labels(&mut terms);
+            self.append_markers(&mut terms);
+            details = codec::encode(&self.details);
+        }
+        let mut bytes = Vec::with_capacity(self.id.len() + terms.bytes.len() + details.len() + 32);
+        let header =
+            (self.id, RECORD_FORMAT, explicit_count, terms.count, Bytes::from(terms.bytes));
+        codec::encode_into(&(header, Bytes::from(details), self.kind, self.content), &mut bytes);
+        Record(bytes.into())
+    }
+
+    fn list_dates(&self) -> Vec<DocumentDate> {
+        let labels = self.details.labels.iter();
+        let extracted = self.details.fields.dates.iter();
+        labels
+            .filter_map(|label| DocumentDate::from_label(label.as_bytes()))
+            .chain(
+                extracted.map(|date| DocumentDate::new(date.unix_seconds, date.utc_offset_seconds)),
+            )
+            .collect()
+    }
+
+    fn append_labels(&self, terms: &mut PackedTerms) {
+        let labels = self.details.labels.iter().copied();
+        let implied = Vec::from_iter(labels.clone().flat_map(list_implied_labels));
+        let labels = labels.chain(implied.iter().map(String::as_str));
+        let mut missing = HashSet::from_iter(labels.clone());
+        for word in &self.words {
+            missing.remove(word);
+        }
+        for label in labels.filter(|label| missing.remove(label)) {
+            terms.append_terms([label]);
+            if self.details.analyzer_version == ANALYZER_VERSION && !label.contains([':', ' ']) {
+                terms.append_terms([term::build_label_only_term(label)]);
+            }
+        }
+    }
+
+    fn append_markers(&self, terms: &mut PackedTerms) {
+        let details = &self.details;
+        let has_text = self.kind != BodyKind::Empty;
+        let markers = [
+            has_text.then_some(term::HAS_TEXT),
+            details.warning.map(|_| term::HAS_WARNING),
+            (details.dates.len() > 1).then_some(term::HAS_SEVERAL_DATES),
+            (has_text && details.analyzer_version < ANALYZER_VERSION).then_some(term::IS_OUTDATED),
+        ];
+        terms.append_terms(markers.into_iter().flatten());
+        let source = details.source.unwrap_or_default();
+        let directories = source.match_indices('/').map(|(index, _)| &source[..=index]);
+        terms.append_terms(directories.map(build_source_term));
+    }
+}
+
+struct PackedTerms {
+    bytes: Vec<u8>,
+    count: u32,
+}
+
+impl PackedTerms {
+    fn with_capacity(term_count: usize) -> Self {
+        Self { bytes: Vec::with_capacity(term_count * 12), count: 0 }
+    }
+
+    fn append_terms(&mut self, terms: impl IntoIterator<Item = impl AsRef<str>>) {
+        for term in terms {
+            let term = term.as_ref().as_bytes();
+            self.bytes.push(u8::try_from(term.len() - 1).expect("a term has 1 to 256 bytes"));
+            self.bytes.extend(term);
+            self.count += 1;
+        }
+    }
+}
+
+/// Whether nothing is derived from `label`: no date and no other label.
+fn is_plain_label(label: &[u8]) -> bool {
+    !label.starts_with(b"date:")
+        && (!may_imply_labels(label)
+            || list_implied_labels(&String::from_utf8_lossy(label)).is_empty())
+}
+
+/// Returns the distinct, normalized `labels` in their order.
+fn normalize_labels(labels: &[String]) -> Result<Vec<Cow<'_, str>>> {
+    let mut distinct = HashSet::with_capacity(labels.len());
+    let mut normalized = Vec::with_capacity(labels.len());
+    for label in labels {
+        let label = validate_keyword("keywords", label)?;
+        if distinct.insert(label.clone()) {
+            normalized.push(label);
+        }
+    }
+    check_limit("keywords", normalized.len(), MAX_DOCUMENT_KEYWORDS)?;
+    Ok(normalized)
+}
+
+fn describe_body(body: &Body) -> Result<(BodyKind, ContentLocation)> {
+    let store_inline = |bytes: Bytes| {
+        check_limit("content", bytes.len(), MAX_CONTENT_BYTES as usize)
+            .map(|()| ContentLocation::Inline(bytes))
+    };
+    Ok(match body {
+        Body::Empty => (BodyKind::Empty, store_inline(Bytes::new())?),
+        Body::Text(text) => (BodyKind::Text, store_inline(text.clone().into())?),
+        Body::File { name, media_type, content: Content(source), .. } => {
+            check_limit("file name", name.len(), MAX_FILE_NAME_BYTES)?;
+            check_limit("media type", media_type.len(), MAX_FILE_NAME_BYTES)?;
+            let location = match source {
+                ContentSource::Memory(bytes) => store_inline(bytes.clone())?,
+                ContentSource::Uploaded { uploaded, .. } => {
+                    ContentLocation::from_extents(uploaded.extents.clone())
+                }
+            };
+            (BodyKind::File { name: name.clone(), media_type: media_type.clone() }, location)
+        }
+    })
+}

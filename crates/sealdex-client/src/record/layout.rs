@@ -1,0 +1,211 @@
+//! The bytes of a record.
+//!
+//! ```text
+//! format 1 = header         body_kind content_location
+//! format 2 = header details body_kind content_location
+//! ```
+//!
+//! The details are empty for a document that has only plain labels.
+
+use bytes::Bytes;
+use sealdex_protocol::codec;
+use sealdex_text::term::is_internal;
+use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, Vocabulary};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::Extents;
+use crate::document::BodyKind;
+use crate::error::Result;
+
+pub(super) const RECORD_FORMAT: u8 = 2;
+/// Contents up to this size stay in the record when it is stored in an object.
+const MAX_INLINE_CONTENT_BYTES: usize = 256;
+const WELL_FORMED: &str = "a record is well-formed: it was encoded here or authenticated";
+
+/// An encoded record.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Record(pub Bytes);
+
+/// The indexed part of a record.
+#[derive(Clone, Copy, Deserialize)]
+pub(crate) struct RecordHeader<'a> {
+    pub id: &'a [u8],
+    pub(super) format: u8,
+    /// Without details, the first this many terms are the labels, and the others are words.
+    explicit_count: u32,
+    pub keyword_count: u32,
+    /// The distinct index terms, each preceded by one byte with its length minus one.
+    keywords: &'a [u8],
+}
+
+/// What a record knows besides its index terms.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Details<'a> {
+    /// The version that indexed the content, or 0 if only its words are known.
+    pub analyzer_version: u8,
+    /// The first this many index terms are the words, as the token stream numbers them.
+    pub word_count: u32,
+    /// Those of the labels, then those of the file.
+    pub dates: Vec<DocumentDate>,
+    pub labels: Vec<&'a str>,
+    /// The tokens of the text, then those of the file name and the fields.
+    #[serde(serialize_with = "serialize_bytes")]
+    pub stream: &'a [u8],
+    pub text_stream_bytes: u32,
+    pub fields: FileFields,
+    pub warning: Option<&'a str>,
+    /// SHA-256.
+    pub content_hash: Option<[u8; 32]>,
+    pub source: Option<&'a str>,
+}
+
+fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum ContentLocation {
+    Inline(Bytes),
+    /// `content_id` is random, and stays the same when a merge moves the content.
+    Stored {
+        content_id: u64,
+        extents: Extents,
+    },
+}
+
+impl ContentLocation {
+    pub fn from_extents(extents: Extents) -> Self {
+        Self::Stored { content_id: rand::random(), extents }
+    }
+}
+
+impl<'a> RecordHeader<'a> {
+    pub fn iter_keywords(self) -> impl Iterator<Item = &'a [u8]> + Clone {
+        let mut rest = self.keywords;
+        std::iter::from_fn(move || split_keyword(&mut rest))
+    }
+}
+
+fn split_keyword<'a>(keywords: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = usize::from(*keywords.split_off_first()?) + 1;
+    keywords.split_off(..length)
+}
+
+impl Record {
+    /// Splits the first record off concatenated `records`.
+    pub fn split_from(records: &mut Bytes) -> Result<Self> {
+        let mut rest = &records[..];
+        split_details(&mut rest)?;
+        codec::decode_next::<(BodyKind, ContentLocation)>(&mut rest)?;
+        Ok(Self(records.split_to(records.len() - rest.len())))
+    }
+
+    pub fn get_header(&self) -> RecordHeader<'_> {
+        codec::decode(&self.0).expect(WELL_FORMED)
+    }
+
+    pub fn get_details(&self) -> Option<Details<'_>> {
+        let bytes = split_details(&mut &self.0[..]).expect(WELL_FORMED);
+        (!bytes.is_empty()).then(|| codec::decode(bytes).expect(WELL_FORMED))
+    }
+
+    /// Returns the labels as they were given, normalized and without repeats.
+    pub fn list_labels(&self) -> Vec<&str> {
+        let header = self.get_header();
+        let explicit = header.iter_keywords().take(header.explicit_count as usize);
+        self.get_details().map_or_else(|| explicit.map(to_str).collect(), |details| details.labels)
+    }
+
+    /// Returns the words of the content, the file name and the fields.
+    pub fn list_words(&self) -> Vec<&str> {
+        let header = self.get_header();
+        let (start, count) = match self.get_details() {
+            Some(details) => (0, details.word_count),
+            None => (header.explicit_count, header.keyword_count),
+        };
+        header.iter_keywords().skip(start as usize).take(count as usize).map(to_str).collect()
+    }
+
+    /// Returns the terms that prefixes are expanded from.
+    #[allow(dead_code)]
+    pub fn iter_vocabulary(&self) -> impl Iterator<Item = &[u8]> {
+        let word_count = self.get_details().map(|details| details.word_count);
+        word_count.into_iter().flat_map(|word_count| {
+            let terms = (0..).zip(self.get_header().iter_keywords());
+            terms
+                .filter(move |&(index, term)| index < word_count || is_internal(term))
+                .map(|(_, term)| term)
+                .filter(|term| Vocabulary::accepts_term(term))
+        })
+    }
+
+    /// Returns the date by which the document is sorted.
+    #[allow(dead_code)]
+    pub fn get_date(&self) -> Option<DocumentDate> {
+        self.get_details()?.dates.first().copied()
+    }
+
+    /// Whether the content has to be indexed again.
+    pub fn is_outdated(&self) -> bool {
+        self.get_details().is_none_or(|details| details.analyzer_version < ANALYZER_VERSION)
+            && self.get_kind() != BodyKind::Empty
+    }
+
+    /// Returns the offset of `keyword`, which must be a slice from this record's header.
+    pub fn get_keyword_offset(&self, keyword: &[u8]) -> u32 {
+        (keyword.as_ptr().addr() - self.0.as_ptr().addr()) as u32
+    }
+
+    /// Returns the keyword at an `offset` from [`Self::get_keyword_offset`].
+    pub fn get_keyword(&self, offset: u32) -> &[u8] {
+        split_keyword(&mut &self.0[offset as usize - 1..]).expect(WELL_FORMED)
+    }
+
+    pub fn get_kind(&self) -> BodyKind {
+        self.find_content().0
+    }
+
+    pub fn get_content(&self) -> ContentLocation {
+        codec::decode(&self.0[self.find_content().1..]).expect(WELL_FORMED)
+    }
+
+    /// Returns the extents of the content, which are empty if it is inline.
+    pub fn get_content_extents(&self) -> Extents {
+        match self.get_content() {
+            ContentLocation::Inline(_) => Extents::default(),
+            ContentLocation::Stored { extents, .. } => extents,
+        }
+    }
+
+    /// Returns the content if it is inline, but too large to stay so.
+    pub fn get_oversized_content(&self) -> Option<Bytes> {
+        match self.get_content() {
+            ContentLocation::Inline(bytes) if bytes.len() > MAX_INLINE_CONTENT_BYTES => Some(bytes),
+            _ => None,
+        }
+    }
+
+    pub fn set_content(&mut self, content: &ContentLocation) {
+        let mut bytes = self.0[..self.find_content().1].to_vec();
+        codec::encode_into(content, &mut bytes);
+        self.0 = bytes.into();
+    }
+
+    /// Returns the body kind and the offset of the content location.
+    fn find_content(&self) -> (BodyKind, usize) {
+        let mut rest = &self.0[..];
+        split_details(&mut rest).expect(WELL_FORMED);
+        let kind = codec::decode_next(&mut rest).expect(WELL_FORMED);
+        (kind, self.0.len() - rest.len())
+    }
+}
+
+/// Advances `record` past its header and details, and returns the encoded details.
+fn split_details<'a>(record: &mut &'a [u8]) -> Result<&'a [u8]> {
+    let header: RecordHeader = codec::decode_next(record)?;
+    Ok(if header.format < RECORD_FORMAT { &[] } else { codec::decode_next(record)? })
+}
+
+fn to_str(term: &[u8]) -> &str {
+    str::from_utf8(term).expect(WELL_FORMED)
+}

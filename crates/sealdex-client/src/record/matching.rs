@@ -1,0 +1,51 @@
+//! Evaluates a query on one record.
+
+use std::cell::LazyCell;
+
+use foldhash::HashSet;
+use sealdex_text::Vocabulary;
+use sealdex_text::query::{DocumentText, Query};
+
+use super::layout::Record;
+
+/// After this many linear searches of a record's terms, a hash set is cheaper.
+const MAX_LINEAR_SEARCHES: usize = 8;
+
+impl Record {
+    /// Whether this version of the document matches `query`.
+    pub fn matches(&self, query: &Query) -> bool {
+        self.upgrade().matches_with(query, |_| None)
+    }
+
+    /// Like [`Self::matches`] on an upgraded record. `find_term` may know which terms it has.
+    pub fn matches_with(&self, query: &Query, find_term: impl Fn(&[u8]) -> Option<bool>) -> bool {
+        let iter_terms = || self.get_header().iter_keywords();
+        let terms = LazyCell::new(|| HashSet::from_iter(iter_terms()));
+        let details = LazyCell::new(|| self.get_details().unwrap_or_default());
+        let words =
+            LazyCell::new(|| Vec::from_iter(iter_terms().take(details.word_count as usize)));
+        let mut search_count = 0;
+        let mut evaluate_leaf = |leaf: &Query| match leaf {
+            Query::Term(term) => find_term(term.as_bytes()).unwrap_or_else(|| {
+                search_count += 1;
+                if search_count > MAX_LINEAR_SEARCHES {
+                    terms.contains(term.as_bytes())
+                } else {
+                    iter_terms().any(|stored| stored == term.as_bytes())
+                }
+            }),
+            Query::Prefix(prefix) => words
+                .iter()
+                .any(|word| word.starts_with(prefix.as_bytes()) && Vocabulary::accepts_term(word)),
+            Query::Date(days) => {
+                details.dates.first().is_some_and(|date| days.contains(&date.get_day()))
+            }
+            Query::Check(check) => {
+                let (stream, dates) = (details.stream, &details.dates);
+                check.matches(DocumentText { words: &words, stream, dates })
+            }
+            Query::All(_) | Query::Any(_) | Query::Not(_) => unreachable!("it is not a leaf"),
+        };
+        query.evaluate(&mut |leaf| Some(evaluate_leaf(leaf))) == Some(true)
+    }
+}

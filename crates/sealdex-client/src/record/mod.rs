@@ -1,0 +1,10 @@
+//! Records: the stored form of one document version.
+
+mod encode;
+mod layout;
+mod matching;
+#[cfg(test)]
+mod tests;
+
+pub use encode::build_source_query;
+pub(crate) use layout::{ContentLocation, Record};

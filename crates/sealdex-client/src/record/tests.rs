@@ -1,0 +1,233 @@
+//! What queries and access rules match, on single records.
+
+use bytes::Bytes;
+use rand::prelude::*;
+use sealdex_protocol::codec;
+use sealdex_text::query::{Query, parse_query};
+use sealdex_text::{ExtractedText, FileDate, FileFields};
+
+use super::{ContentLocation, Record, build_source_query};
+use crate::{Body, BodyKind, Document, Restriction};
+
+fn encode_record(labels: &[&str], body: Body) -> Record {
+    let keywords = labels.iter().map(|&label| label.to_owned()).collect();
+    Record::encode(&Document { id: "a".into(), keywords, body }).unwrap()
+}
+
+fn encode_text(text: &str) -> Record {
+    encode_record(&[], Body::Text(text.into()))
+}
+
+/// Encodes a record of format 1, whose first `label_count` terms are labels.
+fn encode_format_1(terms: &[&str], label_count: u32, kind: BodyKind) -> Record {
+    let packed = terms.iter().flat_map(|term| [&[term.len() as u8 - 1], term.as_bytes()].concat());
+    let header = ("a", 1u8, label_count, terms.len() as u32, Bytes::from_iter(packed));
+    Record(codec::encode(&(header, kind, ContentLocation::Inline(Bytes::new()))).into())
+}
+
+/// Both lists of queries are separated by semicolons.
+fn assert_matches(record: &Record, matching: &str, others: &str) {
+    for (queries, expected) in [(matching, true), (others, false)] {
+        for query in queries.split_terminator(';') {
+            assert_eq!(record.matches(&parse_query(query).unwrap()), expected, "{query}");
+        }
+    }
+}
+
+fn is_denied(record: &Record, keyword: &str) -> bool {
+    !Restriction::new(&[], &[keyword.into()]).unwrap().allows_record(record)
+}
+
+#[test]
+fn text_is_found_as_people_type_it() {
+    for (text, matching, others) in [
+        (
+            "Force\r\n(Majeure)",
+            r#""force majeure";force-majeure;maj*;maj!"#,
+            r#""majeure force";"maj*""#,
+        ),
+        ("Nestlé, Łódź, Straße, ﬁling", "Nestle;NESTLÉ;lodz;strasse;filing", "nest"),
+        ("Acme, L.L.C. of the U.S.", r#"LLC;"acme llc of";L.L.C.;US;U.S."#, "ll"),
+        ("Acme LLC told us", r#""Acme L.L.C. told""#, "U.S."),
+        (
+            "Rule 12(b)(6), § 1983, $1,000,000",
+            "12(b)(6);(b)(6);§1983;§ 1983;$1,000,000",
+            "12(b)(1)",
+        ),
+        ("3:24-cv-01877-KLM at 10:45", "3:24-cv-01877;10:45;24‑cv–01877", "3:25-cv-01877"),
+        (
+            "https://a.example/terms?x=1",
+            "https://a.example/terms?x=1;a.example",
+            "https://b.example",
+        ),
+        ("thirty (30)-day term", "thirty (30)-day", "thirty -day"),
+        (
+            "arbi\u{200b}tration Miet\u{ad}vertrag",
+            "arbitration;arbi\u{200b}tration;mietvertrag",
+            "miet",
+        ),
+        ("mis-\nstatement third-\nparty", "misstatement;third-party", ""),
+        ("İZMİR KADIKÖY ΑΓΩΓΉ", "izmir;kadıköy;αγωγη", ""),
+        ("بَيْع שָׁלוֹם हिन्दी", "بيع;שלום;हिन्दी", "हन्द"),
+        ("由白云物流\n有限公司，签订", "白云物流;物流有限;云;公司，签订", "云白;司签;公司签"),
+        ("합의서를 관계 약속", "합의서;\"관계 약속\"", "계약"),
+        ("ทำสัญญาจำนอง", "จำนอง;สัญญา", "จำนำ"),
+        (
+            "a 1 2 3 4 b",
+            "a w/5 b;b /5 a;a pre/5 b;(x OR a) w/2 \"2 3\"",
+            "a w/4 b;b pre/5 a;a w/5 a",
+        ),
+        ("a c b x x d", "a w/2 b w/1 c;a w/2 b w/3 d;a* w/1 c", "a w/2 b w/2 d"),
+        ("end\u{1e}start", "end start", "\"end start\";end w/4000000000 start"),
+        ("client:acme NOT this", r#""client:acme";"acme NOT this";client: acme"#, "client:acme"),
+    ] {
+        assert_matches(&encode_text(text), matching, others);
+    }
+}
+
+#[test]
+fn labels_stay_exact() {
+    let labels =
+        ["café", "resume", "force majeure", "a|b", "x*", "-5", "client:Acme, Inc.", "o'neil"];
+    let matching = r#"CAFÉ;"force majeure";"a|b";x*;"-5";client:"Acme, Inc.";o’neil"#;
+    let others = r#"cafe;résumé;resume.;resum*;force-majeure;client:acme;café w/5 resume"#;
+    for body in [Body::Empty, Body::Text("other words".into())] {
+        assert_matches(&encode_record(&labels, body), matching, others);
+    }
+    let record = encode_text("A third party café, non‑compete");
+    for (keyword, expected) in
+        [("CAFÉ", true), ("non-compete", true), ("third-party", false), ("caf*", false)]
+    {
+        assert_eq!(record.matches(&Query::from_keyword(keyword)), expected, "{keyword}");
+    }
+}
+
+#[test]
+fn fields_survive_a_change_of_labels() {
+    let dates = [(1_030_847_400, -5 * 3600), (0, 0)];
+    let fields = FileFields {
+        from: vec!["Renée Roy <renee@acme.example>".into()],
+        to: vec!["Ann Lee".into(), "Bo client:beta".into()],
+        dates: dates
+            .map(|(unix_seconds, utc_offset_seconds)| FileDate { unix_seconds, utc_offset_seconds })
+            .into(),
+    };
+    let body = Body::File {
+        name: "Draft_lease.eml".into(),
+        media_type: "message/rfc822".into(),
+        words: Vec::new(),
+        content: Bytes::new().into(),
+        source: Some("host:/cases/a/lease.eml".into()),
+        extracted: Some(ExtractedText {
+            text: "hot potato".into(),
+            fields,
+            warning: Some("damaged".into()),
+        }),
+    };
+    let matching = "from:renee@acme.example;from:\"renee roy\";from:*@acme.example;to:an*;draft;\
+        name:lease;name:*.eml;date:2002-08-01..2002-08-31;date:2002-08;date:..1970;has:warning;\
+        \"hot potato\";hot";
+    let others =
+        "from:ann;to:\"lee bo\";client:beta;name:potato;date:2002-09-01..;\"potato draft\"";
+    let record = encode_record(&["hot", "old"], body);
+    assert_matches(&record, matching, others);
+    let relabelled = record.replace_labels(&["New".into()]).unwrap();
+    assert_matches(&relabelled, &format!("{matching};new"), &format!("{others};old"));
+    assert_eq!(relabelled.list_labels(), ["new"]);
+    assert!(relabelled.matches(&build_source_query("host:/cases/")));
+    assert!(!relabelled.matches(&build_source_query("host:/cases/b/")));
+    assert_matches(&encode_record(&["date:2002-08-15"], Body::Empty), "date:2002", "date:2002-07");
+}
+
+#[test]
+fn any_copied_passage_finds_its_document() {
+    let alphabet = "aabsSUl19    \n'’-–‑./@,_:;()§*!?|éßİıς合同のガｶﾞ계약กำั่שָׁعَकि्™½ﬁ´\u{301}\u{345}\u{ad}\u{200b}\u{200c}";
+    let alphabet = Vec::from_iter(alphabet.chars());
+    let mut random = StdRng::seed_from_u64(1);
+    let mut passage_count = 0;
+    for _ in 0..20_000 {
+        let text = String::from_iter((0..40).map(|_| alphabet.choose(&mut random).unwrap()));
+        let pieces =
+            Vec::from_iter(text.split_inclusive([' ', '\n', '-', '.', '/', ',', '(', '合', '계']));
+        let start = random.random_range(0..pieces.len());
+        let passage = pieces[start..=random.random_range(start..pieces.len())].concat();
+        if !sealdex_text::extract_words(&passage).is_empty() {
+            let query = parse_query(&format!("\"{passage}\"")).unwrap();
+            assert!(encode_text(&text).matches(&query), "{passage:?} in {text:?}");
+            passage_count += 1;
+        }
+    }
+    assert!(passage_count > 15_000, "passage_count = {passage_count}");
+}
+
+#[test]
+fn denied_keywords_cover_every_evident_reading() {
+    let record = encode_record(&["matter:b", "year:2019"], Body::Empty);
+    for keyword in [
+        "matter:a|matter:b",
+        "matter:a,matter:b",
+        "matter:a, matter:b",
+        "matter:a matter:b",
+        "(matter:a OR matter:b)",
+        "matter:a;matter:b",
+        "matter:a|b",
+        "matter:a,b",
+        "matter:a, b",
+        "matter: b",
+        "matter : b",
+        "matter:b,",
+        "matter:\"b\"",
+        "year:2018..2021",
+    ] {
+        assert!(is_denied(&record, keyword), "{keyword}");
+    }
+    for keyword in
+        ["matter:a|matter:c", "matter:\"a,b\"", "matter:b c", "matter:b, inc.", "year:2020..2021"]
+    {
+        assert!(!is_denied(&record, keyword), "{keyword}");
+    }
+    for keyword in ["matter:b*", "matter:?", "-matter:b", "year:2021..2018"] {
+        assert!(Restriction::new(&[], &[keyword.into()]).is_err(), "{keyword}");
+    }
+}
+
+#[test]
+fn mistyped_labels_are_inside_the_wall_in_both_formats() {
+    for label in [
+        "client: acme",
+        "client :acme",
+        "client:acme year:2019",
+        "year: 2019 client: acme",
+        "year:2019,client:acme",
+        "draft client:acme",
+        "client:acme,",
+        "client:\"acme\"",
+    ] {
+        for record in
+            [encode_record(&[label], Body::Empty), encode_format_1(&[label], 1, BodyKind::Empty)]
+        {
+            assert!(is_denied(&record, "client:acme"), "{label}");
+            assert_eq!(record.upgrade().list_labels(), [label]);
+        }
+    }
+    assert!(!is_denied(&encode_record(&["client:acme, inc."], Body::Empty), "client:acme"));
+}
+
+#[test]
+fn every_word_of_format_1_still_denies_its_text() {
+    let text =
+        "Café O’Brien’s bob@acme.com 2018–2021 U.S. $1,250.50 foo\u{200b}bar 秘密保持契約 계약서를";
+    let words = "café o’brien’s o'brien bob@acme.com acme.com 2018–2021 u.s. 1,250.50 foo 秘密保持契約 保持 계약서를";
+    let words = Vec::from_iter(words.split(' '));
+    let outdated = encode_format_1(&words, 0, BodyKind::Text);
+    for record in [encode_text(text), outdated.upgrade(), outdated.clone()] {
+        for word in &words {
+            assert!(
+                is_denied(&record, word) && record.matches(&Query::from_keyword(word)),
+                "{word}"
+            );
+        }
+    }
+    assert!(outdated.upgrade().is_outdated() && !encode_text(text).is_outdated());
+    assert_matches(&outdated, "cafe;US", "tea");
+}

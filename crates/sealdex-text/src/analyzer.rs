@@ -1,0 +1,183 @@
+//! Turns a document's text into its index terms and its token stream.
+
+use indexmap::IndexSet;
+
+use crate::PART_SEPARATOR;
+use crate::compound::{is_word_or_compound, visit_compounds};
+use crate::extracted::FileFields;
+use crate::fold::{fold_words, is_unspaced};
+use crate::limits::{MAX_FIELD_WORDS, MAX_STREAM_BYTES};
+use crate::stream::{Symbol, iter_symbols};
+use crate::term::{Field, Term};
+use crate::tokenizer::{Token, join_group, visit_token_groups};
+
+/// Version of the analyzer and its Unicode data. It changes whenever a text would give other terms.
+pub const ANALYZER_VERSION: u8 = 2;
+
+/// The words and the token stream of one document, as its parts are added.
+pub struct Analyzer {
+    words: IndexSet<Term, foldhash::fast::RandomState>,
+    stream: Vec<u8>,
+    max_words: usize,
+    remaining_word_bytes: usize,
+    max_stream_bytes: usize,
+    has_skipped_words: bool,
+}
+
+impl Default for Analyzer {
+    fn default() -> Self {
+        Self::with_limits(usize::MAX, usize::MAX)
+    }
+}
+
+impl Analyzer {
+    /// Skips new words of the text after `max_words` distinct ones, or `max_word_bytes` of them.
+    pub fn with_limits(max_words: usize, max_word_bytes: usize) -> Self {
+        Self {
+            words: IndexSet::default(),
+            stream: Vec::new(),
+            max_words,
+            remaining_word_bytes: max_word_bytes,
+            max_stream_bytes: MAX_STREAM_BYTES,
+            has_skipped_words: false,
+        }
+    }
+
+    /// Adds `text` to `field`. No phrase spans two calls or a [`PART_SEPARATOR`].
+    pub fn add_text(&mut self, field: Field, text: &str) {
+        self.words.reserve((text.len() / 16).min(2048));
+        for part in text.split(PART_SEPARATOR) {
+            let folded = fold_words(part);
+            self.add_tokens(field, &folded);
+            self.append_symbol(Symbol::PartEnd);
+            if field == Field::Text {
+                visit_compounds(&folded, |compound| _ = self.insert_word(compound.into()));
+            }
+        }
+    }
+
+    /// Adds the file `name`, as text and as a field, and the mailboxes of `fields`. They have a
+    /// limit of their own, so that a text at its limit does not displace them.
+    pub fn add_file_fields(&mut self, name: &str, fields: Option<&FileFields>) {
+        self.max_words = self.max_words.saturating_add(MAX_FIELD_WORDS);
+        self.remaining_word_bytes = usize::MAX;
+        self.max_stream_bytes = usize::MAX;
+        self.add_text(Field::Text, name);
+        self.add_text(Field::Name, name);
+        let Some(FileFields { from, to, .. }) = fields else { return };
+        from.iter().for_each(|mailbox| self.add_text(Field::From, mailbox));
+        to.iter().for_each(|mailbox| self.add_text(Field::To, mailbox));
+    }
+
+    /// Adds a normalized `keyword` whose position in the text is unknown. The limits do not apply.
+    pub fn add_unordered_word(&mut self, keyword: &str) {
+        if keyword.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            || !is_word_or_compound(&fold_words(keyword))
+        {
+            self.words.insert(keyword.into());
+            return;
+        }
+        self.words.extend(extract_words(keyword).into_iter().map(Term::from));
+        // Without positions, only its own term finds a word of several unspaced characters.
+        if !keyword.is_ascii() {
+            self.words.insert(keyword.into());
+        }
+    }
+
+    /// Returns the distinct terms in the order by which the token stream numbers them.
+    pub fn iter_words(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.words.iter().map(Term::as_str)
+    }
+
+    /// Returns the token stream.
+    pub fn get_stream(&self) -> &[u8] {
+        &self.stream
+    }
+
+    /// Describes what the limits have left out, if anything.
+    pub fn describe_omission(&self) -> Option<String> {
+        if self.has_skipped_words {
+            let word_count = self.words.len().min(self.max_words);
+            return Some(format!("only the first {word_count} distinct words are indexed"));
+        }
+        (self.stream.len() >= self.max_stream_bytes).then(|| {
+            let word_count = iter_symbols(&self.stream).count();
+            format!("phrases are indexed only for about the first {word_count} words")
+        })
+    }
+
+    fn add_tokens(&mut self, field: Field, folded: &str) {
+        let mut previous: Option<Token> = None;
+        visit_token_groups(folded, |group| {
+            if group.len() > 1
+                && let Some(word_index) = self.insert_word(field.build_term(&join_group(group)))
+            {
+                let token_count = group.len() as u32;
+                self.append_symbol(Symbol::JoinedWord { word_index, token_count });
+            }
+            for &token in group {
+                match previous.replace(token) {
+                    Some(previous) if !(previous.is_unspaced && token.is_unspaced) => {}
+                    Some(previous) if token.is_attached() => {
+                        self.insert_word(field.build_term(&join_group(&[previous, token])));
+                    }
+                    Some(_) => self.append_symbol(Symbol::Gap),
+                    None => {}
+                }
+                let word_index = self.insert_word(field.build_term(token.word));
+                self.append_symbol(word_index.map_or(Symbol::PartEnd, Symbol::Word));
+            }
+        });
+    }
+
+    fn insert_word(&mut self, word: Term) -> Option<u32> {
+        if let Some(word_index) = self.words.get_index_of(&word) {
+            return Some(word_index as u32);
+        }
+        if self.words.len() >= self.max_words || word.len() > self.remaining_word_bytes {
+            self.has_skipped_words = true;
+            return None;
+        }
+        self.remaining_word_bytes -= word.len();
+        Some(self.words.insert_full(word).0 as u32)
+    }
+
+    fn append_symbol(&mut self, symbol: Symbol) {
+        if self.stream.len() < self.max_stream_bytes {
+            symbol.append_to(&mut self.stream);
+        }
+    }
+}
+
+/// Returns the distinct index terms of `text`.
+pub fn extract_words(text: &str) -> Vec<String> {
+    let mut analyzer = Analyzer::default();
+    analyzer.add_text(Field::Text, text);
+    analyzer.words.into_iter().map(String::from).collect()
+}
+
+/// Returns a text whose token stream is `stream`, which is the result of one
+/// [`Analyzer::add_text`] with [`Field::Text`]. Case, accents and punctuation are lost.
+pub fn restore_text(words: &[&str], stream: &[u8]) -> String {
+    let mut text = String::with_capacity(stream.len() * 4);
+    let mut pending_join_count = 0;
+    for symbol in iter_symbols(stream) {
+        match symbol {
+            Symbol::Word(word_index) => {
+                let word = words[word_index as usize];
+                text.push_str(word);
+                if pending_join_count > 0 {
+                    pending_join_count -= 1;
+                    text.push('\u{200b}');
+                } else if !word.starts_with(is_unspaced) {
+                    text.push(' ');
+                }
+            }
+            Symbol::JoinedWord { token_count, .. } => pending_join_count = token_count - 1,
+            Symbol::Gap => text.push(';'),
+            Symbol::PartEnd => text.push(PART_SEPARATOR),
+        }
+    }
+    text.truncate(text.strip_suffix(PART_SEPARATOR).unwrap_or(&text).len());
+    text
+}

@@ -1,0 +1,72 @@
+//! Compounds: words joined by single connectors, such as `non-compete` or `bob@acme.com`.
+//!
+//! Each is an index term, so that a keyword of a search or of an access rule finds it in one list.
+
+use crate::fold::{is_digit, is_letter, is_letter_or_digit, is_mark, is_unspaced};
+use crate::limits::MAX_TERM_BYTES;
+
+/// Connectors in the order in which compounds are split.
+const CONNECTOR_LEVELS: [&[char]; 3] =
+    [&['/', '@'], &['-'], &['\'', '.', ',', '_', '&', '\u{200c}']];
+
+/// Calls `on_compound` for each compound of `folded`, and for the compounds that it consists of.
+pub(crate) fn visit_compounds(folded: &str, mut on_compound: impl FnMut(&str)) {
+    let mut on_indexed_compound = |compound: &str| {
+        if compound.len() <= MAX_TERM_BYTES && !compound.contains(is_unspaced) {
+            on_compound(compound);
+        }
+    };
+    let chunks = folded.split_ascii_whitespace();
+    for mut chunk in chunks.filter(|chunk| !chunk.bytes().all(|byte| byte.is_ascii_alphanumeric()))
+    {
+        while let Some(start) = chunk.find(is_letter_or_digit) {
+            let (compound, rest) = split_compound(&chunk[start..]);
+            visit_parts(compound, &mut on_indexed_compound);
+            if rest.starts_with('.') && is_abbreviation(compound) {
+                on_indexed_compound(&chunk[start..=start + compound.len()]);
+            }
+            chunk = rest;
+        }
+    }
+}
+
+/// Whether all of `folded` is one word or one compound.
+pub(crate) fn is_word_or_compound(folded: &str) -> bool {
+    let (compound, rest) = split_compound(folded);
+    folded.starts_with(is_letter_or_digit)
+        && (rest.is_empty() || rest == "." && is_abbreviation(compound))
+}
+
+/// Each recursive call removes one level of connectors.
+fn visit_parts(compound: &str, on_compound: &mut impl FnMut(&str)) {
+    for spelling in [Some(compound), compound.strip_suffix("'s")].into_iter().flatten() {
+        if let Some(level) = CONNECTOR_LEVELS.into_iter().find(|&level| spelling.contains(level)) {
+            on_compound(spelling);
+            spelling.split(level).for_each(|part| visit_parts(part, on_compound));
+        }
+    }
+}
+
+/// Splits `text` after its first word or compound.
+fn split_compound(text: &str) -> (&str, &str) {
+    let end = text.char_indices().find(|&(index, character)| {
+        if is_letter_or_digit(character) || is_mark(character) {
+            return false;
+        }
+        let following = &text[index + character.len_utf8()..];
+        let is_connector = if character == ',' {
+            text[..index].ends_with(is_digit) && following.starts_with(is_digit)
+        } else {
+            following.starts_with(is_letter_or_digit)
+                && CONNECTOR_LEVELS.iter().any(|level| level.contains(&character))
+        };
+        !is_connector
+    });
+    text.split_at(end.map_or(text.len(), |(index, _)| index))
+}
+
+/// Whether `compound` is like `u.s` or `ph.d`, which people type with a final period.
+fn is_abbreviation(compound: &str) -> bool {
+    compound.contains('.')
+        && compound.split('.').all(|part| part.len() <= 2 && part.chars().all(is_letter))
+}

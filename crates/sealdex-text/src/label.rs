@@ -1,0 +1,51 @@
+//! Labels of the form `name:value`, and the ways in which people mistype them.
+
+use crate::fold::{is_letter, is_letter_or_digit, is_mark};
+
+pub(crate) const QUOTES: [char; 4] = ['"', '“', '”', '„'];
+const LIST_SEPARATORS: [char; 7] = [' ', '\t', '\r', '\n', ',', ';', '|'];
+
+/// Splits `client:acme` into its name and value. `10:45` and `https://host` are not labels.
+pub(crate) fn split_label(text: &str) -> Option<(&str, &str)> {
+    let is_name_character =
+        |next| is_letter_or_digit(next) || is_mark(next) || matches!(next, '_' | '-' | '.');
+    let (name, rest) = text.split_at(text.find(|next| !is_name_character(next))?);
+    let value = rest.trim_start().strip_prefix(':')?;
+    (name.starts_with(is_letter) && !value.starts_with("//") && !value.starts_with('\\'))
+        .then_some((name, value))
+}
+
+/// Whether [`list_implied_labels`] can return anything for `keyword`. It is much faster.
+#[inline]
+pub fn may_imply_labels(keyword: &[u8]) -> bool {
+    // A fold has no early exit, so the compiler vectorizes it. 0xe2 starts each curly quote.
+    keyword.iter().fold(false, |has_separator, byte| {
+        has_separator | matches!(byte, 0..=b' ' | b',' | b';' | b'|' | b'"' | 0xe2)
+    })
+}
+
+/// Returns the other labels that the normalized `keyword` evidently stands for: `client:acme` for
+/// `client: acme` or `client:"acme"`, and both labels for `client:acme year:2019`.
+pub fn list_implied_labels(keyword: &str) -> Vec<String> {
+    if !may_imply_labels(keyword.as_bytes()) {
+        return Vec::new();
+    }
+    let unquoted = keyword.replace(QUOTES, "");
+    let boundaries = unquoted.match_indices(LIST_SEPARATORS).map(|(index, _)| index + 1);
+    let mut starts = Vec::from_iter(std::iter::once(0).chain(boundaries));
+    starts.retain(|&start| split_label(&unquoted[start..]).is_some());
+    let ends = starts.iter().skip(1).copied().chain([unquoted.len()]);
+    let items = starts.iter().zip(ends).map(|(&start, end)| {
+        let item = &unquoted[start..end];
+        item.strip_suffix(" or ").or(item.strip_suffix(" and ")).unwrap_or(item)
+    });
+    // The whole keyword is one reading too, as in `title: memo re: lease` or `case no: 5`.
+    let mut labels = Vec::from_iter(items.chain([unquoted.as_str()]).filter_map(|item| {
+        let (name, value) = item.trim_matches(LIST_SEPARATORS).split_once(':')?;
+        (!value.is_empty()).then(|| format!("{}:{}", name.trim_end(), value.trim_start()))
+    }));
+    labels.retain(|label| label != keyword);
+    labels.sort_unstable();
+    labels.dedup();
+    labels
+}

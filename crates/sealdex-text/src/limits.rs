@@ -1,0 +1,20 @@
+//! Limits of the analyzer and of the query language.
+
+/// Bytes in an index term. A longer word is indexed and searched by its first bytes.
+pub const MAX_TERM_BYTES: usize = 256;
+/// Distinct words that are indexed from one file.
+pub const MAX_FILE_WORDS: usize = 900_000;
+/// Total size of those words. It keeps the document's record within one update.
+pub const MAX_FILE_WORD_BYTES: usize = 12 << 20;
+/// Further distinct words that are indexed from its name, senders and recipients.
+pub const MAX_FIELD_WORDS: usize = 90_000;
+/// Bytes in the token stream of one document, which is at least 16 million words.
+pub const MAX_STREAM_BYTES: usize = 48 << 20;
+/// Words, labels and range values in a typed query.
+pub const MAX_QUERY_WORDS: usize = 4096;
+/// Levels of parentheses and exclusions in a typed query.
+pub const MAX_QUERY_DEPTH: usize = 32;
+/// Proximity operators that apply to one another's matches.
+pub const MAX_PROXIMITY_DEPTH: usize = 8;
+/// Words that all prefixes of a query stand for together.
+pub const MAX_PREFIX_EXPANSIONS: usize = 16_384;

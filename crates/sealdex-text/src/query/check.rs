@@ -1,0 +1,211 @@
+//! Decides phrases, proximity and further dates from a document's record.
+
+use std::ops::RangeInclusive;
+
+use foldhash::HashMap;
+
+use super::pattern::Pattern;
+use crate::date::DocumentDate;
+use crate::stream::{Symbol, iter_symbols};
+
+/// A condition that the index cannot decide.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Check(pub(super) Condition);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Condition {
+    Pattern(Pattern),
+    AnyDate(RangeInclusive<i32>),
+}
+
+/// What an [`Analyzer`](crate::Analyzer) produced for a document, and its dates.
+#[derive(Clone, Copy)]
+pub struct DocumentText<'a> {
+    /// The distinct words.
+    pub words: &'a [&'a [u8]],
+    /// The token stream.
+    pub stream: &'a [u8],
+    /// All dates of the document.
+    pub dates: &'a [DocumentDate],
+}
+
+impl Check {
+    /// Whether the condition holds for `document`.
+    pub fn matches(&self, document: DocumentText) -> bool {
+        match &self.0 {
+            Condition::Pattern(pattern) => {
+                !Occurrences::collect(pattern, document).find_spans(pattern).is_empty()
+            }
+            Condition::AnyDate(days) => {
+                document.dates.iter().any(|date| days.contains(&date.get_day()))
+            }
+        }
+    }
+}
+
+/// The positions of two parts differ by more than any distance.
+const PART_DISTANCE: u64 = 1 << 32;
+
+/// The tokens from `start` up to, but excluding, `end`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Span {
+    start: u64,
+    end: u64,
+}
+
+/// Where the words and prefixes of one pattern occur in one document.
+#[derive(Default)]
+struct Occurrences<'a> {
+    /// For each word of the pattern or with one of its prefixes, an index into `spans`.
+    list_indexes: HashMap<&'a [u8], usize>,
+    prefixes: Vec<&'a [u8]>,
+    spans: Vec<Vec<Span>>,
+    /// The positions that follow a [`Symbol::Gap`], ascending.
+    gaps: Vec<u64>,
+}
+
+impl<'a> Occurrences<'a> {
+    fn collect(pattern: &'a Pattern, document: DocumentText<'a>) -> Self {
+        let mut occurrences = Self::default();
+        occurrences.register_pattern(pattern);
+        let list_indexes = Vec::from_iter(document.words.iter().map(|&word| {
+            if occurrences.prefixes.iter().any(|prefix| word.starts_with(prefix)) {
+                occurrences.register_word(word);
+            }
+            occurrences.list_indexes.get(word).map(|&list_index| list_index as u32)
+        }));
+        let mut position = 0;
+        for symbol in iter_symbols(document.stream) {
+            let mut add_span = |word_index: u32, token_count: u32| {
+                if let Some(list_index) = list_indexes[word_index as usize] {
+                    let span = Span { start: position, end: position + u64::from(token_count) };
+                    occurrences.spans[list_index as usize].push(span);
+                }
+            };
+            match symbol {
+                Symbol::Word(word_index) => {
+                    add_span(word_index, 1);
+                    position += 1;
+                }
+                Symbol::JoinedWord { word_index, token_count } => add_span(word_index, token_count),
+                Symbol::Gap => occurrences.gaps.push(position),
+                Symbol::PartEnd => position += PART_DISTANCE,
+            }
+        }
+        occurrences
+    }
+
+    fn register_pattern(&mut self, pattern: &'a Pattern) {
+        match pattern {
+            Pattern::Word(word) | Pattern::Attached { word, .. } => {
+                self.register_word(word.as_bytes());
+            }
+            Pattern::Prefix(prefix) => self.prefixes.push(prefix.as_bytes()),
+            _ => pattern.get_parts().iter().for_each(|part| self.register_pattern(part)),
+        }
+    }
+
+    fn register_word(&mut self, word: &'a [u8]) {
+        self.list_indexes.entry(word).or_insert_with(|| {
+            self.spans.push(Vec::new());
+            self.spans.len() - 1
+        });
+    }
+
+    fn get_word_spans(&self, word: &str) -> &[Span] {
+        &self.spans[self.list_indexes[word.as_bytes()]]
+    }
+
+    /// Returns the distinct matches of `pattern`, ascending.
+    fn find_spans(&self, pattern: &Pattern) -> Vec<Span> {
+        let mut spans: Vec<Span> = match pattern {
+            Pattern::Word(word) => return self.get_word_spans(word).to_vec(),
+            Pattern::Attached { word, .. } => {
+                let is_attached = |span: &Span| self.gaps.binary_search(&span.start).is_err();
+                self.get_word_spans(word).iter().copied().filter(is_attached).collect()
+            }
+            Pattern::Prefix(prefix) => {
+                let lists = self.list_indexes.iter();
+                let lists = lists.filter(|(word, _)| word.starts_with(prefix.as_bytes()));
+                lists.flat_map(|(_, &list_index)| &self.spans[list_index]).copied().collect()
+            }
+            Pattern::Any(parts) => parts.iter().flat_map(|part| self.find_spans(part)).collect(),
+            Pattern::Sequence(parts) => self.find_sequence(parts),
+            Pattern::Near { operands, distance, is_ordered } => {
+                let proximity = Proximity {
+                    distance: u64::from(*distance),
+                    is_ordered: *is_ordered,
+                    allows_overlap: pattern.get_proximity_depth() > 1,
+                };
+                proximity.join_spans(&self.find_spans(&operands[0]), &self.find_spans(&operands[1]))
+            }
+        };
+        spans.sort_unstable();
+        spans.dedup();
+        spans
+    }
+
+    fn find_sequence(&self, parts: &[Pattern]) -> Vec<Span> {
+        let mut spans = self.find_spans(&parts[0]);
+        for part in &parts[1..] {
+            if spans.is_empty() {
+                break;
+            }
+            let following = match part {
+                Pattern::Word(word) => self.get_word_spans(word),
+                _ => &self.find_spans(part),
+            };
+            let extend_span = |span: Span| {
+                let first_index = following.partition_point(|next| next.start < span.end);
+                let adjacent =
+                    following[first_index..].iter().take_while(move |next| next.start == span.end);
+                adjacent.map(move |next| Span { start: span.start, end: next.end })
+            };
+            spans = spans.into_iter().flat_map(extend_span).collect();
+        }
+        spans
+    }
+}
+
+struct Proximity {
+    distance: u64,
+    is_ordered: bool,
+    /// In `a w/5 b w/5 c`, the third word may stand between the other two.
+    allows_overlap: bool,
+}
+
+impl Proximity {
+    /// Joins each span with its farthest partner on either side. Nearer partners give spans inside
+    /// those, which no enclosing operator needs, so the result is linear in the operands.
+    fn join_spans(&self, left: &[Span], right: &[Span]) -> Vec<Span> {
+        let mut joined = Vec::new();
+        for (spans, partners, is_swapped) in [(left, right, false), (right, left, true)] {
+            let mut by_end = partners.to_vec();
+            by_end.sort_unstable_by_key(|partner| partner.end);
+            for &span in spans {
+                let end_index = partners.partition_point(|next| self.reaches_span(span, *next));
+                let start_index = by_end.partition_point(|next| !self.reaches_span(*next, span));
+                let farthest = [partners[..end_index].last(), by_end.get(start_index)];
+                joined.extend(farthest.into_iter().flatten().filter_map(|&partner| {
+                    if is_swapped {
+                        self.join_pair(partner, span)
+                    } else {
+                        self.join_pair(span, partner)
+                    }
+                }));
+            }
+        }
+        joined
+    }
+
+    fn reaches_span(&self, earlier: Span, later: Span) -> bool {
+        later.start < earlier.end + self.distance
+    }
+
+    fn join_pair(&self, left: Span, right: Span) -> Option<Span> {
+        let is_arranged = left.end <= right.start
+            || !self.is_ordered && (right.end <= left.start || self.allows_overlap);
+        (is_arranged && self.reaches_span(left, right) && self.reaches_span(right, left))
+            .then(|| Span { start: left.start.min(right.start), end: left.end.max(right.end) })
+    }
+}

@@ -1,0 +1,86 @@
+//! Why a query is refused.
+
+use crate::limits::{MAX_PREFIX_EXPANSIONS, MAX_PROXIMITY_DEPTH, MAX_QUERY_DEPTH, MAX_QUERY_WORDS};
+
+const MAX_EXCERPT_CHARACTERS: usize = 60;
+
+/// Why a query was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QueryError {
+    /// The query has no operand.
+    #[error("the query is empty")]
+    Empty,
+    /// The `excerpt` that starts at the character `position`, counted from 1, has a `problem`.
+    #[error("`{excerpt}` at position {position}: {problem}")]
+    Syntax { position: usize, excerpt: String, problem: SyntaxProblem },
+    /// The query's prefixes stand for too many words, and `prefix` passed the limit.
+    #[error(
+        "with `{prefix}*`, the query's prefixes stand for more than {MAX_PREFIX_EXPANSIONS} words; \
+         write a longer prefix"
+    )]
+    TooManyExpansions { prefix: String },
+}
+
+/// What is wrong with a part of a query. Each message gives an alternative.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum SyntaxProblem {
+    #[error("the quotation mark is not closed; close or remove it")]
+    UnclosedQuote,
+    #[error("the parenthesis has no partner; add one, or put the text in quotes")]
+    UnbalancedParenthesis,
+    #[error("a term is missing beside this operator; add one, or put the text in quotes")]
+    MissingOperand,
+    #[error("write `-word`, with a hyphen and no space, to exclude it, or put the text in quotes")]
+    AmbiguousDash,
+    #[error("the scope of OR is ambiguous; add parentheses, as in `a (b OR c)` or `(a b) OR c`")]
+    AmbiguousOr,
+    #[error("sentences and paragraphs are not indexed; give a number of words, as in `a w/15 b`")]
+    UnsupportedScope,
+    #[error("this operator is not supported; use AND, OR, NOT, w/5 or pre/5, or put it in quotes")]
+    UnsupportedOperator,
+    #[error(
+        "the only wildcard is `*` or `!` at the end of a word; write `licen*` or \
+         `licence|license`, or put the text in quotes"
+    )]
+    UnsupportedWildcard,
+    #[error("`~` is not supported; write `leas*` or `a w/5 b`, or put the text in quotes")]
+    UnsupportedFuzziness,
+    #[error("results are not ranked; remove the `^` and its weight, or put the text in quotes")]
+    UnsupportedBoost,
+    #[error(
+        "a label matches whole; write `client:a|client:b` or `year:2018..2021`, or put the value \
+         in quotes"
+    )]
+    InexactLabel,
+    #[error("the distance must be a number of words from 1, as in `a w/5 b`")]
+    InvalidDistance,
+    #[error("proximity joins words, phrases, prefixes and their alternatives; use AND otherwise")]
+    InvalidProximityOperand,
+    #[error("more than {MAX_PROXIMITY_DEPTH} proximity operators are chained; join some with AND")]
+    ProximityTooDeep,
+    #[error(
+        "a range is ascending, has both ends and at most {MAX_QUERY_WORDS} values, as in \
+         `year:2018..2021`; otherwise put the text in quotes"
+    )]
+    InvalidRange,
+    #[error(
+        "write `date:2002`, `date:2002-08` or `date:2002-08-01..2002-08-31`, earlier day first"
+    )]
+    InvalidDate,
+    #[error("the query has more than {MAX_QUERY_WORDS} words; split it into several searches")]
+    TooManyWords,
+    #[error("the query is nested more than {MAX_QUERY_DEPTH} levels deep; remove parentheses")]
+    TooDeep,
+}
+
+impl SyntaxProblem {
+    /// Attributes the problem to the bytes `span` of `query`.
+    pub(super) fn locate_in(self, query: &str, span: std::ops::Range<usize>) -> QueryError {
+        QueryError::Syntax {
+            position: query[..span.start].chars().count() + 1,
+            excerpt: query[span].chars().take(MAX_EXCERPT_CHARACTERS).collect(),
+            problem: self,
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Splits a query into operators and operands.
+
+use std::ops::Range;
+
+use super::error::{QueryError, SyntaxProblem};
+use crate::fold::{is_letter, is_letter_or_digit};
+use crate::label::QUOTES;
+
+/// The longest text in parentheses that can be part of an operand, as in `12(b)(6)`.
+const MAX_INNER_PARENTHESIS_CHARACTERS: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LexemeKind {
+    Operand,
+    Open,
+    Close,
+    And,
+    Or,
+    Not,
+    /// `-` directly before what it excludes.
+    Minus,
+    Pipe,
+    Near {
+        distance: u32,
+        is_ordered: bool,
+    },
+    /// Something that looks like an operator, but is none of this language.
+    Unsupported(SyntaxProblem),
+}
+
+#[derive(Clone)]
+pub(super) struct Lexeme {
+    pub kind: LexemeKind,
+    /// Its bytes in the query.
+    pub span: Range<usize>,
+}
+
+pub(super) fn split_lexemes(query: &str) -> Result<Vec<Lexeme>, QueryError> {
+    let mut lexemes = Vec::new();
+    let mut rest = query.trim_start_matches('\u{feff}').trim_start();
+    while !rest.is_empty() {
+        let start = query.len() - rest.len();
+        let Some((kind, length)) = read_lexeme(&query[..start], rest) else {
+            let quote_offset = query.rfind(QUOTES).unwrap_or(start);
+            return Err(SyntaxProblem::UnclosedQuote.locate_in(query, quote_offset..query.len()));
+        };
+        lexemes.push(Lexeme { kind, span: start..start + length });
+        rest = rest[length..].trim_start();
+    }
+    Ok(lexemes)
+}
+
+/// Returns the kind and length of the first lexeme of `text`, or `None` for an unclosed quote.
+fn read_lexeme(preceding: &str, text: &str) -> Option<(LexemeKind, usize)> {
+    Some(match text.as_bytes() {
+        [b'|', b'|', ..] => (LexemeKind::Or, 2),
+        [b'|', ..] => (LexemeKind::Pipe, 1),
+        [b')', ..] => (LexemeKind::Close, 1),
+        [b'(', ..] if !starts_with_subsections(text) => (LexemeKind::Open, 1),
+        // The hyphen of `thirty (30)-day` excludes nothing.
+        [b'-', ..]
+            if !preceding.ends_with(')')
+                && text[1..].starts_with(|next: char| next != '-' && !next.is_whitespace()) =>
+        {
+            (LexemeKind::Minus, 1)
+        }
+        _ => {
+            let (word, following) = text.split_at(measure_operand(text)?);
+            (classify_word(preceding.trim_end(), word, following.trim_start()), word.len())
+        }
+    })
+}
+
+/// Returns the length of the operand that starts `text`, or `None` for an unclosed quote.
+fn measure_operand(text: &str) -> Option<usize> {
+    let mut is_quoted = false;
+    let mut parenthesis_end = 0;
+    for (index, character) in text.char_indices() {
+        is_quoted ^= QUOTES.contains(&character);
+        if is_quoted || index < parenthesis_end {
+            continue;
+        }
+        if character == '('
+            && (parenthesis_end > 0 || classify_word("", &text[..index], "") == LexemeKind::Operand)
+            && let Some(length) = measure_inner_parenthesis(&text[index..])
+        {
+            parenthesis_end = index + length;
+        } else if is_delimiter(character) {
+            return Some(index);
+        }
+    }
+    (!is_quoted).then_some(text.len())
+}
+
+fn is_delimiter(character: char) -> bool {
+    character.is_whitespace() || matches!(character, '|' | '(' | ')')
+}
+
+/// Returns the length of a leading `(b)`, whose parentheses enclose no operator.
+fn measure_inner_parenthesis(text: &str) -> Option<usize> {
+    let mut inner = text.strip_prefix('(')?.char_indices().take(MAX_INNER_PARENTHESIS_CHARACTERS);
+    let (index, end) = inner.find(|(_, next)| is_delimiter(*next) || QUOTES.contains(next))?;
+    (end == ')').then_some(index + 2)
+}
+
+/// Whether `text` starts like `(b)(6)` or `(s)he`.
+fn starts_with_subsections(text: &str) -> bool {
+    let measure_short = |text| measure_inner_parenthesis(text).filter(|&length| length <= 6);
+    measure_short(text).is_some_and(|length| {
+        text[length..].starts_with(|next: char| next.is_ascii_lowercase())
+            || measure_short(&text[length..]).is_some()
+    })
+}
+
+fn classify_word(preceding: &str, word: &str, following: &str) -> LexemeKind {
+    let is_infix = !preceding.is_empty() && !following.is_empty();
+    let get_previous_word = || preceding.rsplit(char::is_whitespace).next().unwrap_or_default();
+    let problem = match word {
+        "AND" | "&&" => return LexemeKind::And,
+        "OR" => return LexemeKind::Or,
+        "NOT" | "ANDNOT" => return LexemeKind::Not,
+        "BUT" if following.split(is_delimiter).next() == Some("NOT") => return LexemeKind::And,
+        "TO" if get_previous_word().contains(['[', '{']) => SyntaxProblem::InvalidRange,
+        "NEAR" | "ADJ" | "XOR" if is_infix => SyntaxProblem::UnsupportedOperator,
+        "%" if is_infix && !preceding.ends_with(|last: char| last.is_ascii_digit()) => {
+            SyntaxProblem::UnsupportedOperator
+        }
+        "-" => SyntaxProblem::AmbiguousDash,
+        _ if word.strip_prefix(['–', '−']).is_some_and(|rest| rest.starts_with(is_letter)) => {
+            SyntaxProblem::AmbiguousDash
+        }
+        _ if word.starts_with('!') && word.contains(is_letter_or_digit) => {
+            SyntaxProblem::UnsupportedOperator
+        }
+        "+s" | "+p" | "+S" | "+P" => SyntaxProblem::UnsupportedScope,
+        _ if is_infix && word.starts_with('+') && word.parse::<u8>().is_ok() => {
+            SyntaxProblem::UnsupportedOperator
+        }
+        _ => return classify_proximity(word).unwrap_or(LexemeKind::Operand),
+    };
+    LexemeKind::Unsupported(problem)
+}
+
+fn classify_proximity(word: &str) -> Option<LexemeKind> {
+    let (name, scope) = word.split_once('/')?;
+    let is_ordered = match name.to_ascii_lowercase().as_str() {
+        "" | "w" | "near" => false,
+        "pre" => true,
+        _ => return None,
+    };
+    if ["s", "p", "sent", "para", "seg"].contains(&scope.to_ascii_lowercase().as_str()) {
+        return Some(LexemeKind::Unsupported(SyntaxProblem::UnsupportedScope));
+    }
+    let is_distance = scope.eq_ignore_ascii_case("n")
+        || word != "/" && scope.bytes().all(|byte| byte.is_ascii_digit() || b"-.".contains(&byte));
+    is_distance.then(|| match scope.parse() {
+        Ok(distance @ 1..) => LexemeKind::Near { distance, is_ordered },
+        _ => LexemeKind::Unsupported(SyntaxProblem::InvalidDistance),
+    })
+}

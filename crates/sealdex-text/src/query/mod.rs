@@ -1,0 +1,26 @@
+//! The query language: `client:acme (lease OR rent) -draft "force majeure" indemn* a w/5 b`.
+//!
+//! The parser lowers each operand to index terms as it reads it, so one [`Query`] tree serves the
+//! planner, the tail and the check of a single record.
+
+mod arguments;
+mod check;
+mod error;
+mod lexer;
+mod operand;
+mod parser;
+mod pattern;
+mod prefix;
+mod range;
+mod rule;
+mod text;
+mod tree;
+
+pub use arguments::join_arguments;
+pub use check::{Check, DocumentText};
+pub use error::{QueryError, SyntaxProblem};
+pub use parser::{list_required_operands, parse_query};
+pub use rule::{RuleError, parse_denied_keyword, parse_required_keyword};
+pub use tree::Query;
+
+pub use crate::term::Term;

@@ -1,0 +1,154 @@
+//! Lowers one operand of a query: a word, phrase, prefix, label, range or field.
+
+use icu_properties::props::GeneralCategoryGroup;
+
+use super::error::SyntaxProblem;
+use super::pattern::Pattern;
+use super::range::{expand_range, lower_dates};
+use super::text::lower_label_or_pattern;
+use super::tree::Query;
+use crate::fold::{is_in_category, is_invisible, is_letter_or_digit, is_mark};
+use crate::label::{QUOTES, list_implied_labels, split_label};
+use crate::limits::MAX_TERM_BYTES;
+use crate::normalize::normalize_keyword;
+use crate::term::{Field, HAS_WARNING};
+
+/// A lowered part of a query.
+pub(super) struct Operand {
+    pub query: Query,
+    /// What it matches in the text, if a proximity operator can take it.
+    pub pattern: Option<Pattern>,
+    /// The tokens or range values that it was written with.
+    pub word_count: usize,
+}
+
+impl From<Query> for Operand {
+    fn from(query: Query) -> Self {
+        Self { query, pattern: None, word_count: 1 }
+    }
+}
+
+/// Lowers `source`, which is an operand as typed, with its quotation marks.
+pub(super) fn lower_operand(source: &str) -> Result<Operand, SyntaxProblem> {
+    let keyword = normalize_keyword(&source.replace(QUOTES, "")).into_owned();
+    if keyword.is_empty() {
+        return Err(SyntaxProblem::MissingOperand);
+    }
+    if let Some(required) = source.strip_prefix('+').filter(|rest| split_label(rest).is_some()) {
+        return lower_operand(required);
+    }
+    let range = if source.contains(QUOTES) { Ok(None) } else { expand_range(&keyword) };
+    let Some((name, value)) = split_label(source).filter(|(_, value)| !value.is_empty()) else {
+        return match range? {
+            Some(keywords) => Ok(lower_keywords(keywords)),
+            None => lower_text(Field::Text, source, &keyword),
+        };
+    };
+    match name.to_ascii_lowercase().as_str() {
+        _ if value.starts_with(['[', '{', '<', '>', '(']) && !value.contains('@') => {
+            Err(SyntaxProblem::InexactLabel)
+        }
+        "date" => lower_date_operand(value, &keyword, range.unwrap_or_default()),
+        _ if matches!(range, Ok(Some(_))) => Ok(lower_keywords(range?.unwrap_or_default())),
+        "from" => lower_text(Field::From, value, &keyword),
+        "to" => lower_text(Field::To, value, &keyword),
+        "name" => lower_text(Field::Name, value, &keyword),
+        "has" if keyword == "has:warning" => {
+            Ok(Query::any([lower_label(&keyword), Query::from_term(HAS_WARNING)]).into())
+        }
+        _ if !value.contains("://") && mask_quoted(value).contains(['*', '?', '~']) => {
+            Err(SyntaxProblem::InexactLabel)
+        }
+        _ if !value.contains(QUOTES) && list_implied_labels(&keyword).len() > 1 => {
+            Err(SyntaxProblem::InexactLabel)
+        }
+        _ => range.map(|_| lower_label(&keyword).into()),
+    }
+}
+
+/// Whether `source` is only punctuation, such as the `§` of `§ 1983`, which text does not index.
+pub(super) fn is_punctuation(source: &str) -> bool {
+    const GROUPS: GeneralCategoryGroup = GeneralCategoryGroup::Punctuation
+        .union(GeneralCategoryGroup::MathSymbol)
+        .union(GeneralCategoryGroup::CurrencySymbol)
+        .union(GeneralCategoryGroup::ModifierSymbol)
+        .union(GeneralCategoryGroup::PrivateUse);
+    source.chars().all(|character| {
+        // The ranges hold box drawings, bullets and check boxes.
+        let is_ornament = matches!(character, '©' | '®' | '°' | '─'..='◿' | '☐'..='☒');
+        !QUOTES.contains(&character)
+            && (is_ornament || is_invisible(character) || is_in_category(character, GROUPS))
+    })
+}
+
+/// Returns `source` without its final wildcard, if it has one after a word.
+pub(super) fn strip_wildcard(source: &str) -> Option<&str> {
+    let stem = source.trim_end_matches([',', ';']).strip_suffix(['*', '!'])?;
+    let is_word_end = |last| is_letter_or_digit(last) || is_mark(last);
+    stem.trim_end_matches(QUOTES).ends_with(is_word_end).then_some(stem)
+}
+
+fn lower_keywords(keywords: Vec<String>) -> Operand {
+    let word_count = keywords.len();
+    let query = Query::any(keywords.iter().map(|keyword| Query::from_keyword(keyword)));
+    Operand { query, pattern: None, word_count }
+}
+
+/// Returns the query for the label `keyword`, which is false if no label can be that long.
+fn lower_label(keyword: &str) -> Query {
+    // Phones and word processors substitute a curly apostrophe for the typed one.
+    let straight = keyword.contains('’').then(|| keyword.replace('’', "'"));
+    let spellings = [Some(keyword), straight.as_deref()].into_iter().flatten();
+    Query::any(spellings.filter(|label| label.len() <= MAX_TERM_BYTES).map(Query::from_term))
+}
+
+fn lower_date_operand(
+    value: &str,
+    keyword: &str,
+    range: Option<Vec<String>>,
+) -> Result<Operand, SyntaxProblem> {
+    let dates = lower_dates(&value.replace(QUOTES, ""));
+    let is_date_like = value.contains(|next: char| next.is_ascii_digit() || "*.".contains(next));
+    if dates.is_none() && range.is_none() && is_date_like {
+        return Err(SyntaxProblem::InvalidDate);
+    }
+    let labels = range.map_or_else(|| lower_label(keyword).into(), lower_keywords);
+    Ok(Operand { query: Query::any([labels.query].into_iter().chain(dates)), ..labels })
+}
+
+fn lower_text(field: Field, source: &str, keyword: &str) -> Result<Operand, SyntaxProblem> {
+    // A field matches any of its words, so `name:*.pdf` and `from:*@acme.com` need no wildcard.
+    let is_redundant = |rest: &&str| field != Field::Text && rest.starts_with(['.', '@']);
+    let source = source.strip_prefix('*').filter(is_redundant).unwrap_or(source);
+    let stem = strip_wildcard(source);
+    let text = stem.unwrap_or(source);
+    check_symbols(&mask_quoted(text))?;
+    let label = lower_label(keyword);
+    let Some((pattern, word_count)) = Pattern::from_text(field, text, stem.is_some()) else {
+        return Ok(label.into());
+    };
+    let query = lower_label_or_pattern(label, &pattern);
+    Ok(Operand { query, pattern: (field == Field::Text).then_some(pattern), word_count })
+}
+
+/// Refuses the symbols that other search tools read as operators inside a word.
+fn check_symbols(text: &str) -> Result<(), SyntaxProblem> {
+    if text != "*" && (!text.contains(is_letter_or_digit) || text.contains("://")) {
+        Ok(())
+    } else if text.contains(['*', '?']) {
+        Err(SyntaxProblem::UnsupportedWildcard)
+    } else if text.contains('~') {
+        Err(SyntaxProblem::UnsupportedFuzziness)
+    } else if text.contains('^') {
+        Err(SyntaxProblem::UnsupportedBoost)
+    } else if text.split('!').skip(1).any(|rest| rest.starts_with(is_letter_or_digit)) {
+        Err(SyntaxProblem::UnsupportedWildcard)
+    } else {
+        Ok(())
+    }
+}
+
+/// Replaces each quoted part of `source` by one letter.
+fn mask_quoted(source: &str) -> String {
+    Vec::from_iter(source.split(QUOTES).step_by(2)).join("q")
+}

@@ -1,0 +1,245 @@
+//! The grammar of queries, from the loosest operator to the tightest.
+//!
+//! ```text
+//! group        = conjunction ("OR" conjunction)*
+//! conjunction  = clause ("AND"? clause)*
+//! clause       = ("NOT" | "-") clause | proximity
+//! proximity    = alternatives (("w/5" | "/5" | "pre/5") alternatives)*
+//! alternatives = primary ("|" primary)*
+//! primary      = operand | "(" group ")"
+//! ```
+
+use std::ops::Range;
+
+use super::error::{QueryError, SyntaxProblem};
+use super::lexer::{Lexeme, LexemeKind, split_lexemes};
+use super::operand::{Operand, is_punctuation, lower_operand};
+use super::pattern::Pattern;
+use super::text::lower_pattern;
+use super::tree::Query;
+use crate::label::split_label;
+use crate::limits::{MAX_PROXIMITY_DEPTH, MAX_QUERY_DEPTH, MAX_QUERY_WORDS};
+
+/// Parses and lowers `query`. The result may be only exclusions: see [`Query::is_bounded`].
+pub fn parse_query(query: &str) -> Result<Query, QueryError> {
+    Ok(Query::all(Parser::parse_clauses(query)?.into_iter().map(|clause| clause.operand.query)))
+}
+
+/// Returns the text and the query of each part of `query` that every match must satisfy, without
+/// the exclusions.
+pub fn list_required_operands(query: &str) -> Result<Vec<(&str, Query)>, QueryError> {
+    let clauses = Parser::parse_clauses(query)?.into_iter();
+    let operands = clauses.map(|clause| (&query[clause.span], clause.operand.query));
+    Ok(operands.filter(|(_, query)| query.is_bounded()).collect())
+}
+
+/// One part of a conjunction.
+struct Clause {
+    operand: Operand,
+    span: Range<usize>,
+    /// It follows another clause without `AND`.
+    is_juxtaposed: bool,
+    is_exclusion: bool,
+}
+
+struct Parser<'a> {
+    query: &'a str,
+    lexemes: Vec<Lexeme>,
+    next_index: usize,
+    depth: usize,
+    word_count: usize,
+}
+
+impl<'a> Parser<'a> {
+    fn parse_clauses(query: &'a str) -> Result<Vec<Clause>, QueryError> {
+        let lexemes = split_lexemes(query)?;
+        if lexemes.is_empty() {
+            return Err(QueryError::Empty);
+        }
+        let mut parser = Self { query, lexemes, next_index: 0, depth: 0, word_count: 0 };
+        let clauses = parser.parse_group()?;
+        match parser.peek_kind() {
+            None => Ok(clauses),
+            Some(_) => {
+                Err(parser.build_error(parser.next_index, SyntaxProblem::UnbalancedParenthesis))
+            }
+        }
+    }
+
+    /// Returns the clauses that must all hold.
+    fn parse_group(&mut self) -> Result<Vec<Clause>, QueryError> {
+        let mut last = self.parse_conjunction()?;
+        let or_index = self.next_index;
+        let mut conjunctions = Vec::new();
+        while self.consume_lexeme(LexemeKind::Or) {
+            conjunctions.push(std::mem::replace(&mut last, self.parse_conjunction()?));
+        }
+        let Some(first) = conjunctions.first() else { return Ok(last) };
+        // As in other search tools, `a OR b NOT c` excludes `c` from both alternatives.
+        let is_trailing = |clause: &&Clause| clause.is_juxtaposed && clause.is_exclusion;
+        let kept_count = last.len() - last.iter().rev().take_while(is_trailing).count();
+        let mut clauses = last.split_off(kept_count);
+        let span = first[0].span.start..last[kept_count - 1].span.end;
+        conjunctions.push(last);
+        // Those tools disagree on whether `a b OR c` needs `a`.
+        if conjunctions.iter().flatten().any(|clause| clause.is_juxtaposed) {
+            return Err(self.build_error(or_index, SyntaxProblem::AmbiguousOr));
+        }
+        let operand = join_alternatives(conjunctions.into_iter().map(join_clauses).collect());
+        clauses.insert(0, Clause { operand, span, is_juxtaposed: false, is_exclusion: false });
+        Ok(clauses)
+    }
+
+    fn parse_conjunction(&mut self) -> Result<Vec<Clause>, QueryError> {
+        let mut clauses: Vec<Clause> = Vec::new();
+        while clauses.is_empty()
+            || !matches!(self.peek_kind(), None | Some(LexemeKind::Or | LexemeKind::Close))
+        {
+            let is_juxtaposed = !clauses.is_empty() && !self.consume_lexeme(LexemeKind::And);
+            let is_exclusion =
+                matches!(self.peek_kind(), Some(LexemeKind::Not | LexemeKind::Minus));
+            let first_index = self.next_index;
+            let operand = self.parse_clause()?;
+            let end = self.lexemes[self.next_index - 1].span.end;
+            let span = self.lexemes[first_index].span.start..end;
+            clauses.push(Clause { operand, span, is_juxtaposed, is_exclusion });
+        }
+        let is_indexed = |clause: &Clause| !is_punctuation(&self.query[clause.span.clone()]);
+        if clauses.iter().any(|clause| is_indexed(clause) && !clause.is_exclusion) {
+            clauses.retain(is_indexed);
+            clauses[0].is_juxtaposed = false;
+        }
+        Ok(clauses)
+    }
+
+    fn parse_clause(&mut self) -> Result<Operand, QueryError> {
+        if self.depth > MAX_QUERY_DEPTH {
+            return Err(self.build_error(self.next_index, SyntaxProblem::TooDeep));
+        }
+        self.depth += 1;
+        let is_exclusion =
+            self.consume_lexeme(LexemeKind::Not) || self.consume_lexeme(LexemeKind::Minus);
+        let operand = if is_exclusion {
+            Operand::from(!self.parse_clause()?.query)
+        } else {
+            self.parse_proximity()?
+        };
+        self.depth -= 1;
+        Ok(operand)
+    }
+
+    fn parse_proximity(&mut self) -> Result<Operand, QueryError> {
+        let mut left = self.parse_alternatives()?;
+        while let Some(LexemeKind::Near { distance, is_ordered }) = self.peek_kind() {
+            let operator_index = self.next_index;
+            self.next_index += 1;
+            let Some(operands) = left.pattern.zip(self.parse_alternatives()?.pattern) else {
+                let problem = SyntaxProblem::InvalidProximityOperand;
+                return Err(self.build_error(operator_index, problem));
+            };
+            let operands = Box::new(operands.into());
+            let pattern = Pattern::Near { operands, distance, is_ordered };
+            if pattern.get_proximity_depth() > MAX_PROXIMITY_DEPTH {
+                return Err(self.build_error(operator_index, SyntaxProblem::ProximityTooDeep));
+            }
+            left = lower_pattern(&pattern).into();
+            left.pattern = Some(pattern);
+        }
+        Ok(left)
+    }
+
+    fn parse_alternatives(&mut self) -> Result<Operand, QueryError> {
+        let mut alternatives = vec![self.parse_primary()?];
+        while self.consume_lexeme(LexemeKind::Pipe) {
+            alternatives.push(self.parse_primary()?);
+        }
+        Ok(join_alternatives(alternatives))
+    }
+
+    fn parse_primary(&mut self) -> Result<Operand, QueryError> {
+        let index = self.next_index;
+        let kind = self.peek_kind();
+        self.next_index += 1;
+        match kind {
+            Some(LexemeKind::Operand) => self.parse_operand(index),
+            Some(LexemeKind::Open) => {
+                let clauses = self.parse_group()?;
+                if !self.consume_lexeme(LexemeKind::Close) {
+                    return Err(self.build_error(index, SyntaxProblem::UnbalancedParenthesis));
+                }
+                Ok(join_clauses(clauses))
+            }
+            Some(LexemeKind::Unsupported(problem)) => Err(self.build_error(index, problem)),
+            _ => Err(self.build_error(index, SyntaxProblem::MissingOperand)),
+        }
+    }
+
+    fn parse_operand(&mut self, index: usize) -> Result<Operand, QueryError> {
+        let operand = self.lower_lexeme(index)?;
+        let source = self.get_source(index);
+        if !matches!(split_label(source), Some((_, ""))) {
+            return Ok(operand);
+        }
+        if self.query[self.lexemes[index].span.end..].starts_with('(') {
+            return Err(self.build_error(index, SyntaxProblem::InexactLabel));
+        }
+        if self.peek_kind() != Some(LexemeKind::Operand)
+            || is_punctuation(self.get_source(index + 1))
+        {
+            return Ok(operand);
+        }
+        // `client: acme` is a label with a stray space, and `follows: the` is pasted text.
+        self.next_index += 1;
+        let words = Query::all([operand.query, self.lower_lexeme(index + 1)?.query]);
+        let label = lower_operand(&[source, self.get_source(index + 1)].concat());
+        Ok(Query::any(label.map(|label| label.query).into_iter().chain([words])).into())
+    }
+
+    fn lower_lexeme(&mut self, index: usize) -> Result<Operand, QueryError> {
+        let operand = lower_operand(self.get_source(index))
+            .map_err(|problem| self.build_error(index, problem))?;
+        self.word_count += operand.word_count;
+        if self.word_count > MAX_QUERY_WORDS {
+            return Err(self.build_error(index, SyntaxProblem::TooManyWords));
+        }
+        Ok(operand)
+    }
+
+    fn get_source(&self, index: usize) -> &'a str {
+        &self.query[self.lexemes[index].span.clone()]
+    }
+
+    fn peek_kind(&self) -> Option<LexemeKind> {
+        self.lexemes.get(self.next_index).map(|lexeme| lexeme.kind)
+    }
+
+    fn consume_lexeme(&mut self, kind: LexemeKind) -> bool {
+        let is_next = self.peek_kind() == Some(kind);
+        self.next_index += usize::from(is_next);
+        is_next
+    }
+
+    /// Attributes `problem` to the lexeme at `index`, or to the last one if the query ends before.
+    fn build_error(&self, index: usize, problem: SyntaxProblem) -> QueryError {
+        let lexeme = &self.lexemes[index.min(self.lexemes.len() - 1)];
+        problem.locate_in(self.query, lexeme.span.clone())
+    }
+}
+
+fn join_clauses(clauses: Vec<Clause>) -> Operand {
+    match <[Clause; 1]>::try_from(clauses) {
+        Ok([only]) => only.operand,
+        Err(clauses) => Query::all(clauses.into_iter().map(|clause| clause.operand.query)).into(),
+    }
+}
+
+fn join_alternatives(alternatives: Vec<Operand>) -> Operand {
+    let alternatives = match <[Operand; 1]>::try_from(alternatives) {
+        Ok([only]) => return only,
+        Err(alternatives) => alternatives.into_iter(),
+    };
+    let (queries, patterns): (Vec<_>, Vec<_>) =
+        alternatives.map(|operand| (operand.query, operand.pattern)).unzip();
+    let pattern = patterns.into_iter().collect::<Option<_>>().map(Pattern::Any);
+    Operand { pattern, ..Query::any(queries).into() }
+}

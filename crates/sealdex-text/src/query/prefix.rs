@@ -1,0 +1,67 @@
+//! Expands prefixes into the words that the runs hold.
+
+use std::collections::BTreeSet;
+
+use super::error::QueryError;
+use super::tree::Query;
+use crate::limits::MAX_PREFIX_EXPANSIONS;
+use crate::term::{HAS_TEXT, Term, build_label_only_term};
+use crate::vocabulary::Vocabulary;
+
+/// Servers see the number of a prefix's expansions rounded up to a power of two, at least this.
+const MIN_PADDED_EXPANSIONS: usize = 4;
+
+impl Query {
+    /// Replaces each prefix by its words in `vocabularies`. The result is equivalent for the
+    /// documents that those were built from.
+    pub fn expand_prefixes(&self, vocabularies: &[&Vocabulary]) -> Result<Self, QueryError> {
+        Expander { vocabularies, remaining_count: MAX_PREFIX_EXPANSIONS }.expand_query(self)
+    }
+}
+
+struct Expander<'a> {
+    vocabularies: &'a [&'a Vocabulary],
+    remaining_count: usize,
+}
+
+impl Expander<'_> {
+    fn expand_query(&mut self, query: &Query) -> Result<Query, QueryError> {
+        Ok(match query {
+            Query::All(parts) => Query::all(self.expand_parts(parts)?),
+            Query::Any(parts) => Query::any(self.expand_parts(parts)?),
+            Query::Not(part) => !self.expand_query(part)?,
+            Query::Prefix(prefix) => self.expand_prefix(prefix)?,
+            leaf => leaf.clone(),
+        })
+    }
+
+    fn expand_parts(&mut self, parts: &[Query]) -> Result<Vec<Query>, QueryError> {
+        parts.iter().map(|part| self.expand_query(part)).collect()
+    }
+
+    fn expand_prefix(&mut self, prefix: &str) -> Result<Query, QueryError> {
+        let mut words = BTreeSet::new();
+        for word in self.vocabularies.iter().flat_map(|words| words.iter_prefixed(prefix)) {
+            if words.insert(word) && words.len() > self.remaining_count {
+                let prefix = prefix.trim_start_matches(|tag: char| tag.is_ascii_uppercase());
+                return Err(QueryError::TooManyExpansions { prefix: prefix.to_owned() });
+            }
+        }
+        self.remaining_count -= words.len();
+        // A padding term matches nothing, and repeats with its prefix as a real expansion does.
+        let padded_count = words.len().next_power_of_two().max(MIN_PADDED_EXPANSIONS);
+        let padding = (words.len()..padded_count)
+            .map(|index| Query::from_term(format!("P:{index}:{prefix}")));
+        let alternatives = words.into_iter().map(|word| self.exclude_label(word));
+        Ok(Query::all([Query::any(alternatives.chain(padding)), Query::from_term(HAS_TEXT)]))
+    }
+
+    fn exclude_label(&self, word: Term) -> Query {
+        let label_only = build_label_only_term(&word);
+        if self.vocabularies.iter().any(|words| words.contains_term(&label_only)) {
+            Query::all([Query::Term(word), !Query::Term(label_only)])
+        } else {
+            Query::Term(word)
+        }
+    }
+}

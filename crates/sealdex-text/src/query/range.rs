@@ -1,0 +1,61 @@
+//! Ranges of labels and of dates.
+
+use std::ops::RangeInclusive;
+
+use super::check::{Check, Condition};
+use super::error::SyntaxProblem;
+use super::tree::Query;
+use crate::date::{format_day, parse_day, parse_period};
+use crate::label::split_label;
+use crate::limits::{MAX_QUERY_WORDS, MAX_TERM_BYTES};
+use crate::term::HAS_SEVERAL_DATES;
+
+/// Lists the keywords of `year:2018..2021` or `signed:2002-08-01..2002-08-31`. Returns `None` if
+/// the normalized `keyword` does not look like a range.
+pub(super) fn expand_range(keyword: &str) -> Result<Option<Vec<String>>, SyntaxProblem> {
+    let Some((head, last)) = keyword.rsplit_once("..") else { return Ok(None) };
+    let is_digit = |character: char| character.is_ascii_digit();
+    let has_digits = [head.ends_with(is_digit), last.starts_with(is_digit)];
+    if has_digits != [true; 2] && split_label(keyword).is_none() {
+        return Ok(None);
+    }
+    if head.len() > MAX_TERM_BYTES {
+        return Err(SyntaxProblem::InvalidRange);
+    }
+    let (prefix, first) = head.split_at(head.trim_end_matches(is_digit).len());
+    let keywords = expand_numbers(prefix, first, last).or_else(|| expand_days(head, last));
+    keywords.map(Some).ok_or(SyntaxProblem::InvalidRange)
+}
+
+/// Pads each number with zeros to the width of `first`.
+fn expand_numbers(prefix: &str, first: &str, last: &str) -> Option<Vec<String>> {
+    let width = first.len();
+    let first = first.parse::<u64>().ok()?;
+    let last = last.parse::<u64>().ok()?;
+    (last.checked_sub(first)? < MAX_QUERY_WORDS as u64)
+        .then(|| (first..=last).map(|value| format!("{prefix}{value:0width$}")).collect())
+}
+
+fn expand_days(head: &str, last: &str) -> Option<Vec<String>> {
+    let (name, first) = split_label(head)?;
+    let first = parse_day(first).filter(|&day| format_day(day) == first)?;
+    let last = parse_day(last)?;
+    (usize::try_from(last - first).ok()? < MAX_QUERY_WORDS)
+        .then(|| (first..=last).map(|day| format!("{name}:{}", format_day(day))).collect())
+}
+
+/// Returns the query for the value of `date:`, which is a period or a range with optional ends.
+pub(super) fn lower_dates(value: &str) -> Option<Query> {
+    let days = parse_days(value).filter(|days| !days.is_empty())?;
+    let check = Query::Check(Box::new(Check(Condition::AnyDate(days.clone()))));
+    Some(Query::any([Query::Date(days), Query::all([Query::from_term(HAS_SEVERAL_DATES), check])]))
+}
+
+fn parse_days(value: &str) -> Option<RangeInclusive<i32>> {
+    match value.split_once("..") {
+        None => parse_period(value),
+        Some(("", last)) => Some(i32::MIN..=*parse_period(last)?.end()),
+        Some((first, "")) => Some(*parse_period(first)?.start()..=i32::MAX),
+        Some((first, last)) => Some(*parse_period(first)?.start()..=*parse_period(last)?.end()),
+    }
+}

@@ -1,0 +1,91 @@
+//! Lowers keywords and patterns to index terms.
+
+use super::check::{Check, Condition};
+use super::pattern::Pattern;
+use super::tree::Query;
+use crate::compound::is_word_or_compound;
+use crate::fold::{fold_words, is_unspaced};
+use crate::normalize::normalize_keyword;
+use crate::term::{Field, HAS_TEXT, Term, build_label_only_term, is_internal};
+
+/// A longer phrase selects its candidates by this many of its words, the longest ones.
+const MAX_SELECTING_WORDS: usize = 24;
+
+impl Query {
+    /// Returns the query for one label or word, in which nothing is an operator.
+    pub fn from_keyword(keyword: &str) -> Self {
+        let keyword = normalize_keyword(keyword);
+        let label = Self::from_term(&*keyword);
+        if keyword.is_ascii() {
+            return label;
+        }
+        let folded = fold_words(&keyword);
+        let pattern = if !is_word_or_compound(&folded) {
+            None
+        } else if folded.contains(is_unspaced) {
+            Pattern::from_text(Field::Text, &folded, false).map(|(pattern, _)| pattern)
+        } else {
+            Some(Pattern::Word(Field::Text.build_term(&folded)))
+        };
+        match pattern {
+            Some(pattern) => lower_label_or_pattern(label, &pattern),
+            None => label,
+        }
+    }
+}
+
+/// Returns the query for the documents that match `label` or whose text matches `pattern`.
+pub(super) fn lower_label_or_pattern(label: Query, pattern: &Pattern) -> Query {
+    match (&label, get_deciding_term(pattern)) {
+        (Query::Term(keyword), Some(term)) if keyword == term => label,
+        _ => Query::any([label, lower_pattern(pattern)]),
+    }
+}
+
+/// Returns the query for the documents whose text matches `pattern`. No label satisfies it.
+pub(super) fn lower_pattern(pattern: &Pattern) -> Query {
+    let has_text = Query::from_term(HAS_TEXT);
+    match (pattern, get_deciding_term(pattern)) {
+        (_, Some(term)) if is_internal(term.as_bytes()) => Query::Term(term.clone()),
+        (_, Some(word)) => {
+            let label_only = Query::Term(build_label_only_term(word));
+            Query::all([Query::Term(word.clone()), has_text, !label_only])
+        }
+        (Pattern::Prefix(prefix), _) => Query::Prefix(prefix.clone()),
+        (Pattern::Any(parts), _) => Query::any(parts.iter().map(lower_pattern)),
+        _ => {
+            let check = Query::Check(Box::new(Check(Condition::Pattern(pattern.clone()))));
+            Query::all([select_candidates(pattern), has_text, check])
+        }
+    }
+}
+
+/// Returns the term that a text has exactly if it matches `pattern`.
+fn get_deciding_term(pattern: &Pattern) -> Option<&Term> {
+    match pattern {
+        Pattern::Word(word) => Some(word),
+        Pattern::Sequence(parts) => match &parts[..] {
+            [_, Pattern::Attached { pair, .. }] => Some(pair),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// Returns a query of terms and prefixes that every match of `pattern` satisfies.
+fn select_candidates(pattern: &Pattern) -> Query {
+    match pattern {
+        Pattern::Word(term) | Pattern::Attached { pair: term, .. } => Query::Term(term.clone()),
+        Pattern::Prefix(prefix) => Query::Prefix(prefix.clone()),
+        Pattern::Any(parts) => Query::any(parts.iter().map(select_candidates)),
+        Pattern::Sequence(_) | Pattern::Near { .. } => {
+            let parts = pattern.get_parts().iter().map(select_candidates);
+            let mut parts: indexmap::IndexSet<_, foldhash::fast::RandomState> = parts.collect();
+            parts.sort_by_cached_key(|part| match part {
+                Query::Term(term) => std::cmp::Reverse(term.len()),
+                _ => std::cmp::Reverse(0),
+            });
+            Query::all(parts.into_iter().take(MAX_SELECTING_WORDS))
+        }
+    }
+}

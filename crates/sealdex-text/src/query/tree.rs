@@ -1,0 +1,144 @@
+//! The query tree.
+
+use std::ops::{Not, RangeInclusive};
+
+use super::check::Check;
+use crate::fold::is_unspaced;
+use crate::term::{HAS_TEXT, LABEL_ONLY_TAG, Term, is_internal};
+
+/// A condition on a document.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Query {
+    /// The document has this index term.
+    Term(Term),
+    /// It has a word that starts so. [`Query::expand_prefixes`] turns this into terms.
+    Prefix(Term),
+    /// The day of its first date is in this range.
+    Date(RangeInclusive<i32>),
+    /// A condition that only its record decides. The terms beside it select the candidates.
+    Check(Box<Check>),
+    /// Every part holds. Without parts, it is true.
+    All(Vec<Query>),
+    /// At least one part holds. Without parts, it is false.
+    Any(Vec<Query>),
+    /// The part does not hold.
+    Not(Box<Query>),
+}
+
+impl Query {
+    /// Returns the flattened conjunction of `parts`.
+    pub fn all(parts: impl IntoIterator<Item = Self>) -> Self {
+        Self::combine_parts(parts, true)
+    }
+
+    /// Returns the flattened disjunction of `parts`.
+    pub fn any(parts: impl IntoIterator<Item = Self>) -> Self {
+        Self::combine_parts(parts, false)
+    }
+
+    /// Returns the query for exactly this index term.
+    pub fn from_term(term: impl Into<Term>) -> Self {
+        Self::Term(term.into())
+    }
+
+    /// Evaluates the tree in three-valued logic, in which `None` is unknown.
+    pub fn evaluate(&self, evaluate_leaf: &mut impl FnMut(&Self) -> Option<bool>) -> Option<bool> {
+        let (parts, deciding_value) = match self {
+            Self::All(parts) => (parts, false),
+            Self::Any(parts) => (parts, true),
+            Self::Not(part) => return part.evaluate(evaluate_leaf).map(bool::not),
+            leaf => return evaluate_leaf(leaf),
+        };
+        let mut result = Some(!deciding_value);
+        for part in parts {
+            match part.evaluate(evaluate_leaf) {
+                Some(value) if value == deciding_value => return Some(value),
+                Some(_) => {}
+                None => result = None,
+            }
+        }
+        result
+    }
+
+    /// Calls `visit` for each term, prefix, date and check.
+    pub fn visit_leaves<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
+        match self {
+            Self::All(parts) | Self::Any(parts) => {
+                parts.iter().for_each(|part| part.visit_leaves(visit));
+            }
+            Self::Not(part) => part.visit_leaves(visit),
+            leaf => visit(leaf),
+        }
+    }
+
+    /// Whether `predicate` holds for any leaf.
+    pub fn has_leaf(&self, predicate: impl Fn(&Self) -> bool) -> bool {
+        let mut is_found = false;
+        self.visit_leaves(&mut |leaf| is_found |= predicate(leaf));
+        is_found
+    }
+
+    /// Whether the tree needs [`Query::expand_prefixes`] before a segment can evaluate it.
+    pub fn has_prefix(&self) -> bool {
+        self.has_leaf(|leaf| matches!(leaf, Self::Prefix(_)))
+    }
+
+    /// Whether a match needs some term or date, so that exclusions alone select nothing.
+    pub fn is_bounded(&self) -> bool {
+        self.evaluate(&mut |_| Some(false)) == Some(false)
+    }
+
+    /// Whether this leaf is unknown for a document that an older analyzer indexed.
+    pub fn needs_current_analyzer(&self) -> bool {
+        let Self::Term(term) = self else { return true };
+        term.contains(is_unspaced)
+            || is_internal(term.as_bytes()) && term != HAS_TEXT && !term.starts_with(LABEL_ONLY_TAG)
+    }
+
+    /// Returns a query for the documents that may match, whatever the unknown leaves' values are.
+    pub fn remove_leaves(&self, is_unknown: impl Fn(&Self) -> bool) -> Self {
+        self.replace_unknown_leaves(&is_unknown, true)
+    }
+
+    fn replace_unknown_leaves(&self, is_unknown: &impl Fn(&Self) -> bool, value: bool) -> Self {
+        let replace = |part: &Self| part.replace_unknown_leaves(is_unknown, value);
+        match self {
+            Self::All(parts) => Self::all(parts.iter().map(replace)),
+            Self::Any(parts) => Self::any(parts.iter().map(replace)),
+            Self::Not(part) => !part.replace_unknown_leaves(is_unknown, !value),
+            leaf if is_unknown(leaf) => Self::combine_parts([], value),
+            leaf => leaf.clone(),
+        }
+    }
+
+    fn combine_parts(parts: impl IntoIterator<Item = Self>, is_conjunction: bool) -> Self {
+        let parts = parts.into_iter();
+        let mut flattened = Vec::with_capacity(parts.size_hint().0);
+        for part in parts {
+            match part {
+                Self::All(nested) if is_conjunction => flattened.extend(nested),
+                Self::Any(nested) if !is_conjunction => flattened.extend(nested),
+                Self::All(ref nested) | Self::Any(ref nested) if nested.is_empty() => return part,
+                _ => flattened.push(part),
+            }
+        }
+        match <[Self; 1]>::try_from(flattened) {
+            Ok([only]) => only,
+            Err(flattened) if is_conjunction => Self::All(flattened),
+            Err(flattened) => Self::Any(flattened),
+        }
+    }
+}
+
+impl Not for Query {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        match self {
+            Self::Not(part) => *part,
+            Self::All(parts) if parts.is_empty() => Self::Any(parts),
+            Self::Any(parts) if parts.is_empty() => Self::All(parts),
+            _ => Self::Not(Box::new(self)),
+        }
+    }
+}

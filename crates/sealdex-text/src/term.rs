@@ -1,0 +1,63 @@
+//! Index terms. Labels and words are case-folded, so terms that start with an ASCII capital are
+//! free for internal use: no document and no query can spell one.
+
+use compact_str::CompactString;
+
+use crate::limits::MAX_TERM_BYTES;
+
+/// A string under which documents are indexed.
+pub type Term = CompactString;
+
+/// The document has text or a file.
+pub const HAS_TEXT: &str = "M:text";
+/// Part of the document's content is not indexed.
+pub const HAS_WARNING: &str = "M:warning";
+/// The document has further dates besides the one that it is sorted by.
+pub const HAS_SEVERAL_DATES: &str = "M:dates";
+/// The document's content has not been indexed by the current analyzer.
+pub const IS_OUTDATED: &str = "M:outdated";
+
+pub(crate) const LABEL_ONLY_TAG: &str = "L";
+
+/// The part of a document that a word comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Field {
+    /// The content.
+    Text,
+    /// The senders of its messages.
+    From,
+    /// The recipients of its messages.
+    To,
+    /// The file name.
+    Name,
+}
+
+impl Field {
+    pub(crate) fn build_term(self, word: &str) -> Term {
+        let tag = match self {
+            Self::Text => "",
+            Self::From => "F",
+            Self::To => "T",
+            Self::Name => "N",
+        };
+        build_tagged_term(tag, word)
+    }
+}
+
+/// Returns the term of the documents with text that have the label `word`, but not that word.
+///
+/// Labels and words share one term, so that a plain keyword costs one list. This tells them apart.
+pub fn build_label_only_term(word: &str) -> Term {
+    build_tagged_term(LABEL_ONLY_TAG, word)
+}
+
+/// Whether `term` is neither a label nor a word of the text.
+pub fn is_internal(term: &[u8]) -> bool {
+    term.first().is_some_and(u8::is_ascii_uppercase)
+}
+
+fn build_tagged_term(tag: &str, word: &str) -> Term {
+    let mut term = Term::new(tag);
+    term.push_str(&word[..word.floor_char_boundary(MAX_TERM_BYTES - tag.len())]);
+    term
+}
