@@ -28,9 +28,7 @@ impl Client {
 
     /// Returns the version that [`Client::get_setting`] would return, or 0 for an absent setting.
     pub fn get_setting_version(&self, name: &str) -> u64 {
-        self.0
-            .cluster
-            .read_state(|state| state.settings.get(name).map_or(0, |stored| stored.version))
+        self.0.cluster.read_state(|state| state.get_setting_version(name))
     }
 
     /// Writes a setting, and returns `false` instead if its version is not `expected_version`.

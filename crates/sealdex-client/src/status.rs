@@ -52,6 +52,8 @@ pub struct ClusterStatus {
     pub stalled_tasks: Vec<StalledTask>,
     /// How many such tasks this client has cancelled, to run them again.
     pub restarted_task_count: u64,
+    /// Servers that this client avoids because a reply failed a check.
+    pub quarantined_server_count: usize,
     /// What is waiting for repair.
     pub repairs: PendingRepairs,
     /// User and system time of this process.
@@ -84,6 +86,12 @@ pub struct ServerSummary {
     pub state: MemberState,
     /// Whether it answered just now, as this incarnation.
     pub reachable: bool,
+    /// Whether this client avoids it because a reply failed a check.
+    pub quarantined: bool,
+    /// Its replies that failed a check since this client started.
+    pub failed_checks: u64,
+    /// What was wrong with the last of those.
+    pub last_failed_check: Option<String>,
     /// Segments of which it has a replica.
     pub segment_count: usize,
     /// Bytes in its files.
@@ -148,6 +156,10 @@ impl Client {
                 active_tasks: state.sessions.values().map(|open| name_task(&open.task)).collect(),
                 stalled_tasks,
                 restarted_task_count,
+                quarantined_server_count: servers
+                    .iter()
+                    .filter(|server| server.quarantined)
+                    .count(),
                 repairs: PendingRepairs { segments, objects },
                 gateway_cpu_seconds: process::get_cpu_seconds(),
                 gateway_memory_bytes: process::get_memory_bytes(),
@@ -182,12 +194,16 @@ impl Client {
             _ => ServerStatus::default(),
         };
         let segments = catalog.runs.iter().map(|run| &run.run.segment);
+        let checks = self.0.cluster.get_failed_checks(member.id.number);
         ServerSummary {
             number: member.id.number,
             incarnation: member.id.incarnation,
             address: member.address.address.clone(),
             state: member.state,
             reachable: status.server == Some(member.id),
+            quarantined: self.0.cluster.is_quarantined(member.id.number),
+            failed_checks: checks.as_ref().map_or(0, |checks| checks.count),
+            last_failed_check: checks.map(|checks| checks.last_reason),
             segment_count: segments.filter(|segment| segment.replicas.contains(&member.id)).count(),
             disk_bytes: status.disk_bytes,
             cpu_seconds: status.cpu_seconds,

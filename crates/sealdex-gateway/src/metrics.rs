@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use prometheus_client::encoding::EncodeLabelSet;
+use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
 use sealdex_client::ClusterStatus;
@@ -45,6 +46,7 @@ impl Metrics {
             let reachable_count = status.servers.iter().filter(|server| server.reachable).count();
             register_gauges(&mut registry, "server_count", &status.servers.len().into());
             register_gauges(&mut registry, "reachable_server_count", &reachable_count.into());
+            register_failed_checks(&mut registry, status);
             register_gauges(&mut registry, "", &serde_json::json!(status));
         }
         let mut text = String::new();
@@ -52,6 +54,18 @@ impl Metrics {
             .expect("a String accepts every write");
         text
     }
+}
+
+fn register_failed_checks(registry: &mut Registry, status: &ClusterStatus) {
+    let quarantined = Family::<_, Gauge>::default();
+    let failed_checks = Family::<_, Counter>::default();
+    for server in &status.servers {
+        let labels = [("server", server.number)];
+        quarantined.get_or_create(&labels).set(server.quarantined.into());
+        failed_checks.get_or_create(&labels).inc_by(server.failed_checks);
+    }
+    registry.register("server_quarantined", "Whether this gateway avoids the server", quarantined);
+    registry.register("server_failed_checks", "Replies that failed a check", failed_checks);
 }
 
 /// Registers each number and Boolean in `value` under its path, joined with underscores.

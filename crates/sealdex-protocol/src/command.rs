@@ -5,37 +5,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Envelope, ObjectLayout, Run, SegmentLayout};
-use crate::ids::RequestId;
 use crate::message::Role;
 pub use crate::state::members::MembershipCommand;
 pub use crate::state::repair::RepairCommand;
 use crate::{ObjectId, RunId, SegmentId, SessionId};
-
-/// A command with what the servers need to apply it at most once.
-///
-/// Servers remember `(request_id, fingerprint, index)` of the last
-/// [`DEDUPLICATION_WINDOW`](crate::limits::DEDUPLICATION_WINDOW) accepted commands. A remembered
-/// `request_id` returns its first index, or [`Rejection::RequestIdReused`] if `fingerprint`
-/// differs. Otherwise a `first_index` older than the window gives [`Rejection::Expired`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Proposal {
-    /// The same in every retry.
-    pub request_id: RequestId,
-    /// A keyed hash of the operations if the user chose `request_id`.
-    pub fingerprint: u64,
-    /// An index that the state had reached before the first attempt.
-    pub first_index: u64,
-    /// What to apply.
-    pub command: Arc<Command>,
-}
-
-impl Proposal {
-    /// Wraps `command` with a random request ID.
-    pub fn new(command: Command, first_index: u64) -> Self {
-        let (request_id, fingerprint) = (RequestId::generate(), rand::random());
-        Self { request_id, fingerprint, first_index, command: Arc::new(command) }
-    }
-}
 
 /// One atomic change to the [`ClusterState`](crate::state::ClusterState).
 #[derive(Clone, Debug, Serialize, Deserialize)]

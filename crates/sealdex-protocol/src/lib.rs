@@ -9,6 +9,7 @@ pub mod limits;
 pub mod membership;
 pub mod message;
 pub mod placement;
+pub mod proposal;
 pub mod state;
 pub mod storage_message;
 

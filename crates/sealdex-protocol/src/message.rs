@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Command, Proposal, Rejection};
+use crate::command::{Command, Rejection};
+use crate::proposal::{Origin, Proposal};
 use crate::state::ClusterState;
 use crate::storage_message::{StorageRequest, StorageResponse};
 use crate::{SegmentId, ServerAddress, ServerId};
@@ -46,7 +47,9 @@ impl Request {
     pub fn is_allowed_for(&self, role: Role) -> bool {
         match self {
             Self::Evaluate(_) | Self::Sync { .. } | Self::Purge { .. } => role == Role::Gateway,
-            Self::Propose(proposal) => proposal.command.is_allowed_for(role),
+            Self::Propose(proposal) => {
+                proposal.origin != Origin::Format5 && proposal.command.is_allowed_for(role)
+            }
             Self::GetStatus | Self::Storage(_) => true,
             Self::Consensus(_) => role != Role::Gateway,
         }

@@ -9,6 +9,8 @@ use sealdex_transport::Lane;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
+use super::quarantine::Quarantine;
+
 /// How long a server is used only as a last resort after it failed.
 const AVOIDANCE_PERIOD: Duration = Duration::from_millis(500);
 /// A server that has not been used for this long counts as twice as fast, so it is tried again.
@@ -19,7 +21,10 @@ const HEDGED_FRACTION: f32 = 0.02;
 const QUANTILE_STEP: f32 = 0.04;
 
 #[derive(Default)]
-pub(super) struct ServerHealth(Mutex<Measurements>);
+pub(super) struct ServerHealth {
+    measurements: Mutex<Measurements>,
+    pub quarantine: Quarantine,
+}
 
 struct Measurements {
     servers: HashMap<u16, ServerLoad>,
@@ -48,6 +53,7 @@ struct ServerLoad {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     pub is_avoided: bool,
+    is_quarantined: bool,
     cost: u64,
 }
 
@@ -72,7 +78,7 @@ impl ServerLoad {
             1.0 + queue_length
         };
         let cost = seconds * 1e9 * rand::random_range(1.0..1.1);
-        Rank { is_avoided: now < self.avoided_until, cost: cost as u64 }
+        Rank { is_avoided: now < self.avoided_until, is_quarantined: false, cost: cost as u64 }
     }
 }
 
@@ -84,18 +90,20 @@ impl ServerHealth {
         lane: Lane,
     ) -> SmallVec<[(Rank, &'a Member); 4]> {
         let now = Instant::now();
-        let measurements = self.0.lock();
+        let measurements = self.measurements.lock();
         let ranks = members.map(|member| {
             let load = measurements.servers.get(&member.id.number);
             let rank = load.map_or(Rank::default(), |load| load.get_rank(lane, now));
-            (Rank { is_avoided: rank.is_avoided || member.is_down, ..rank }, member)
+            let is_quarantined = self.quarantine.contains_server(member.id.number);
+            let is_avoided = rank.is_avoided || member.is_down || is_quarantined;
+            (Rank { is_avoided, is_quarantined, ..rank }, member)
         });
         ranks.collect()
     }
 
     /// Returns how long to wait for a reply before asking another server.
     pub fn get_hedge_delay(&self, lane: Lane) -> Duration {
-        self.0.lock().hedge_delays[usize::from(lane != Lane::Interactive)]
+        self.measurements.lock().hedge_delays[usize::from(lane != Lane::Interactive)]
     }
 
     pub fn begin_call(&self, number: u16, lane: Lane) -> PendingCall<'_> {
@@ -106,7 +114,7 @@ impl ServerHealth {
             last_call: started,
             avoided_until: started,
         };
-        let mut measurements = self.0.lock();
+        let mut measurements = self.measurements.lock();
         let load = measurements.servers.entry(number).or_insert(unused);
         (load.pending_calls, load.last_call) = (load.pending_calls.saturating_add(1), started);
         PendingCall { health: self, number, lane, started, succeeded: None }
@@ -118,7 +126,7 @@ impl Drop for PendingCall<'_> {
         let now = Instant::now();
         let (latency, lane_index) =
             (now - self.started, usize::from(self.lane != Lane::Interactive));
-        let Measurements { servers, hedge_delays } = &mut *self.health.0.lock();
+        let Measurements { servers, hedge_delays } = &mut *self.health.measurements.lock();
         let load = servers.get_mut(&self.number).expect("the call has begun");
         load.pending_calls = load.pending_calls.saturating_sub(1);
         let is_late = latency > hedge_delays[lane_index];

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use sealdex_protocol::ServerAddress;
-use sealdex_protocol::command::{Command, Proposal, Rejection};
+use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::{Request, Response, ServerError};
+use sealdex_protocol::proposal::Proposal;
 use sealdex_transport::{CallError, Lane};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};

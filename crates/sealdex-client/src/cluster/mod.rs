@@ -8,6 +8,7 @@ mod fanout;
 mod health;
 mod leader;
 mod objects;
+mod quarantine;
 mod sessions;
 
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -118,6 +119,21 @@ impl Cluster {
 
     pub fn get_membership(&self) -> Arc<Membership> {
         self.read_state(|state| state.membership.clone())
+    }
+
+    /// Records that a reply of server `number` failed a check. It is then asked only when no other
+    /// server is left. `reason` is logged, so it must hold no keyword, token or document ID.
+    #[allow(dead_code)]
+    pub fn quarantine_server(&self, number: u16, reason: impl std::fmt::Display) {
+        self.health.quarantine.add_server(number, reason);
+    }
+
+    pub fn is_quarantined(&self, number: u16) -> bool {
+        self.health.quarantine.contains_server(number)
+    }
+
+    pub fn get_failed_checks(&self, number: u16) -> Option<quarantine::FailedChecks> {
+        self.health.quarantine.get_failed_checks(number)
     }
 
     /// Returns the server count by which batches and messages scale. Smaller clusters count as 5.

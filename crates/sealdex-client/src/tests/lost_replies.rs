@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use sealdex_protocol::catalog::{Envelope, ObjectLayout};
-use sealdex_protocol::command::{Command, Proposal, Rejection, Task, Update, Upload};
+use sealdex_protocol::command::{Command, Rejection, Task, Update, Upload};
 use sealdex_protocol::message::{Changes, Request, Response, Role};
 use sealdex_protocol::message::{ServerError, SyncReply, Witness};
+use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{ClusterId, ObjectId, ServerAddress, ServerId, SessionId};
 use sealdex_transport::tls::CertificateAuthority;
 use sealdex_transport::{Handler, Lane, serve};

@@ -3,14 +3,14 @@
 mod prepare;
 mod uploader;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use prepare::PreparedBatch;
 use sealdex_protocol::codec;
-use sealdex_protocol::command::{Command, Proposal, Update};
+use sealdex_protocol::command::{Command, Update};
 use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
+use sealdex_protocol::proposal::Proposal;
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 pub(crate) use uploader::{Uploaded, Uploader};
@@ -114,12 +114,12 @@ impl Client {
         // For an inline payload, a second rounding of its length would reveal more than the first.
         let record_bytes = record_bytes.max(records.ciphertext.len() as u64);
         let update = Update { records, record_bytes, uploads, read_index };
-        let proposal = Proposal {
-            request_id: batch.request_id,
-            fingerprint: batch.fingerprint,
-            first_index: cluster.get_index(),
-            command: Arc::new(Command::Update(update)),
-        };
+        let proposal = Proposal::with_request_id(
+            Command::Update(update),
+            cluster.get_index(),
+            batch.request_id,
+            batch.fingerprint,
+        );
         let index = cluster.submit_proposal(proposal).await??;
         if read_index.is_some() {
             self.check_refusal(index).await?;

@@ -2,8 +2,10 @@
 //!
 //! Each command is checked completely before it changes anything.
 
+mod format5;
 pub(crate) mod members;
 mod objects;
+mod permissions;
 mod publication;
 pub(crate) mod repair;
 mod sessions;
@@ -11,6 +13,7 @@ mod sessions;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+pub use format5::Format5State;
 pub use objects::ObjectTable;
 use serde::{Deserialize, Serialize};
 pub use sessions::Session;
@@ -19,6 +22,7 @@ use crate::catalog::{Catalog, Envelope, FileId};
 use crate::command::{Command, Rejection, Update};
 use crate::limits::MAX_TAIL_BYTES;
 use crate::membership::Membership;
+use crate::proposal::{Origin, Proposal};
 use crate::{SessionId, codec};
 
 /// The result of all accepted commands.
@@ -67,6 +71,25 @@ pub struct StoredSetting {
 }
 
 impl ClusterState {
+    /// Checks the precondition of `proposal`, and then calls [`Self::apply`].
+    pub fn apply_proposal(&mut self, proposal: &Proposal) -> Result<Vec<FileId>, Rejection> {
+        if let Some(required) = &proposal.required_setting
+            && self.get_setting_version(&required.name) != required.version
+        {
+            return Err(Rejection::Conflict);
+        }
+        let removed = self.apply(&proposal.command)?;
+        if proposal.origin == Origin::Format5 {
+            self.initialize_format6_fields();
+        }
+        Ok(removed)
+    }
+
+    /// Returns the number of writes to the setting `name`.
+    pub fn get_setting_version(&self, name: &str) -> u64 {
+        self.settings.get(name).map_or(0, |setting| setting.version)
+    }
+
     /// Applies `command` at `self.index + 1` and returns the files that left the catalog.
     /// A rejected command changes nothing and takes no index.
     pub fn apply(&mut self, command: &Command) -> Result<Vec<FileId>, Rejection> {
@@ -84,7 +107,7 @@ impl ClusterState {
             Command::RenewSession(session) => _ = self.check_session(*session)?,
             Command::CloseSession(session) => self.close_session(*session, &mut removed)?,
             Command::PutSetting { name, expected_version, value } => {
-                let version = self.settings.get(name).map_or(0, |setting| setting.version);
+                let version = self.get_setting_version(name);
                 if version != *expected_version {
                     return Err(Rejection::Conflict);
                 }

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use sealdex_protocol::ServerId;
 use sealdex_protocol::catalog::FileId;
-use sealdex_protocol::command::{Command, Proposal};
+use sealdex_protocol::command::Command;
 use sealdex_protocol::message::{Role, ServerError, SyncReply, Witness};
+use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -106,6 +107,11 @@ impl LogHandle {
         proposal: Proposal,
     ) -> Result<u64, ServerError> {
         if let Role::Server(number) = peer {
+            // Only the leader's state is recent enough for a refusal.
+            self.0.get_leader_term().ok_or_else(|| self.0.create_redirect())?;
+            if !self.read_state(|state| state.is_permitted_for_server(number, &proposal.command)) {
+                return Err(ServerError::Forbidden);
+            }
             self.0.network.proposal_times.lock().insert(number, Instant::now());
         }
         leader::commit_proposal(&self.0, proposal).await

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use sealdex_protocol::command::{Command, MembershipCommand, Proposal};
+use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::message::{Role, ServerError};
+use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{ServerAddress, ServerId, codec};
 use sealdex_transport::Connections;
 use tokio::time::{Instant, sleep};

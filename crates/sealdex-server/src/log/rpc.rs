@@ -6,8 +6,8 @@ use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, TransferLeaderRequest, VoteRequest,
 };
-use sealdex_protocol::command::Proposal;
 use sealdex_protocol::message::{Request, Response, ServerError};
+use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{ServerAddress, ServerId, codec};
 use sealdex_transport::{CallError, Connections, Lane};
 use serde::de::DeserializeOwned;

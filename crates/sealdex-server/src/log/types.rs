@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use openraft::type_config::alias;
-use sealdex_protocol::command::{Proposal, Rejection};
+use sealdex_protocol::command::Rejection;
+use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{ServerAddress, ServerId};
 use serde::{Deserialize, Serialize};
 

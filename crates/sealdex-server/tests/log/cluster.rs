@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use sealdex_protocol::ServerId;
 use sealdex_protocol::catalog::Envelope;
-use sealdex_protocol::command::{Command, Proposal, Rejection, Update};
+use sealdex_protocol::command::{Command, Rejection, Update};
 use sealdex_protocol::message::{Changes, Request, Response, ServerError, SyncReply, Witness};
+use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
 use sealdex_server::LogOptions;
 use sealdex_testkit::InProcessCluster;

@@ -3,5 +3,6 @@
 mod cluster;
 mod measurement;
 mod membership;
+mod permissions;
 mod rejoin;
 mod replication;

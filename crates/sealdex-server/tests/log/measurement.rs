@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use sealdex_protocol::command::Proposal;
 use sealdex_protocol::message::Request;
+use sealdex_protocol::proposal::Proposal;
 use sealdex_transport::process::get_cpu_seconds;
 use tokio::time::{Instant, sleep, sleep_until};
 

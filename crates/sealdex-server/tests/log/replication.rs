@@ -2,8 +2,9 @@
 
 use futures::future::join_all;
 use sealdex_protocol::SessionId;
-use sealdex_protocol::command::{Command, Proposal, Rejection, Task};
+use sealdex_protocol::command::{Command, Rejection, Task};
 use sealdex_protocol::message::{Changes, Request, Response, ServerError};
+use sealdex_protocol::proposal::Proposal;
 use sealdex_server::LogOptions;
 use sealdex_transport::CallError;
 

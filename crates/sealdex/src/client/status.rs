@@ -92,6 +92,15 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
     if status["restarted_task_count"].as_u64() > Some(0) {
         rows.push(["Restarted".to_owned(), count(&status["restarted_task_count"], "stalled task")]);
     }
+    for server in servers.iter().filter(|server| server["last_failed_check"].is_string()) {
+        let label = if server["quarantined"] == true { "QUARANTINED" } else { "Warning" };
+        let checks = count(&server["failed_checks"], "check");
+        let reason = format_value(&server["last_failed_check"]);
+        rows.push([
+            label.to_owned(),
+            format!("server {} failed {checks}: {reason}", server["number"]),
+        ]);
+    }
     if status["membership_change_pending"] == true {
         rows.push(["Membership", "a change is in progress"].map(str::to_owned));
     }

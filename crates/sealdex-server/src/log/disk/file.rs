@@ -9,7 +9,9 @@ use crc_fast::{CrcAlgorithm, Digest};
 
 const MAGIC: &[u8; 7] = b"SDEXLOG";
 /// Covers the write-ahead log too, which is opened only after the identity file.
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
+/// The version that [`upgrade_file`] converts.
+const PREVIOUS_VERSION: u8 = 5;
 const HEADER_BYTES: usize = MAGIC.len() + 1;
 
 /// Replaces the file at `path`, durably.
@@ -30,6 +32,28 @@ pub(in crate::log) fn write_file(path: &Path, payload: &[u8]) -> io::Result<()> 
 
 /// Returns the payload of the file at `path`.
 pub(in crate::log) fn read_file(path: &Path) -> io::Result<Bytes> {
+    match read_versioned_file(path)? {
+        (VERSION, payload) => Ok(payload),
+        (version, _) => Err(io::Error::new(
+            ErrorKind::Unsupported,
+            format!("{} has format version {version}, expected {VERSION}", path.display()),
+        )),
+    }
+}
+
+/// If the file at `path` has the previous version, replaces its payload with the result of
+/// `convert`. A missing or damaged file is left to [`read_file`].
+pub(in crate::log) fn upgrade_file(
+    path: &Path,
+    convert: impl FnOnce(&[u8]) -> io::Result<Vec<u8>>,
+) -> io::Result<()> {
+    match read_versioned_file(path) {
+        Ok((PREVIOUS_VERSION, payload)) => write_file(path, &convert(&payload)?),
+        _ => Ok(()),
+    }
+}
+
+fn read_versioned_file(path: &Path) -> io::Result<(u8, Bytes)> {
     let bytes = Bytes::from(fs::read(path)?);
     let parts = bytes.split_first_chunk::<HEADER_BYTES>().and_then(|(header, rest)| {
         let (payload, checksum) = rest.split_last_chunk()?;
@@ -37,11 +61,7 @@ pub(in crate::log) fn read_file(path: &Path) -> io::Result<Bytes> {
         is_intact.then_some((header[MAGIC.len()], payload))
     });
     match parts {
-        Some((VERSION, payload)) => Ok(bytes.slice_ref(payload)),
-        Some((version, _)) => Err(io::Error::new(
-            ErrorKind::Unsupported,
-            format!("{} has format version {version}, expected {VERSION}", path.display()),
-        )),
+        Some((version, payload)) => Ok((version, bytes.slice_ref(payload))),
         None => Err(create_corruption_error(format!("checksum mismatch in {}", path.display()))),
     }
 }

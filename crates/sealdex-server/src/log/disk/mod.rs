@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use self::file::ignore_missing;
 pub(super) use self::file::{
-    create_corruption_error, is_corruption, is_disk_full, read_file, write_file,
+    create_corruption_error, is_corruption, is_disk_full, read_file, upgrade_file, write_file,
 };
 pub(super) use self::store::LogStore;
 use super::machine::encode_initial_snapshot;
@@ -96,6 +96,7 @@ impl LogDirectory {
     }
 
     pub fn read_identity(&self) -> io::Result<Identity> {
+        upgrade_file(&self.get_identity_path(), |payload| Ok(payload.to_vec()))?;
         codec::decode(&read_file(&self.get_identity_path())?).map_err(create_corruption_error)
     }
 

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
 use parking_lot::Mutex;
-use sealdex_protocol::command::{Command, Proposal, Rejection};
+use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::ServerError;
+use sealdex_protocol::proposal::Proposal;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 

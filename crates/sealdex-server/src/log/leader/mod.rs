@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sealdex_protocol::command::{Command, Proposal};
+use sealdex_protocol::command::Command;
+use sealdex_protocol::proposal::Proposal;
 
 pub(super) use self::group_commit::{ProposalQueue, commit_proposal};
 pub(super) use self::transfer::measure_latency;

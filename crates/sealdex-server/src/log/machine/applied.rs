@@ -6,9 +6,11 @@ use std::time::Instant;
 
 use openraft::EntryPayload;
 use sealdex_protocol::catalog::FileId;
-use sealdex_protocol::command::{Command, Proposal, Rejection};
+use sealdex_protocol::codec::{self, DecodeError};
+use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::Changes;
-use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::proposal::Proposal;
+use sealdex_protocol::state::{ClusterState, Format5State};
 use sealdex_protocol::{ServerId, SessionId};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,14 @@ pub(super) struct Image {
     pub state: ClusterState,
     pub requests: Requests,
     pub write_counts: WriteCounts,
+}
+
+impl Image {
+    /// Decodes a snapshot of log format 5.
+    pub fn decode_format5(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (meta, state, requests, write_counts): (_, Format5State, _, _) = codec::decode(bytes)?;
+        Ok(Self { meta, state: state.into(), requests, write_counts })
+    }
 }
 
 #[derive(Default)]
@@ -91,7 +101,7 @@ impl Applied {
         if let Some(index) = self.window.find_index(proposal)? {
             return Ok(index);
         }
-        let removed_files = self.state.apply(&proposal.command)?;
+        let removed_files = self.state.apply_proposal(proposal)?;
         if self.removed_files.len() < MAX_REMOVED_FILES {
             self.removed_files.extend(removed_files);
         }

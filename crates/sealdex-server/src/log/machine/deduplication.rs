@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use sealdex_protocol::command::{Proposal, Rejection};
+use sealdex_protocol::command::Rejection;
 use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::limits::DEDUPLICATION_WINDOW;
+use sealdex_protocol::proposal::Proposal;
 
 /// The request IDs and fingerprints of the last accepted commands, oldest first.
 pub(super) type Requests = VecDeque<(RequestId, u64)>;
@@ -58,16 +59,14 @@ impl DeduplicationWindow {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use sealdex_protocol::command::{Command, Task};
 
     use super::*;
 
     fn create_proposal(first_index: u64) -> Proposal {
         let request_id = RequestId(u128::from(first_index).to_le_bytes());
-        let command = Arc::new(Command::OpenSession(Task::Upload));
-        Proposal { request_id, fingerprint: first_index, first_index, command }
+        let command = Command::OpenSession(Task::Upload);
+        Proposal::with_request_id(command, first_index, request_id, first_index)
     }
 
     #[test]

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use self::applied::{Applied, Image};
-use super::disk::{create_corruption_error, read_file, write_file};
+use super::disk::{create_corruption_error, read_file, upgrade_file, write_file};
 use super::evidence::Evidence;
 use super::types::{Configuration, LogId, Snapshot, SnapshotMeta, Types, to_node_id};
 
@@ -56,6 +56,9 @@ impl StateMachine {
     pub fn open(snapshot_path: PathBuf) -> io::Result<Arc<Self>> {
         let machine = Self::default();
         if snapshot_path.try_exists()? {
+            upgrade_file(&snapshot_path, |payload| {
+                Ok(codec::encode(&Image::decode_format5(payload).map_err(io::Error::other)?))
+            })?;
             let snapshot = read_file(&snapshot_path)?;
             let meta = machine.restore_image(&snapshot)?;
             *machine.snapshot.lock() = Some(Snapshot { meta, snapshot });
