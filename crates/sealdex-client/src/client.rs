@@ -1,5 +1,6 @@
 //! Connects a client and starts its background tasks.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use sealdex_protocol::{ClusterId, ServerAddress};
@@ -7,7 +8,7 @@ use sealdex_scheme::keys::MasterKey;
 use sealdex_transport::tls::TlsIdentity;
 use tokio_util::sync::DropGuard;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, HeadFile};
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
 use crate::search::Searcher;
@@ -32,6 +33,14 @@ pub struct ClientConfig {
     pub indexer: IndexerConfig,
 }
 
+/// What a long-running client adds to its [`ClientConfig`].
+#[derive(Clone)]
+pub struct GatewayOptions {
+    /// Where the client stores the latest point of the log that it has seen. After a restart it
+    /// refuses any older state. The file may be missing.
+    pub head_file: PathBuf,
+}
+
 /// A connection to a cluster. Clones share it, and dropping the last one stops its tasks.
 #[derive(Clone)]
 pub struct Client(pub(crate) Arc<Components>);
@@ -48,7 +57,17 @@ pub(crate) struct Components {
 impl Client {
     /// Connects to the cluster and checks the master key. A majority of the servers must answer.
     pub async fn connect(config: ClientConfig) -> Result<Self> {
-        let (cluster, shutdown) = Cluster::start(&config)?;
+        Self::connect_with_head(config, HeadFile::default()).await
+    }
+
+    /// Like [`Self::connect`], for a gateway.
+    pub async fn connect_gateway(config: ClientConfig, options: GatewayOptions) -> Result<Self> {
+        let head_file = HeadFile::open(options.head_file, config.cluster_id);
+        Self::connect_with_head(config, head_file).await
+    }
+
+    async fn connect_with_head(config: ClientConfig, head_file: HeadFile) -> Result<Self> {
+        let (cluster, shutdown) = Cluster::start(&config, head_file)?;
         settings::check_master_key(&cluster).await?;
         let snapshots = Arc::new(Snapshots::new(cluster));
         snapshots.start_following();

@@ -47,7 +47,7 @@ mod tests;
 mod update;
 mod verify;
 
-pub use client::{Client, ClientConfig};
+pub use client::{Client, ClientConfig, GatewayOptions};
 pub use document::{Body, BodyKind, Content, Document, Operation};
 pub use error::{Error, Result};
 pub use indexer::{EncodedDocuments, Importer, IndexerConfig, StalledTask};

@@ -16,7 +16,7 @@ pub struct GatewayConfig {
     pub client: ClientConfig,
     /// The `host:port` of the HTTP API. Any address but loopback requires `https`.
     pub listen_address: String,
-    /// Holds the audit log and uploads in progress. Correctness does not depend on its contents.
+    /// Holds the audit log, the head file and uploads in progress. It may be empty.
     pub data_directory: PathBuf,
     /// The built-in API key, which has the name `admin` and the admin scope.
     pub admin_api_key: String,

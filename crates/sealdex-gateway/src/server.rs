@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use sealdex_client::{Client, ClientConfig};
+use sealdex_client::{Client, ClientConfig, GatewayOptions};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -57,7 +57,8 @@ impl Gateway {
             return Err(GatewayError::HttpsRequired(address));
         }
         let socket = bind_socket(address).map_err(listen_error)?;
-        let client = connect_client(&config.client).await?;
+        let options = GatewayOptions { head_file: config.data_directory.join("head") };
+        let client = connect_client(&config.client, &options).await?;
         let state = Arc::new(GatewayState::new(client, &config)?);
         let listener = socket.listen(LISTEN_BACKLOG).map_err(listen_error)?;
         let local_address = listener.local_addr().map_err(listen_error)?;
@@ -117,10 +118,13 @@ fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-async fn connect_client(config: &ClientConfig) -> Result<Client, sealdex_client::Error> {
+async fn connect_client(
+    config: &ClientConfig,
+    options: &GatewayOptions,
+) -> Result<Client, sealdex_client::Error> {
     use sealdex_client::Error::{OutcomeUnknown, Overloaded, Unavailable};
     loop {
-        match Client::connect(config.clone()).await {
+        match Client::connect_gateway(config.clone(), options.clone()).await {
             Err(error @ (Unavailable(..) | Overloaded(..) | OutcomeUnknown(..))) => {
                 tracing::warn!(%error, "waiting for the cluster");
                 sleep(RETRY_INTERVAL).await;

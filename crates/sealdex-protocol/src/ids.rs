@@ -57,6 +57,22 @@ define_random_id! {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub u64);
 
+/// Identifies an entry of the Raft log, which holds any number of commands. A log contains a
+/// committed entry exactly if the ID of its last entry is not lower.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryId {
+    /// The term of the leader that appended the entry.
+    pub term: u64,
+    /// The number of entries before it.
+    pub index: u64,
+}
+
+impl fmt::Display for EntryId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "entry {} of term {}", self.index, self.term)
+    }
+}
+
 /// Identifies a server together with the history of its disk.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

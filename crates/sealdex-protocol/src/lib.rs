@@ -13,4 +13,6 @@ pub mod proposal;
 pub mod state;
 pub mod storage_message;
 
-pub use ids::{ClusterId, ObjectId, RunId, SegmentId, ServerAddress, ServerId, SessionId, Shard};
+pub use ids::{
+    ClusterId, EntryId, ObjectId, RunId, SegmentId, ServerAddress, ServerId, SessionId, Shard,
+};

@@ -9,7 +9,7 @@ use crate::command::{Command, Rejection};
 use crate::proposal::{Origin, Proposal};
 use crate::state::ClusterState;
 use crate::storage_message::{StorageRequest, StorageResponse};
-use crate::{SegmentId, ServerAddress, ServerId};
+use crate::{EntryId, SegmentId, ServerAddress, ServerId};
 
 /// The identity in a peer's certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,13 +40,18 @@ pub enum Request {
     Storage(StorageRequest),
     /// A message between the log modules of two servers.
     Consensus(Bytes),
+    /// States the last committed entry that the gateway has seen. The server then supports no
+    /// leader whose log lacks it.
+    ReportHead(EntryId),
 }
 
 impl Request {
     /// Whether a peer with `role` may send this request.
     pub fn is_allowed_for(&self, role: Role) -> bool {
         match self {
-            Self::Evaluate(_) | Self::Sync { .. } | Self::Purge { .. } => role == Role::Gateway,
+            Self::Evaluate(_) | Self::Sync { .. } | Self::Purge { .. } | Self::ReportHead(_) => {
+                role == Role::Gateway
+            }
             Self::Propose(proposal) => {
                 proposal.origin != Origin::Format5 && proposal.command.is_allowed_for(role)
             }
@@ -73,7 +78,8 @@ pub enum Response {
     /// Answers [`Request::Sync`].
     Synced(SyncReply),
     /// The command was applied at `index`, and every later `Sync` of this leader includes it.
-    Committed { index: u64 },
+    /// `entry` is committed, and is the command's entry or a later one.
+    Committed { index: u64, entry: EntryId },
     /// Answers [`Request::GetStatus`].
     Status(ServerStatus),
     /// Answers [`Request::Purge`].
@@ -82,6 +88,9 @@ pub enum Response {
     Storage(StorageResponse),
     /// Answers [`Request::Consensus`].
     Consensus(Bytes),
+    /// Answers [`Request::ReportHead`]. `peers` lets a starting gateway reach the servers that are
+    /// not among its seeds.
+    HeadRecorded { last_entry: EntryId, peers: Vec<ServerAddress> },
 }
 
 /// A statement that `server` had voted in no term after `term` when it received the request.
@@ -99,6 +108,8 @@ pub struct SyncReply {
     /// The voters of the last applied configuration: two sets during a change. If a majority
     /// of each set witnesses no later term, `index` includes every acknowledged command.
     pub voter_sets: Arc<Vec<Vec<ServerId>>>,
+    /// The last applied entry.
+    pub entry: EntryId,
     /// [`ClusterState::index`].
     pub index: u64,
     /// [`ClusterState::digest`].
@@ -147,6 +158,8 @@ pub enum ServerError {
     Overloaded,
     #[error("the server is not ready: {0}")]
     NotReady(String),
+    #[error("the sender's log lacks {required}")]
+    LogTooOld { required: EntryId },
     #[error("the server's disk is full")]
     DiskFull,
     #[error("the file is not on this server")]

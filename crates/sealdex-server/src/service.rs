@@ -124,9 +124,9 @@ impl Handler for Service {
                 Response::Synced(self.log.get_handle()?.get_changes(after_index)?)
             }
             Request::Propose(proposal) => {
-                let index = self.log.get_handle()?.commit_proposal(peer, proposal).await?;
-                Response::Committed { index }
+                self.log.get_handle()?.commit_proposal(peer, proposal).await?
             }
+            Request::ReportHead(head) => self.log.record_gateway_head(head)?,
             Request::GetStatus => Response::Status(self.get_status()),
             Request::Purge { index } => {
                 self.log.get_handle()?.purge_history(index).await?;

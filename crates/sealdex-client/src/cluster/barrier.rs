@@ -18,6 +18,7 @@ use sealdex_transport::Lane;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use super::head_reports::REPORT_INTERVAL;
 use super::{Cluster, OPERATION_TIMEOUT, POLL_INTERVAL};
 use crate::{Error, Result};
 
@@ -53,8 +54,9 @@ impl Cluster {
         contacted: &[u16],
         mut replies: mpsc::Receiver<Witness>,
     ) -> Result<()> {
-        let seen_index = self.get_index();
-        let deadline = Instant::now() + OPERATION_TIMEOUT;
+        let seen_index = self.get_index().max(self.head_file.get_head().index);
+        let start_time = Instant::now();
+        let deadline = start_time + OPERATION_TIMEOUT;
         let mut retry_delay = 2 * self.health.get_hedge_delay(Lane::Interactive);
         let mut retry_timer = std::pin::pin!(sleep_until(Instant::now() + retry_delay));
         let mut witnesses = Witnesses::default();
@@ -78,6 +80,9 @@ impl Cluster {
                             "a majority of the servers did not confirm the leader".into(),
                         ));
                     }
+                    if start_time.elapsed() >= REPORT_INTERVAL {
+                        self.report_requested.notify_one();
+                    }
                     if syncs.is_empty() {
                         self.leader.request_discovery();
                         syncs.push(self.sync_state(deadline));
@@ -100,7 +105,9 @@ impl Cluster {
                         .set(Error::LogDiverged { seen_index, server_index: reply.index });
                 }
                 *self.voter_sets.lock() = reply.voter_sets.clone();
-                return self.check_divergence();
+                self.check_divergence()?;
+                self.record_head(reply.index, reply.entry);
+                return Ok(());
             }
         }
     }

@@ -52,7 +52,15 @@ impl Cluster {
         let mut fenced_rejection = None;
         loop {
             let error = match self.call_leader(&request, deadline).await {
-                Ok(Response::Committed { index }) => return Ok(Ok(index)),
+                Ok(Response::Committed { index, entry }) => {
+                    self.record_head(index, entry);
+                    return match timeout(OPERATION_TIMEOUT, self.head_file.flush()).await {
+                        Ok(()) => Ok(Ok(index)),
+                        Err(_) => {
+                            Err(Error::OutcomeUnknown("the gateway's disk is stalled".into()))
+                        }
+                    };
+                }
                 Ok(_) => return Err(Error::OutcomeUnknown("unexpected response".into())),
                 Err(error) => error,
             };

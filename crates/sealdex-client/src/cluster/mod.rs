@@ -5,6 +5,8 @@ mod barrier;
 mod envelopes;
 mod extents;
 mod fanout;
+mod head_file;
+mod head_reports;
 mod health;
 mod leader;
 mod objects;
@@ -19,6 +21,7 @@ pub(crate) use assignment::{Assignment, SegmentIndexes};
 pub(crate) use envelopes::Payload;
 pub(crate) use extents::{Extent, Extents};
 pub(crate) use fanout::{Fanout, SegmentReply};
+pub(crate) use head_file::HeadFile;
 pub(crate) use objects::{Layouts, OBJECT_BYTES, ObjectWriter};
 use parking_lot::{Mutex, RwLock};
 use sealdex_protocol::membership::Membership;
@@ -28,7 +31,7 @@ use sealdex_scheme::keys::Keys;
 use sealdex_transport::Connections;
 pub(crate) use sessions::Session;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
@@ -56,6 +59,9 @@ pub(crate) struct Cluster {
     voter_sets: Mutex<Arc<Vec<Vec<ServerId>>>>,
     /// Bytes of large objects that may be in transfer.
     transfer_bytes: Semaphore,
+    head_file: HeadFile,
+    /// Notified by a barrier that finds no confirmed leader.
+    report_requested: Notify,
     leader: leader::LeaderLocator,
     health: health::ServerHealth,
     /// The runtime on which the client was created.
@@ -65,7 +71,7 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     /// Starts the background tasks, which run until the returned guard is dropped.
-    pub fn start(config: &ClientConfig) -> Result<(Arc<Self>, DropGuard)> {
+    pub fn start(config: &ClientConfig, head_file: HeadFile) -> Result<(Arc<Self>, DropGuard)> {
         if config.seeds.is_empty() {
             return Err(Error::from_input("seeds", "must name at least one server"));
         }
@@ -80,12 +86,15 @@ impl Cluster {
             divergence: OnceLock::new(),
             voter_sets: Mutex::default(),
             transfer_bytes: Semaphore::new(objects::MAX_TRANSFER_BYTES),
+            head_file,
+            report_requested: Notify::new(),
             leader: leader::LeaderLocator::default(),
             health: health::ServerHealth::default(),
             runtime: Handle::current(),
             shutdown: CancellationToken::new(),
         });
         cluster.spawn_task(cluster.clone().locate_leaders());
+        cluster.spawn_task(cluster.clone().report_heads());
         let guard = cluster.shutdown.clone().drop_guard();
         Ok((cluster, guard))
     }

@@ -39,13 +39,17 @@ impl Handler for ScriptedLeader {
         if let Request::Propose(proposal) = request {
             if let Command::CloseSession(SESSION) = *proposal.command {
                 self.is_fenced.store(true, Ordering::Relaxed);
-                return Ok(Response::Committed { index: 9 });
+                return Ok(Response::Committed { index: 9, entry: Default::default() });
             } else if self.is_fenced.load(Ordering::Relaxed) {
-                return Ok(Response::Committed { index: self.fenced_result.clone()? });
+                return Ok(Response::Committed {
+                    index: self.fenced_result.clone()?,
+                    entry: Default::default(),
+                });
             }
             return Err(self.first_error.lock().take().unwrap_or(self.later_error.clone()));
         }
         Ok(Response::Synced(SyncReply {
+            entry: Default::default(),
             leader: Witness { server: ServerId { number: 1, incarnation: 0 }, term: 1 },
             voter_sets: Arc::default(),
             index: 0,
@@ -80,14 +84,17 @@ async fn submit_command(
         fenced_result,
     });
     tokio::spawn(async move { serve(listener, &identity, leader, CancellationToken::new()).await });
-    let (cluster, _shutdown) = Cluster::start(&ClientConfig {
-        memory_budget_bytes: None,
-        cluster_id: ClusterId([1; 16]),
-        seeds: vec![ServerAddress { number: 1, address }],
-        tls: authority.issue_gateway().unwrap(),
-        master_key: MasterKey::from_bytes([1; 32]),
-        indexer: IndexerConfig::default(),
-    })?;
+    let (cluster, _shutdown) = Cluster::start(
+        &ClientConfig {
+            memory_budget_bytes: None,
+            cluster_id: ClusterId([1; 16]),
+            seeds: vec![ServerAddress { number: 1, address }],
+            tls: authority.issue_gateway().unwrap(),
+            master_key: MasterKey::from_bytes([1; 32]),
+            indexer: IndexerConfig::default(),
+        },
+        Default::default(),
+    )?;
     cluster.submit_proposal(Proposal::new(command, 0)).await
 }
 

@@ -8,13 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sealdex_protocol::message::ServerError;
 use tokio::time::{Instant, sleep_until};
 
 use super::replica::Replica;
 use super::types::{LogId, to_server_id};
 
-/// How long after its start a replica supports only candidates with the longest known log.
+/// The minimum time after its start for which a replica requires the longest known log.
 const LONGEST_LOG_PERIOD: Duration = Duration::from_secs(3);
 const STEPS_PER_TIMEOUT: u32 = 10;
 const MAX_BACKOFF_EXPONENT: u32 = 3;
@@ -27,7 +26,7 @@ struct TimerState {
     /// Campaigns since the last message from a leader.
     campaign_count: u32,
     has_granted_pre_vote: bool,
-    /// The longest log among the peers at the start, and until when it is required.
+    /// The longest log among the peers at the start, and the end of [`LONGEST_LOG_PERIOD`].
     longest_log: Option<(LogId, Instant)>,
 }
 
@@ -64,16 +63,11 @@ impl ElectionTimer {
         self.0.lock().longest_log = log_id.map(|id| (id, Instant::now() + LONGEST_LOG_PERIOD));
     }
 
-    /// Fails if [`Self::prefer_log`] excludes a candidate whose log ends at `last_log_id`.
-    pub fn check_candidate(&self, last_log_id: Option<LogId>) -> Result<(), ServerError> {
-        match self.0.lock().longest_log {
-            Some((longest, deadline))
-                if last_log_id < Some(longest) && Instant::now() < deadline =>
-            {
-                Err(ServerError::NotReady("another server has a longer log".into()))
-            }
-            _ => Ok(()),
-        }
+    /// Returns the argument of [`Self::prefer_log`] until a leader is heard. Its last entries may be
+    /// uncommitted and on a failed server only, so the gateways' heads replace it after a timeout.
+    pub fn get_preferred_log(&self, has_gateway_heads: impl Fn() -> bool) -> Option<LogId> {
+        let (longest, deadline) = self.0.lock().longest_log?;
+        (Instant::now() < deadline || !has_gateway_heads()).then_some(longest)
     }
 
     fn get_deadline(&self, timeout: Duration, rank: u32) -> Instant {
@@ -124,7 +118,7 @@ pub(super) async fn run_elections(replica: Arc<Replica>) {
             }
         } else if is_leader
             || store.is_flushing()
-            || timer.check_candidate(store.get_last_log_id()).is_err()
+            || replica.check_candidate(store.get_last_log_id()).is_err()
         {
             timer.restart();
         } else {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use sealdex_protocol::ServerId;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::command::Command;
-use sealdex_protocol::message::{Role, ServerError, SyncReply, Witness};
+use sealdex_protocol::message::{Response, Role, ServerError, SyncReply, Witness};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
 use tokio::sync::watch;
@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::replica::Replica;
 use super::rpc::forward_proposal;
-use super::types::to_server_id;
+use super::types::{to_entry_id, to_server_id};
 use super::{leader, truncation};
 
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -84,7 +84,7 @@ impl LogHandle {
 
     /// Answers this server's part of a read barrier.
     pub(crate) fn get_witness(&self) -> Witness {
-        Witness { server: self.server_id(), term: self.0.store.get_term() }
+        Witness { server: self.server_id(), term: self.0.get_witness_term() }
     }
 
     /// Answers `Request::Sync` without a message to the Raft core.
@@ -94,6 +94,7 @@ impl LogHandle {
         Ok(SyncReply {
             leader: Witness { server: self.server_id(), term },
             voter_sets: applied.voter_sets.clone(),
+            entry: to_entry_id(applied.meta.last_log_id),
             index: applied.state.index,
             digest: applied.state.digest,
             changes: applied.get_changes(after_index),
@@ -105,7 +106,7 @@ impl LogHandle {
         &self,
         peer: Role,
         proposal: Proposal,
-    ) -> Result<u64, ServerError> {
+    ) -> Result<Response, ServerError> {
         if let Role::Server(number) = peer {
             // Only the leader's state is recent enough for a refusal.
             self.0.get_leader_term().ok_or_else(|| self.0.create_redirect())?;
@@ -114,7 +115,9 @@ impl LogHandle {
             }
             self.0.network.proposal_times.lock().insert(number, Instant::now());
         }
-        leader::commit_proposal(&self.0, proposal).await
+        let index = leader::commit_proposal(&self.0, proposal).await?;
+        let entry = to_entry_id(self.0.machine.applied.read().meta.last_log_id);
+        Ok(Response::Committed { index, entry })
     }
 
     /// Waits until `index` is applied, then deletes the entries and the snapshot that precede it.

@@ -11,19 +11,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use sealdex_protocol::command::{Command, MembershipCommand};
-use sealdex_protocol::message::{Role, ServerError};
+use sealdex_protocol::message::{Response, Role, ServerError};
 use sealdex_protocol::proposal::Proposal;
-use sealdex_protocol::{ServerAddress, ServerId, codec};
+use sealdex_protocol::{EntryId, ServerAddress, ServerId, codec};
 use sealdex_transport::Connections;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
 
 use super::disk::{Identity, LogDirectory, is_corruption, is_disk_full};
+use super::gateway_heads::GatewayHeads;
 use super::handle::LogHandle;
 use super::leader::measure_latency;
 use super::replica::{Replica, ReplicaFiles};
 use super::rpc::{Message, forward_proposal};
-use super::types::to_server_id;
+use super::types::{list_addresses, to_entry_id, to_server_id};
 use super::verification::{Report, Reports, Verdict};
 use crate::{Error, ServerConfig};
 
@@ -42,6 +43,7 @@ pub(crate) struct Log {
     /// Operations on `directory`, which outlive a cancelled caller.
     blocking_tasks: TaskTracker,
     replica: RwLock<Option<Arc<Replica>>>,
+    gateway_heads: Arc<GatewayHeads>,
     /// One more seed, because all configured ones may have left the cluster.
     announced_leader: Mutex<Option<ServerAddress>>,
     /// Why there is no active replica.
@@ -64,6 +66,7 @@ impl Log {
             directory,
             blocking_tasks: TaskTracker::new(),
             replica: RwLock::default(),
+            gateway_heads: Arc::default(),
             wait_reason,
         })
     }
@@ -138,6 +141,16 @@ impl Log {
         ServerError::NotReady(self.wait_reason.lock().to_string())
     }
 
+    /// Answers `Request::ReportHead`, also before the log is verified.
+    pub fn record_gateway_head(&self, head: EntryId) -> Result<Response, ServerError> {
+        self.gateway_heads.record_head(head);
+        let replica = self.get_replica()?;
+        Ok(Response::HeadRecorded {
+            last_entry: to_entry_id(replica.store.get_last_log_id()),
+            peers: list_addresses(&replica.get_configuration()),
+        })
+    }
+
     /// Answers a message from the log of the server `peer`.
     pub async fn handle_message(&self, peer: Role, message: &[u8]) -> Result<Bytes, ServerError> {
         let reply = match Message::decode(message)? {
@@ -189,8 +202,13 @@ impl Log {
             return Err(self.directory.wrap_error(error));
         }
         let files = self.access_directory(ReplicaFiles::open).await?;
-        let replica =
-            Replica::start(server, files, self.config.log.clone(), self.connections.clone());
+        let replica = Replica::start(
+            server,
+            files,
+            self.config.log.clone(),
+            self.connections.clone(),
+            self.gateway_heads.clone(),
+        );
         let replica = replica.await.map_err(|error| self.directory.wrap_error(error))?;
         *self.replica.write() = Some(replica.clone());
         Ok(replica)
@@ -207,8 +225,9 @@ impl Log {
                 }
                 Verdict::Stale => return false,
                 Verdict::Unknown => {
-                    self.wait_for_retry("it needs a majority of the servers to verify its log")
-                        .await;
+                    let reason = "it must verify its log with a leader, with all other servers, \
+                                  or with a majority of the servers and a gateway";
+                    self.wait_for_retry(reason).await;
                 }
             }
         }

@@ -8,13 +8,14 @@
 //! | `machine` | applies entries to the [`ClusterState`](sealdex_protocol::state::ClusterState) |
 //! | `rpc`, `network` | messages between servers, and openraft's use of them |
 //! | `replica` | one incarnation's Raft node with its background tasks |
-//! | `evidence`, `verification` | detection of a disk that lost writes |
+//! | `evidence`, `gateway_heads`, `verification` | detection of a disk that lost writes |
 //! | `election`, `truncation` | duties of every replica |
 //! | `leader` | group commit, timeouts, membership, leadership transfer |
 
 mod disk;
 mod election;
 mod evidence;
+mod gateway_heads;
 mod handle;
 mod leader;
 mod lifecycle;

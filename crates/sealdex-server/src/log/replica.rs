@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{EntryPayload, SnapshotPolicy};
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::{ServerAddress, ServerId, codec};
+use sealdex_protocol::{EntryId, ServerAddress, ServerId, codec};
 use sealdex_transport::Connections;
 use serde::Serialize;
 use tokio_util::sync::CancellationToken;
@@ -15,13 +15,15 @@ use tokio_util::task::TaskTracker;
 
 use super::disk::{LogDirectory, LogStore, create_corruption_error};
 use super::election::{self, ElectionTimer};
+use super::gateway_heads::GatewayHeads;
 use super::leader::{self, ProposalQueue};
 use super::machine::StateMachine;
 use super::network::Network;
 use super::rpc::{AppendRefusal, RaftCall, Stamp};
 use super::truncation;
 use super::types::{
-    Configuration, LogId, Metrics, NodeId, Raft, Snapshot, to_node_id, to_server_id,
+    Configuration, LogId, Metrics, NodeId, Raft, Snapshot, Vote, to_entry_id, to_node_id,
+    to_server_id,
 };
 use crate::LogOptions;
 
@@ -62,6 +64,7 @@ pub(super) struct Replica {
     pub network: Arc<Network>,
     pub proposals: ProposalQueue,
     pub timer: ElectionTimer,
+    pub gateway_heads: Arc<GatewayHeads>,
     /// Set on a leader that cannot commit because the disks of too many voters are full.
     pub is_quorum_full: AtomicBool,
     /// Cancelled when the replica must stop: at shutdown, or on proof that it has lost writes.
@@ -79,6 +82,7 @@ impl Replica {
         files: ReplicaFiles,
         options: LogOptions,
         connections: Connections,
+        gateway_heads: Arc<GatewayHeads>,
     ) -> io::Result<Arc<Self>> {
         let (node, store, machine) =
             (to_node_id(server), files.store.clone(), files.machine.clone());
@@ -109,6 +113,7 @@ impl Replica {
             network,
             proposals: ProposalQueue::default(),
             timer: ElectionTimer::new(),
+            gateway_heads,
             is_quorum_full: AtomicBool::new(false),
             stop,
             is_verified: AtomicBool::new(false),
@@ -119,6 +124,7 @@ impl Replica {
 
     /// Lets the replica vote, acknowledge and witness. Its disk must have been verified.
     pub fn activate(self: &Arc<Self>, longest_log: Option<LogId>) {
+        self.store.count_start();
         self.timer.record_leader_contact();
         self.timer.prefer_log(longest_log);
         self.is_verified.store(true, Ordering::SeqCst);
@@ -151,9 +157,45 @@ impl Replica {
         let is_leader = vote.committed
             && vote.leader_id.voted_for == self.node
             && term > self.initial_term
+            && term >= self.gateway_heads.get_term()
             && !self.network.is_isolated.load(Ordering::Relaxed)
             && self.machine.applied.read().meta.last_log_id?.leader_id.term == term;
         is_leader.then_some(term)
+    }
+
+    /// Returns a term that is at least that of every vote of this server. A vote that its disk has
+    /// lost matters only if the winner committed an entry, whose term the gateways then report.
+    pub fn get_witness_term(&self) -> u64 {
+        self.store.get_term().max(self.gateway_heads.get_term())
+    }
+
+    /// Whether the gateways have reported their heads since this process started.
+    pub fn has_gateway_heads(&self) -> bool {
+        self.gateway_heads.is_complete()
+    }
+
+    /// Fails if a log that ends at `last_log_id` may lack an acknowledged entry.
+    pub fn check_candidate(&self, last_log_id: Option<LogId>) -> Result<(), ServerError> {
+        let required = self.get_required_entry();
+        if to_entry_id(last_log_id) < required {
+            return Err(ServerError::LogTooOld { required });
+        }
+        Ok(())
+    }
+
+    /// Fails if the leader with `vote` was replaced in an election that this disk has lost.
+    fn check_leader(&self, vote: &Vote) -> Result<(), ServerError> {
+        let required = self.get_required_entry();
+        // Raft itself refuses a term below the stored one, and thereby tells the sender to step down.
+        if (self.store.get_term()..required.term).contains(&vote.leader_id.term) {
+            return Err(ServerError::LogTooOld { required });
+        }
+        Ok(())
+    }
+
+    fn get_required_entry(&self) -> EntryId {
+        let preferred = self.timer.get_preferred_log(|| self.has_gateway_heads());
+        to_entry_id(preferred).max(self.gateway_heads.get_highest())
     }
 
     /// Returns the address of the last known leader, unless that is this server.
@@ -195,6 +237,7 @@ impl Replica {
         self.store.check_writable()?;
         match call {
             RaftCall::Append(request) => {
+                self.check_leader(&request.vote)?;
                 let is_current = request.vote.leader_id.term >= self.store.get_term();
                 let record_contact = || is_current.then(|| self.timer.record_leader_contact());
                 record_contact();
@@ -205,7 +248,7 @@ impl Replica {
             }
             RaftCall::Probe => self.encode_reply(Ok::<_, ServerError>(())),
             RaftCall::PreVote(request) => {
-                self.timer.check_candidate(request.last_log_id)?;
+                self.check_candidate(request.last_log_id)?;
                 let result = self.raft.pre_vote(request).await;
                 if result.as_ref().is_ok_and(|response| response.vote_granted) {
                     self.timer.record_pre_vote();
@@ -213,6 +256,7 @@ impl Replica {
                 self.encode_reply(result)
             }
             RaftCall::Vote(request) => {
+                self.check_candidate(request.last_log_id)?;
                 let result = self.raft.vote(request).await;
                 if result.as_ref().is_ok_and(|response| response.vote_granted) {
                     self.timer.restart();
@@ -223,6 +267,7 @@ impl Replica {
                 self.encode_reply(self.raft.handle_transfer_leader(request).await)
             }
             RaftCall::InstallSnapshot { vote, meta, snapshot } => {
+                self.check_leader(&vote)?;
                 let snapshot = Snapshot { meta, snapshot };
                 self.encode_reply(self.raft.install_full_snapshot(vote, snapshot).await)
             }

@@ -124,7 +124,7 @@ pub(super) async fn forward_proposal(
 ) -> Result<u64, ServerError> {
     let request = Request::Propose(proposal);
     match connections.call(leader, Lane::Interactive, &request, FORWARD_TIMEOUT).await {
-        Ok(Response::Committed { index }) => Ok(index),
+        Ok(Response::Committed { index, .. }) => Ok(index),
         Err(CallError::Server(error)) => Err(error),
         Err(CallError::NotSent(reason)) => Err(ServerError::NotReady(reason)),
         _ => Err(ServerError::OutcomeUnknown),

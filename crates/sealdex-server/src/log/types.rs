@@ -8,7 +8,7 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use sealdex_protocol::command::Rejection;
 use sealdex_protocol::proposal::Proposal;
-use sealdex_protocol::{ServerAddress, ServerId};
+use sealdex_protocol::{EntryId, ServerAddress, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::evidence::WriteCounts;
@@ -41,6 +41,15 @@ pub(super) fn to_node_id(server: ServerId) -> NodeId {
 
 pub(super) fn to_server_id(node: NodeId) -> ServerId {
     ServerId { number: (node >> 32) as u16, incarnation: node as u32 }
+}
+
+/// Returns the lowest ID for an empty log.
+pub(super) fn to_entry_id(log_id: Option<LogId>) -> EntryId {
+    log_id.map_or_else(EntryId::default, |id| EntryId { term: id.leader_id.term, index: id.index })
+}
+
+pub(super) fn list_addresses(configuration: &Configuration) -> Vec<ServerAddress> {
+    configuration.nodes().map(|(_, address)| address.clone()).collect()
 }
 
 /// Whether more than half of `voters` satisfy `predicate`.

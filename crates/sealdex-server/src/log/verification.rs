@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::replica::Replica;
 use super::rpc::Message;
-use super::types::{Configuration, LogId, NodeId, has_quorum, to_node_id, to_server_id};
+use super::types::{
+    Configuration, LogId, NodeId, has_quorum, list_addresses, to_node_id, to_server_id,
+};
 
 /// What a peer knows about the cluster and about the server that asks.
 #[derive(Serialize, Deserialize)]
@@ -22,6 +24,8 @@ pub(super) struct Report {
     last_log_id: Option<LogId>,
     configuration: Configuration,
     leader_term: Option<u64>,
+    /// The term that the reporter witnesses, or `None` if its own log is not verified.
+    witness_term: Option<u64>,
     /// The index of the reporter's state.
     pub index: u64,
     /// The member that has the asking server's number in that state.
@@ -39,6 +43,7 @@ impl Report {
             last_log_id: replica.store.get_last_log_id(),
             configuration,
             leader_term,
+            witness_term: replica.is_active().then(|| replica.get_witness_term()),
             index: state.index,
             member: state.membership.get_member_by_number(subject.number).map(|member| member.id),
         }
@@ -47,11 +52,12 @@ impl Report {
 
 #[derive(PartialEq, Eq)]
 pub(super) enum Verdict {
-    /// The leader or a quorum has answered, and no peer knows of a write that the log lacks.
+    /// No peer knows of a write that the log lacks, and every acknowledged entry is known: from a
+    /// confirmed leader, from all peers, or from a quorum and the gateways.
     Intact,
     /// The log has lost writes, or its incarnation has been replaced.
     Stale,
-    /// Too few peers have answered.
+    /// Too few peers or gateways have answered.
     Unknown,
 }
 
@@ -116,28 +122,39 @@ impl Reports {
             || member.is_some_and(|member| to_node_id(member) != replica.node)
         {
             Verdict::Stale
-        } else if leader.is_some() || self.has_quorum(replica) {
+        } else if self.has_confirmed_leader() || self.has_enough_reporters(replica) {
             Verdict::Intact
         } else {
             Verdict::Unknown
         }
     }
 
-    /// Whether the reporters and `replica` form a quorum of the newest configuration among them.
-    fn has_quorum(&self, replica: &Replica) -> bool {
+    /// The read barrier, without the asking server: it may have lost its vote for a later leader.
+    fn has_confirmed_leader(&self) -> bool {
+        self.find_leader().is_some_and(|(_, leader)| {
+            has_quorum(&leader.configuration, |node| {
+                let term = self.find_report(node).and_then(|report| report.witness_term);
+                term.is_some() && term <= leader.leader_term
+            })
+        })
+    }
+
+    /// Whether all voters of the newest configuration have answered, or a quorum and the gateways.
+    fn has_enough_reporters(&self, replica: &Replica) -> bool {
         let local = replica.get_configuration();
         let configurations = self.iter().map(|report| &report.configuration).chain([&*local]);
         let newest = configurations.max_by_key(|configuration| *configuration.log_id());
-        has_quorum(newest.unwrap_or(&local), |node| {
-            node == replica.node || self.iter().any(|report| report.reporter == node)
-        })
+        let newest = newest.unwrap_or(&local);
+        let has_answered = |node| node == replica.node || self.find_report(node).is_some();
+        has_quorum(newest, has_answered)
+            && (newest.voter_ids().all(has_answered) || replica.has_gateway_heads())
+    }
+
+    fn find_report(&self, node: NodeId) -> Option<&Report> {
+        self.iter().find(|report| report.reporter == node)
     }
 
     fn iter(&self) -> impl Iterator<Item = &Report> {
         self.0.iter().map(|(_, report)| report)
     }
-}
-
-fn list_addresses(configuration: &Configuration) -> impl Iterator<Item = ServerAddress> {
-    configuration.nodes().map(|(_, address)| address.clone())
 }

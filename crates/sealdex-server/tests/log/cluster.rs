@@ -4,12 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use sealdex_protocol::ServerId;
+use parking_lot::Mutex;
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::{Command, Rejection, Update};
 use sealdex_protocol::message::{Changes, Request, Response, ServerError, SyncReply, Witness};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::{EntryId, ServerId};
 use sealdex_server::LogOptions;
 use sealdex_testkit::InProcessCluster;
 use sealdex_transport::{CallError, Connections, Lane};
@@ -20,6 +21,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Cluster {
     pub servers: InProcessCluster,
     connections: Connections,
+    head: Mutex<EntryId>,
     /// The records of every acknowledged update.
     acknowledged: Vec<Vec<u8>>,
 }
@@ -33,7 +35,8 @@ impl Cluster {
     pub async fn start_with_options(server_count: usize, options: LogOptions) -> Self {
         let servers = InProcessCluster::start_with_options(server_count, options).await;
         let connections = Connections::new(&servers.gateway_identity()).unwrap();
-        let mut cluster = Self { servers, connections, acknowledged: Vec::new() };
+        let mut cluster =
+            Self { servers, connections, head: Mutex::default(), acknowledged: Vec::new() };
         cluster.write_updates(1).await;
         for index in 0..server_count {
             cluster.wait_for_catch_up(index).await;
@@ -57,6 +60,8 @@ impl Cluster {
     pub async fn try_barrier(&self, after_index: Option<u64>) -> Option<SyncReply> {
         let (mut replies, mut witnesses) = (Vec::new(), Vec::new());
         for index in 0..self.servers.seeds().len() {
+            let head = *self.head.lock();
+            _ = self.call_server(index, Request::ReportHead(head)).await;
             witnesses.extend(self.get_witness(index).await);
             let response = self.call_server(index, Request::Sync { after_index }).await;
             if let Ok(Response::Synced(reply)) = response {
@@ -92,7 +97,11 @@ impl Cluster {
         wait_for_value(async || {
             let request = Request::Propose(proposal.clone());
             match self.call_server(self.find_leader().await, request).await {
-                Ok(Response::Committed { index }) => Some(Ok(index)),
+                Ok(Response::Committed { index, entry }) => {
+                    let mut head = self.head.lock();
+                    *head = entry.max(*head);
+                    Some(Ok(index))
+                }
                 Err(CallError::Server(ServerError::Rejected(rejection))) => Some(Err(rejection)),
                 _ => None,
             }

@@ -131,3 +131,23 @@ async fn purge_repairs_files_that_were_damaged_while_the_server_ran() {
     cluster.servers.start_server(0).await;
     cluster.check_updates().await;
 }
+
+/// No update follows the copy, so only the start distinguishes it from the current disk.
+#[tokio::test]
+async fn copy_from_before_a_restart_rejoins() {
+    let mut cluster = Cluster::start(3).await;
+    let index = (cluster.find_leader().await + 1) % 3;
+    let directory = cluster.get_log_directory(index);
+    // The leader appends its evidence within this time, which is a write too.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.servers.stop_server(index).await;
+    let old_files = read_files(&directory);
+    cluster.servers.start_server(index).await;
+    cluster.wait_for_catch_up(index).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    cluster.servers.stop_server(index).await;
+    replace_files(&directory, &old_files);
+    cluster.servers.start_server(index).await;
+    assert_ne!(cluster.wait_for_catch_up(index).await.incarnation, 0);
+}

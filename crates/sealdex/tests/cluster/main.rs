@@ -3,6 +3,7 @@
 mod availability;
 mod durability;
 mod leadership;
+mod old_disks;
 mod privacy;
 mod resources;
 mod support;

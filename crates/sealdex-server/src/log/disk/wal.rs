@@ -45,6 +45,8 @@ pub(super) struct Wal {
     file: Option<File>,
     metadata: Metadata,
     write_count: u64,
+    /// Makes the next record raise the write count even if it changes no vote and no entry.
+    pub must_count: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -64,8 +66,15 @@ impl Wal {
         let open_chunk =
             Chunk { offset: offsets.first().copied().unwrap_or(0), ..Chunk::default() };
         let (closed_chunks, metadata) = Default::default();
-        let mut wal =
-            Self { directory, closed_chunks, open_chunk, file: None, metadata, write_count: 0 };
+        let mut wal = Self {
+            directory,
+            closed_chunks,
+            open_chunk,
+            file: None,
+            metadata,
+            write_count: 0,
+            must_count: false,
+        };
         let mut entries = VecDeque::new();
         for offset in offsets {
             // A power loss can restore some of the purged chunks. Any other gap loses entries.
@@ -103,13 +112,16 @@ impl Wal {
             self.start_chunk(self.get_end_offset());
             file = self.take_file()?;
         }
-        let is_counted = record.metadata.vote != self.metadata.vote || !record.entries.is_empty();
+        let is_counted = self.must_count
+            || record.metadata.vote != self.metadata.vote
+            || !record.entries.is_empty();
         if is_counted || record.metadata != self.metadata || self.open_chunk.byte_count == 0 {
             let write_count = self.write_count + u64::from(is_counted);
             let frame = encode_frame(&(write_count, record))?;
             file.write_all(&frame)?;
             file.sync_data()?;
             self.apply_record(write_count, record, frame.len());
+            self.must_count = false;
         }
         self.file = Some(file);
         self.delete_purged_chunks()

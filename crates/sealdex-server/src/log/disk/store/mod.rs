@@ -56,6 +56,7 @@ struct PendingWrite {
     /// The lowest index of an appended entry.
     first_index: Option<u64>,
     must_rotate: bool,
+    is_start: bool,
 }
 
 impl LogStore {
@@ -126,6 +127,12 @@ impl LogStore {
         self.memory.lock().entries.iter().for_each(visit);
     }
 
+    /// Raises the write count, so that peers recognize any copy of the disk from before this start.
+    /// Requires a verified log: otherwise repeated starts could make up for lost writes.
+    pub fn count_start(&self) {
+        self.update_memory(IOFlushed::noop(), |memory| memory.pending.is_start = true);
+    }
+
     /// Makes later entries go to a new file, so that a purge can delete all earlier ones.
     pub async fn rotate_chunk(&self) -> io::Result<()> {
         self.update_durably(|memory| memory.pending.must_rotate = true).await
@@ -159,6 +166,7 @@ impl LogStore {
 
     fn run_writer(&self, mut wal: Wal) {
         while let Some((record, write)) = self.wait_for_work() {
+            wal.must_count |= write.is_start;
             match wal.write_record(&record, write.must_rotate) {
                 Ok(()) => {
                     self.publish_counters(&wal);

@@ -1,0 +1,229 @@
+//! The file in which a gateway keeps its head: the latest point of the log that it has seen.
+//!
+//! The file is evidence against a rollback, never required state. It has two slots, which are
+//! overwritten in turn, so a torn write leaves the previous head and a full disk stops no write.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use sealdex_protocol::{ClusterId, EntryId, codec};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+const VERSION: u8 = 1;
+/// One block of the file system, so that a write to one slot cannot damage the other.
+const SLOT_BYTES: usize = 4096;
+/// How long a change may stay in memory if no acknowledgment waits for it.
+const WRITE_DELAY: Duration = Duration::from_millis(100);
+
+/// The latest point of the log that a gateway has seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StoredHead {
+    /// The highest committed entry.
+    pub entry: EntryId,
+    /// The highest index of a command that was applied or acknowledged.
+    pub index: u64,
+}
+
+/// A head and the thread that writes it. The default keeps it in memory only.
+#[derive(Default)]
+pub(crate) struct HeadFile {
+    shared: Arc<Shared>,
+    /// The last `change_count` whose write has ended.
+    written_count: Option<watch::Receiver<u64>>,
+}
+
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
+    has_work: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    head: StoredHead,
+    /// Increases with each change of `head`, across restarts.
+    change_count: u64,
+    /// The highest `change_count` that a caller waits for.
+    required_count: u64,
+    is_dirty: bool,
+    is_closed: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Slot {
+    version: u8,
+    cluster_id: ClusterId,
+    change_count: u64,
+    head: StoredHead,
+}
+
+impl HeadFile {
+    /// Loads the head at `path`. A file that is missing, damaged or of another cluster has none.
+    pub fn open(path: PathBuf, cluster_id: ClusterId) -> Self {
+        let bytes = fs::read(&path).unwrap_or_default();
+        let slots = bytes.chunks(SLOT_BYTES).take(2).enumerate().filter_map(|(index, bytes)| {
+            let slot = decode_slot(bytes).filter(|slot| slot.cluster_id == cluster_id)?;
+            Some((index, slot))
+        });
+        let shared = Arc::new(Shared::default());
+        let mut next_index = 0;
+        if let Some((index, slot)) = slots.max_by_key(|(_, slot)| slot.change_count) {
+            let Slot { head, change_count, .. } = slot;
+            *shared.state.lock() = State { head, change_count, ..State::default() };
+            next_index = 1 - index;
+        } else if !bytes.is_empty() {
+            tracing::warn!(path = %path.display(), "the head file is damaged or of another cluster");
+        }
+        // Starting at 0 makes the first flush write: the loaded slot may be in the page cache only.
+        let (sender, receiver) = watch::channel(0);
+        let writer = Writer { path, cluster_id, next_index, written_count: sender };
+        let thread_shared = shared.clone();
+        std::thread::spawn(move || writer.write_changes(&thread_shared));
+        Self { shared, written_count: Some(receiver) }
+    }
+
+    pub fn get_head(&self) -> StoredHead {
+        self.shared.state.lock().head
+    }
+
+    /// Changes the head. The write starts within [`WRITE_DELAY`].
+    pub fn update_head(&self, update: impl FnOnce(&mut StoredHead)) {
+        let mut state = self.shared.state.lock();
+        let previous = state.head;
+        update(&mut state.head);
+        if state.head != previous {
+            state.change_count += 1;
+            if !std::mem::replace(&mut state.is_dirty, true) {
+                self.shared.has_work.notify_one();
+            }
+        }
+    }
+
+    /// Waits until the head is durable or its write has failed. Concurrent callers share an fsync.
+    pub async fn flush(&self) {
+        let Some(mut written_count) = self.written_count.clone() else { return };
+        let required_count = {
+            let mut state = self.shared.state.lock();
+            state.required_count = state.change_count;
+            state.required_count
+        };
+        self.shared.has_work.notify_one();
+        _ = written_count.wait_for(|&count| count >= required_count).await;
+    }
+}
+
+impl Drop for HeadFile {
+    fn drop(&mut self) {
+        self.shared.state.lock().is_closed = true;
+        self.shared.has_work.notify_one();
+    }
+}
+
+struct Writer {
+    path: PathBuf,
+    cluster_id: ClusterId,
+    /// The slot that does not hold the latest durable head.
+    next_index: usize,
+    written_count: watch::Sender<u64>,
+}
+
+impl Writer {
+    fn write_changes(mut self, shared: &Shared) {
+        let mut has_failed = false;
+        while let Some(slot) = self.wait_for_change(shared) {
+            let result = write_slot(&self.path, self.next_index, &slot);
+            match &result {
+                Ok(()) => self.next_index = 1 - self.next_index,
+                Err(_) if has_failed => {}
+                Err(error) => tracing::error!(
+                    path = %self.path.display(), %error,
+                    "cannot write the head file; after a restart this gateway may miss a rollback"
+                ),
+            }
+            has_failed = result.is_err();
+            self.written_count.send_replace(slot.change_count);
+        }
+    }
+
+    /// Returns the next slot to write, or `None` once the file is closed.
+    fn wait_for_change(&self, Shared { state, has_work }: &Shared) -> Option<Slot> {
+        let written_count = *self.written_count.borrow();
+        let may_wait =
+            |state: &mut State| !state.is_closed && state.required_count <= written_count;
+        let mut state = state.lock();
+        has_work.wait_while(&mut state, |state| !state.is_dirty && may_wait(state));
+        has_work.wait_while_for(&mut state, may_wait, WRITE_DELAY);
+        state.is_dirty = false;
+        let State { head, change_count, is_closed, .. } = *state;
+        let cluster_id = self.cluster_id;
+        (!is_closed).then_some(Slot { version: VERSION, cluster_id, change_count, head })
+    }
+}
+
+fn decode_slot(bytes: &[u8]) -> Option<Slot> {
+    let (checksum, payload): ([u8; blake3::OUT_LEN], &[u8]) = codec::decode(bytes).ok()?;
+    let slot: Slot = codec::decode(payload).ok()?;
+    (blake3::hash(payload) == checksum && slot.version == VERSION).then_some(slot)
+}
+
+/// Opens `path` each time, so that a file that was deleted is created again.
+fn write_slot(path: &Path, index: usize, slot: &Slot) -> io::Result<()> {
+    let directory = path.with_file_name("");
+    let file = match File::options().write(true).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
+            let file = File::create(path)?;
+            File::open(directory.join("."))?.sync_all()?;
+            file.write_all_at(&[0; 2 * SLOT_BYTES], 0)?;
+            file
+        }
+        result => result?,
+    };
+    let payload = codec::encode(slot);
+    let bytes = codec::encode(&(blake3::hash(&payload).as_bytes(), &payload));
+    file.write_all_at(&bytes, (index * SLOT_BYTES) as u64)?;
+    file.sync_data()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
+
+    #[tokio::test]
+    async fn torn_write_leaves_the_previous_head() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let path = directory.path().join("data/head");
+        let read_index = |cluster_id| HeadFile::open(path.clone(), cluster_id).get_head().index;
+        for index in 1..=3 {
+            let file = HeadFile::open(path.clone(), CLUSTER_ID);
+            file.update_head(|head| head.index = index);
+            file.flush().await;
+            assert_eq!(read_index(CLUSTER_ID), index);
+        }
+        assert_eq!(read_index(ClusterId([2; 16])), 0);
+
+        let mut bytes = fs::read(&path).unwrap();
+        for (slot_index, expected) in [(0, 2), (1, 0)] {
+            bytes[slot_index * SLOT_BYTES + 51] ^= 1;
+            fs::write(&path, &bytes).unwrap();
+            assert_eq!(read_index(CLUSTER_ID), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn unwritable_file_keeps_the_head_in_memory() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let file = HeadFile::open(directory.path().into(), CLUSTER_ID);
+        file.update_head(|head| head.index = 7);
+        file.flush().await;
+        assert_eq!(file.get_head().index, 7);
+    }
+}

@@ -1,0 +1,48 @@
+//! What the gateways have reported about the log since this process started.
+//!
+//! A gateway stores its *head*, the last committed entry that it has seen, before it acknowledges an
+//! update. That proves a rollback even when every server that has the update is unreachable.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use sealdex_protocol::EntryId;
+
+/// How long the other gateways have to report after the first one, whose head may be older.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct GatewayHeads {
+    state: Mutex<HeadState>,
+    /// The term of the highest head, which every read barrier reads.
+    term: AtomicU64,
+}
+
+#[derive(Default)]
+struct HeadState {
+    highest: EntryId,
+    first_report_time: Option<Instant>,
+}
+
+impl GatewayHeads {
+    pub fn record_head(&self, head: EntryId) {
+        let mut state = self.state.lock();
+        self.term.fetch_max(head.term, Ordering::SeqCst);
+        state.highest = state.highest.max(head);
+        state.first_report_time.get_or_insert_with(Instant::now);
+    }
+
+    pub fn get_highest(&self) -> EntryId {
+        self.state.lock().highest
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.term.load(Ordering::SeqCst)
+    }
+
+    /// Whether a gateway has reported, and no further report is expected.
+    pub fn is_complete(&self) -> bool {
+        self.state.lock().first_report_time.is_some_and(|time| time.elapsed() >= REPORT_TIMEOUT)
+    }
+}
