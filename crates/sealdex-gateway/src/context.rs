@@ -9,15 +9,15 @@ use sealdex_client::Client;
 use sealdex_scheme::keys::MasterKey;
 use sealdex_text::ExtractOptions;
 use serde::Serialize;
-use tokio::sync::OwnedSemaphorePermit;
 
 use crate::access::{ApiKey, KeyStore};
-use crate::admission::Admission;
+use crate::admission::{Admission, RequestPermit};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
 use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::response::append_json;
+use crate::shared_barrier::SharedBarrier;
 
 /// State that all requests of a gateway share. The alignment keeps it off the cache line of its
 /// reference count, which every request writes.
@@ -28,6 +28,7 @@ pub(crate) struct GatewayState {
     pub admission: Admission,
     pub audit_log: Arc<AuditLog>,
     pub metrics: Metrics,
+    pub health_barrier: SharedBarrier,
     /// Encrypts backups, which must not depend on the cluster ID.
     pub master_key: MasterKey,
     pub spool_directory: PathBuf,
@@ -46,8 +47,9 @@ impl GatewayState {
         }
         Ok(Self {
             key_store: KeyStore::new(client.clone(), config.admin_api_key.trim()),
+            admission: Admission::new(client.get_memory_budget().clone()),
             client,
-            admission: Admission::new(),
+            health_barrier: SharedBarrier::default(),
             audit_log: AuditLog::start(audit_directory),
             metrics: Metrics::new(),
             master_key: config.client.master_key.clone(),
@@ -61,8 +63,8 @@ impl GatewayState {
 pub(crate) struct RequestContext {
     pub state: Arc<GatewayState>,
     pub api_key: Arc<ApiKey>,
-    /// The request's slot in its concurrency limit. A streamed response takes it over.
-    pub permit: Option<OwnedSemaphorePermit>,
+    /// The request's slot and memory, until its response takes them over.
+    pub permit: Option<RequestPermit>,
     /// JSON that says what the request acted on, or nothing.
     pub audit_target: Vec<u8>,
 }
@@ -70,6 +72,10 @@ pub(crate) struct RequestContext {
 impl RequestContext {
     pub fn check_not_revoked(&self) -> Result<(), ApiError> {
         self.state.key_store.check_not_revoked(&self.api_key)
+    }
+
+    pub fn get_permit(&mut self) -> &mut RequestPermit {
+        self.permit.as_mut().expect("the response has not begun")
     }
 
     pub fn set_audit_target(&mut self, target: &impl Serialize) {

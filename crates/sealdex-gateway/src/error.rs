@@ -2,17 +2,14 @@
 
 use std::fmt::Display;
 
-use axum::http::{HeaderValue, StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::http::StatusCode;
 use serde::Serialize;
 use utoipa::ToSchema;
-
-use crate::response::respond_with_json;
 
 /// The body of every error response.
 #[derive(Serialize, ToSchema)]
 pub(crate) struct ErrorResponse {
-    error: ApiError,
+    pub error: ApiError,
 }
 
 #[derive(Debug, Serialize, ToSchema, thiserror::Error)]
@@ -120,20 +117,5 @@ impl From<sealdex_client::Error> for ApiError {
 impl From<tokio::task::JoinError> for ApiError {
     fn from(error: tokio::task::JoinError) -> Self {
         Self::new(ErrorCode::Internal, error)
-    }
-}
-
-impl IntoResponse for ApiError {
-    fn into_response(self) -> Response {
-        let code = self.code;
-        let mut response = respond_with_json(&ErrorResponse { error: self });
-        *response.status_mut() = code.to_status();
-        let (name, value) = match code {
-            ErrorCode::Unauthorized => (header::WWW_AUTHENTICATE, "Bearer"),
-            ErrorCode::Overloaded | ErrorCode::Unavailable => (header::RETRY_AFTER, "1"),
-            _ => return response,
-        };
-        response.headers_mut().insert(name, HeaderValue::from_static(value));
-        response
     }
 }

@@ -2,7 +2,7 @@
 //! export, backup and the web page.
 //!
 //! A request passes through `connection` (HTTP), `router` (admission, authentication, audit
-//! and metrics, driven by the table in `endpoint`) and one handler in `routes`.
+//! and metrics, driven by the table in `routes::table`) and one handler in `routes`.
 
 mod access;
 mod admission;
@@ -22,6 +22,7 @@ mod router;
 mod routes;
 mod scan;
 mod server;
+mod shared_barrier;
 
 pub use access::generate_api_key;
 pub use config::{GatewayConfig, GatewayError, HttpsConfig};

@@ -14,21 +14,47 @@ pub const MAX_SEARCHES_PER_REQUEST: usize = 256;
 pub const MAX_FORM_OVERHEAD_BYTES: usize = 64 << 20;
 /// Bytes of all request bodies that are in memory at once.
 pub const MAX_BUFFERED_BYTES: usize = 2048 << 20;
+/// Peak bytes that a request allocates for each byte of JSON or extracted text
+/// (`journal/memory-budget.md`).
+pub const MEMORY_PER_TEXT_BYTE: usize = 8;
+/// Further bytes for each quote, `[` and `{` of its JSON.
+pub const MEMORY_PER_JSON_DELIMITER: usize = 32;
+/// The chunks that a read of a large content has requested, queued or begun to send.
+pub const MAX_CONTENT_READ_MEMORY_BYTES: usize = 48 << 20;
+/// The objects that an upload of a large content is filling, encoding or sending.
+pub const MAX_CONTENT_UPLOAD_MEMORY_BYTES: usize = 128 << 20;
+/// A request that needs at most this memory is bounded by the concurrency limits alone, so large
+/// requests cannot cause searches and small updates to be refused.
+pub const MAX_UNRESERVED_BYTES: usize = 32 << 10;
 /// Bytes of an `Idempotency-Key` header.
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
 
-/// Open HTTP connections. Further ones wait in the listen backlog.
+/// Open HTTP connections. Near this limit the oldest ones close after their current request.
 pub const MAX_CONNECTIONS: usize = 32_768;
-/// Searches, gets and status requests in progress.
+/// One user's searches, gets and status requests in progress.
 pub const MAX_CONCURRENT_READS: usize = 8192;
-/// Puts, deletes and batches in progress.
+/// How many of those run. The others wait, so that they do not delay other users.
+pub const MAX_RUNNING_READS: usize = 512;
+/// One user's puts, deletes and batches in progress.
 pub const MAX_CONCURRENT_UPDATES: usize = 4096;
-/// Multipart uploads in progress. Each one spools its file to the data directory.
+/// How many of those run.
+pub const MAX_RUNNING_UPDATES: usize = 1024;
+/// One user's multipart uploads in progress. Each one spools its file to the data directory.
 pub const MAX_CONCURRENT_UPLOADS: usize = 64;
-/// Imports, exports, backups and restores in progress.
+/// One user's imports, exports and changes by query in progress; also its backups and restores.
 pub const MAX_CONCURRENT_TRANSFERS: usize = 8;
-/// Other administrative requests in progress.
+/// One user's other administrative requests in progress.
 pub const MAX_CONCURRENT_ADMINISTRATION: usize = 64;
+/// One user's running expensive searches, while other users are active.
+pub const MAX_LARGE_SEARCHES_PER_USER: usize = 2;
+/// How long a user counts as active after a request.
+pub const USER_ACTIVITY_PERIOD: Duration = Duration::from_secs(1);
+/// How long a queue of requests may take to drain. It outlasts a change of leader.
+pub const BURST_QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a request waits in a queue that has not drained in that time.
+pub const OVERLOAD_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The least time between the barriers of `/health`, and between those of unknown API keys.
+pub const SHARED_BARRIER_INTERVAL: Duration = Duration::from_millis(50);
 
 /// How long a connection may take to send a request head, including idle time before it.
 pub const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(300);

@@ -112,8 +112,10 @@ mod tests {
         let chunks = input.as_bytes().chunks(chunk_bytes).map(|chunk| Ok(chunk.to_vec()));
         let chunks: Vec<std::io::Result<_>> = chunks.collect();
         let body = Body::from_stream(futures::stream::iter(chunks));
-        let (mut reader, admission) =
-            (LineBlockReader::new(body, block_bytes, 8), Admission::new());
+        let (mut reader, admission) = (
+            LineBlockReader::new(body, block_bytes, 8),
+            Admission::new(sealdex_client::MemoryBudget::new(0)),
+        );
         let mut lines = Vec::new();
         while let Some(block) = reader.read_block(&admission).await? {
             let format_line =
@@ -129,7 +131,13 @@ mod tests {
             let chunks = futures::stream::iter(["a\n", "b\n"].map(std::io::Result::Ok));
             let mut reader =
                 LineBlockReader::new(Body::from_stream(chunks), 8, 8).limit_body(max_body_bytes);
-            assert_eq!(reader.read_block(&Admission::new()).await.is_ok(), is_accepted);
+            assert_eq!(
+                reader
+                    .read_block(&Admission::new(sealdex_client::MemoryBudget::new(0)))
+                    .await
+                    .is_ok(),
+                is_accepted
+            );
         }
     }
 

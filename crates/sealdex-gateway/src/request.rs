@@ -8,9 +8,12 @@ use http_body_util::BodyExt;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
-use crate::admission::{Admission, MemoryReservation};
+use crate::context::RequestContext;
 use crate::error::{ApiError, ErrorCode};
-use crate::limits::{BODY_IDLE_TIMEOUT, MAX_JSON_STRINGS, MAX_REQUEST_JSON_BYTES};
+use crate::limits::{
+    BODY_IDLE_TIMEOUT, MAX_JSON_STRINGS, MAX_REQUEST_JSON_BYTES, MEMORY_PER_JSON_DELIMITER,
+    MEMORY_PER_TEXT_BYTE,
+};
 
 pub(crate) const UTF8_BOM: &[u8] = b"\xEF\xBB\xBF";
 /// Larger bodies are parsed on a blocking thread, so that they do not delay searches.
@@ -79,37 +82,42 @@ pub(crate) async fn read_chunk(body: &mut Body) -> Result<Option<Bytes>, ApiErro
 
 /// Reads a JSON object of at most [`MAX_REQUEST_JSON_BYTES`].
 pub(crate) async fn read_json<T: DeserializeOwned + Send + 'static>(
-    admission: &Admission,
+    context: &mut RequestContext,
     body: Body,
 ) -> Result<T, ApiError> {
-    Ok(read_json_with_limit(admission, body, MAX_REQUEST_JSON_BYTES).await?.0)
+    read_json_with_limit(context, body, MAX_REQUEST_JSON_BYTES).await
 }
 
-/// Reads a JSON object of at most `limit_bytes`. Keep the reservation as long as the value.
+/// Reads a JSON object of at most `limit_bytes`, and charges its memory to the request.
 pub(crate) async fn read_json_with_limit<T: DeserializeOwned + Send + 'static>(
-    admission: &Admission,
+    context: &mut RequestContext,
     mut body: Body,
     limit_bytes: usize,
-) -> Result<(T, MemoryReservation), ApiError> {
+) -> Result<T, ApiError> {
     let size_error = || ApiError::too_large("the request body", limit_bytes);
     if body.size_hint().lower() > limit_bytes as u64 {
         return Err(size_error());
     }
-    let mut reservation = MemoryReservation::default();
+    let mut memory_bytes = 0;
     let mut json = Vec::new();
     while let Some(chunk) = read_chunk(&mut body).await? {
         if json.len() + chunk.len() > limit_bytes {
             return Err(size_error());
         }
-        admission.reserve_memory(&mut reservation, json.len() + chunk.len())?;
+        memory_bytes += estimate_json_memory(&chunk);
+        context.get_permit().reserve_memory(memory_bytes)?;
         json.extend_from_slice(&chunk);
     }
-    let value = if json.len() <= MAX_INLINE_PARSE_BYTES {
-        parse_json_object(&json)?
-    } else {
-        admission.run_blocking(move || parse_json_object(&json)).await??
-    };
-    Ok((value, reservation))
+    if json.len() <= MAX_INLINE_PARSE_BYTES {
+        return parse_json_object(&json);
+    }
+    context.state.admission.run_blocking(move || parse_json_object(&json)).await?
+}
+
+/// Returns the peak memory of parsing, tokenizing and encoding this part of a JSON text.
+pub(crate) fn estimate_json_memory(json: &[u8]) -> usize {
+    let delimiter_count = memchr::memchr3_iter(b'"', b'[', b'{', json).count();
+    json.len() * MEMORY_PER_TEXT_BYTE + delimiter_count * MEMORY_PER_JSON_DELIMITER
 }
 
 /// Parses one JSON object, after an optional BOM. An error names the field and the position.

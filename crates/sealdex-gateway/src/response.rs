@@ -1,20 +1,23 @@
 //! JSON responses, and streamed responses that cannot end cleanly after a failure.
 
 use std::io;
+use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
 use axum::http::{HeaderValue, header};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
+use http_body_util::BodyExt;
 use sealdex_api::{ZSTD_CODING, compress_chunk};
 use sealdex_transport::runtimes::get_large_runtime;
 use serde::Serialize;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::error::{ApiError, ErrorCode};
-use crate::limits::BODY_IDLE_TIMEOUT;
+use crate::admission::RequestPermit;
+use crate::error::{ApiError, ErrorCode, ErrorResponse};
+use crate::limits::{BODY_IDLE_TIMEOUT, MAX_UNRESERVED_BYTES};
 
 pub(crate) const JSON_MEDIA_TYPE: &str = "application/json";
 /// A streamed body is sent in chunks of about this size. A smaller body is sent whole.
@@ -22,6 +25,9 @@ const CHUNK_BYTES: usize = 256 << 10;
 const MAX_QUEUED_CHUNKS: usize = 2;
 /// Chunks of one response that are compressed at once, each at about 300 MB/s.
 const MAX_CONCURRENT_COMPRESSIONS: usize = 6;
+/// The queued chunks, those in compression, the producer's and hyper's, each of twice the capacity.
+const STREAM_MEMORY_BYTES: usize =
+    (MAX_QUEUED_CHUNKS + MAX_CONCURRENT_COMPRESSIONS + 4) * 2 * CHUNK_BYTES;
 
 pub(crate) fn append_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
     serde_json::to_writer(output, value).expect("API types serialize to JSON");
@@ -38,6 +44,53 @@ pub(crate) fn respond_with_body(media_type: &'static str, body: impl Into<Body>)
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(media_type));
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let code = self.code;
+        let mut response = respond_with_json(&ErrorResponse { error: self });
+        *response.status_mut() = code.to_status();
+        let (name, value) = match code {
+            ErrorCode::Unauthorized => (header::WWW_AUTHENTICATE, "Bearer"),
+            ErrorCode::Overloaded | ErrorCode::Unavailable => (header::RETRY_AFTER, "1"),
+            _ => return response,
+        };
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response
+    }
+}
+
+/// Bytes of a response, which stay charged to their request until the socket has taken them.
+struct ChargedBytes {
+    bytes: Bytes,
+    _permit: Arc<RequestPermit>,
+}
+
+impl AsRef<[u8]> for ChargedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Charges `body` to `permit`, and holds that until the HTTP client has read it.
+pub(crate) async fn charge_body(
+    body: Body,
+    permit: Option<RequestPermit>,
+) -> Result<Body, ApiError> {
+    let byte_count = body.size_hint().exact().map_or(STREAM_MEMORY_BYTES, |length| length as usize);
+    let Some(mut permit) = permit.filter(|_| byte_count > MAX_UNRESERVED_BYTES) else {
+        return Ok(body);
+    };
+    permit.reserve_memory(byte_count)?;
+    let permit = Arc::new(permit);
+    let charge_bytes =
+        move |bytes| Bytes::from_owner(ChargedBytes { bytes, _permit: permit.clone() });
+    if body.size_hint().exact().is_none() {
+        return Ok(Body::from_stream(body.into_data_stream().map_ok(charge_bytes)));
+    }
+    let whole = body.collect().await.map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+    Ok(charge_bytes(whole.to_bytes()).into())
 }
 
 enum BodyEvent {
@@ -70,13 +123,13 @@ impl BodyWriter {
     }
 }
 
-/// Builds a body from what `produce` writes, holding `permit` until it is done.
+/// Builds a body from what `produce` writes, and charges it to `permit`.
 ///
 /// A failure before the first chunk is returned, so it gets its own status. A later failure
 /// aborts the connection without the terminating chunk of HTTP. Producers of JSON also flush only
 /// inside an unclosed object, so the bytes that arrived are not valid by themselves.
 pub(crate) async fn stream_body<F>(
-    permit: Option<OwnedSemaphorePermit>,
+    permit: Option<RequestPermit>,
     produce: impl FnOnce(BodyWriter) -> F,
 ) -> Result<Body, ApiError>
 where
@@ -89,12 +142,11 @@ where
             Ok(writer) => BodyEvent::LastChunk(writer.buffer.into()),
             Err(error) => BodyEvent::Failure(error),
         };
-        drop(permit);
         let _ = sender.send(last_event).await;
     }));
     let first_chunk = match receive_event(&mut events).await {
         BodyEvent::Chunk(chunk) => chunk,
-        BodyEvent::LastChunk(chunk) => return Ok(chunk.into()),
+        BodyEvent::LastChunk(chunk) => return charge_body(chunk.into(), permit).await,
         BodyEvent::Failure(error) => return Err(error),
     };
     let later_chunks = futures::stream::unfold(Some((events, producer)), async |state| {
@@ -108,7 +160,8 @@ where
             }
         })
     });
-    Ok(Body::from_stream(futures::stream::iter([Ok(first_chunk)]).chain(later_chunks)))
+    let chunks = futures::stream::iter([Ok(first_chunk)]).chain(later_chunks);
+    charge_body(Body::from_stream(chunks), permit).await
 }
 
 /// Applies the zstd content coding to `response`, unless [`stream_body`] returned its body whole.
@@ -137,8 +190,6 @@ async fn receive_event(events: &mut mpsc::Receiver<BodyEvent>) -> BodyEvent {
 
 #[cfg(test)]
 mod tests {
-    use http_body_util::BodyExt;
-
     use super::*;
 
     async fn stream_then_finish(

@@ -14,8 +14,10 @@ use sealdex_transport::runtimes::get_bulk_runtime;
 use crate::admission::RequestClass;
 use crate::audit::AuditRecord;
 use crate::context::{GatewayState, RequestContext};
-use crate::endpoint::{ENDPOINTS, Endpoint, HandlerResult};
+use crate::endpoint::{Endpoint, HandlerResult};
 use crate::error::{ApiError, ErrorCode};
+use crate::response::charge_body;
+use crate::routes::table::ENDPOINTS;
 use crate::routes::{cluster, openapi, web};
 
 pub(crate) fn build_router(state: &Arc<GatewayState>) -> Router {
@@ -32,10 +34,8 @@ pub(crate) fn build_router(state: &Arc<GatewayState>) -> Router {
             // A disconnect drops this future. In its own task, the update and its audit record
             // are completed regardless.
             let task = match endpoint.class {
-                RequestClass::Transfer | RequestClass::Administration => {
-                    get_bulk_runtime().spawn(response)
-                }
-                _ => tokio::spawn(response),
+                RequestClass::Update => tokio::spawn(response),
+                _ => get_bulk_runtime().spawn(response),
             };
             task.await.map_err(ApiError::from)
         };
@@ -54,7 +54,7 @@ async fn serve_request(
     request: Request,
 ) -> Response {
     let start_time = Instant::now();
-    let (result, context) = match authenticate_request(&state, endpoint, request.headers()).await {
+    let (result, context) = match authenticate_request(&state, request.headers()).await {
         Ok(mut context) => (run_handler(&mut context, endpoint, request).await, Some(context)),
         Err(error) => (Err(error), None),
     };
@@ -73,13 +73,11 @@ async fn serve_request(
 
 async fn authenticate_request(
     state: &Arc<GatewayState>,
-    endpoint: &Endpoint,
     headers: &HeaderMap,
 ) -> Result<RequestContext, ApiError> {
-    let permit = Some(state.admission.admit_request(endpoint.class)?);
     let authorization = headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
     let api_key = state.key_store.authenticate(authorization).await?;
-    Ok(RequestContext { state: state.clone(), api_key, permit, audit_target: Vec::new() })
+    Ok(RequestContext { state: state.clone(), api_key, permit: None, audit_target: Vec::new() })
 }
 
 /// Runs the handler if the request's API key is authorized.
@@ -89,11 +87,14 @@ async fn run_handler(
     request: Request,
 ) -> HandlerResult {
     context.api_key.check_scope(endpoint.scope)?;
+    context.permit =
+        Some(context.state.admission.admit_request(&context.api_key.name, endpoint.class).await?);
     // A revocation through another gateway is certain to be visible only after a read barrier.
     // A read runs one anyway, so it is checked afterwards and pays no extra round trip.
     if endpoint.class == RequestClass::Read {
         let result = (endpoint.handler)(context, request).await;
-        return context.check_not_revoked().and(result);
+        let (head, body) = context.check_not_revoked().and(result)?.into_parts();
+        return Ok(Response::from_parts(head, charge_body(body, context.permit.take()).await?));
     }
     if !context.state.key_store.is_built_in(&context.api_key) {
         Box::pin(context.state.client.synchronize()).await?;

@@ -9,13 +9,12 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use sealdex_client::{Client, ClientConfig, GatewayOptions};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
-use crate::connection::Connection;
+use crate::connection::{Connection, ConnectionSlots};
 use crate::context::GatewayState;
 use crate::limits::{MAX_CONNECTIONS, MIN_API_KEY_BYTES};
 use crate::router::build_router;
@@ -73,29 +72,28 @@ impl Gateway {
 
     /// Serves requests until `shutdown` is cancelled, then gives those in progress a few seconds.
     pub async fn serve(self, shutdown: CancellationToken) {
-        let connection_slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let mut slots = ConnectionSlots::new(MAX_CONNECTIONS, shutdown.clone());
         tokio::select! {
             () = shutdown.cancelled() => {}
-            () = self.accept_connections(&connection_slots, &shutdown) => {}
+            () = self.accept_connections(&mut slots) => {}
         }
         drop(self.listener);
-        let all_slots = connection_slots.acquire_many(MAX_CONNECTIONS as u32);
-        let _ = timeout(SHUTDOWN_TIMEOUT, all_slots).await;
+        let _ = timeout(SHUTDOWN_TIMEOUT, slots.wait_until_all_closed()).await;
         let _ = tokio::task::spawn_blocking(move || self.state.audit_log.flush()).await;
     }
 
-    async fn accept_connections(&self, slots: &Arc<Semaphore>, shutdown: &CancellationToken) {
+    async fn accept_connections(&self, slots: &mut ConnectionSlots) {
         let router = build_router(&self.state);
-        while let Ok(slot) = slots.clone().acquire_owned().await {
+        loop {
+            let slot = slots.acquire_slot().await;
             match self.listener.accept().await {
                 Ok((stream, peer)) => {
-                    let connection = Connection::new(router.clone(), peer, shutdown);
+                    let connection = Connection::new(router.clone(), peer, slot);
                     let tls = self.tls.clone();
                     tokio::spawn(async move {
                         if let Err(error) = connection.serve_tcp(stream, tls).await {
                             tracing::debug!(%peer, %error, "HTTP connection failed");
                         }
-                        drop(slot);
                     });
                 }
                 Err(error) => {

@@ -10,6 +10,7 @@ use super::api_key::{SecretHash, hash_secret};
 use super::{AccessRule, ApiKey, Scope};
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_API_KEYS;
+use crate::shared_barrier::SharedBarrier;
 
 const SETTING_NAME: &str = "api-keys";
 /// The first byte of the setting. A postcard list of [`ApiKey`] follows.
@@ -18,6 +19,7 @@ const BUILT_IN_KEY_NAME: &str = "admin";
 
 pub(crate) struct KeyStore {
     client: Client,
+    barrier: SharedBarrier,
     built_in_key: Arc<ApiKey>,
     cached_table: RwLock<Arc<KeyTable>>,
 }
@@ -36,7 +38,12 @@ impl KeyStore {
             rule: AccessRule::default(),
             secret_hash: hash_secret(admin_secret.as_bytes()),
         });
-        Self { client, built_in_key, cached_table: RwLock::default() }
+        Self {
+            client,
+            barrier: SharedBarrier::default(),
+            built_in_key,
+            cached_table: RwLock::default(),
+        }
     }
 
     /// Returns the key that the `Authorization` header names.
@@ -58,7 +65,7 @@ impl KeyStore {
             return Ok(key);
         }
         // The key may have just been created through another gateway.
-        Box::pin(self.client.synchronize()).await?;
+        Box::pin(self.barrier.synchronize(&self.client)).await?;
         self.find_key(&secret_hash)
     }
 

@@ -1,11 +1,13 @@
 //! One HTTP/1.1 connection, served by hyper.
 
 mod shared_body;
+mod slots;
 
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::Request;
@@ -19,22 +21,22 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 use self::shared_body::SharedBody;
+use self::slots::ConnectionSlot;
+pub(crate) use self::slots::ConnectionSlots;
 use crate::limits::{LINGER_TIMEOUT, REQUEST_HEAD_TIMEOUT, TLS_HANDSHAKE_TIMEOUT};
 
 pub(crate) struct Connection {
     router: Router,
     peer: SocketAddr,
-    shutdown: CancellationToken,
+    slot: Arc<ConnectionSlot>,
 }
 
 impl Connection {
-    pub fn new(router: Router, peer: SocketAddr, shutdown: &CancellationToken) -> Self {
-        // A child token has its own lock, so polling it contends with no other task.
-        Self { router, peer, shutdown: shutdown.child_token() }
+    pub fn new(router: Router, peer: SocketAddr, slot: Arc<ConnectionSlot>) -> Self {
+        Self { router, peer, slot }
     }
 
     /// Serves `stream` until it is closed.
@@ -60,7 +62,7 @@ impl Connection {
                     .header_read_timeout(REQUEST_HEAD_TIMEOUT)
                     .serve_connection(TokioIo::new(&mut stream), service)
             );
-            let result = match self.shutdown.run_until_cancelled(connection.as_mut()).await {
+            let result = match self.slot.closing.run_until_cancelled(connection.as_mut()).await {
                 Some(result) => result,
                 None => {
                     connection.as_mut().graceful_shutdown();
@@ -73,7 +75,7 @@ impl Connection {
         // refused body would lose the error response.
         let mut sink = tokio::io::sink();
         let discard_input = timeout(LINGER_TIMEOUT, tokio::io::copy(&mut stream, &mut sink));
-        self.shutdown.run_until_cancelled(discard_input).await;
+        self.slot.closing.run_until_cancelled(discard_input).await;
         Ok(())
     }
 

@@ -60,7 +60,7 @@ pub(crate) async fn create_api_key(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
-    let description = read_json(&context.state.admission, request.into_body()).await?;
+    let description = read_json(context, request.into_body()).await?;
     context.set_audit_target(&description);
     let ApiKeyDescription { name, scope, require, deny } = description;
     let secret = generate_api_key();

@@ -33,7 +33,7 @@ struct NodeBody {
 #[utoipa::path(get, path = "/health", security(()),
     responses((status = 200, description = "The gateway can serve", body = Object)))]
 pub(crate) async fn get_health(State(state): State<Arc<GatewayState>>) -> HandlerResult {
-    match timeout(MONITORING_TIMEOUT, state.client.synchronize()).await {
+    match timeout(MONITORING_TIMEOUT, state.health_barrier.synchronize(&state.client)).await {
         Ok(Ok(_)) => Ok(respond_with_json(&json!({ "status": "ok" }))),
         // The caller is not authenticated, so the cause, which can name servers, is left out.
         _ => {
@@ -79,7 +79,7 @@ pub(crate) async fn verify_cluster(context: &mut RequestContext, _: Request) -> 
 #[utoipa::path(post, path = "/v1/nodes", request_body = NodeBody,
     responses((status = 200, description = "The change is recorded", body = Object)))]
 pub(crate) async fn add_node(context: &mut RequestContext, request: Request) -> HandlerResult {
-    let node = read_json(&context.state.admission, request.into_body()).await?;
+    let node = read_json(context, request.into_body()).await?;
     context.set_audit_target(&node);
     let NodeBody { number, address } = node;
     let authority = address.parse::<axum::http::uri::Authority>();

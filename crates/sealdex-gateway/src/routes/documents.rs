@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
+use crate::limits::MAX_CONTENT_READ_MEMORY_BYTES;
 use crate::request::read_document_id;
 use crate::response::{BodyWriter, respond_with_body, respond_with_json, stream_body};
 
@@ -58,6 +59,8 @@ pub(crate) async fn get_document(context: &mut RequestContext, request: Request)
     responses((status = 200, description = "The text or the file", content_type = "*/*")))]
 pub(crate) async fn get_content(context: &mut RequestContext, request: Request) -> HandlerResult {
     let document = find_permitted_document(context, request).await?;
+    let memory_bytes = MAX_CONTENT_READ_MEMORY_BYTES.min(2 * document.content_length as usize);
+    context.get_permit().reserve_memory(memory_bytes)?;
     let mut content = context.state.client.read_content(&document);
     let produce = async move |mut writer: BodyWriter| {
         while let Some(chunk) = content.try_next().await? {

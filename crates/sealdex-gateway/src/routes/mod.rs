@@ -10,6 +10,7 @@ pub(crate) mod multi_search;
 pub(crate) mod openapi;
 pub(crate) mod search;
 mod search_reply;
+pub(crate) mod table;
 pub(crate) mod updates;
 mod upload;
 pub(crate) mod web;

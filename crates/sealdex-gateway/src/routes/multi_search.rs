@@ -4,16 +4,16 @@ use axum::body::Body;
 use axum::extract::Request;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedSemaphorePermit;
 use utoipa::ToSchema;
 
 use super::search::SearchBody;
 use super::search_reply::{MAX_INLINE_IDS, ReplyOptions, SearchReply, SearchResponse};
+use crate::admission::RequestPermit;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
-use crate::limits::{MAX_REQUEST_JSON_BYTES, MAX_SEARCHES_PER_REQUEST};
-use crate::request::read_json_with_limit;
+use crate::limits::MAX_SEARCHES_PER_REQUEST;
+use crate::request::read_json;
 use crate::response::{BodyWriter, JSON_MEDIA_TYPE, respond_with_body, stream_body};
 
 const BODY_START: &[u8] = br#"{"results":["#;
@@ -37,8 +37,7 @@ struct MultiSearchResponse {
     responses((status = 200, description = "The results", body = MultiSearchResponse)))]
 pub(crate) async fn search_many(context: &mut RequestContext, request: Request) -> HandlerResult {
     let (state, api_key) = (context.state.clone(), context.api_key.clone());
-    let (body, reservation): (MultiSearchBody, _) =
-        read_json_with_limit(&state.admission, request.into_body(), MAX_REQUEST_JSON_BYTES).await?;
+    let body: MultiSearchBody = read_json(context, request.into_body()).await?;
     let search_count = body.searches.len();
     if search_count > MAX_SEARCHES_PER_REQUEST {
         let message = format!(
@@ -56,7 +55,6 @@ pub(crate) async fn search_many(context: &mut RequestContext, request: Request) 
     let options = Vec::from_iter(searches.iter().map(ReplyOptions::new));
     let replies = state.client.search_many(searches)?.zip(stream::iter(options));
     let replies = replies.map(move |(results, options)| {
-        let _reservation = &reservation;
         // A slow reader delays the later searches, possibly until after a revocation.
         state.key_store.check_not_revoked(&api_key)?;
         Ok(SearchReply::new(results?, options))
@@ -68,7 +66,7 @@ pub(crate) async fn search_many(context: &mut RequestContext, request: Request) 
 /// Encodes `replies` on this thread up to [`MAX_INLINE_IDS`], and streams the remaining ones.
 async fn build_body(
     mut replies: impl Stream<Item = Result<SearchReply, ApiError>> + Send + Unpin + 'static,
-    permit: Option<OwnedSemaphorePermit>,
+    permit: Option<RequestPermit>,
 ) -> Result<Body, ApiError> {
     let (mut json, mut id_count) = (BODY_START.to_vec(), 0);
     while let Some(mut reply) = replies.try_next().await? {

@@ -62,7 +62,7 @@ mod tests {
     use axum::routing::MethodFilter;
 
     use super::*;
-    use crate::endpoint::ENDPOINTS;
+    use crate::routes::table::ENDPOINTS;
 
     #[test]
     fn every_endpoint_is_described() {

@@ -52,7 +52,7 @@ pub(crate) async fn search_documents(
     request: Request,
 ) -> HandlerResult {
     let (head, body) = request.into_parts();
-    let body: SearchBody = read_json(&context.state.admission, body).await?;
+    let body: SearchBody = read_json(context, body).await?;
     context.set_audit_target(&body);
     let search = body.into_search_request(&context.api_key)?;
     let options = ReplyOptions::new(&search);

@@ -81,17 +81,16 @@ pub(crate) async fn put_document(
     let (head, body) = request.into_parts();
     let mut response = UpdateResponse { id: id.clone(), word_count: None, warning: None };
     let (document, _reservation) = if let Some(boundary) = find_multipart_boundary(&head.headers)? {
-        let upload = Box::pin(receive_upload(&context.state, body, boundary)).await?;
+        let upload = Box::pin(receive_upload(context, body, boundary)).await?;
         response.word_count = Some(upload.word_count);
         response.warning = Some(upload.warning);
-        (Document { id, keywords: upload.keywords, body: upload.body }, None)
+        (Document { id, keywords: upload.keywords, body: upload.body }, Some(upload.reservation))
     } else {
-        let (put, reservation): (PutBody, _) =
-            read_json_with_limit(&context.state.admission, body, MAX_DOCUMENT_JSON_BYTES).await?;
+        let put: PutBody = read_json_with_limit(context, body, MAX_DOCUMENT_JSON_BYTES).await?;
         if put.id.is_some_and(|body_id| body_id != id) {
             return Err(ApiError::invalid_input("id in the body differs from the ID in the path"));
         }
-        (build_document(id, put.keywords, put.text), Some(reservation))
+        (build_document(id, put.keywords, put.text), None)
     };
     apply_operations(context, &head.headers, vec![Operation::Put(document)]).await?;
     Ok(respond_with_json(&response))
@@ -117,8 +116,8 @@ pub(crate) async fn delete_document(
     responses((status = 200, description = "The batch is durable", body = BatchResponse)))]
 pub(crate) async fn apply_batch(context: &mut RequestContext, request: Request) -> HandlerResult {
     let (head, body) = request.into_parts();
-    let (BatchBody { operations }, _reservation) =
-        read_json_with_limit(&context.state.admission, body, MAX_DOCUMENT_JSON_BYTES).await?;
+    let BatchBody { operations } =
+        read_json_with_limit(context, body, MAX_DOCUMENT_JSON_BYTES).await?;
     // The client checks the limits later; here they only bound the record of a refused batch.
     let audited = operations.iter().take(MAX_BATCH_OPERATIONS).map(|operation| {
         (operation.op, &operation.id[..operation.id.floor_char_boundary(MAX_ID_BYTES)])

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use axum::body::HttpBody;
 use axum::http::{HeaderMap, header};
 use multer::{Field, Multipart};
-use sealdex_client::Body;
+use sealdex_client::{Body, MemoryReservation};
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 use sealdex_text::{ExtractedText, Extraction};
 use tempfile::NamedTempFile;
@@ -16,12 +16,15 @@ use tokio_util::io::ReaderStream;
 use utoipa::ToSchema;
 
 use crate::admission::RequestClass;
-use crate::context::GatewayState;
+use crate::context::{GatewayState, RequestContext};
 use crate::error::{ApiError, ErrorCode};
-use crate::limits::MAX_FORM_OVERHEAD_BYTES;
+use crate::limits::{
+    MAX_CONTENT_UPLOAD_MEMORY_BYTES, MAX_FORM_OVERHEAD_BYTES, MEMORY_PER_TEXT_BYTE,
+};
 use crate::request::read_chunk;
 
 const SPOOL_BUFFER_BYTES: usize = 1 << 20;
+const MAX_EXPECTED_TEXT_BYTES: usize = 64 << 20;
 
 #[derive(ToSchema)]
 pub(super) struct UploadForm {
@@ -36,6 +39,7 @@ pub(super) struct UploadForm {
 struct SpooledFile {
     name: String,
     spool: NamedTempFile,
+    length: usize,
 }
 
 /// A file whose bytes are stored, but which no document names yet.
@@ -44,6 +48,8 @@ pub(super) struct Upload {
     pub body: Body,
     pub word_count: usize,
     pub warning: Option<String>,
+    /// The memory of the form's fields, and of the content and its text.
+    pub reservation: MemoryReservation,
 }
 
 /// Returns `None` if the body is not `multipart/form-data`.
@@ -57,15 +63,30 @@ pub(super) fn find_multipart_boundary(headers: &HeaderMap) -> Result<Option<Stri
 }
 
 pub(super) async fn receive_upload(
-    state: &GatewayState,
+    context: &RequestContext,
     body: axum::body::Body,
     boundary: String,
 ) -> Result<Upload, ApiError> {
     if body.size_hint().lower() > MAX_CONTENT_BYTES + MAX_FORM_OVERHEAD_BYTES as u64 {
         return Err(ApiError::too_large("file", MAX_CONTENT_BYTES));
     }
-    let _permit = state.admission.admit_request(RequestClass::Upload)?;
-    let UploadForm { file, keywords } = read_form(state, body, boundary).await?;
+    let state = &context.state;
+    let permit = state.admission.admit_request(&context.api_key.name, RequestClass::Upload).await?;
+    let account = permit.get_memory_account();
+    let UploadForm { file, keywords } =
+        read_form(state, account.try_reserve(0)?, body, boundary).await?;
+    let keyword_bytes: usize = keywords.iter().map(|keyword| keyword.len() + 8).sum();
+    // The text is taken to be as long as the file until it is known.
+    let estimate_memory = |text_bytes| {
+        MAX_CONTENT_UPLOAD_MEMORY_BYTES.min(4 * file.length)
+            + (keyword_bytes + text_bytes) * MEMORY_PER_TEXT_BYTE
+    };
+    let expected_text_bytes = file.length.min(MAX_EXPECTED_TEXT_BYTES);
+    // A spooled file can wait for memory at no cost, but many keywords cannot.
+    let mut reservation = match keyword_bytes {
+        ..=SPOOL_BUFFER_BYTES => account.reserve(estimate_memory(expected_text_bytes)).await,
+        _ => account.try_reserve(estimate_memory(expected_text_bytes))?,
+    };
 
     let (path, name) = (file.spool.path().to_owned(), file.name.clone());
     let reader = tokio::fs::File::open(&path).await.map_err(convert_spool_error)?;
@@ -75,41 +96,53 @@ pub(super) async fn receive_upload(
             sealdex_text::extract_file(&path, &name, &options);
         let extracted = ExtractedText { text, fields, warning };
         let (analyzer, warning) = extracted.analyze_text();
-        (media_type, Some(extracted), analyzer.iter_words().len(), warning)
+        (media_type, extracted, analyzer.iter_words().len(), warning)
     };
     let (extraction, content) = tokio::join!(
         state.admission.run_blocking(extract_text),
         state.client.upload_content(ReaderStream::with_capacity(reader, SPOOL_BUFFER_BYTES)),
     );
     let (media_type, extracted, word_count, warning) = extraction?;
+    reservation.try_resize(estimate_memory(extracted.text.len()))?;
     let body = Body::File {
         name: file.name,
         media_type,
         words: Vec::new(),
         content: content?,
         source: None,
-        extracted,
+        extracted: Some(extracted),
     };
-    Ok(Upload { keywords, body, word_count, warning })
+    Ok(Upload { keywords, body, word_count, warning, reservation })
 }
 
 async fn read_form(
     state: &GatewayState,
+    reservation: MemoryReservation,
     body: axum::body::Body,
     boundary: String,
 ) -> Result<UploadForm, ApiError> {
     // multer buffers part headers without a limit, so count the bytes that are not yet on disk.
     let unspooled_bytes = Arc::new(AtomicUsize::new(0));
-    let source = (body, unspooled_bytes.clone());
-    let chunks = futures::stream::try_unfold(source, async |(mut body, unspooled_bytes)| {
-        // multer reads for as long as its source is ready.
-        tokio::task::yield_now().await;
-        let Some(chunk) = read_chunk(&mut body).await? else { return Ok(None) };
-        if unspooled_bytes.fetch_add(chunk.len(), Relaxed) > MAX_FORM_OVERHEAD_BYTES {
-            return Err(ApiError::too_large("the form without its file", MAX_FORM_OVERHEAD_BYTES));
-        }
-        Ok(Some((chunk, (body, unspooled_bytes))))
-    });
+    let source = (body, unspooled_bytes.clone(), reservation);
+    let chunks = futures::stream::try_unfold(
+        source,
+        async |(mut body, unspooled_bytes, mut reservation)| {
+            // multer reads for as long as its source is ready.
+            tokio::task::yield_now().await;
+            let Some(chunk) = read_chunk(&mut body).await? else { return Ok(None) };
+            if unspooled_bytes.fetch_add(chunk.len(), Relaxed) > MAX_FORM_OVERHEAD_BYTES {
+                return Err(ApiError::too_large(
+                    "the form without its file",
+                    MAX_FORM_OVERHEAD_BYTES,
+                ));
+            }
+            // A few buffers are bounded by the number of uploads.
+            reservation.try_resize(
+                2 * unspooled_bytes.load(Relaxed).saturating_sub(2 * SPOOL_BUFFER_BYTES),
+            )?;
+            Ok(Some((chunk, (body, unspooled_bytes, reservation))))
+        },
+    );
     let mut multipart = Multipart::new(chunks, boundary);
 
     let (mut file, mut keywords) = (None, Vec::new());
@@ -154,7 +187,7 @@ async fn spool_file(
         unspooled_bytes.fetch_sub(chunk.len(), Relaxed);
     }
     writer.flush().await.map_err(convert_spool_error)?;
-    Ok(SpooledFile { name, spool })
+    Ok(SpooledFile { name, spool, length: length as usize })
 }
 
 fn convert_spool_error(error: io::Error) -> ApiError {

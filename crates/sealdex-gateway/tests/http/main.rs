@@ -3,6 +3,7 @@
 mod access;
 mod connections;
 mod documents;
+mod fairness;
 mod harness;
 mod invalid_input;
 mod large_replies;

@@ -1,6 +1,7 @@
 //! HTTP requests with retries, idempotency keys and failover between gateways.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,6 @@ use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Client, Method, RequestBuilder, Response};
 use serde_json::Value;
 
-use super::ConnectionSettings;
 use super::error::RequestError;
 
 pub(super) const DEFAULT_RETRY_SECONDS: u64 = 20;
@@ -24,6 +24,15 @@ const EXIT_DELAY: Duration = Duration::from_millis(500);
 /// Updates that ignore the idempotency key. While their gateway runs, an abandoned attempt could
 /// apply after its retry and undo later updates, so they fail over only from one that has exited.
 const BULK_UPDATE_PATHS: [&str; 2] = ["/v1/import", "/v1/restore"];
+
+/// Where the gateways are and how to authenticate.
+#[derive(Clone)]
+pub struct ConnectionSettings {
+    /// At least one URL, without a trailing slash.
+    pub urls: Vec<String>,
+    pub api_key: String,
+    pub ca_file: Option<PathBuf>,
+}
 
 /// A client of one or more gateways of a cluster.
 pub struct GatewayClient {

@@ -15,8 +15,8 @@ mod transfer;
 mod upload_form;
 
 use anyhow::Result;
-pub use gateway::GatewayClient;
-pub use settings::{ConnectionArguments, ConnectionSettings, get_default_local_directory};
+pub use gateway::{ConnectionSettings, GatewayClient};
+pub use settings::{ConnectionArguments, get_default_local_directory};
 
 #[derive(clap::Subcommand)]
 pub enum ClientCommand {

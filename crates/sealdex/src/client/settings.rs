@@ -9,7 +9,7 @@ use reqwest::Url;
 use sealdex_api::is_loopback_host;
 use serde::Deserialize;
 
-use super::gateway::{DEFAULT_RETRY_SECONDS, GatewayClient};
+use super::gateway::{ConnectionSettings, DEFAULT_RETRY_SECONDS, GatewayClient};
 
 #[derive(Clone, clap::Args)]
 pub struct ConnectionArguments {
@@ -30,15 +30,6 @@ pub struct ConnectionArguments {
     #[arg(long, env = "SEALDEX_RETRY_SECONDS", global = true, help_heading = "Connection")]
     #[arg(default_value_t = DEFAULT_RETRY_SECONDS)]
     retry_seconds: u64,
-}
-
-/// Where the gateways are and how to authenticate.
-#[derive(Clone)]
-pub struct ConnectionSettings {
-    /// At least one URL, without a trailing slash.
-    pub urls: Vec<String>,
-    pub api_key: String,
-    pub ca_file: Option<PathBuf>,
 }
 
 /// The fields of `cluster.json` that a client needs.

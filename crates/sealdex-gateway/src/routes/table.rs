@@ -1,0 +1,44 @@
+//! The table of authenticated endpoints.
+
+use axum::routing::MethodFilter;
+
+use super::{api_keys, backup, cluster, documents, export, import, multi_search, search, updates};
+use crate::access::Scope;
+use crate::admission::RequestClass;
+use crate::endpoint::Endpoint;
+
+macro_rules! endpoint {
+    ($method:ident $path:literal, $scope:ident, $class:ident, $module:ident::$handler:ident) => {
+        &Endpoint {
+            operation: stringify!($handler),
+            method: MethodFilter::$method,
+            path: $path,
+            scope: Scope::$scope,
+            class: RequestClass::$class,
+            handler: |context, request| Box::pin($module::$handler(context, request)),
+        }
+    };
+}
+
+pub(crate) static ENDPOINTS: &[&Endpoint] = &[
+    endpoint!(POST "/v1/search", Read, Read, search::search_documents),
+    endpoint!(POST "/v1/multi-search", Read, Read, multi_search::search_many),
+    endpoint!(GET "/v1/documents/{id}", Read, Read, documents::get_document),
+    endpoint!(GET "/v1/documents/{id}/content", Read, Read, documents::get_content),
+    endpoint!(GET "/v1/export", Read, Transfer, export::export_documents),
+    endpoint!(GET "/v1/status", Read, Read, cluster::get_status),
+    endpoint!(GET "/metrics", Read, Read, cluster::get_metrics),
+    endpoint!(PUT "/v1/documents/{id}", Write, Update, updates::put_document),
+    endpoint!(DELETE "/v1/documents/{id}", Write, Update, updates::delete_document),
+    endpoint!(POST "/v1/batch", Write, Update, updates::apply_batch),
+    endpoint!(POST "/v1/import", Write, Transfer, import::import_documents),
+    endpoint!(GET "/v1/backup", Admin, Backup, backup::create_backup),
+    endpoint!(POST "/v1/restore", Admin, Backup, backup::restore_backup),
+    endpoint!(POST "/v1/compact", Admin, Administration, cluster::compact_cluster),
+    endpoint!(POST "/v1/verify", Admin, Administration, cluster::verify_cluster),
+    endpoint!(POST "/v1/nodes", Admin, Administration, cluster::add_node),
+    endpoint!(DELETE "/v1/nodes/{number}", Admin, Administration, cluster::remove_node),
+    endpoint!(GET "/v1/api-keys", Admin, Administration, api_keys::list_api_keys),
+    endpoint!(POST "/v1/api-keys", Admin, Administration, api_keys::create_api_key),
+    endpoint!(DELETE "/v1/api-keys/{name}", Admin, Administration, api_keys::revoke_api_key),
+];
