@@ -2,6 +2,10 @@
 //!
 //! [`run_bench`] implements `sealdex bench`. `docs/benchmarking.md` describes the method.
 
+// Unlike the standard macros, these do not panic on a closed pipe.
+#[macro_use(eprintln, println)]
+extern crate anstream;
+
 mod arguments;
 mod check;
 mod connections;

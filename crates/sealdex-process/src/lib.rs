@@ -1,5 +1,9 @@
 //! Start-up code that the `sealdex` and `sealdex-server` binaries share.
 
+// Unlike the standard macros, these do not panic on a closed pipe.
+#[macro_use(eprintln)]
+extern crate anstream;
+
 mod address;
 mod allocator;
 pub mod files;

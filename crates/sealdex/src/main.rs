@@ -1,5 +1,9 @@
 //! The `sealdex` command: servers, gateways, local clusters and the HTTP client.
 
+// Unlike the standard macros, these do not panic on a closed pipe.
+#[macro_use(eprintln, println)]
+extern crate anstream;
+
 mod client;
 mod demo;
 mod deployment;
@@ -99,5 +103,6 @@ async fn run_bench(
 fn print_completions(shell: clap_complete::Shell) -> Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Command::command(), "sealdex", &mut script);
-    Ok(std::io::Write::write_all(&mut std::io::stdout(), &script)?)
+    println!("{}", str::from_utf8(&script)?.trim_end());
+    Ok(())
 }

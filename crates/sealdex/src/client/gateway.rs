@@ -13,7 +13,8 @@ use serde_json::Value;
 
 use super::error::RequestError;
 
-pub(super) const DEFAULT_RETRY_SECONDS: u64 = 20;
+/// Applies once a gateway has answered, so that a wrong URL fails at once.
+const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
@@ -41,7 +42,7 @@ pub struct GatewayClient {
     /// For each partition of the work, the index of the URL that currently serves it.
     routes: Vec<AtomicUsize>,
     has_connected: AtomicBool,
-    retry_timeout: Duration,
+    retry_timeout: Option<Duration>,
 }
 
 impl GatewayClient {
@@ -73,11 +74,11 @@ impl GatewayClient {
             urls: settings.urls.clone(),
             routes: (0..settings.urls.len()).map(AtomicUsize::new).collect(),
             has_connected: AtomicBool::new(false),
-            retry_timeout: Duration::from_secs(DEFAULT_RETRY_SECONDS),
+            retry_timeout: None,
         })
     }
 
-    pub(super) fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
+    pub(super) fn with_retry_timeout(self, retry_timeout: Option<Duration>) -> Self {
         Self { retry_timeout, ..self }
     }
 
@@ -172,7 +173,8 @@ impl GatewayClient {
         let elapsed = retries.first_failure.get_or_insert_with(Instant::now).elapsed();
         retries.failure_count += 1;
         if retries.failure_count >= self.urls.len() {
-            if elapsed >= self.retry_timeout || !self.has_connected.load(Relaxed) {
+            let default = self.has_connected.load(Relaxed).then_some(DEFAULT_RETRY_TIMEOUT);
+            if self.retry_timeout.or(default).is_none_or(|timeout| elapsed >= timeout) {
                 return Err(error);
             }
             retries.backoff = (retries.backoff * 2).clamp(INITIAL_BACKOFF, MAX_BACKOFF);

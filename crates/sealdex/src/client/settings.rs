@@ -9,7 +9,7 @@ use reqwest::Url;
 use sealdex_api::is_loopback_host;
 use serde::Deserialize;
 
-use super::gateway::{ConnectionSettings, DEFAULT_RETRY_SECONDS, GatewayClient};
+use super::gateway::{ConnectionSettings, GatewayClient};
 
 #[derive(Clone, clap::Args)]
 pub struct ConnectionArguments {
@@ -26,10 +26,9 @@ pub struct ConnectionArguments {
     /// The --data-dir of a `sealdex local` cluster to use without --url
     #[arg(long, env = "SEALDEX_CLUSTER_DIR", global = true, help_heading = "Connection")]
     pub cluster_dir: Option<PathBuf>,
-    /// How long a failed request is retried
+    /// How long a failed request is retried [default: 20, but 0 until a gateway has answered]
     #[arg(long, env = "SEALDEX_RETRY_SECONDS", global = true, help_heading = "Connection")]
-    #[arg(default_value_t = DEFAULT_RETRY_SECONDS)]
-    retry_seconds: u64,
+    retry_seconds: Option<u64>,
 }
 
 /// The fields of `cluster.json` that a client needs.
@@ -52,7 +51,7 @@ pub fn get_default_local_directory() -> Result<PathBuf> {
 
 impl ConnectionArguments {
     pub fn connect(&self) -> Result<GatewayClient> {
-        let retry_timeout = Duration::from_secs(self.retry_seconds);
+        let retry_timeout = self.retry_seconds.map(Duration::from_secs);
         Ok(GatewayClient::new(&self.resolve()?)?.with_retry_timeout(retry_timeout))
     }
 

@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::net::{Shutdown, TcpStream};
+use std::time::{Duration, Instant};
 
 use crate::harness::{Cluster, build_command, capture_output};
 
@@ -66,4 +67,26 @@ fn update_whose_reply_was_lost_applies_once() {
 fn missing_cluster_is_explained() {
     let home = tempfile::tempdir().unwrap();
     capture_output(&mut build_command(&home, "status")).assert_failure(&["sealdex local"]);
+}
+
+#[test]
+fn refused_connection_is_retried_for_retry_seconds() {
+    let cluster = Cluster::start(1);
+    cluster.kill_gateway(0);
+    let start_time = Instant::now();
+    cluster.run_command("status --retry-seconds 2").assert_failure(&["cannot connect"]);
+    assert!(start_time.elapsed() >= Duration::from_secs(2));
+}
+
+#[test]
+fn closed_pipe_does_not_change_the_exit_status() {
+    let home = tempfile::tempdir().unwrap();
+    for (arguments, expected_code) in
+        [("demo --documents 10 --port 0", 0), ("completions bash", 0), ("status", 1)]
+    {
+        let (_, pipe) = std::io::pipe().unwrap();
+        let mut command = build_command(&home, arguments);
+        let output = command.stdout(pipe.try_clone().unwrap()).stderr(pipe).output().unwrap();
+        assert_eq!(output.status.code(), Some(expected_code), "{arguments}");
+    }
 }
