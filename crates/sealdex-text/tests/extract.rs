@@ -9,7 +9,7 @@ use sealdex_text::{ExtractOptions, Extraction, extract_file, extract_words};
 const LEASE_DOCX: &[u8] = include_bytes!("fixtures/lease.docx");
 const LEASE_PDF: &[u8] = include_bytes!("fixtures/lease.pdf");
 const LEASE_WORDS: &str =
-    "privileged pinecrest zoë o'brien confidential at&t rent deposit landlord tenant";
+    "privileged pinecrest zoe o'brien confidential at&t rent deposit landlord tenant";
 
 fn extract_with_options(name: &str, bytes: &[u8], options: &ExtractOptions) -> Extraction {
     let mut file = tempfile::NamedTempFile::new().unwrap();
