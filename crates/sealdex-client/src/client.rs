@@ -6,8 +6,11 @@ use std::sync::Arc;
 use sealdex_protocol::{ClusterId, ServerAddress};
 use sealdex_scheme::keys::MasterKey;
 use sealdex_transport::tls::TlsIdentity;
+use tokio::sync::watch;
 use tokio_util::sync::DropGuard;
 
+use crate::arrival::{Arrival, ArrivalClock, SAMPLE_INTERVAL};
+use crate::attempt::Attempt;
 use crate::cluster::{Cluster, HeadFile};
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
@@ -51,6 +54,7 @@ pub(crate) struct Components {
     pub searcher: Searcher,
     pub uploader: Uploader,
     pub indexer: Arc<Indexer>,
+    pub clock: Arc<ArrivalClock>,
     _shutdown: DropGuard,
 }
 
@@ -84,6 +88,7 @@ impl Client {
             searcher: Searcher::start(snapshots.clone()),
             uploader: Uploader::start(cluster.clone()),
             indexer: Indexer::start(snapshots.clone(), indexer)?,
+            clock: start_clock(&cluster),
             cluster,
             snapshots,
             _shutdown: shutdown,
@@ -95,8 +100,38 @@ impl Client {
         &self.0.cluster.memory
     }
 
+    /// Begins one attempt of a request that arrived after `arrival`, by default now.
+    pub fn begin_attempt(
+        &self,
+        idempotency_key: Option<&str>,
+        arrival: Option<Arrival>,
+    ) -> Attempt {
+        let Components { cluster, clock, .. } = &*self.0;
+        let arrival = arrival.unwrap_or_else(|| clock.take_sample(cluster.get_index()));
+        Attempt::begin(cluster, clock, idempotency_key, arrival)
+    }
+
+    /// Returns a recent moment and its successors. A server reads one before it finds a socket
+    /// empty, and passes it to [`Client::begin_attempt`] for the next request on that socket.
+    pub fn subscribe_to_arrivals(&self) -> watch::Receiver<Arrival> {
+        self.0.clock.subscribe()
+    }
+
     /// Waits until this client has seen every change that was acknowledged before the call.
     pub async fn synchronize(&self) -> Result<()> {
         self.0.cluster.run_barrier().await
     }
+}
+
+fn start_clock(cluster: &Arc<Cluster>) -> Arc<ArrivalClock> {
+    let clock = Arc::new(ArrivalClock::new(cluster.get_index()));
+    let sampled_clock = clock.clone();
+    let sampled_cluster = cluster.clone();
+    cluster.spawn_task(async move {
+        loop {
+            sampled_clock.take_sample(sampled_cluster.get_index());
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+        }
+    });
+    clock
 }

@@ -29,6 +29,8 @@
 //! # }
 //! ```
 
+mod arrival;
+mod attempt;
 mod client;
 mod cluster;
 mod document;
@@ -47,6 +49,8 @@ mod tests;
 mod update;
 mod verify;
 
+pub use arrival::Arrival;
+pub use attempt::Attempt;
 pub use client::{Client, ClientConfig, GatewayOptions};
 pub use document::{Body, BodyKind, Content, Document, Operation};
 pub use error::{Error, Result};

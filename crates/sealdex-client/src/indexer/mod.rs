@@ -35,11 +35,13 @@ pub struct IndexerConfig {
     pub enabled: bool,
     /// A deleted or replaced document leaves the servers' files within this time.
     pub purge_deadline_seconds: u64,
+    /// An import spools up to this many bytes to the disk before it builds and publishes them.
+    pub import_chunk_bytes: u64,
 }
 
 impl Default for IndexerConfig {
     fn default() -> Self {
-        Self { enabled: true, purge_deadline_seconds: 24 * 3600 }
+        Self { enabled: true, purge_deadline_seconds: 24 * 3600, import_chunk_bytes: 64 << 30 }
     }
 }
 

@@ -11,6 +11,7 @@ use sealdex_scheme::keys::{DocumentHash, Purpose};
 
 use super::Indexer;
 use super::build::BuiltRun;
+use super::import::fence::ImportFence;
 use crate::Result;
 use crate::cluster::{ObjectWriter, POLL_INTERVAL, Payload, Session, run_blocking};
 use crate::snapshot::{CatalogView, DeletionDelta, RunView, SPARSE_ENTRY_BITS};
@@ -28,6 +29,7 @@ pub(crate) struct PendingPublication {
     /// Objects that the runs reference and that were uploaded under other sessions.
     pub other_uploads: Vec<Upload>,
     pub(super) replaces: Replaced,
+    pub(super) fence: Option<Arc<ImportFence>>,
 }
 
 pub(super) enum Replaced {
@@ -67,6 +69,11 @@ impl Indexer {
                 }
             };
             let publication = self.create_publication(&pending, &catalog, deletions).await?;
+            if let Some(fence) = &pending.fence
+                && !fence.allow_publication().await?
+            {
+                return Ok(());
+            }
             match self.cluster.propose_command(Command::Publish(publication)).await? {
                 Err(Rejection::Conflict) => continue,
                 result => result?,

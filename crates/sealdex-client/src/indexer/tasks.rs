@@ -43,17 +43,17 @@ impl Indexer {
             (hashes, puts.collect())
         })
         .await?;
-        self.prepare_new_versions(session, hashes, records, false).await.map(Some)
+        self.prepare_new_versions(session, hashes, records, None).await.map(Some)
     }
 
     /// Builds runs from the ascending `records`, which replace the documents with `hashes`.
-    /// With `is_bulk` they go straight to the leaves, where the rest of a large import is.
+    /// Without a `depth`, their weight determines it.
     pub(super) async fn prepare_new_versions(
         &self,
         session: Session,
         hashes: Vec<DocumentHash>,
         records: Vec<HashedRecord>,
-        is_bulk: bool,
+        depth: Option<u8>,
     ) -> Result<PendingPublication> {
         let catalog = self.load_latest_catalog().await?;
         let (weight, records) = run_blocking(records.len() * 64, move || {
@@ -61,14 +61,13 @@ impl Indexer {
         })
         .await?;
         let existing_weight = policy::sum_weights(&self.summarize_runs(&catalog, 0));
-        let depth = match is_bulk {
-            true => policy::get_leaf_depth(weight + existing_weight, self.count_servers()),
-            false => policy::choose_initial_depth(weight, existing_weight, self.count_servers()),
-        };
+        let depth = depth.unwrap_or_else(|| {
+            policy::choose_initial_depth(weight, existing_weight, self.count_servers())
+        });
         let purged = get_purge_point(&catalog);
         let runs = self.build_runs(session.id, records, depth, Repacking::Never, purged).await?;
         let replaces = Replaced::Documents(Arc::new(hashes));
-        Ok(PendingPublication { session, runs, other_uploads: Vec::new(), replaces })
+        Ok(PendingPublication { session, runs, other_uploads: Vec::new(), replaces, fence: None })
     }
 
     /// Builds runs from the documents of the plan's inputs that are not deleted.
@@ -109,7 +108,13 @@ impl Indexer {
             run.descriptor.purged = oldest;
         }
         let replaces = Replaced::Runs(inputs);
-        Ok(Some(PendingPublication { session, runs, other_uploads: Vec::new(), replaces }))
+        Ok(Some(PendingPublication {
+            session,
+            runs,
+            other_uploads: Vec::new(),
+            replaces,
+            fence: None,
+        }))
     }
 
     pub(super) async fn seal_tail(&self) -> Result<bool> {

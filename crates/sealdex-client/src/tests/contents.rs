@@ -39,7 +39,7 @@ async fn streamed_content_stays_readable_when_a_compaction_moves_it() {
 #[tokio::test(flavor = "multi_thread")]
 async fn deleted_content_leaves_the_objects_without_a_compaction() {
     let servers = InProcessCluster::start(3).await;
-    let indexer = IndexerConfig { enabled: true, purge_deadline_seconds: 4 };
+    let indexer = IndexerConfig { purge_deadline_seconds: 4, ..IndexerConfig::default() };
     let client =
         Client::connect(ClientConfig { indexer, ..create_config(&servers) }).await.unwrap();
     let mut documents = create_corpus(100);

@@ -2,9 +2,11 @@
 
 mod commits;
 mod contents;
+mod imports;
 mod lost_replies;
 mod model;
 mod races;
+mod retries;
 mod searches;
 mod transitions;
 

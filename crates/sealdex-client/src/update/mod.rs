@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prepare::PreparedBatch;
+pub(crate) use prepare::hash_document;
 use sealdex_protocol::codec;
 use sealdex_protocol::command::{Command, Update};
 use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
-use sealdex_protocol::proposal::Proposal;
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 pub(crate) use uploader::{Uploaded, Uploader};
@@ -19,7 +19,7 @@ use crate::cluster::{Payload, retry_operation};
 use crate::error::check_limit;
 use crate::record::ContentLocation;
 use crate::snapshot::{LoggedOperation, LoggedUpdate, Resolution};
-use crate::{Client, Document, Error, Operation, Restriction, Result};
+use crate::{Attempt, Client, Document, Error, Operation, Restriction, Result};
 
 /// An update goes into an object if the leader would send more than this to all servers together.
 const MAX_REPLICATED_BYTES: usize = 160 << 10;
@@ -55,10 +55,22 @@ impl Client {
         idempotency_key: Option<&str>,
         restriction: &Restriction,
     ) -> Result<()> {
+        self.apply_attempt(operations, &self.begin_attempt(idempotency_key, None), restriction)
+            .await
+    }
+
+    /// Like [`Client::apply_restricted_batch`], for a request that arrived before the call.
+    pub async fn apply_attempt(
+        &self,
+        operations: Vec<Operation>,
+        attempt: &Attempt,
+        restriction: &Restriction,
+    ) -> Result<()> {
+        attempt.check_no_long_pause()?;
         if operations.is_empty() {
             return Ok(());
         }
-        let batch = PreparedBatch::encode(&self.0.cluster, operations, idempotency_key).await?;
+        let batch = PreparedBatch::encode(&self.0.cluster, operations, attempt).await?;
         restriction
             .check_records(batch.operations.iter().flat_map(|operation| &operation.record))?;
         retry_operation(|| self.commit_batch(&batch, restriction)).await
@@ -114,13 +126,8 @@ impl Client {
         // For an inline payload, a second rounding of its length would reveal more than the first.
         let record_bytes = record_bytes.max(records.ciphertext.len() as u64);
         let update = Update { records, record_bytes, uploads, read_index };
-        let proposal = Proposal::with_request_id(
-            Command::Update(update),
-            cluster.get_index(),
-            batch.request_id,
-            batch.fingerprint,
-        );
-        let index = cluster.submit_proposal(proposal).await??;
+        let index =
+            batch.attempt.commit_command(Command::Update(update), batch.fingerprint).await??;
         if read_index.is_some() {
             self.check_refusal(index).await?;
         }

@@ -1,15 +1,14 @@
-//! Validates and encodes a batch, and derives its request ID.
+//! Validates and encodes a batch, and computes its fingerprint.
 
 use std::sync::Arc;
 
 use sealdex_protocol::codec;
-use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
-use sealdex_scheme::keys::{Keys, Purpose};
 
 use super::Uploaded;
+use crate::attempt::Attempt;
 use crate::cluster::{Cluster, run_blocking};
-use crate::document::{Body, Operation, validate_id};
+use crate::document::{Body, Document, Operation, validate_id};
 use crate::error::{Result, check_limit};
 use crate::record::Record;
 use crate::snapshot::LoggedOperation;
@@ -18,7 +17,7 @@ pub(super) struct PreparedBatch {
     pub operations: Vec<LoggedOperation>,
     /// The contents that were uploaded before the batch.
     pub streamed: Vec<Uploaded>,
-    pub request_id: RequestId,
+    pub attempt: Attempt,
     pub fingerprint: u64,
 }
 
@@ -26,17 +25,17 @@ impl PreparedBatch {
     pub async fn encode(
         cluster: &Arc<Cluster>,
         operations: Vec<Operation>,
-        idempotency_key: Option<&str>,
+        attempt: &Attempt,
     ) -> Result<Self> {
         check_limit("operations", operations.len(), MAX_BATCH_OPERATIONS)?;
-        let (cluster, idempotency_key) = (cluster.clone(), idempotency_key.map(str::to_owned));
+        let cluster = cluster.clone();
+        let attempt = attempt.clone();
         run_blocking(operations.iter().map(estimate_work).sum(), move || {
-            let (request_id, fingerprint) = match idempotency_key {
-                Some(key) => identify_request(&cluster.keys, &key, &operations),
-                None => (RequestId::generate(), rand::random()),
-            };
+            let fingerprint = attempt.compute_fingerprint(|hasher| {
+                operations.iter().for_each(|operation| hash_operation(hasher, operation));
+            });
             let mut batch =
-                Self { operations: Vec::new(), streamed: Vec::new(), request_id, fingerprint };
+                Self { operations: Vec::new(), streamed: Vec::new(), attempt, fingerprint };
             for operation in operations {
                 validate_id(operation.get_id())?;
                 let hash = cluster.keys.hash_document_id(operation.get_id().as_bytes());
@@ -64,26 +63,20 @@ fn estimate_work(operation: &Operation) -> usize {
         }
 }
 
-/// Returns pseudorandom functions of `idempotency_key`, and of it together with `operations`.
-fn identify_request(
-    keys: &Keys,
-    idempotency_key: &str,
-    operations: &[Operation],
-) -> (RequestId, u64) {
-    let scope = idempotency_key.as_bytes();
-    let request_id =
-        *keys.derive_key(Purpose::RequestId, scope).as_bytes().first_chunk().expect("32 bytes");
-    let mut hasher =
-        blake3::Hasher::new_keyed(keys.derive_key(Purpose::RequestFingerprint, scope).as_bytes());
-    for operation in operations {
-        let put = match operation {
-            Operation::Delete(_) => None,
-            Operation::Put(document) => Some((&document.keywords, hash_body(&document.body))),
-        };
-        hasher.update(&codec::encode(&(operation.get_id(), put)));
+fn hash_operation(hasher: &mut blake3::Hasher, operation: &Operation) {
+    match operation {
+        Operation::Delete(id) => _ = hasher.update(&codec::encode(&(id, None::<()>))),
+        Operation::Put(document) => hash_document(hasher, document),
     }
-    let fingerprint = *hasher.finalize().as_bytes().first_chunk().expect("32 bytes");
-    (RequestId(request_id), u64::from_le_bytes(fingerprint))
+}
+
+/// Hashes every field of `document`.
+pub(crate) fn hash_document(hasher: &mut blake3::Hasher, document: &Document) {
+    let Document { id, keywords, body } = document;
+    hasher.update(&codec::encode(&(id, Some((keywords, hash_body(body))))));
+    if let Body::File { name: _, content: _, media_type, words, source, extracted } = body {
+        hasher.update(&codec::encode(&(media_type, words, source, extracted)));
+    }
 }
 
 /// Returns the file name and the hash of the content.

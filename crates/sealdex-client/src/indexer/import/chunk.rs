@@ -1,0 +1,131 @@
+//! Builds and publishes the spooled records of an import.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use futures::StreamExt;
+use rand::seq::SliceRandom;
+use sealdex_protocol::command::Task;
+
+use super::fence::ImportFence;
+use super::plan::{MAX_SHARED_BYTES, Part, plan_parts};
+use super::spool::Spool;
+use crate::cluster::{ObjectWriter, run_blocking};
+use crate::indexer::Indexer;
+use crate::record::ContentLocation;
+use crate::snapshot::HashedRecord;
+use crate::update::Uploaded;
+use crate::{Error, Result};
+
+const MAX_CONCURRENT_PARTS: usize = 3;
+const MAX_PART_ATTEMPTS: usize = 3;
+
+/// The records that fitted in the spool.
+pub(super) struct Chunk {
+    pub indexer: Arc<Indexer>,
+    pub fence: Arc<ImportFence>,
+    pub spool: Arc<Spool>,
+    /// The contents that were uploaded before they were added.
+    pub streamed: Vec<Uploaded>,
+    /// Whether the import has other chunks.
+    pub is_bulk: bool,
+}
+
+impl Chunk {
+    pub async fn publish_parts(self) -> Result<()> {
+        let catalog = self.indexer.load_latest_catalog().await?;
+        let runs = self.indexer.summarize_runs(&catalog, 0);
+        drop(catalog);
+        let server_count = self.indexer.count_servers();
+        let mut parts = plan_parts(&self.spool.bucket_sizes, &runs, server_count, self.is_bulk);
+        // In shard order, concurrent imports would all upload to the same servers at once.
+        parts.shuffle(&mut rand::rng());
+        let imports = Vec::from_iter(parts.iter().map(|part| self.import_part(part)));
+        let mut results = futures::stream::iter(imports).buffer_unordered(MAX_CONCURRENT_PARTS);
+        while let Some(result) = results.next().await {
+            result?;
+        }
+        Ok(())
+    }
+
+    async fn import_part(&self, part: &Part) -> Result<()> {
+        let mut attempt = 1;
+        loop {
+            match self.indexer.watch_task("import", self.build_and_publish(part)).await {
+                Err(Error::Unavailable(reason)) if attempt < MAX_PART_ATTEMPTS => {
+                    tracing::warn!(reason, attempt, "failed to import a part");
+                    attempt += 1;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn build_and_publish(&self, part: &Part) -> Result<()> {
+        let cluster = &self.indexer.cluster;
+        cluster.run_barrier().await?;
+        if self.fence.is_superseded().await? {
+            return Ok(());
+        }
+        let session = cluster.open_session(Task::Import).await?;
+        let mut writer = ObjectWriter::new(cluster, session.id);
+        let spills = self.read_spills(part, &mut writer).await?;
+        let content_uploads = writer.finish_uploads().await?;
+        let (hashes, records) = run_blocking(part.size.record_bytes as usize, move || {
+            // The stable sort keeps the last duplicate of an ID in front of the others.
+            let mut records = Vec::from_iter(spills.into_iter().flatten().rev());
+            records.sort_by_key(|record| record.hash);
+            records.dedup_by_key(|record| record.hash);
+            (records.iter().map(|record| record.hash).collect(), records)
+        })
+        .await?;
+        let mut pending =
+            self.indexer.prepare_new_versions(session, hashes, records, Some(part.depth)).await?;
+        pending.other_uploads = content_uploads;
+        let objects = HashSet::from_iter(pending.runs.iter().flat_map(|run| &run.objects));
+        let streamed = self.streamed.iter().flat_map(|stored| &stored.uploads);
+        pending
+            .other_uploads
+            .extend(streamed.filter(|upload| objects.contains(&upload.object)).cloned());
+        pending.fence = Some(self.fence.clone());
+        self.indexer.publish_runs(pending).await
+    }
+
+    /// Returns the part's records for each spill. Contents that exceed the memory go to `writer`.
+    async fn read_spills(
+        &self,
+        part: &Part,
+        writer: &mut ObjectWriter,
+    ) -> Result<Vec<Vec<HashedRecord>>> {
+        let mut spills = vec![Vec::new(); self.spool.count_spills()];
+        // Random orders, so that a content's offset says nothing about its document's hash.
+        for spill_index in shuffle_indexes(spills.len()) {
+            let spool = self.spool.clone();
+            let buckets = part.buckets.clone();
+            let read = run_blocking(usize::MAX, move || spool.read_records(spill_index, buckets));
+            let mut records = read.await??;
+            if part.size.content_bytes > MAX_SHARED_BYTES {
+                for record_index in shuffle_indexes(records.len()) {
+                    let record = &mut records[record_index].record;
+                    let location = match record.get_oversized_content() {
+                        Some(bytes) => {
+                            ContentLocation::from_extents(writer.append_bytes(&bytes).await?)
+                        }
+                        None => record.get_content(),
+                    };
+                    // This copies every record, and so frees the block that holds the contents.
+                    record.set_content(&location);
+                    tokio::task::coop::consume_budget().await;
+                }
+            }
+            spills[spill_index] = records;
+        }
+        Ok(spills)
+    }
+}
+
+fn shuffle_indexes(count: usize) -> Vec<usize> {
+    let mut indexes = Vec::from_iter(0..count);
+    indexes.shuffle(&mut rand::rng());
+    indexes
+}

@@ -1,0 +1,190 @@
+//! Bulk import, which builds runs directly instead of writing to the log.
+
+mod chunk;
+pub(super) mod fence;
+mod plan;
+mod spool;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use sealdex_transport::runtimes::get_bulk_runtime;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::chunk::Chunk;
+use self::fence::{Fingerprint, ImportFence};
+use self::spool::Spool;
+use super::Indexer;
+use crate::cluster::run_blocking;
+use crate::record::Record;
+use crate::update::{Uploaded, hash_document};
+use crate::{Attempt, Client, Document, Error, Result};
+
+/// Records go to the disk whenever they reach this size in memory.
+const SPILL_BYTES: u64 = 32 << 20;
+/// The memory that a record needs besides its bytes.
+const RECORD_OVERHEAD_BYTES: usize = 128;
+
+/// Documents that are validated and tokenized. Several threads can each fill one in parallel.
+#[derive(Default)]
+pub struct EncodedDocuments {
+    records: Vec<Record>,
+    /// One hash for each document.
+    hashes: Vec<u8>,
+    streamed: Vec<Uploaded>,
+    byte_count: usize,
+}
+
+impl EncodedDocuments {
+    /// Validates, tokenizes and appends `document`.
+    pub fn push(&mut self, document: Document) -> Result<()> {
+        let record = Record::encode(&document)?;
+        let mut hasher = blake3::Hasher::new();
+        hash_document(&mut hasher, &document);
+        self.hashes.extend(hasher.finalize().as_bytes());
+        self.byte_count += record.0.len() + RECORD_OVERHEAD_BYTES;
+        self.records.push(record);
+        self.streamed.extend(document.body.into_uploaded());
+        Ok(())
+    }
+}
+
+/// An import in progress. Each document replaces the versions that were acknowledged before
+/// [`Client::begin_import`], and earlier documents of the import with the same ID.
+///
+/// An import is atomic for each document, not as a whole. After a failure, run it again.
+pub struct Importer {
+    /// Keeps the client's tasks running.
+    _client: Client,
+    indexer: Arc<Indexer>,
+    fence: Arc<ImportFence>,
+    spool_directory: PathBuf,
+    /// `None` after a failed or cancelled call, so that `finish` cannot succeed then.
+    spool: Option<Spool>,
+    pending: EncodedDocuments,
+    hasher: blake3::Hasher,
+    document_count: u64,
+    has_earlier_chunk: bool,
+}
+
+impl Client {
+    /// Starts an import that spools to the system's temporary directory.
+    pub async fn begin_import(&self) -> Result<Importer> {
+        self.begin_import_attempt(self.begin_attempt(None, None), std::env::temp_dir()).await
+    }
+
+    /// Starts an import that publishes nothing after another attempt of it has finished.
+    pub async fn begin_import_attempt(
+        &self,
+        attempt: Attempt,
+        spool_directory: PathBuf,
+    ) -> Result<Importer> {
+        let cluster = &self.0.cluster;
+        let fence = Arc::new(ImportFence::open(cluster, attempt).await?);
+        // The tail overrides every run, so updates that precede the import must leave it first.
+        self.seal().await.map_err(|error| match error {
+            Error::OutcomeUnknown(reason) => Error::Unavailable(reason),
+            error => error,
+        })?;
+        Ok(Importer {
+            _client: self.clone(),
+            indexer: self.0.indexer.clone(),
+            fence,
+            spool: Some(Spool::new(cluster.keys.clone(), spool_directory.clone())),
+            spool_directory,
+            pending: EncodedDocuments::default(),
+            hasher: blake3::Hasher::new(),
+            document_count: 0,
+            has_earlier_chunk: false,
+        })
+    }
+
+    /// Returns which of 256 equal ranges of hashes holds the document `id`. If several clients
+    /// import disjoint, contiguous ranges at once, each shard is built only once.
+    pub fn get_import_bucket(&self, id: &str) -> u8 {
+        self.0.cluster.keys.hash_document_id(id.as_bytes()).0.to_be_bytes()[0]
+    }
+}
+
+impl Importer {
+    /// Adds `documents`. If the spool is full, this publishes all documents so far.
+    pub async fn add_documents(&mut self, documents: EncodedDocuments) -> Result<()> {
+        assert!(self.fence.fingerprint.get().is_none(), "`publish_documents` ends the input");
+        self.document_count += documents.records.len() as u64;
+        self.hasher.update(&documents.hashes);
+        self.pending.records.extend(documents.records);
+        self.pending.streamed.extend(documents.streamed);
+        self.pending.byte_count += documents.byte_count;
+        if self.pending.byte_count as u64 >= SPILL_BYTES.min(self.indexer.config.import_chunk_bytes)
+        {
+            self.flush_records(false).await.map_err(|error| self.fence.qualify_error(error))?;
+        }
+        Ok(())
+    }
+
+    /// Whether some documents may be stored already.
+    pub fn may_have_published(&self) -> bool {
+        self.fence.may_have_published()
+    }
+
+    /// Ends the input and makes every document durable and searchable. Returns `false` if another
+    /// attempt has finished instead. Only a caller with more to do before `finish` needs this.
+    pub async fn publish_documents(&mut self) -> Result<bool> {
+        let publish = async {
+            self.end_input().await?;
+            Ok(!self.fence.is_superseded().await?)
+        };
+        publish.await.map_err(|error| self.fence.qualify_error(error))
+    }
+
+    /// Returns the number of added documents once all are durable and searchable.
+    pub async fn finish(mut self) -> Result<u64> {
+        let complete = async {
+            let fingerprint = self.end_input().await?;
+            self.fence.record_completion(fingerprint).await
+        };
+        complete.await.map_err(|error| self.fence.qualify_error(error))?;
+        Ok(self.document_count)
+    }
+
+    async fn end_input(&mut self) -> Result<Fingerprint> {
+        let fingerprint = *self.hasher.finalize().as_bytes().first_chunk().expect("32 bytes");
+        if self.fence.fingerprint.set(fingerprint).is_ok() || self.spool.is_none() {
+            self.flush_records(true).await?;
+        }
+        Ok(fingerprint)
+    }
+
+    async fn flush_records(&mut self, is_last: bool) -> Result<()> {
+        let failure = || Error::Unavailable("an earlier step of the import failed".into());
+        let mut spool = self.spool.take().ok_or_else(failure)?;
+        self.fence.check_session()?;
+        let records = std::mem::take(&mut self.pending.records);
+        self.pending.byte_count = 0;
+        let max_bytes = self.indexer.config.import_chunk_bytes;
+        let (mut spool, has_room) = run_blocking(usize::MAX, move || {
+            spool.add_spill(records);
+            let has_room = !is_last
+                && spool.write_last_spill(max_bytes).unwrap_or_else(|error| {
+                    tracing::warn!(%error, "cannot spool an import, so it publishes small chunks");
+                    false
+                });
+            (spool, has_room)
+        })
+        .await?;
+        if !has_room {
+            let empty = Spool::new(self.indexer.cluster.keys.clone(), self.spool_directory.clone());
+            let chunk = Chunk {
+                indexer: self.indexer.clone(),
+                fence: self.fence.clone(),
+                spool: Arc::new(std::mem::replace(&mut spool, empty)),
+                streamed: std::mem::take(&mut self.pending.streamed),
+                is_bulk: self.has_earlier_chunk || !is_last,
+            };
+            self.has_earlier_chunk = true;
+            AbortOnDropHandle::new(get_bulk_runtime().spawn(chunk.publish_parts())).await??;
+        }
+        self.spool = Some(spool);
+        Ok(())
+    }
+}

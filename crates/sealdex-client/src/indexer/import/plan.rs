@@ -1,0 +1,102 @@
+//! Divides the spooled records of an import into parts that are built and published one by one.
+
+use std::ops::Range;
+
+use super::spool::{BUCKET_COUNT, BUCKET_DEPTH, BucketSize};
+use crate::indexer::policy::{self, RunSummary};
+
+/// Several shards form one part up to this weight, and up to these bytes of records and contents.
+const MAX_SHARED_WEIGHT: u64 = 32_000_000;
+pub(super) const MAX_SHARED_BYTES: u64 = 256 << 20;
+/// With this many documents, an empty bucket means that the caller divided the input by hash.
+const MIN_DOCUMENTS_FOR_DENSITY: u64 = 32 * BUCKET_COUNT as u64;
+
+pub(super) struct Part {
+    pub buckets: Range<usize>,
+    /// The depth of its runs.
+    pub depth: u8,
+    pub size: BucketSize,
+}
+
+/// With `is_bulk`, more chunks precede or follow, so the records go straight to the leaves.
+pub(super) fn plan_parts(
+    sizes: &[BucketSize],
+    runs: &[RunSummary],
+    server_count: usize,
+    is_bulk: bool,
+) -> Vec<Part> {
+    let (weight, existing_weight) = estimate_weights(sizes, runs);
+    let depth = match is_bulk {
+        true => policy::get_leaf_depth(weight + existing_weight, server_count),
+        false => policy::choose_initial_depth(weight, existing_weight, server_count),
+    };
+    let shard_width = 1 << BUCKET_DEPTH.saturating_sub(depth);
+    let mut parts = Vec::<Part>::new();
+    for start in (0..BUCKET_COUNT).step_by(shard_width) {
+        let buckets = start..start + shard_width;
+        let size: BucketSize = sizes[buckets.clone()].iter().copied().sum();
+        if let Some(last) = parts.last_mut()
+            && let joined = [last.size, size].into_iter().sum::<BucketSize>()
+            && joined.weight <= MAX_SHARED_WEIGHT
+            && joined.record_bytes + joined.content_bytes <= MAX_SHARED_BYTES
+        {
+            last.buckets.end = buckets.end;
+            last.size = joined;
+        } else if size.document_count > 0 {
+            parts.push(Part { buckets, depth, size });
+        }
+    }
+    parts
+}
+
+/// Returns the new and the existing weight of all buckets. If other gateways import the empty
+/// buckets, both are extrapolated from this one's, so that all gateways choose the same depth.
+fn estimate_weights(sizes: &[BucketSize], runs: &[RunSummary]) -> (u64, u64) {
+    let total: BucketSize = sizes.iter().copied().sum();
+    if total.document_count < MIN_DOCUMENTS_FOR_DENSITY {
+        return (total.weight, policy::sum_weights(runs));
+    }
+    let get_occupancy = |sizes: &[BucketSize]| {
+        sizes.iter().filter(|size| size.document_count > 0).count() as f64 / sizes.len() as f64
+    };
+    let overlaps = runs.iter().map(|RunSummary { shard, weight, .. }| {
+        let start = (shard.prefix as usize) << BUCKET_DEPTH >> shard.depth;
+        let width = 1 << BUCKET_DEPTH.saturating_sub(shard.depth);
+        *weight as f64 * get_occupancy(&sizes[start..start + width])
+    });
+    let extrapolate = |weight: f64| (weight / get_occupancy(sizes)) as u64;
+    (extrapolate(total.weight as f64), extrapolate(overlaps.sum()))
+}
+
+#[cfg(test)]
+mod tests {
+    use sealdex_protocol::{RunId, Shard};
+
+    use super::*;
+
+    #[test]
+    fn gateways_that_each_import_a_range_of_hashes_leave_no_merge() {
+        let document_count = 50_000_000 / BUCKET_COUNT as u64;
+        let weight = policy::get_weight(document_count, 60 * document_count);
+        let mut runs = Vec::new();
+        for gateway in 0..8 {
+            let mut sizes = vec![BucketSize::default(); BUCKET_COUNT];
+            sizes[gateway * 32..][..32].fill(BucketSize {
+                document_count,
+                weight,
+                ..Default::default()
+            });
+            for Part { buckets, depth, size } in plan_parts(&sizes, &runs, 40, false) {
+                runs.push(RunSummary {
+                    id: RunId::generate(),
+                    shard: Shard { depth, prefix: (buckets.start / buckets.len()) as u32 },
+                    weight: size.weight,
+                    needs_rewrite: false,
+                    needs_compaction: false,
+                });
+            }
+        }
+        assert_eq!(runs.len(), 64);
+        assert!(policy::plan_merges(&runs, 40).is_empty());
+    }
+}

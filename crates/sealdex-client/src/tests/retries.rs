@@ -1,0 +1,130 @@
+//! Attempts that resume after a retry of them was acknowledged.
+
+use bytes::Bytes;
+use futures::StreamExt;
+use sealdex_protocol::command::{Command, Task};
+use sealdex_protocol::limits::{DEDUPLICATION_WINDOW, SESSION_TIMEOUT};
+
+use super::*;
+
+async fn add_corpus(client: &Client, attempt: Attempt, count: usize) -> Result<Importer> {
+    let mut importer = client.begin_import_attempt(attempt, std::env::temp_dir()).await?;
+    let mut encoded = EncodedDocuments::default();
+    create_corpus(count).into_iter().try_for_each(|document| encoded.push(document))?;
+    importer.add_documents(encoded).await?;
+    Ok(importer)
+}
+
+async fn import_corpus(client: &Client, key: Option<&str>, count: usize) -> Result<u64> {
+    add_corpus(client, client.begin_attempt(key, None), count).await?.finish().await
+}
+
+async fn delete_and_seal(client: &Client, id: &str) {
+    client.delete_document(id).await.unwrap();
+    client.seal().await.unwrap();
+}
+
+async fn put_attempt(client: &Client, attempt: &Attempt, id: &str) -> Result<()> {
+    let operations = vec![Operation::Put(create_document(id, "all"))];
+    client.apply_attempt(operations, attempt, &Restriction::default()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_whose_session_expired_publishes_nothing() {
+    let (_servers, client) = start_cluster(1).await;
+    let paused = add_corpus(&client, client.begin_attempt(None, None), 2).await.unwrap();
+    let cluster = &client.0.cluster;
+    for session in cluster.read_state(|state| Vec::from_iter(state.sessions.keys().copied())) {
+        cluster.propose_command(Command::CloseSession(session)).await.unwrap().unwrap();
+    }
+    assert!(matches!(paused.finish().await, Err(Error::Unavailable(_))));
+    assert!(search_ids(&client, "all").await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_that_its_retry_overtook_does_not_undo_a_later_delete() {
+    let (servers, client) = start_cluster(1).await;
+    let other = connect_client(&servers).await;
+    let paused = add_corpus(&client, client.begin_attempt(None, None), 2).await.unwrap();
+    import_corpus(&other, None, 2).await.unwrap();
+    delete_and_seal(&other, "d0").await;
+    assert_eq!(paused.finish().await.unwrap(), 2);
+    assert_eq!(search_ids(&client, "all").await, ["d1"]);
+
+    // The same documents again are a new import.
+    import_corpus(&client, None, 2).await.unwrap();
+    assert_eq!(search_ids(&client, "all").await, ["d0", "d1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_without_a_key_that_waited_unread_during_a_pause_are_refused() {
+    let (servers, client) = start_cluster(1).await;
+    let other = connect_client(&servers).await;
+    let unread = client.begin_attempt(None, None);
+    import_corpus(&other, None, 2).await.unwrap();
+    delete_and_seal(&other, "d0").await;
+    client.0.clock.simulate_pause(Duration::from_secs(1));
+    let importer = add_corpus(&client, unread.clone(), 2).await.unwrap();
+    assert!(matches!(importer.finish().await, Err(Error::Unavailable(_))));
+    client.0.clock.simulate_pause(SESSION_TIMEOUT);
+    assert!(matches!(put_attempt(&client, &unread, "d0").await, Err(Error::Unavailable(_))));
+    assert_eq!(search_ids(&client, "all").await, ["d1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_with_a_used_key_is_a_replay_or_an_error() {
+    let (_servers, client) = start_cluster(1).await;
+    import_corpus(&client, Some("key"), 2).await.unwrap();
+    delete_and_seal(&client, "d0").await;
+    assert_eq!(import_corpus(&client, Some("key"), 2).await.unwrap(), 2);
+    let different = import_corpus(&client, Some("key"), 3).await;
+    assert!(matches!(different, Err(Error::IdempotencyKeyReused)));
+    assert_eq!(search_ids(&client, "all").await, ["d1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn attempt_older_than_the_window_applies_only_if_no_retry_has() {
+    let (_servers, client) = start_cluster(1).await;
+    let [retried, slow] = ["retried", "slow"].map(|key| client.begin_attempt(Some(key), None));
+    put_attempt(&client, &client.begin_attempt(Some("retried"), None), "retried").await.unwrap();
+    client.delete_document("retried").await.unwrap();
+
+    let cluster = &client.0.cluster;
+    let session = cluster.open_session(Task::Upload).await.unwrap();
+    for _ in 0..3 {
+        let commands = futures::stream::iter(0..DEDUPLICATION_WINDOW * 3 / 8);
+        let renew = |_| async {
+            cluster.propose_command(Command::RenewSession(session.id)).await.unwrap().unwrap();
+        };
+        commands.for_each_concurrent(2048, renew).await;
+        // Gives the attempts time to renew, however fast the commands are.
+        client.synchronize().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+    }
+    assert!(matches!(put_attempt(&client, &retried, "retried").await, Err(Error::Unavailable(_))));
+    put_attempt(&client, &slow, "slow").await.unwrap();
+    assert_eq!(search_ids(&client, "all").await, ["slow"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_cannot_be_reused_for_a_file_with_other_words_or_another_media_type() {
+    let (_servers, client) = start_cluster(1).await;
+    let put_file = |media_type: &str, words: &str| {
+        let body = Body::File {
+            name: "scan".into(),
+            media_type: media_type.into(),
+            words: split_words(words),
+            content: Bytes::from("bytes").into(),
+            source: None,
+            extracted: None,
+        };
+        let document = Document { body, ..create_document("scan", "") };
+        client.apply_batch(vec![Operation::Put(document)], Some("key"))
+    };
+    for _ in 0..2 {
+        put_file("image/png", "lease").await.unwrap();
+    }
+    for (media_type, words) in [("image/png", "deed"), ("image/gif", "lease")] {
+        assert!(matches!(put_file(media_type, words).await, Err(Error::IdempotencyKeyReused)));
+    }
+}
