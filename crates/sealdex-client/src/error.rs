@@ -9,7 +9,8 @@ use sealdex_storage::StorageError;
 /// The result of a client operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why an operation failed. Only [`Error::OutcomeUnknown`] means that an update may have applied.
+/// Why an operation failed. An update may have applied only after [`Error::OutcomeUnknown`] or
+/// [`Error::Internal`].
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// The input is not valid.
@@ -40,6 +41,12 @@ pub enum Error {
     /// A server returned data that is malformed or not authentic.
     #[error("corrupt data: {0}")]
     Corrupt(String),
+    /// Authentic data has a format that this release does not know.
+    #[error("the {name} has format version {version}, which needs a newer release of Sealdex")]
+    UnsupportedFormat { name: &'static str, version: u8 },
+    /// A task of this client panicked. A retry is unlikely to help, and an update may have applied.
+    #[error("internal error: {cause}")]
+    Internal { cause: String },
     /// The servers' log is behind, or differs from, what this client has already seen.
     #[error(
         "the servers' log at index {server_index} does not extend the log seen at index \
@@ -85,6 +92,19 @@ impl From<Rejection> for Error {
     }
 }
 
+impl From<tokio::task::JoinError> for Error {
+    fn from(error: tokio::task::JoinError) -> Self {
+        let cause = error.to_string();
+        if error.is_panic() { Self::Internal { cause } } else { Self::Unavailable(cause) }
+    }
+}
+
+impl From<tokio::sync::oneshot::error::RecvError> for Error {
+    fn from(_: tokio::sync::oneshot::error::RecvError) -> Self {
+        Self::Internal { cause: "a task ended without a result".into() }
+    }
+}
+
 macro_rules! convert_errors {
     ($($source:ty => $variant:ident),*) => {$(
         impl From<$source> for Error {
@@ -100,7 +120,5 @@ convert_errors! {
     DecodeError => Corrupt,
     SchemeError => Corrupt,
     StorageError => Unavailable,
-    tokio::task::JoinError => Unavailable,
-    tokio::sync::oneshot::error::RecvError => Unavailable,
     tokio::sync::AcquireError => Unavailable
 }

@@ -45,10 +45,14 @@ impl Client {
 
 pub(crate) async fn check_master_key(cluster: &Cluster) -> Result<()> {
     cluster.run_barrier().await?;
-    while get_setting(cluster, KEY_CHECK_SETTING).map_err(|_| Error::WrongMasterKey)?.is_none() {
-        put_setting(cluster, KEY_CHECK_SETTING, 0, &[]).await?;
+    loop {
+        match get_setting(cluster, KEY_CHECK_SETTING) {
+            Ok(Some(_)) => return Ok(()),
+            Ok(None) => _ = put_setting(cluster, KEY_CHECK_SETTING, 0, &[]).await?,
+            Err(Error::Corrupt(_)) => return Err(Error::WrongMasterKey),
+            Err(error) => return Err(error),
+        }
     }
-    Ok(())
 }
 
 pub(crate) fn get_setting(cluster: &Cluster, name: &str) -> Result<Option<Setting>> {

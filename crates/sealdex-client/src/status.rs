@@ -92,6 +92,8 @@ pub struct ServerSummary {
     pub failed_checks: u64,
     /// What was wrong with the last of those.
     pub last_failed_check: Option<String>,
+    /// Whether the files of its log are complete. It rewrites damaged ones within seconds.
+    pub log_intact: bool,
     /// Segments of which it has a replica.
     pub segment_count: usize,
     /// Bytes in its files.
@@ -204,6 +206,7 @@ impl Client {
             quarantined: self.0.cluster.is_quarantined(member.id.number),
             failed_checks: checks.as_ref().map_or(0, |checks| checks.count),
             last_failed_check: checks.map(|checks| checks.last_reason),
+            log_intact: status.is_log_intact,
             segment_count: segments.filter(|segment| segment.replicas.contains(&member.id)).count(),
             disk_bytes: status.disk_bytes,
             cpu_seconds: status.cpu_seconds,
@@ -217,7 +220,10 @@ fn count_tolerated_losses(
     voter_sets: &[Vec<ServerId>],
     servers: &[ServerSummary],
 ) -> usize {
-    let reachable = servers.iter().filter(|server| server.reachable).map(|server| server.number);
+    let reachable = servers
+        .iter()
+        .filter(|server| server.reachable && server.log_intact)
+        .map(|server| server.number);
     let reachable = foldhash::HashSet::from_iter(reachable);
     let is_reachable = |member: &Member| reachable.contains(&member.id.number);
     let spare_voters = voter_sets.iter().map(|voters| {

@@ -107,6 +107,7 @@ impl From<sealdex_client::Error> for ApiError {
             Error::Unavailable(..) => ErrorCode::Unavailable,
             Error::OutcomeUnknown(..) => ErrorCode::OutcomeUnknown,
             Error::WrongMasterKey => ErrorCode::WrongMasterKey,
+            Error::UnsupportedFormat { .. } | Error::Internal { .. } => ErrorCode::Internal,
             Error::Corrupt(..) => ErrorCode::Corrupt,
             Error::LogDiverged { .. } => ErrorCode::LogDiverged,
         };

@@ -31,6 +31,8 @@ pub enum Command {
     Membership(MembershipCommand),
     /// Records that files were copied, re-encoded or lost.
     Repair(RepairCommand),
+    /// Makes each server delete its earlier log entries, also a server that is down now.
+    RequestPurge,
 }
 
 impl Command {
@@ -41,6 +43,7 @@ impl Command {
             Self::Update(_)
             | Self::Publish(_)
             | Self::ReplaceSegment { .. }
+            | Self::RequestPurge
             | Self::PutSetting { .. } => is_gateway,
             Self::OpenSession(task) => is_gateway != (*task == Task::Repair),
             Self::RenewSession(_) | Self::CloseSession(_) => true,

@@ -134,6 +134,8 @@ pub struct ServerStatus {
     pub server: Option<ServerId>,
     /// [`ClusterState::index`].
     pub applied_index: u64,
+    /// Whether the files of its log would restore it after a restart.
+    pub is_log_intact: bool,
     /// Bytes in the server's files.
     pub disk_bytes: u64,
     /// User and system time of the process.

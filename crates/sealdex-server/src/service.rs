@@ -2,20 +2,26 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use sealdex_protocol::message::{
     Request, Response, Role, SegmentRequest, ServerError, ServerStatus,
 };
+use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::process::get_cpu_seconds;
 use sealdex_transport::{Connections, Handler, Lane};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use crate::log::{Log, LogHandle};
+use crate::log::{CheckDepth, Log, LogHandle};
 use crate::storage::Storage;
 use crate::{Error, ServerConfig};
+
+/// A log whose disk is stalled for this long does not count as intact.
+const LOG_CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Runs a server until `shutdown` is cancelled. On return its port and its files are released.
 pub async fn run_server(config: ServerConfig, shutdown: CancellationToken) -> Result<(), Error> {
@@ -98,13 +104,25 @@ impl Service {
         Response::Evaluated { witness, replies }
     }
 
-    fn get_status(&self) -> ServerStatus {
+    /// Adds the log's files to the storage's report.
+    async fn verify_files(&self) -> Result<StorageResponse, ServerError> {
+        let log_result = self.log.scrub_files(CheckDepth::Checksums).await;
+        let mut response = self.get_storage()?.handle(StorageRequest::Verify).await?;
+        if let StorageResponse::Verified { problems, .. } = &mut response {
+            problems.extend(log_result.err().map(|damage| damage.to_string()));
+        }
+        Ok(response)
+    }
+
+    async fn get_status(&self) -> ServerStatus {
+        let is_log_intact = timeout(LOG_CHECK_TIMEOUT, self.log.is_intact()).await == Ok(true);
         let (log, storage) = self.log.get_handle().ok().zip(self.get_storage().ok()).unzip();
         ServerStatus {
             server: log.as_ref().map(LogHandle::server_id),
             applied_index: log.as_ref().map_or(0, |log| log.read_state(|state| state.index)),
             disk_bytes: log.map_or(0, |log| log.get_disk_bytes())
                 + storage.map_or(0, |storage| storage.get_disk_bytes()),
+            is_log_intact,
             cpu_seconds: get_cpu_seconds(),
             search_reply_bytes: self.search_reply_bytes.load(Ordering::Relaxed),
         }
@@ -127,11 +145,14 @@ impl Handler for Service {
                 self.log.get_handle()?.commit_proposal(peer, proposal).await?
             }
             Request::ReportHead(head) => self.log.record_gateway_head(head)?,
-            Request::GetStatus => Response::Status(self.get_status()),
+            Request::GetStatus => Response::Status(Box::pin(self.get_status()).await),
             Request::Purge { index } => {
                 self.log.get_handle()?.purge_history(index).await?;
                 self.get_storage()?.collect_garbage().await?;
                 Response::Purged
+            }
+            Request::Storage(StorageRequest::Verify) => {
+                Response::Storage(Box::pin(self.verify_files()).await?)
             }
             Request::Storage(request) => {
                 Response::Storage(self.get_storage()?.handle(request).await?)

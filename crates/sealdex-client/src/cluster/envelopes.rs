@@ -47,10 +47,8 @@ impl Cluster {
     ) -> Result<T> {
         match &decrypt_message(&self.keys, purpose, associated, &envelope.ciphertext)?[..] {
             [FORMAT_VERSION, value @ ..] => Ok(codec::decode(value)?),
-            other => Err(Error::Corrupt(format!(
-                "the format version is {:?}, but this release reads version {FORMAT_VERSION}",
-                other.first()
-            ))),
+            &[version, ..] => Err(Error::UnsupportedFormat { name: "envelope", version }),
+            [] => Err(Error::Corrupt("an envelope is empty".into())),
         }
     }
 

@@ -105,7 +105,7 @@ impl Indexer {
                     .call(&member.address, Lane::Bulk, request, PURGE_TIMEOUT / 2)
                     .await
                 {
-                    Ok(_) => break,
+                    Ok(_) => return Ok(true),
                     Err(_) if tokio::time::Instant::now() < deadline => sleep(POLL_INTERVAL).await,
                     Err(error) => {
                         return Err(Error::Unavailable(format!(
@@ -114,8 +114,12 @@ impl Indexer {
                     }
                 }
             }
-            Ok(())
+            Ok(false)
         });
-        join_all(purges).await.into_iter().collect()
+        let is_purged: Vec<bool> = join_all(purges).await.into_iter().collect::<Result<_>>()?;
+        if is_purged.contains(&false) {
+            cluster.propose_command(Command::RequestPurge).await??;
+        }
+        Ok(())
     }
 }

@@ -2,9 +2,11 @@
 
 mod commits;
 mod contents;
+mod error_causes;
 mod imports;
 mod lost_replies;
 mod model;
+mod purges;
 mod races;
 mod retries;
 mod searches;

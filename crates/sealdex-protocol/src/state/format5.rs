@@ -63,6 +63,7 @@ impl From<Format5State> for ClusterState {
             objects: old.objects,
             sessions: old.sessions,
             settings: old.settings,
+            purge_index: 0,
             min_read_index: old.min_read_index,
         };
         state.initialize_format6_fields();

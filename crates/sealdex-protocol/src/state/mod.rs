@@ -46,6 +46,8 @@ pub struct ClusterState {
     pub sessions: BTreeMap<SessionId, Session>,
     /// Encrypted values that gateways share.
     pub settings: BTreeMap<String, StoredSetting>,
+    /// The index of the last [`Command::RequestPurge`].
+    pub purge_index: u64,
     /// The index at which the last seal began or the last import committed.
     min_read_index: u64,
 }
@@ -114,6 +116,7 @@ impl ClusterState {
                 let setting = StoredSetting { version: version + 1, value: value.clone() };
                 self.settings.insert(name.clone(), setting);
             }
+            Command::RequestPurge => self.purge_index = index,
             Command::Membership(command) => self.change_membership(command)?,
             Command::Repair(command) => self.record_repair(command, &mut removed)?,
         }

@@ -4,14 +4,9 @@
 //! in the same fsync, and reports it in every Raft message. A disk whose count is below one that
 //! it reported earlier has lost writes.
 
-use std::collections::BTreeMap;
-
 use parking_lot::Mutex;
 
-use super::types::NodeId;
-
-/// The highest write count that each node has reported.
-pub(super) type WriteCounts = BTreeMap<NodeId, u64>;
+use super::types::{NodeId, WriteCounts};
 
 /// Keeps replaced incarnations too, so that their disks are refused if they reappear.
 #[derive(Default)]

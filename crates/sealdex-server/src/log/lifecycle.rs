@@ -15,10 +15,10 @@ use sealdex_protocol::message::{Response, Role, ServerError};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{EntryId, ServerAddress, ServerId, codec};
 use sealdex_transport::Connections;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::TaskTracker;
 
-use super::disk::{Identity, LogDirectory, is_corruption, is_disk_full};
+use super::disk::{CheckDepth, Identity, LogDirectory, is_corruption, is_disk_full};
 use super::gateway_heads::GatewayHeads;
 use super::handle::LogHandle;
 use super::leader::measure_latency;
@@ -26,14 +26,16 @@ use super::replica::{Replica, ReplicaFiles};
 use super::rpc::{Message, forward_proposal};
 use super::types::{list_addresses, to_entry_id, to_server_id};
 use super::verification::{Report, Reports, Verdict};
+use super::{election, integrity, leader, truncation};
 use crate::{Error, ServerConfig};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A replica that hears from no leader asks this often whether it has been replaced.
 const REVERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
-/// The files are read only at the start. Without a periodic rewrite, damage could accumulate
-/// unnoticed on a majority of the servers.
-const REWRITE_INTERVAL: Duration = Duration::from_secs(3600);
+/// Raft reads the files only at the start. Without a periodic check of their checksums, damage
+/// could accumulate unnoticed on a majority of the servers.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(600);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A server's part of the log, across its incarnations.
 pub(crate) struct Log {
@@ -44,6 +46,8 @@ pub(crate) struct Log {
     blocking_tasks: TaskTracker,
     replica: RwLock<Option<Arc<Replica>>>,
     gateway_heads: Arc<GatewayHeads>,
+    /// Held during a scrub. Says that the last one left damage unrepaired.
+    is_damaged: tokio::sync::Mutex<bool>,
     /// One more seed, because all configured ones may have left the cluster.
     announced_leader: Mutex<Option<ServerAddress>>,
     /// Why there is no active replica.
@@ -67,6 +71,7 @@ impl Log {
             blocking_tasks: TaskTracker::new(),
             replica: RwLock::default(),
             gateway_heads: Arc::default(),
+            is_damaged: Default::default(),
             wait_reason,
         })
     }
@@ -97,18 +102,19 @@ impl Log {
     /// Returns when the active replica has turned out to be stale, and has been stopped.
     pub async fn monitor_replica(&self, handle: &LogHandle) -> Result<(), Error> {
         let replica = &handle.0;
-        let mut rewrite_time =
-            Instant::now() + REWRITE_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
+        let mut scrub_time = Instant::now();
         while replica.stop.run_until_cancelled(sleep(REVERIFICATION_INTERVAL)).await.is_some() {
             if let Err(error) = replica.get_metrics().running_state
                 && replica.is_active()
             {
                 return Err(Error::Consensus(error.to_string()));
             }
-            if Instant::now() >= rewrite_time {
-                self.rewrite_files(handle).await;
-                rewrite_time = Instant::now() + REWRITE_INTERVAL;
+            let mut depth = CheckDepth::Lengths;
+            if scrub_time.elapsed() >= SCRUB_INTERVAL {
+                depth = CheckDepth::Checksums;
+                scrub_time = Instant::now();
             }
+            _ = self.scrub_files(depth).await;
             if replica.get_leader_term().is_none()
                 && replica.timer.get_time_without_leader() > REVERIFICATION_INTERVAL
             {
@@ -119,6 +125,36 @@ impl Log {
             }
         }
         self.retire_replica(replica).await
+    }
+
+    /// Whether the log would survive a restart, judging by the last scrub and the files' lengths.
+    pub async fn is_intact(&self) -> bool {
+        let Ok(LogHandle(replica)) = self.get_handle() else { return false };
+        let is_damaged = self.is_damaged.lock().await;
+        !*is_damaged && self.check_files(replica, CheckDepth::Lengths).await.is_ok()
+    }
+
+    /// Checks the files of the active replica. On damage, writes them again from memory and
+    /// returns what was wrong.
+    pub async fn scrub_files(&self, depth: CheckDepth) -> io::Result<()> {
+        let Ok(LogHandle(replica)) = self.get_handle() else { return Ok(()) };
+        let mut is_damaged = self.is_damaged.lock().await;
+        let depth = if *is_damaged { CheckDepth::Checksums } else { depth };
+        let result = self.check_files(replica.clone(), depth).await;
+        let was_damaged = std::mem::replace(&mut *is_damaged, result.is_err());
+        let Err(damage) = &result else { return result };
+        let repair = timeout(REPAIR_TIMEOUT, self.rewrite_files(replica)).await;
+        match repair.map_err(io::Error::from).flatten() {
+            Ok(()) => {
+                *is_damaged = false;
+                tracing::warn!(%damage, "the log's files were damaged and are rewritten");
+            }
+            Err(_) if was_damaged => {}
+            Err(error) => {
+                tracing::error!(%damage, %error, "cannot rewrite the log's damaged files")
+            }
+        }
+        result
     }
 
     /// Stops the replica, if there is one, and closes its files.
@@ -221,6 +257,10 @@ impl Log {
             match reports.verify_replica(replica) {
                 Verdict::Intact => {
                     replica.activate(reports.find_longest_log());
+                    replica.spawn_task(election::run_elections(replica.clone()));
+                    replica.spawn_task(truncation::run_truncation(replica.clone()));
+                    replica.spawn_task(truncation::run_requested_purges(replica.clone()));
+                    leader::spawn_duties(replica);
                     return true;
                 }
                 Verdict::Stale => return false,
@@ -233,15 +273,16 @@ impl Log {
         }
     }
 
-    async fn rewrite_files(&self, handle: &LogHandle) {
-        let identity = self.create_identity(handle.server_id(), false);
-        let writing = self.access_directory(move |directory| directory.write_identity(&identity));
-        if let Err(error) = writing.await {
-            tracing::warn!(%error, "cannot rewrite the identity file");
-        }
-        if let Err(error) = handle.purge_history(0).await {
-            tracing::warn!(%error, "cannot rewrite the log");
-        }
+    async fn check_files(&self, replica: Arc<Replica>, depth: CheckDepth) -> io::Result<()> {
+        let directory = self.directory.clone();
+        replica
+            .run_blocking(move |replica| integrity::check_files(replica, &directory, depth))
+            .await
+    }
+
+    async fn rewrite_files(&self, replica: Arc<Replica>) -> io::Result<()> {
+        let identity = self.create_identity(to_server_id(replica.node), false);
+        integrity::rewrite_files(&replica, self.directory.clone(), identity).await
     }
 
     async fn retire_replica(&self, replica: &Replica) -> Result<(), Error> {

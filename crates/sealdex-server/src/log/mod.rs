@@ -9,24 +9,31 @@
 //! | `rpc`, `network` | messages between servers, and openraft's use of them |
 //! | `replica` | one incarnation's Raft node with its background tasks |
 //! | `evidence`, `gateway_heads`, `verification` | detection of a disk that lost writes |
+//! | `integrity` | detection and repair of damage to the files of a running replica |
 //! | `election`, `truncation` | duties of every replica |
 //! | `leader` | group commit, timeouts, membership, leadership transfer |
 
 mod disk;
 mod election;
+mod election_timer;
 mod evidence;
 mod gateway_heads;
 mod handle;
+mod integrity;
 mod leader;
 mod lifecycle;
 mod machine;
 mod network;
+mod proposal_queue;
 mod replica;
 mod rpc;
+#[cfg(test)]
+mod tests;
 mod truncation;
 mod types;
 mod verification;
 
+pub(crate) use disk::CheckDepth;
 pub use disk::format_data_directory;
 pub use handle::LogHandle;
 pub(crate) use lifecycle::Log;

@@ -14,18 +14,19 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::disk::{LogDirectory, LogStore, create_corruption_error};
-use super::election::{self, ElectionTimer};
+use super::election_timer::ElectionTimer;
 use super::gateway_heads::GatewayHeads;
-use super::leader::{self, ProposalQueue};
 use super::machine::StateMachine;
 use super::network::Network;
+use super::proposal_queue::ProposalQueue;
 use super::rpc::{AppendRefusal, RaftCall, Stamp};
-use super::truncation;
 use super::types::{
-    Configuration, LogId, Metrics, NodeId, Raft, Snapshot, Vote, to_entry_id, to_node_id,
+    Configuration, LogId, Metrics, NodeId, Snapshot, Types, Vote, to_entry_id, to_node_id,
     to_server_id,
 };
 use crate::LogOptions;
+
+type Raft = openraft::Raft<Types, Arc<StateMachine>>;
 
 /// The open files of a replica. Dropping them blocks until they are closed.
 pub(super) struct ReplicaFiles {
@@ -38,6 +39,7 @@ impl ReplicaFiles {
     pub fn open(directory: &LogDirectory) -> io::Result<Self> {
         let machine = StateMachine::open(directory.get_snapshot_path())?;
         let store = LogStore::open(directory.get_wal_path())?;
+        store.align_with_snapshot(machine.applied.read().meta.last_log_id);
         // Evidence is valid whether or not its entry is committed.
         store.visit_entries(|entry| {
             if let EntryPayload::Normal(batch) = &entry.payload {
@@ -123,19 +125,29 @@ impl Replica {
     }
 
     /// Lets the replica vote, acknowledge and witness. Its disk must have been verified.
-    pub fn activate(self: &Arc<Self>, longest_log: Option<LogId>) {
+    pub fn activate(&self, longest_log: Option<LogId>) {
         self.store.count_start();
         self.timer.record_leader_contact();
         self.timer.prefer_log(longest_log);
         self.is_verified.store(true, Ordering::SeqCst);
-        self.spawn_task(election::run_elections(self.clone()));
-        self.spawn_task(truncation::run_truncation(self.clone()));
-        leader::spawn_duties(self);
     }
 
     /// Runs `task` until the replica stops.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.tasks.spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Runs `operation` on a blocking thread, which [`Self::shut_down`] waits for.
+    pub async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        operation: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let replica = self.clone();
+        let task = self.tasks.spawn_blocking(move || match replica.stop.is_cancelled() {
+            true => Err(io::Error::other("the replica is stopped")),
+            false => operation(&replica),
+        });
+        task.await?
     }
 
     /// Stops the replica and waits until its files are closed.

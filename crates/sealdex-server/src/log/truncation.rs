@@ -10,6 +10,7 @@ use super::replica::Replica;
 use super::types::LogId;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const PURGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Keeps the entries since the previous snapshot, from which a slow follower can catch up.
@@ -31,6 +32,22 @@ pub(super) async fn run_truncation(replica: Arc<Replica>) {
     }
 }
 
+/// Runs the purges that gateways have recorded in the log for servers that they could not reach.
+/// The last one is repeated after each start, because a crash may have interrupted it.
+pub(super) async fn run_requested_purges(replica: Arc<Replica>) {
+    let mut purged_index = 0;
+    loop {
+        sleep(PURGE_CHECK_INTERVAL).await;
+        let requested_index = replica.machine.applied.read().state.purge_index;
+        if requested_index > purged_index {
+            match purge_history(&replica).await {
+                Ok(()) => purged_index = requested_index,
+                Err(error) => tracing::debug!(%error, "cannot purge the log"),
+            }
+        }
+    }
+}
+
 /// Deletes every file that holds an applied entry or an earlier state. What remains is written from
 /// memory or compared with it, so this also repairs damaged files.
 pub(super) async fn purge_history(replica: &Replica) -> Result<(), ServerError> {
@@ -38,8 +55,6 @@ pub(super) async fn purge_history(replica: &Replica) -> Result<(), ServerError> 
     loop {
         replica.store.check_writable()?;
         let term = get_applied_term(replica);
-        // An entry can be applied before it is written, and must not go into the new chunk.
-        replica.store.wait_for_writes().await.map_err(describe_error)?;
         replica.store.rotate_chunk().await.map_err(describe_error)?;
         let last_log_id = replica.store.get_last_log_id();
         take_snapshot(replica, last_log_id).await;

@@ -1,6 +1,6 @@
 //! The types with which openraft is instantiated.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -10,9 +10,6 @@ use sealdex_protocol::command::Rejection;
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{EntryId, ServerAddress, ServerId};
 use serde::{Deserialize, Serialize};
-
-use super::evidence::WriteCounts;
-use super::machine::StateMachine;
 
 openraft::declare_raft_types!(
     /// Standard Raft: the read barrier relies on at most one leader in each term.
@@ -25,7 +22,8 @@ openraft::declare_raft_types!(
 
 /// A [`ServerId`] as an integer. Each incarnation is a different Raft node.
 pub(super) type NodeId = u64;
-pub(super) type Raft = openraft::Raft<Types, Arc<StateMachine>>;
+/// The highest write count that each node has reported.
+pub(super) type WriteCounts = BTreeMap<NodeId, u64>;
 pub(super) type Metrics = openraft::RaftMetrics<Types>;
 pub(super) type Entry = alias::EntryOf<Types>;
 pub(super) type LogId = alias::LogIdOf<Types>;

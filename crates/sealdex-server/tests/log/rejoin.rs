@@ -4,7 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use sealdex_protocol::message::{Request, ServerError};
+use sealdex_protocol::message::{Request, Response, ServerError};
+use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::CallError;
 
 use crate::cluster::{Cluster, read_files, wait_until};
@@ -150,4 +151,49 @@ async fn copy_from_before_a_restart_rejoins() {
     replace_files(&directory, &old_files);
     cluster.servers.start_server(index).await;
     assert_ne!(cluster.wait_for_catch_up(index).await.incarnation, 0);
+}
+
+async fn list_problems(cluster: &Cluster) -> Vec<String> {
+    match cluster.call_server(0, Request::Storage(StorageRequest::Verify)).await {
+        Ok(Response::Storage(StorageResponse::Verified { problems, .. })) => problems,
+        response => panic!("expected a report, got {response:?}"),
+    }
+}
+
+#[tokio::test]
+async fn verify_reports_and_repairs_a_damaged_log() {
+    let mut cluster = Cluster::start(1).await;
+    for name in ["wal", "snapshot"] {
+        flip_byte(&cluster.get_log_directory(0), name);
+        let problems = list_problems(&cluster).await;
+        assert!(matches!(&problems[..], [problem] if problem.contains(name)), "{problems:?}");
+        assert_eq!(list_problems(&cluster).await, [""; 0]);
+    }
+    cluster.servers.stop_server(0).await;
+    cluster.servers.start_server(0).await;
+    cluster.check_updates().await;
+}
+
+#[tokio::test]
+async fn deleted_log_shows_in_the_status_until_it_is_rewritten() {
+    let mut cluster = Cluster::start(1).await;
+    let is_log_intact = async |cluster: &Cluster| {
+        let response = cluster.call_server(0, Request::GetStatus).await.unwrap();
+        matches!(response, Response::Status(status) if status.is_log_intact)
+    };
+    wait_until(async || is_log_intact(&cluster).await).await;
+    // Without its data directory, the server cannot repair the log before the assertion.
+    let directory = cluster.servers.data_directory(0);
+    let moved_directory = directory.with_extension("moved");
+    fs::rename(&directory, &moved_directory).unwrap();
+    fs::remove_dir_all(moved_directory.join("log")).unwrap();
+    cluster.write_updates(3).await;
+    assert!(!is_log_intact(&cluster).await);
+
+    fs::rename(&moved_directory, &directory).unwrap();
+    wait_until(async || is_log_intact(&cluster).await).await;
+    cluster.write_updates(3).await;
+    cluster.servers.stop_server(0).await;
+    cluster.servers.start_server(0).await;
+    cluster.check_updates().await;
 }

@@ -112,6 +112,31 @@ fn crash_before_a_record_is_complete_leaves_the_previous_contents() {
 }
 
 #[test]
+fn unwritten_sectors_are_a_crash_in_the_last_record_and_corruption_before_it() {
+    const SECTOR_BYTES: usize = 512;
+    let directory = TempDir::new().unwrap();
+    let (mut wal, empty) = open_wal(&directory).unwrap();
+    let records = [0..2, 2..500, 500..502].map(|indexes| create_record(1, indexes, None));
+    let [start, end, _] = records.each_ref().map(|record| {
+        wal.write_record(record, false).unwrap();
+        wal.get_disk_bytes() as usize
+    });
+    let (name, intact) = read_files(directory.path()).pop_last().unwrap();
+    let sector_count = end.div_ceil(SECTOR_BYTES);
+    assert!(sector_count >= 4);
+    for mask in 1..1 << sector_count {
+        let mut bytes = intact.clone();
+        for offset in (start..end).filter(|offset| mask >> (offset / SECTOR_BYTES) & 1 == 1) {
+            bytes[offset] = 0;
+        }
+        let files = Files::from([(name.clone(), bytes[..end].to_vec())]);
+        check_recovery(&files, &apply_to_model(&empty, &records[0]));
+        let directory = write_files(&Files::from([(name.clone(), bytes)]));
+        assert!(open_wal(&directory).is_err_and(|error| is_corruption(&error)), "mask {mask}");
+    }
+}
+
+#[test]
 fn crash_after_any_subset_of_the_deletions_leaves_the_new_contents() {
     let mut deletion_counts = Vec::new();
     for [(old_files, _), (new_files, new_contents)] in record_history().array_windows() {

@@ -6,6 +6,8 @@ use std::path::Path;
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
+use sealdex_protocol::codec;
+use serde::de::DeserializeOwned;
 
 const MAGIC: &[u8; 7] = b"SDEXLOG";
 /// Covers the write-ahead log too, which is opened only after the identity file.
@@ -13,6 +15,34 @@ const VERSION: u8 = 6;
 /// The version that [`upgrade_file`] converts.
 const PREVIOUS_VERSION: u8 = 5;
 const HEADER_BYTES: usize = MAGIC.len() + 1;
+
+/// How much of a file a check reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CheckDepth {
+    Lengths,
+    Checksums,
+}
+
+/// Fails unless the file at `path` holds `payload`.
+pub(in crate::log) fn check_file(path: &Path, payload: &[u8], depth: CheckDepth) -> io::Result<()> {
+    let expected_length = (HEADER_BYTES + payload.len() + size_of::<u64>()) as u64;
+    if fs::metadata(path)?.len() != expected_length
+        || depth == CheckDepth::Checksums && read_file(path)? != payload
+    {
+        return Err(create_corruption_error("the file differs from what was written"));
+    }
+    Ok(())
+}
+
+/// Decodes a payload whose checksum is valid. A failure then means another release or a defect of
+/// this one, never damage, so it must not make the server discard its log.
+pub(in crate::log) fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> io::Result<T> {
+    codec::decode(payload).map_err(|error| {
+        let cause =
+            format!("the log has a valid checksum, but this release cannot read it: {error}");
+        io::Error::new(ErrorKind::Unsupported, cause)
+    })
+}
 
 /// Replaces the file at `path`, durably.
 pub(in crate::log) fn write_file(path: &Path, payload: &[u8]) -> io::Result<()> {

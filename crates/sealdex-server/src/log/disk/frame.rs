@@ -9,11 +9,13 @@ use sealdex_protocol::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::file::{compute_checksum, create_corruption_error};
+use super::file::{compute_checksum, create_corruption_error, decode_payload};
 
 /// The size of the header and of the checksum. Payloads are padded to a multiple of it, so that
 /// neither field spans two disk sectors.
 const FIELD_BYTES: usize = 8;
+/// The smallest unit that a disk writes atomically.
+const SECTOR_BYTES: usize = 512;
 
 pub(super) fn encode_frame(value: &impl Serialize) -> io::Result<Vec<u8>> {
     let mut frame = vec![0; FIELD_BYTES];
@@ -27,26 +29,63 @@ pub(super) fn encode_frame(value: &impl Serialize) -> io::Result<Vec<u8>> {
     Ok(frame)
 }
 
-/// Decodes the frame at the start of `bytes`, the rest of a file, and advances `bytes` past it.
+/// Decodes the frame at `offset` of `chunk`, the contents of a file, and returns it with its length.
 ///
-/// Returns `None` at the end of the file and for an interrupted write. That leaves a prefix of a
-/// frame, followed by zeros if the file's size reached the disk before its data.
-pub(super) fn decode_frame<T: DeserializeOwned>(bytes: &mut &[u8]) -> io::Result<Option<T>> {
-    let require_zeros = |suffix: &[u8], cause: &str| match suffix.iter().all(|&byte| byte == 0) {
-        true => Ok(None),
-        false => Err(create_corruption_error(cause)),
-    };
-    let Some((header, body)) = bytes.split_first_chunk() else { return Ok(None) };
-    let lengths = u64::from_le_bytes(*header);
-    let (length, complement) = (lengths as u32, (lengths >> 32) as u32);
-    if length != !complement {
-        return require_zeros(bytes, "the length of a log record is damaged");
+/// Returns `None` at the end of the file and for an interrupted write.
+pub(super) fn decode_frame<T: DeserializeOwned>(
+    chunk: &[u8],
+    offset: usize,
+) -> io::Result<Option<(T, usize)>> {
+    match find_payload(&chunk[offset..]) {
+        Some(payload) => Ok(Some((decode_payload(payload)?, payload.len() + 2 * FIELD_BYTES))),
+        None if is_interrupted_write(chunk, offset) => Ok(None),
+        None => {
+            Err(create_corruption_error(format!("the log record at offset {offset} is damaged")))
+        }
     }
-    let Some((payload, trailer)) = body.split_at_checked(length as usize) else { return Ok(None) };
-    let Some((checksum, rest)) = trailer.split_first_chunk() else { return Ok(None) };
-    if *checksum != compute_checksum(header, payload) {
-        return require_zeros(trailer, "checksum mismatch in a log record");
+}
+
+/// Whether `bytes` consists of frames with valid checksums.
+pub(super) fn are_frames_intact(mut bytes: &[u8]) -> bool {
+    while let Some(payload) = find_payload(bytes) {
+        bytes = &bytes[payload.len() + 2 * FIELD_BYTES..];
     }
-    *bytes = rest;
-    codec::decode(payload).map(Some).map_err(create_corruption_error)
+    bytes.is_empty()
+}
+
+/// Returns the length of the frame at the start of `bytes`, if its header is intact.
+fn read_frame_length(bytes: &[u8]) -> Option<usize> {
+    let lengths = u64::from_le_bytes(*bytes.first_chunk()?);
+    let payload_length = lengths as u32;
+    (payload_length == !(lengths >> 32) as u32).then_some(payload_length as usize + 2 * FIELD_BYTES)
+}
+
+/// Returns the payload of the frame at the start of `bytes`, if its checksum is valid.
+fn find_payload(bytes: &[u8]) -> Option<&[u8]> {
+    let (header, body) = bytes.get(..read_frame_length(bytes)?)?.split_at(FIELD_BYTES);
+    let (payload, checksum) = body.split_last_chunk()?;
+    (*checksum == compute_checksum(header, payload)).then_some(payload)
+}
+
+/// Whether a crash during the write of the invalid frame at `offset` explains `chunk`.
+///
+/// The file's size and each sector reach the disk in any order, and an unwritten sector reads as
+/// zeros. Each frame is durable before the next is written, so only the last can be incomplete.
+fn is_interrupted_write(chunk: &[u8], offset: usize) -> bool {
+    let is_zero = |bytes: &[u8]| bytes.iter().all(|&byte| byte == 0);
+    let rest = &chunk[offset..];
+    let (first_sector, later_sectors) =
+        rest.split_at(rest.len().min(SECTOR_BYTES - offset % SECTOR_BYTES));
+    match read_frame_length(rest) {
+        Some(length) if length > rest.len() => true,
+        Some(length) => {
+            is_zero(&rest[length - FIELD_BYTES..])
+                || length == rest.len() && later_sectors.chunks(SECTOR_BYTES).any(is_zero)
+        }
+        None if rest.len() < FIELD_BYTES => true,
+        None => {
+            let mut starts = (0..rest.len()).step_by(FIELD_BYTES);
+            is_zero(first_sector) && starts.all(|start| find_payload(&rest[start..]).is_none())
+        }
+    }
 }

@@ -13,12 +13,15 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use sealdex_protocol::{ClusterId, ServerAddress, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::file::CheckDepth;
 use self::file::ignore_missing;
 pub(super) use self::file::{
-    create_corruption_error, is_corruption, is_disk_full, read_file, upgrade_file, write_file,
+    check_file, create_corruption_error, decode_payload, is_corruption, is_disk_full, read_file,
+    upgrade_file, write_file,
 };
 pub(super) use self::store::LogStore;
 use super::machine::encode_initial_snapshot;
@@ -60,27 +63,28 @@ pub(super) struct Identity {
 /// Exclusive access to the files of a log.
 pub(super) struct LogDirectory {
     path: PathBuf,
-    _lock: File,
+    lock: Mutex<File>,
 }
 
 impl LogDirectory {
     /// Creates the directory if it is missing, and locks it against other servers.
     pub fn lock(data_directory: &Path) -> Result<Self, Error> {
         let path = data_directory.join("log");
-        let lock_directory = || {
-            fs::create_dir_all(&path)?;
-            file::sync_parent(&path)?;
-            let lock = File::open(&path)?;
-            match lock.try_lock() {
-                Ok(()) => Ok(lock),
-                Err(TryLockError::WouldBlock) => Err(io::Error::other("another server uses it")),
-                Err(TryLockError::Error(error)) => Err(error),
-            }
-        };
-        match lock_directory() {
-            Ok(lock) => Ok(Self { path, _lock: lock }),
+        match fs::create_dir_all(&path).and_then(|()| lock_directory(&path)) {
+            Ok(lock) => Ok(Self { path, lock: Mutex::new(lock) }),
             Err(error) => Err(Error::DataDirectory { path, error }),
         }
+    }
+
+    /// Creates the directories of the log if they were deleted. Fails without the data directory,
+    /// whose file system may no longer be mounted.
+    pub fn recreate_directories(&self) -> io::Result<()> {
+        if !self.path.try_exists()? {
+            fs::create_dir(&self.path)?;
+            *self.lock.lock() = lock_directory(&self.path)?;
+        }
+        fs::create_dir_all(self.get_wal_path())?;
+        file::sync_parent(&self.get_wal_path())
     }
 
     pub fn get_snapshot_path(&self) -> PathBuf {
@@ -97,7 +101,7 @@ impl LogDirectory {
 
     pub fn read_identity(&self) -> io::Result<Identity> {
         upgrade_file(&self.get_identity_path(), |payload| Ok(payload.to_vec()))?;
-        codec::decode(&read_file(&self.get_identity_path())?).map_err(create_corruption_error)
+        decode_payload(&read_file(&self.get_identity_path())?)
     }
 
     pub fn write_identity(&self, identity: &Identity) -> io::Result<()> {
@@ -116,5 +120,16 @@ impl LogDirectory {
 
     pub fn wrap_error(&self, error: io::Error) -> Error {
         Error::DataDirectory { path: self.path.clone(), error }
+    }
+}
+
+/// Makes the directory `path` durable and locks it.
+fn lock_directory(path: &Path) -> io::Result<File> {
+    file::sync_parent(path)?;
+    let lock = File::open(path)?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => Err(io::Error::other("another server uses it")),
+        Err(TryLockError::Error(error)) => Err(error),
     }
 }

@@ -1,6 +1,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::vote::leader_id_std::CommittedLeaderId;
@@ -100,7 +101,8 @@ async fn failed_write_is_retried_and_acknowledged_only_when_durable() {
     // Without its directory the store cannot create the next chunk.
     let (path, moved_path) = (directory.path().join("wal"), directory.path().join("moved"));
     fs::rename(&path, &moved_path).unwrap();
-    assert!(futures::poll!(Box::pin(store.rotate_chunk())).is_pending());
+    let rotator = store.clone();
+    tokio::spawn(async move { rotator.rotate_chunk().await });
     while store.check_writable().is_ok() {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
@@ -146,6 +148,61 @@ async fn flipped_bit_in_the_log_is_corruption_and_never_a_shorter_log() {
         fs::write(copy.path().join(chunk_path.file_name().unwrap()), bytes).unwrap();
         let result = LogStore::open(copy.path().into());
         assert!(result.is_err_and(|error| is_corruption(&error)), "bit {bit_index}");
+    }
+}
+
+#[tokio::test]
+async fn purge_deletes_an_entry_that_was_pending_at_the_rotation() {
+    let (directory, mut store) = create_store();
+    let entry = create_entry(u64::MAX, 0);
+    let encoded_entry = codec::encode(&(1u8, &entry));
+    let rotator = store.clone();
+    let mut rotation = Box::pin(rotator.rotate_chunk());
+    {
+        // The writer blocks in an earlier write, so the entry and the rotation are pending together.
+        let _wal = rotator.wal.lock();
+        rotator.count_start();
+        while !rotator.is_flushing() {
+            std::thread::yield_now();
+        }
+        let append = store.append([entry.clone()], openraft::storage::IOFlushed::noop());
+        append.now_or_never().unwrap().unwrap();
+        assert!(rotation.as_mut().now_or_never().is_none());
+    }
+    rotation.await.unwrap();
+    let chunks = fs::read_dir(directory.path().join("wal")).unwrap();
+    let last_chunk = fs::read(chunks.map(|chunk| chunk.unwrap().path()).max().unwrap()).unwrap();
+    assert!(!last_chunk.windows(encoded_entry.len()).any(|window| window == encoded_entry));
+
+    store.purge(entry.log_id).await.unwrap();
+    store.wait_for_writes().await.unwrap();
+    store.close();
+    assert_eq!(fs::read_dir(directory.path().join("wal")).unwrap().count(), 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "does not follow entry")]
+async fn append_that_leaves_a_hole_panics() {
+    let (_directory, mut store) = create_store();
+    _ = store.blocking_append([create_entry(1, 0), create_entry(1, 2)]).await;
+}
+
+#[test]
+fn unreadable_payload_under_a_valid_checksum_is_not_corruption() {
+    let data_directory = TempDir::new().unwrap();
+    let directory = LogDirectory::lock(data_directory.path()).unwrap();
+    directory.clear_log().unwrap();
+    let payload = [0xff_u8; 16];
+    write_file(&directory.get_identity_path(), &payload).unwrap();
+    write_file(&directory.get_snapshot_path(), &payload).unwrap();
+    let chunk_path = directory.get_wal_path().join(format!("{:020}.wal", 0));
+    fs::write(chunk_path, frame::encode_frame(&payload).unwrap()).unwrap();
+    for error in [
+        directory.read_identity().err(),
+        StateMachine::open(directory.get_snapshot_path()).err(),
+        LogStore::open(directory.get_wal_path()).err(),
+    ] {
+        assert!(!is_corruption(&error.unwrap()));
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Take, Write};
 use std::path::{Path, PathBuf};
 
 use openraft::LogIdOptionExt;
@@ -127,6 +127,14 @@ impl Wal {
         self.delete_purged_chunks()
     }
 
+    /// Opens each chunk for reading, limited to the bytes that were written to it.
+    pub fn open_chunks(&self) -> io::Result<Vec<Take<File>>> {
+        let chunks = self.closed_chunks.iter().chain([&self.open_chunk]);
+        chunks
+            .map(|chunk| Ok(File::open(self.get_chunk_path(chunk))?.take(chunk.byte_count)))
+            .collect()
+    }
+
     /// Directs the next write to `file`.
     #[cfg(test)]
     pub fn replace_file(&mut self, file: File) {
@@ -165,11 +173,10 @@ impl Wal {
     /// Applies the records of the open chunk to `self` and to `entries`.
     fn replay_chunk(&mut self, entries: &mut VecDeque<Entry>) -> io::Result<()> {
         let bytes = fs::read(self.get_chunk_path(&self.open_chunk))?;
-        let mut unread = bytes.as_slice();
         loop {
-            let previous_length = unread.len();
-            let Some((write_count, record)) = decode_frame(&mut unread)? else { return Ok(()) };
-            self.apply_record(write_count, &record, previous_length - unread.len());
+            let frame = decode_frame(&bytes, self.open_chunk.byte_count as usize)?;
+            let Some(((write_count, record), frame_bytes)) = frame else { return Ok(()) };
+            self.apply_record(write_count, &record, frame_bytes);
             entries.truncate(count_entries_before(entries, record.get_first_index()));
             entries.extend(record.entries);
         }

@@ -1,20 +1,17 @@
 //! Paced group commit: all waiting proposals share one Raft entry, with one entry in flight.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
-use parking_lot::Mutex;
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::proposal::Proposal;
-use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::log::replica::Replica;
-use crate::log::types::{Batch, measure_bytes};
+use crate::log::types::Batch;
 
 /// Rounds are this far apart for each follower, which caps the leader at 4,000 calls a second.
 const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(250);
@@ -23,72 +20,7 @@ const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(250);
 const MIN_SHARED_ROUND_INTERVAL: Duration = Duration::from_millis(5);
 /// Bytes that one round sends to all followers together, unless a single proposal is larger.
 const MAX_ROUND_BYTES: usize = 8 << 20;
-const MAX_PROPOSAL_BYTES: usize = 32 << 20;
-/// Updates are refused above this. Other commands have as much again, so that overload cannot
-/// block the seal or the membership change that ends it.
-const MAX_QUEUED_UPDATE_BYTES: usize = 16 << 20;
-/// What a small proposal counts toward the queue's limit.
-const MIN_PROPOSAL_BYTES: usize = 512;
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(20);
-
-#[derive(Default)]
-pub(in crate::log) struct ProposalQueue {
-    state: Mutex<QueueState>,
-    has_proposals: Notify,
-}
-
-#[derive(Default)]
-struct QueueState {
-    proposals: VecDeque<QueuedProposal>,
-    bytes: usize,
-}
-
-struct QueuedProposal {
-    proposal: Proposal,
-    bytes: usize,
-    reply: oneshot::Sender<Result<u64, ServerError>>,
-}
-
-impl ProposalQueue {
-    fn push_proposal(
-        &self,
-        proposal: Proposal,
-    ) -> Result<oneshot::Receiver<Result<u64, ServerError>>, ServerError> {
-        let bytes = measure_bytes(&proposal).max(MIN_PROPOSAL_BYTES);
-        if bytes > MAX_PROPOSAL_BYTES {
-            let reason =
-                format!("the proposal has {bytes} bytes; the limit is {MAX_PROPOSAL_BYTES}");
-            return Err(ServerError::InvalidRequest(reason));
-        }
-        let limit = match *proposal.command {
-            Command::Update(_) => MAX_QUEUED_UPDATE_BYTES,
-            _ => 2 * MAX_QUEUED_UPDATE_BYTES,
-        };
-        let mut state = self.state.lock();
-        if state.bytes >= limit {
-            return Err(ServerError::Overloaded);
-        }
-        let (reply, receiver) = oneshot::channel();
-        state.bytes += bytes;
-        state.proposals.push_back(QueuedProposal { proposal, bytes, reply });
-        self.has_proposals.notify_one();
-        Ok(receiver)
-    }
-
-    /// Removes proposals until they have `max_bytes` or the queue is empty.
-    fn pop_proposals(&self, max_bytes: usize) -> Vec<QueuedProposal> {
-        let mut state = self.state.lock();
-        let remaining_bytes = state.bytes.saturating_sub(max_bytes);
-        let mut proposals = Vec::new();
-        while state.bytes > remaining_bytes
-            && let Some(queued) = state.proposals.pop_front()
-        {
-            state.bytes -= queued.bytes;
-            proposals.push(queued);
-        }
-        proposals
-    }
-}
 
 /// Commits and applies `proposal` if this server is the leader, and returns its index.
 pub(in crate::log) async fn commit_proposal(
@@ -99,6 +31,14 @@ pub(in crate::log) async fn commit_proposal(
     let receiver = replica.proposals.push_proposal(proposal)?;
     let result = replica.stop.run_until_cancelled(receiver).await;
     result.and_then(Result::ok).unwrap_or(Err(ServerError::OutcomeUnknown))
+}
+
+/// Commits a decision of this leader. It is never forwarded: the next leader decides for itself.
+pub(super) async fn commit_command(replica: &Replica, command: Command) {
+    let proposal = Proposal::new(command, replica.machine.applied.read().state.index);
+    if let Err(error) = commit_proposal(replica, proposal).await {
+        tracing::debug!(%error, "a command of the leader was not committed");
+    }
 }
 
 pub(super) async fn run_rounds(replica: Arc<Replica>) {
@@ -121,7 +61,7 @@ pub(super) async fn run_rounds(replica: Arc<Replica>) {
             });
         }
         let mut interval = ROUND_INTERVAL_PER_FOLLOWER * (node_count as u32 - 1);
-        if proposal_count > 1 || replica.proposals.state.lock().bytes > 0 {
+        if proposal_count > 1 || !replica.proposals.is_empty() {
             interval = interval.max(MIN_SHARED_ROUND_INTERVAL);
         }
         if start_time.elapsed() < interval {
@@ -168,35 +108,5 @@ fn check_leadership(replica: &Replica) -> Result<u64, ServerError> {
 async fn wait_for_leadership_loss(replica: &Replica, term: u64) {
     while check_leadership(replica) == Ok(term) {
         sleep(LEADERSHIP_POLL_INTERVAL).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use sealdex_protocol::catalog::Envelope;
-    use sealdex_protocol::command::{Task, Update};
-
-    use super::*;
-
-    fn create_update(length: usize) -> Proposal {
-        let records = Envelope { ciphertext: vec![0; length].into(), objects: Vec::new() };
-        let update = Update { records, record_bytes: 0, uploads: Vec::new(), read_index: None };
-        Proposal::new(Command::Update(update), 0)
-    }
-
-    #[test]
-    fn full_queue_refuses_updates_but_accepts_a_seal() {
-        let queue = ProposalQueue::default();
-        let update = create_update(MAX_QUEUED_UPDATE_BYTES / 4);
-        for _ in 0..4 {
-            queue.push_proposal(update.clone()).unwrap();
-        }
-        assert_eq!(queue.push_proposal(update.clone()).err(), Some(ServerError::Overloaded));
-        queue.push_proposal(Proposal::new(Command::OpenSession(Task::Seal), 0)).unwrap();
-
-        assert_eq!(queue.pop_proposals(1).len(), 1);
-        queue.push_proposal(update).unwrap();
-        let oversized = queue.push_proposal(create_update(MAX_PROPOSAL_BYTES));
-        assert!(matches!(oversized, Err(ServerError::InvalidRequest(_))));
     }
 }

@@ -10,8 +10,9 @@ use sealdex_protocol::ServerAddress;
 use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::membership::{Member, MemberState, Membership};
 
+use super::group_commit::commit_command;
+use super::schedule::DUTY_INTERVAL;
 use super::transfer::{choose_successor, transfer_leadership};
-use super::{DUTY_INTERVAL, commit_command};
 use crate::log::replica::Replica;
 use crate::log::types::{Configuration, NodeId, has_majority, to_node_id, to_server_id};
 

@@ -2,6 +2,7 @@
 
 mod group_commit;
 mod membership;
+mod schedule;
 mod timeouts;
 mod transfer;
 
@@ -9,18 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sealdex_protocol::command::Command;
-use sealdex_protocol::proposal::Proposal;
 
-pub(super) use self::group_commit::{ProposalQueue, commit_proposal};
+pub(super) use self::group_commit::commit_proposal;
 pub(super) use self::transfer::measure_latency;
-use super::evidence::WriteCounts;
 use super::network::Network;
 use super::replica::Replica;
 use super::rpc::Message;
-use super::types::Batch;
+use super::types::{Batch, WriteCounts};
 
-const DUTY_INTERVAL: Duration = Duration::from_millis(100);
 const EVIDENCE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) fn spawn_duties(replica: &Arc<Replica>) {
@@ -70,13 +67,5 @@ async fn replicate_evidence(replica: Arc<Replica>) {
                 replicated = write_counts;
             }
         }
-    }
-}
-
-/// Commits a decision of this leader. It is never forwarded: the next leader decides for itself.
-async fn commit_command(replica: &Replica, command: Command) {
-    let proposal = Proposal::new(command, replica.machine.applied.read().state.index);
-    if let Err(error) = commit_proposal(replica, proposal).await {
-        tracing::debug!(%error, "a command of the leader was not committed");
     }
 }

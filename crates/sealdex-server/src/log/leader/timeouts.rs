@@ -8,7 +8,8 @@ use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::limits::SESSION_TIMEOUT;
 use sealdex_protocol::membership::Member;
 
-use super::{DUTY_INTERVAL, commit_command};
+use super::group_commit::commit_command;
+use super::schedule::DUTY_INTERVAL;
 use crate::log::replica::Replica;
 use crate::log::types::to_node_id;
 

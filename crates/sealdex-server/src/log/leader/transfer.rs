@@ -11,7 +11,7 @@ use sealdex_protocol::ServerAddress;
 use sealdex_protocol::membership::Member;
 use tokio::time::{Instant, sleep};
 
-use super::DUTY_INTERVAL;
+use super::schedule::DUTY_INTERVAL;
 use crate::log::replica::Replica;
 use crate::log::rpc::Message;
 use crate::log::types::{has_quorum, to_node_id};

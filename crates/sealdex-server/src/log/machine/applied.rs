@@ -15,8 +15,9 @@ use sealdex_protocol::{ServerId, SessionId};
 use serde::{Deserialize, Serialize};
 
 use super::deduplication::{DeduplicationWindow, Requests};
-use crate::log::evidence::WriteCounts;
-use crate::log::types::{Configuration, Entry, SnapshotMeta, measure_bytes, to_server_id};
+use crate::log::types::{
+    Configuration, Entry, SnapshotMeta, WriteCounts, measure_bytes, to_server_id,
+};
 
 /// A gateway that is further behind than this receives the whole state.
 const MAX_RECENT_BYTES: usize = 16 << 20;
@@ -71,7 +72,10 @@ impl Applied {
 
     /// Returns the result of each proposal in `entry`.
     pub(super) fn apply_entry(&mut self, entry: Entry) -> Vec<Result<u64, Rejection>> {
-        self.meta.last_log_id = Some(entry.log_id);
+        if let Some(last) = self.meta.last_log_id.replace(entry.log_id) {
+            let is_later = entry.log_id > last && entry.log_id.index > last.index;
+            assert!(is_later, "entry {} is applied after entry {last}", entry.log_id);
+        }
         self.bytes_since_snapshot += (size_of::<Entry>() + measure_bytes(&entry)) as u64;
         match entry.payload {
             EntryPayload::Blank => Vec::new(),

@@ -5,7 +5,7 @@ mod deduplication;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use self::applied::{Applied, Image};
-use super::disk::{create_corruption_error, read_file, upgrade_file, write_file};
+use super::disk::{CheckDepth, check_file, decode_payload, read_file, upgrade_file, write_file};
 use super::evidence::Evidence;
 use super::types::{Configuration, LogId, Snapshot, SnapshotMeta, Types, to_node_id};
 
@@ -76,21 +76,32 @@ impl StateMachine {
         self.snapshot.lock().as_ref().map_or(0, |snapshot| snapshot.snapshot.len() as u64)
     }
 
+    /// Fails if the snapshot file no longer equals the copy in memory. Blocks.
+    pub fn check_snapshot(&self, depth: CheckDepth) -> io::Result<()> {
+        self.access_snapshot_file(|path, expected| check_file(path, expected, depth))
+    }
+
     /// Writes the snapshot file again if it no longer equals the copy in memory. Blocks.
     pub fn repair_snapshot(&self) -> io::Result<()> {
+        self.access_snapshot_file(|path, expected| {
+            check_file(path, expected, CheckDepth::Checksums).or_else(|error| {
+                tracing::warn!(%error, "the snapshot file is corrupt; writing it again");
+                write_file(path, expected)
+            })
+        })
+    }
+
+    fn access_snapshot_file(
+        &self,
+        access: impl FnOnce(&Path, &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
         let path = self.snapshot_path.lock();
         let expected = self.snapshot.lock().as_ref().map(|saved| saved.snapshot.clone());
-        match path.as_ref().zip(expected) {
-            Some((path, expected)) if !read_file(path).is_ok_and(|actual| actual == expected) => {
-                tracing::warn!("the snapshot file is corrupt; writing it again");
-                write_file(path, &expected)
-            }
-            _ => Ok(()),
-        }
+        path.as_ref().zip(expected).map_or(Ok(()), |(path, expected)| access(path, &expected))
     }
 
     fn restore_image(&self, bytes: &[u8]) -> io::Result<SnapshotMeta> {
-        let image: Image = codec::decode(bytes).map_err(create_corruption_error)?;
+        let image: Image = decode_payload(bytes)?;
         self.evidence.record_counts(&image.write_counts);
         let meta = image.meta.clone();
         let applied = Applied::from_image(image);

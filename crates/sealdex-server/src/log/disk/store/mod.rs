@@ -6,7 +6,7 @@
 mod raft;
 
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, Read};
 use std::ops::{Bound, RangeBounds};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -21,7 +21,8 @@ use parking_lot::{Condvar, Mutex};
 use sealdex_protocol::message::ServerError;
 use sealdex_transport::priority::{ThreadPriority, set_thread_priority};
 
-use super::is_disk_full;
+use super::file::{CheckDepth, create_corruption_error, is_disk_full};
+use super::frame::are_frames_intact;
 use super::wal::{Metadata, Record, Wal, count_entries_before};
 use crate::log::types::{Entry, LogId, Types, Vote};
 
@@ -31,6 +32,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub(in crate::log) struct LogStore {
     memory: Mutex<Memory>,
     has_work: Condvar,
+    /// Locked during a write. `None` once closed.
+    pub(super) wal: Mutex<Option<Wal>>,
     writer: Mutex<Option<JoinHandle<()>>>,
     term: AtomicU64,
     write_count: AtomicU64,
@@ -67,11 +70,12 @@ impl LogStore {
         store.term.store(vote.map_or(0, |vote| vote.leader_id.term), Ordering::SeqCst);
         store.publish_counters(&wal);
         *store.memory.lock() = Memory { vote, purged, entries, ..Memory::default() };
+        *store.wal.lock() = Some(wal);
         let writer = store.clone();
         let thread = thread::Builder::new().name("log-writer".into());
         *store.writer.lock() = Some(thread.spawn(move || {
             set_thread_priority(ThreadPriority::Interactive);
-            writer.run_writer(wal)
+            writer.run_writer()
         })?);
         Ok(store)
     }
@@ -83,6 +87,7 @@ impl LogStore {
         if let Some(writer) = self.writer.lock().take() {
             _ = writer.join();
         }
+        *self.wal.lock() = None;
     }
 
     /// Returns a term that is at least that of every vote which this server has granted.
@@ -135,7 +140,50 @@ impl LogStore {
 
     /// Makes later entries go to a new file, so that a purge can delete all earlier ones.
     pub async fn rotate_chunk(&self) -> io::Result<()> {
+        // An entry can be applied before it is written, and must not go into the new chunk.
+        self.wait_for_writes().await?;
         self.update_durably(|memory| memory.pending.must_rotate = true).await
+    }
+
+    /// Writes all entries to a new file and deletes the earlier ones.
+    pub async fn rewrite_chunks(&self) -> io::Result<()> {
+        self.update_durably(|memory| {
+            memory.pending.must_rotate = true;
+            memory.pending.include_index(Some(0));
+        })
+        .await
+    }
+
+    /// Fails if a file has lost what was written to it. Blocks.
+    pub fn check_chunks(&self, depth: CheckDepth) -> io::Result<()> {
+        let chunks = self.wal.lock().as_ref().ok_or_else(create_closed_error)?.open_chunks()?;
+        for mut chunk in chunks {
+            let is_complete = chunk.get_ref().metadata()?.len() >= chunk.limit();
+            let mut bytes = Vec::new();
+            if depth == CheckDepth::Checksums {
+                chunk.read_to_end(&mut bytes)?;
+            }
+            if !is_complete || !are_frames_intact(&bytes) {
+                return Err(create_corruption_error("a chunk differs from what was written"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Discards the entries unless they continue the snapshot that ends at `last_log_id`.
+    ///
+    /// A snapshot can become durable before the truncation or the entries that precede it. openraft
+    /// 0.10.2 does not check that at its start, and would keep conflicting entries or leave a hole.
+    pub fn align_with_snapshot(&self, last_log_id: Option<LogId>) {
+        self.update_memory(IOFlushed::noop(), |memory| {
+            let is_last = |entry: &Entry| Some(entry.log_id) == last_log_id;
+            if memory.purged.next_index() < last_log_id.next_index()
+                && !memory.entries.iter().any(is_last)
+            {
+                memory.entries.clear();
+                memory.purged = last_log_id;
+            }
+        });
     }
 
     /// Waits until the files reflect every earlier change.
@@ -164,12 +212,19 @@ impl LogStore {
         self.disk_bytes.store(wal.get_disk_bytes(), Ordering::Relaxed);
     }
 
-    fn run_writer(&self, mut wal: Wal) {
+    fn write_record(&self, record: &Record, write: &PendingWrite) -> io::Result<()> {
+        let mut wal = self.wal.lock();
+        let wal = wal.as_mut().ok_or_else(create_closed_error)?;
+        wal.must_count |= write.is_start;
+        wal.write_record(record, write.must_rotate)?;
+        self.publish_counters(wal);
+        Ok(())
+    }
+
+    fn run_writer(&self) {
         while let Some((record, write)) = self.wait_for_work() {
-            wal.must_count |= write.is_start;
-            match wal.write_record(&record, write.must_rotate) {
+            match self.write_record(&record, &write) {
                 Ok(()) => {
-                    self.publish_counters(&wal);
                     self.record_success();
                     write.callbacks.into_iter().for_each(|callback| callback.io_completed(Ok(())));
                 }

@@ -1,4 +1,6 @@
 //! openraft's storage traits for the [`LogStore`].
+//!
+//! The assertions also run in release builds. Each stops the server before the files change.
 
 use std::fmt::Debug;
 use std::io;
@@ -52,7 +54,8 @@ impl RaftLogStorage<Types> for Arc<LogStore> {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.term.fetch_max(vote.leader_id.term, Ordering::SeqCst);
+        let stored_term = self.term.fetch_max(vote.leader_id.term, Ordering::SeqCst);
+        assert!(stored_term <= vote.leader_id.term, "vote {vote} precedes term {stored_term}");
         self.update_durably(|memory| memory.vote = Some(*vote)).await
     }
 
@@ -62,6 +65,10 @@ impl RaftLogStorage<Types> for Arc<LogStore> {
     {
         self.update_memory(callback, |memory| {
             for entry in entries {
+                if let Some(last) = memory.get_last_log_id() {
+                    let is_next = entry.log_id > last && entry.log_id.index == last.index + 1;
+                    assert!(is_next, "entry {} does not follow entry {last}", entry.log_id);
+                }
                 memory.pending.include_index(Some(entry.log_id.index));
                 memory.entries.push_back(entry);
             }
@@ -71,6 +78,11 @@ impl RaftLogStorage<Types> for Arc<LogStore> {
 
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
         self.update_memory(IOFlushed::noop(), |memory| {
+            let purged = memory.purged;
+            assert!(
+                purged.next_index() <= last_log_id.next_index(),
+                "truncation after {last_log_id:?} removes committed {purged:?}"
+            );
             let count = count_entries_before(&memory.entries, last_log_id.next_index());
             memory.entries.truncate(count);
         });

@@ -1,0 +1,45 @@
+//! Deleted ciphertext leaves the log of a server that was down during the purge.
+
+use std::path::Path;
+use std::time::Duration;
+
+use sealdex_testkit::LogOptions;
+
+use super::*;
+
+fn contains_bytes(path: &Path, needle: &[u8]) -> bool {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flatten().any(|entry| contains_bytes(&entry.path(), needle)),
+        Err(_) => std::fs::read(path)
+            .unwrap_or_default()
+            .windows(needle.len())
+            .any(|window| window == needle),
+    }
+}
+
+async fn wait_for_condition(goal: &str, condition: impl Fn() -> bool) {
+    let polling = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), polling).await.expect(goal);
+}
+
+#[tokio::test]
+async fn server_that_missed_a_purge_runs_it_when_it_returns() {
+    let options = LogOptions { liveness_timeout_milliseconds: 2000, ..LogOptions::default() };
+    let mut servers = InProcessCluster::start_with_options(3, options).await;
+    let client = connect_client(&servers).await;
+    client.put_document(create_document("letter", "privileged")).await.unwrap();
+    client.synchronize().await.unwrap();
+    let ciphertext = client.0.cluster.read_state(|state| state.tail[0].records.ciphertext.clone());
+    let directory = servers.data_directory(2);
+    wait_for_condition("the entry is written", || contains_bytes(&directory, &ciphertext)).await;
+
+    servers.stop_server(2).await;
+    client.delete_document("letter").await.unwrap();
+    client.compact().await.unwrap();
+    servers.start_server(2).await;
+    wait_for_condition("the entry is purged", || !contains_bytes(&directory, &ciphertext)).await;
+}

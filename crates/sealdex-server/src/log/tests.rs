@@ -1,0 +1,105 @@
+//! Drives one follower directly, in the role of its leaders.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::EntryPayload;
+use openraft::raft::AppendEntriesRequest;
+use openraft::vote::leader_id_std::CommittedLeaderId;
+use sealdex_protocol::{ClusterId, ServerAddress, ServerId};
+use sealdex_transport::Connections;
+use sealdex_transport::tls::CertificateAuthority;
+use tempfile::TempDir;
+use tokio::time::timeout;
+
+use super::disk::{LogDirectory, format_data_directory};
+use super::replica::{Replica, ReplicaFiles};
+use super::truncation::purge_history;
+use super::types::{Entry, LogId, Vote, to_node_id};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+fn format_directory() -> TempDir {
+    let directory = TempDir::new().unwrap();
+    // The follower is never activated, so it calls no address.
+    let founders = [1, 2, 3].map(|number| ServerAddress { number, address: String::new() });
+    format_data_directory(&directory, ClusterId([1; 16]), 1, &founders).unwrap();
+    directory
+}
+
+async fn start_follower(directory: &TempDir) -> Arc<Replica> {
+    let files = ReplicaFiles::open(&LogDirectory::lock(directory.path()).unwrap()).unwrap();
+    let identity = CertificateAuthority::generate().unwrap().issue_server(1).unwrap();
+    let connections = Connections::new(&identity).unwrap();
+    let server = ServerId { number: 1, incarnation: 0 };
+    Replica::start(server, files, Default::default(), connections, Arc::default()).await.unwrap()
+}
+
+fn create_log_id(term: u64, index: u64) -> LogId {
+    LogId::new(CommittedLeaderId::new(term), index)
+}
+
+/// Appends the entries `indexes` of `term` after an entry of `previous_term`, and commits those up
+/// to `commit_index`.
+async fn append_entries(
+    follower: &Replica,
+    previous_term: u64,
+    term: u64,
+    indexes: RangeInclusive<u64>,
+    commit_index: Option<u64>,
+) {
+    let create_entry =
+        |index| Entry { log_id: create_log_id(term, index), payload: EntryPayload::Blank };
+    let request = AppendEntriesRequest {
+        vote: Vote::new_committed(term, to_node_id(ServerId { number: 2, incarnation: 0 })),
+        prev_log_id: Some(create_log_id(previous_term, indexes.start() - 1)),
+        entries: indexes.map(create_entry).collect(),
+        leader_commit: commit_index.map(|index| create_log_id(term, index)),
+    };
+    follower.raft.append_entries(request).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn purge_ends_when_a_new_leader_removes_its_last_entry() {
+    let directory = format_directory();
+    let follower = start_follower(&directory).await;
+    append_entries(&follower, 0, 1, 1..=10, Some(1)).await;
+    let mut purge = std::pin::pin!(purge_history(&follower));
+    timeout(Duration::from_millis(500), &mut purge).await.expect_err("entry 10 is not committed");
+
+    append_entries(&follower, 1, 2, 2..=2, Some(2)).await;
+    timeout(TIMEOUT, purge).await.unwrap().unwrap();
+    assert_eq!(follower.get_metrics().purged, Some(create_log_id(2, 2)));
+    follower.shut_down().await;
+}
+
+/// The crash happened after a snapshot of term 3 was installed, and before the truncation of the
+/// conflicting entries was durable.
+#[tokio::test]
+async fn entries_that_conflict_with_the_snapshot_are_discarded_at_the_start() {
+    let source_directory = format_directory();
+    let source = start_follower(&source_directory).await;
+    append_entries(&source, 0, 3, 1..=20, Some(20)).await;
+    purge_history(&source).await.unwrap();
+    source.shut_down().await;
+
+    for (term, last_index) in [(5, 10), (5, 20), (5, 30), (2, 10), (2, 20), (2, 30)] {
+        let directory = format_directory();
+        let follower = start_follower(&directory).await;
+        append_entries(&follower, 0, term, 1..=last_index, None).await;
+        follower.shut_down().await;
+        let get_snapshot_path = |directory: &TempDir| directory.path().join("log/snapshot");
+        std::fs::copy(get_snapshot_path(&source_directory), get_snapshot_path(&directory)).unwrap();
+
+        let follower = start_follower(&directory).await;
+        append_entries(&follower, 3, 6, 21..=21, None).await;
+        follower.shut_down().await;
+
+        let follower = start_follower(&directory).await;
+        let mut log_ids = Vec::new();
+        follower.store.visit_entries(|entry| log_ids.push(entry.log_id));
+        assert_eq!(log_ids, [create_log_id(6, 21)], "term {term}, last_index {last_index}");
+        follower.shut_down().await;
+    }
+}
