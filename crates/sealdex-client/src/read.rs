@@ -58,6 +58,14 @@ impl StoredDocument {
         self.record.matches(query)
     }
 
+    /// Like [`Self::matches`], but also true if that is unknown until it is indexed again.
+    pub fn may_match(&self, query: &Query) -> bool {
+        match self.record.is_outdated() {
+            true => self.matches(&query.remove_leaves(Query::needs_current_analyzer)),
+            false => self.matches(query),
+        }
+    }
+
     /// Returns what indexes a copy of this file as it is indexed now, together with its `words`.
     /// The text is normalized. An outdated document has none.
     pub fn get_extracted_text(&self) -> Option<ExtractedText> {

@@ -10,6 +10,8 @@ pub const MAX_FILE_WORD_BYTES: usize = 12 << 20;
 pub const MAX_FIELD_WORDS: usize = 90_000;
 /// Bytes in the token stream of one document, which is at least 16 million words.
 pub const MAX_STREAM_BYTES: usize = 48 << 20;
+/// Bytes in a typed query.
+pub const MAX_QUERY_BYTES: usize = 128 << 10;
 /// Words, labels and range values in a typed query.
 pub const MAX_QUERY_WORDS: usize = 4096;
 /// Levels of parentheses and exclusions in a typed query.

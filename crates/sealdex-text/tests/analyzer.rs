@@ -72,3 +72,17 @@ fn restored_text_gives_the_same_token_stream() {
     assert_eq!(restored, "acme l\u{200b}l\u{200b}c \u{1e}合同;法律x 관계;약속");
     assert_eq!(analyze_text(&restored), restored);
 }
+
+/// Stored indexes depend on this. If new Unicode data changes it, raise `ANALYZER_VERSION`.
+#[test]
+fn terms_of_every_character_are_pinned() {
+    let mut hash = 0xcbf2_9ce4_8422_2325_u64;
+    for character in char::MIN..=char::MAX {
+        let text = format!("{character}a{character}{character}1");
+        let terms = extract_words(&text).join(" ") + &normalize_keyword(&text);
+        terms
+            .bytes()
+            .for_each(|byte| hash = (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
+    }
+    assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (2, 6_793_498_722_064_629_677));
+}

@@ -86,7 +86,8 @@ fn refusals_give_the_position_and_the_problem() {
         ("date:2002-02-30", 1, InvalidDate),
         ("date:2003..2002", 1, InvalidDate),
         (&"a ".repeat(limits::MAX_QUERY_WORDS + 1), 2 * limits::MAX_QUERY_WORDS + 1, TooManyWords),
-        (&"(".repeat(100_000), limits::MAX_QUERY_DEPTH + 2, TooDeep),
+        (&"(".repeat(10_000), limits::MAX_QUERY_DEPTH + 2, TooDeep),
+        (&"a".repeat(1 << 20), limits::MAX_QUERY_BYTES + 1, TooLong),
         (&["a"; 10].join(" /1 "), 43, ProximityTooDeep),
     ] {
         let Err(QueryError::Syntax { position, problem, .. }) = parse_query(query) else {

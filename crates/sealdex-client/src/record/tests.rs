@@ -60,6 +60,11 @@ fn text_is_found_as_people_type_it() {
             "https://a.example/terms?x=1;a.example",
             "https://b.example",
         ),
+        (
+            "day (the “End* OR Date”) ends -2- it",
+            r#""day (the "End* OR Date") ends";ends -2- it"#,
+            r#""the "End" ends""#,
+        ),
         ("thirty (30)-day term", "thirty (30)-day", "thirty -day"),
         (
             "arbi\u{200b}tration Miet\u{ad}vertrag",

@@ -1,6 +1,8 @@
 //! Why a query is refused.
 
-use crate::limits::{MAX_PREFIX_EXPANSIONS, MAX_PROXIMITY_DEPTH, MAX_QUERY_DEPTH, MAX_QUERY_WORDS};
+use crate::limits::{
+    MAX_PREFIX_EXPANSIONS, MAX_PROXIMITY_DEPTH, MAX_QUERY_BYTES, MAX_QUERY_DEPTH, MAX_QUERY_WORDS,
+};
 
 const MAX_EXCERPT_CHARACTERS: usize = 60;
 
@@ -70,6 +72,8 @@ pub enum SyntaxProblem {
     InvalidDate,
     #[error("the query has more than {MAX_QUERY_WORDS} words; split it into several searches")]
     TooManyWords,
+    #[error("the query has more than {MAX_QUERY_BYTES} bytes; split it into several searches")]
+    TooLong,
     #[error("the query is nested more than {MAX_QUERY_DEPTH} levels deep; remove parentheses")]
     TooDeep,
 }

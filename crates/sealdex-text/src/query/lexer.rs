@@ -5,7 +5,10 @@ use std::ops::Range;
 use super::error::{QueryError, SyntaxProblem};
 use crate::fold::{is_letter, is_letter_or_digit};
 use crate::label::QUOTES;
+use crate::limits::{MAX_QUERY_BYTES, MAX_QUERY_WORDS};
 
+/// Enough for an operator and a pair of parentheses with each word.
+const MAX_LEXEMES: usize = 4 * MAX_QUERY_WORDS;
 /// The longest text in parentheses that can be part of an operand, as in `12(b)(6)`.
 const MAX_INNER_PARENTHESIS_CHARACTERS: usize = 64;
 
@@ -36,6 +39,10 @@ pub(super) struct Lexeme {
 }
 
 pub(super) fn split_lexemes(query: &str) -> Result<Vec<Lexeme>, QueryError> {
+    if query.len() > MAX_QUERY_BYTES {
+        let span = query.floor_char_boundary(MAX_QUERY_BYTES)..query.len();
+        return Err(SyntaxProblem::TooLong.locate_in(query, span));
+    }
     let mut lexemes = Vec::new();
     let mut rest = query.trim_start_matches('\u{feff}').trim_start();
     while !rest.is_empty() {
@@ -44,6 +51,9 @@ pub(super) fn split_lexemes(query: &str) -> Result<Vec<Lexeme>, QueryError> {
             let quote_offset = query.rfind(QUOTES).unwrap_or(start);
             return Err(SyntaxProblem::UnclosedQuote.locate_in(query, quote_offset..query.len()));
         };
+        if lexemes.len() == MAX_LEXEMES {
+            return Err(SyntaxProblem::TooManyWords.locate_in(query, start..start + length));
+        }
         lexemes.push(Lexeme { kind, span: start..start + length });
         rest = rest[length..].trim_start();
     }
@@ -57,10 +67,14 @@ fn read_lexeme(preceding: &str, text: &str) -> Option<(LexemeKind, usize)> {
         [b'|', ..] => (LexemeKind::Pipe, 1),
         [b')', ..] => (LexemeKind::Close, 1),
         [b'(', ..] if !starts_with_subsections(text) => (LexemeKind::Open, 1),
-        // The hyphen of `thirty (30)-day` excludes nothing.
+        // The hyphens of `thirty (30)-day` and of the page number `-2-` exclude nothing.
         [b'-', ..]
             if !preceding.ends_with(')')
-                && text[1..].starts_with(|next: char| next != '-' && !next.is_whitespace()) =>
+                && text[1..].starts_with(|next: char| next != '-' && !next.is_whitespace())
+                && !text
+                    .split(is_delimiter)
+                    .next()
+                    .is_some_and(|word| word.len() > 1 && word.ends_with('-')) =>
         {
             (LexemeKind::Minus, 1)
         }
@@ -73,6 +87,9 @@ fn read_lexeme(preceding: &str, text: &str) -> Option<(LexemeKind, usize)> {
 
 /// Returns the length of the operand that starts `text`, or `None` for an unclosed quote.
 fn measure_operand(text: &str) -> Option<usize> {
+    if let Some(length) = measure_passage(text) {
+        return Some(length);
+    }
     let mut is_quoted = false;
     let mut parenthesis_end = 0;
     for (index, character) in text.char_indices() {
@@ -90,6 +107,27 @@ fn measure_operand(text: &str) -> Option<usize> {
         }
     }
     (!is_quoted).then_some(text.len())
+}
+
+/// Returns the length of a leading quoted passage, which may have quotations inside, as
+/// `"on that day (the "Effective Date") it ends"` has.
+pub(super) fn measure_passage(text: &str) -> Option<usize> {
+    let inner = text.strip_prefix(QUOTES)?;
+    let mut is_nested = false;
+    for (index, quote) in inner.match_indices(QUOTES) {
+        let following = &inner[index + quote.len()..];
+        let opens_quotation = inner[..index]
+            .chars()
+            .next_back()
+            .is_none_or(|last| last.is_whitespace() || last == '(')
+            && following.starts_with(|next| !is_delimiter(next));
+        if !is_nested && !opens_quotation {
+            let is_whole = following.chars().next().is_none_or(is_delimiter);
+            return is_whole.then_some(text.len() - following.len());
+        }
+        is_nested = !is_nested;
+    }
+    None
 }
 
 fn is_delimiter(character: char) -> bool {

@@ -3,6 +3,7 @@
 use icu_properties::props::GeneralCategoryGroup;
 
 use super::error::SyntaxProblem;
+use super::lexer::measure_passage;
 use super::pattern::Pattern;
 use super::range::{expand_range, lower_dates};
 use super::text::lower_label_or_pattern;
@@ -150,5 +151,8 @@ fn check_symbols(text: &str) -> Result<(), SyntaxProblem> {
 
 /// Replaces each quoted part of `source` by one letter.
 fn mask_quoted(source: &str) -> String {
+    if measure_passage(source) == Some(source.len()) {
+        return "q".to_owned();
+    }
     Vec::from_iter(source.split(QUOTES).step_by(2)).join("q")
 }
