@@ -12,7 +12,7 @@ use sealdex_protocol::SessionId;
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::limits::{DEDUPLICATION_WINDOW, SESSION_TIMEOUT};
-use sealdex_protocol::proposal::Proposal;
+use sealdex_protocol::proposal::{Proposal, SettingVersion};
 use sealdex_scheme::keys::Purpose;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -81,6 +81,29 @@ impl Attempt {
         Self::begin(cluster, clock, key.as_deref(), Arrival { index, ..*arrival })
     }
 
+    /// Returns the attempt that repeats this one after the readers refused its update.
+    pub(crate) fn begin_next_round(&self) -> Self {
+        let SharedAttempt { cluster, clock, key, request_id, arrival, first_index, applied_index } =
+            &*self.shared;
+        let key = key.as_ref().map(|_| format!("round after {}", hex::encode(request_id.0)));
+        // No attempt applies a round before the previous one.
+        let index = first_index.load(Relaxed).max(applied_index.load(Relaxed));
+        Self::begin(cluster, clock, key.as_deref(), Arrival { index, ..*arrival })
+    }
+
+    /// Returns the attempt of a part that no retry shares. It still fails after a long pause.
+    pub(crate) fn begin_part_without_key(&self) -> Self {
+        Self::begin(&self.shared.cluster, &self.shared.clock, None, self.shared.arrival)
+    }
+
+    /// Returns the index at which an attempt with this key and `fingerprint` applied.
+    pub(crate) async fn find_applied_index(&self, fingerprint: u64) -> Result<Option<u64>> {
+        match self.shared.key {
+            Some(_) => self.shared.find_applied_index(fingerprint).await,
+            None => Ok(None),
+        }
+    }
+
     /// Whether an update with this idempotency key has applied.
     pub async fn is_applied(&self) -> Result<bool> {
         self.check_no_long_pause()?;
@@ -111,8 +134,18 @@ impl Attempt {
         command: Command,
         fingerprint: u64,
     ) -> Result<Result<u64, Rejection>> {
+        self.commit_command_under(command, fingerprint, None).await
+    }
+
+    /// Like [`Self::commit_command`], provided that a setting has the `required_setting` version.
+    pub(crate) async fn commit_command_under(
+        &self,
+        command: Command,
+        fingerprint: u64,
+        required_setting: Option<SettingVersion>,
+    ) -> Result<Result<u64, Rejection>> {
         self.check_no_long_pause()?;
-        let result = self.shared.submit_command(command, fingerprint).await?;
+        let result = self.shared.submit_command(command, fingerprint, required_setting).await?;
         Ok(result.inspect(|&index| self.shared.applied_index.store(index, Relaxed)))
     }
 
@@ -136,6 +169,7 @@ impl SharedAttempt {
         &self,
         command: Command,
         fingerprint: u64,
+        required_setting: Option<SettingVersion>,
     ) -> Result<Result<u64, Rejection>> {
         let first_index = match self.key {
             Some(_) => self.first_index.load(Relaxed),
@@ -143,18 +177,25 @@ impl SharedAttempt {
         };
         let proposal =
             Proposal::with_request_id(command, first_index, self.request_id, fingerprint);
-        self.cluster.submit_proposal(proposal).await
+        self.cluster.submit_proposal(Proposal { required_setting, ..proposal }).await
     }
 
     /// Returns whether the servers remember the request ID, and otherwise advances `first_index`.
     async fn probe_request_id(&self) -> Result<bool> {
+        match self.find_applied_index(0).await {
+            Err(Error::IdempotencyKeyReused) => Ok(true),
+            result => Ok(result?.is_some()),
+        }
+    }
+
+    async fn find_applied_index(&self, fingerprint: u64) -> Result<Option<u64>> {
         let index = self.cluster.get_index();
         // No session has this ID, so the command never applies.
-        match self.submit_command(Command::RenewSession(SessionId(0)), 0).await {
-            Ok(Ok(_) | Err(Rejection::RequestIdReused)) => Ok(true),
+        match self.submit_command(Command::RenewSession(SessionId(0)), fingerprint, None).await {
+            Ok(Ok(index)) => Ok(Some(index)),
             Ok(Err(Rejection::SessionClosed(_))) => {
                 self.first_index.fetch_max(index, Relaxed);
-                Ok(false)
+                Ok(None)
             }
             Ok(Err(rejection)) => Err(rejection.into()),
             Err(Error::OutcomeUnknown(reason)) => Err(Error::Unavailable(reason)),

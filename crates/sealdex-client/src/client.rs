@@ -12,6 +12,7 @@ use tokio_util::sync::DropGuard;
 use crate::arrival::{Arrival, ArrivalClock, SAMPLE_INTERVAL};
 use crate::attempt::Attempt;
 use crate::cluster::{Cluster, HeadFile};
+use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
 use crate::search::Searcher;
@@ -53,6 +54,7 @@ pub(crate) struct Components {
     pub snapshots: Arc<Snapshots>,
     pub searcher: Searcher,
     pub uploader: Uploader,
+    pub holds: HoldCache,
     pub indexer: Arc<Indexer>,
     pub clock: Arc<ArrivalClock>,
     _shutdown: DropGuard,
@@ -86,6 +88,7 @@ impl Client {
         let cluster = snapshots.cluster.clone();
         Ok(Self(Arc::new(Components {
             searcher: Searcher::start(snapshots.clone()),
+            holds: HoldCache::default(),
             uploader: Uploader::start(cluster.clone()),
             indexer: Indexer::start(snapshots.clone(), indexer)?,
             clock: start_clock(&cluster),

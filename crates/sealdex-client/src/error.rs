@@ -23,6 +23,21 @@ pub enum Error {
     /// `id` is `None` if a concurrent put moved it there.
     #[error("{} is outside the keywords that the caller may access", id.as_ref().map_or("a document".into(), |id| format!("document {id:?}")))]
     Forbidden { id: Option<String> },
+    /// The operation needs a document that does not exist.
+    #[error("no document has the ID {id:?}")]
+    NotFound { id: String },
+    /// A [`Condition`](crate::Condition) does not hold.
+    #[error("document {id:?} {}", if *exists { "exists, in a version that the condition excludes" } else { "does not exist" })]
+    PreconditionFailed { id: String, exists: bool },
+    /// A hold forbids the update. A restricted caller does not learn its name.
+    #[error(
+        "document {id:?} is on {}: it cannot be deleted, get other content, or stop matching the hold",
+        hold.as_ref().map_or("hold".into(), |name| format!("the hold {name:?}"))
+    )]
+    OnHold { id: String, hold: Option<String> },
+    /// A delete by query found another number of matches than its caller expected.
+    #[error("expected_count is {expected}, but the query's count is {actual}")]
+    CountMismatch { expected: u64, actual: u64 },
     /// The idempotency key was used before, for different operations.
     #[error("the idempotency key was already used for different operations")]
     IdempotencyKeyReused,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -17,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::cluster::{Cluster, Layouts, Session, retry_operation, run_blocking, run_concurrently};
 use crate::document::validate_id;
 use crate::record::{ContentLocation, Record};
-use crate::snapshot::Resolution;
+use crate::snapshot::{CatalogView, Resolution};
 use crate::{BodyKind, Client, Result};
 
 const CONTENT_CHUNK_BYTES: u64 = 4 << 20;
@@ -53,6 +54,11 @@ pub struct StoredDocument {
 }
 
 impl StoredDocument {
+    /// Returns a hash of the labels, the content, the file name and the source.
+    pub fn get_version(&self) -> String {
+        self.record.compute_version()
+    }
+
     /// Whether this version matches `query`.
     pub fn matches(&self, query: &Query) -> bool {
         self.record.matches(query)
@@ -85,7 +91,7 @@ impl StoredDocument {
             }
         };
         Self {
-            id: String::from_utf8_lossy(record.get_header().id).into_owned(),
+            id: record.get_id(),
             words: words.map(str::to_owned).collect(),
             keywords: record.list_labels().into_iter().map(str::to_owned).collect(),
             content_hash: details.content_hash,
@@ -114,6 +120,15 @@ pub(crate) struct CurrentRecords {
     pub records: Vec<Record>,
     /// Omits the documents in the tail, whose versions in runs are already hidden.
     pub resolution: Resolution,
+}
+
+/// What the tail at `index` knows about some documents.
+struct TailLookup {
+    index: u64,
+    catalog: Arc<CatalogView>,
+    records: Vec<(DocumentHash, Record)>,
+    /// The documents that it does not mention.
+    sealed: Vec<DocumentHash>,
 }
 
 impl Client {
@@ -205,25 +220,59 @@ impl Client {
         async move { cluster.run_in_foreground(open_scan).await }.try_flatten_stream().boxed()
     }
 
+    /// Returns those of `ids` that no document has. Servers see none of the lookups.
+    pub async fn find_missing_ids(&self, mut ids: Vec<String>) -> Result<Vec<String>> {
+        let sizes = self.measure_records(&ids).await?;
+        ids.retain(|id| !sizes.contains_key(&self.0.cluster.keys.hash_document_id(id.as_bytes())));
+        Ok(ids)
+    }
+
+    /// Returns the size of each record that `ids` have in a new snapshot.
+    pub(crate) async fn measure_records(
+        &self,
+        ids: &[String],
+    ) -> Result<HashMap<DocumentHash, usize>> {
+        let cluster = &self.0.cluster;
+        let hashes =
+            Vec::from_iter(ids.iter().map(|id| cluster.keys.hash_document_id(id.as_bytes())));
+        let measure = || async {
+            let TailLookup { catalog, records, sealed, .. } = self.search_tail(&hashes).await?;
+            let mut sizes =
+                HashMap::from_iter(records.iter().map(|(hash, record)| (*hash, record.0.len())));
+            for (hash, (run, ordinal)) in catalog.find_live_documents(cluster, sealed).await? {
+                sizes.insert(
+                    hash,
+                    run.load_table(cluster).await?.get_location(ordinal).length as usize,
+                );
+            }
+            Ok(sizes)
+        };
+        self.0.snapshots.retry_read(measure).await
+    }
+
     /// Returns the records that `hashes` have in a new snapshot.
     pub(crate) async fn read_records(&self, hashes: &[DocumentHash]) -> Result<CurrentRecords> {
         let cluster = &self.0.cluster;
-        cluster.run_barrier().await?;
-        let snapshot = self.0.snapshots.lock_snapshot().await?;
-        let (index, catalog) = (snapshot.index, snapshot.catalog.clone());
-        let (mut records, mut sealed) = (Vec::new(), Vec::new());
-        for hash in hashes {
-            match snapshot.tail.versions.0.get(hash) {
-                Some((_, record)) => records.extend(record.clone()),
-                None => sealed.push(*hash),
-            }
-        }
-        drop(snapshot);
+        let TailLookup { index, catalog, records, sealed } = self.search_tail(hashes).await?;
+        let mut records = Vec::from_iter(records.into_iter().map(|(_, record)| record));
         let live = catalog.find_live_documents(cluster, sealed).await?;
         let resolution = Resolution::new(&catalog, &live);
         let reads = live.into_values().map(|(run, ordinal)| run.read_record(cluster, ordinal));
         records.extend(run_concurrently(64, reads.collect()).await?);
         Ok(CurrentRecords { index, records, resolution })
+    }
+
+    async fn search_tail(&self, hashes: &[DocumentHash]) -> Result<TailLookup> {
+        self.0.cluster.run_barrier().await?;
+        let snapshot = self.0.snapshots.lock_snapshot().await?;
+        let (mut records, mut sealed) = (Vec::new(), Vec::new());
+        for &hash in hashes {
+            match snapshot.tail.versions.0.get(&hash) {
+                Some((_, record)) => records.extend(record.clone().map(|record| (hash, record))),
+                None => sealed.push(hash),
+            }
+        }
+        Ok(TailLookup { index: snapshot.index, catalog: snapshot.catalog.clone(), records, sealed })
     }
 
     /// Reads from `offset`, and updates `shared` if a merge has moved its content.

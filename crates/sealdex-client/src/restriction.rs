@@ -69,9 +69,7 @@ impl Restriction {
         records: impl IntoIterator<Item = &'a Record>,
     ) -> Result<()> {
         match records.into_iter().find(|record| !self.allows_record(record)) {
-            Some(record) => Err(Error::Forbidden {
-                id: Some(String::from_utf8_lossy(record.get_header().id).into()),
-            }),
+            Some(record) => Err(Error::Forbidden { id: Some(record.get_id()) }),
             None => Ok(()),
         }
     }

@@ -33,6 +33,9 @@ pub(crate) enum ErrorCode {
     RequestTimeout,
     AlreadyExists,
     IdempotencyKeyReused,
+    OnHold,
+    CountMismatch,
+    PreconditionFailed,
     TooLarge,
     Overloaded,
     Internal,
@@ -52,7 +55,11 @@ impl ErrorCode {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
-            Self::AlreadyExists | Self::IdempotencyKeyReused => StatusCode::CONFLICT,
+            Self::AlreadyExists
+            | Self::IdempotencyKeyReused
+            | Self::OnHold
+            | Self::CountMismatch => StatusCode::CONFLICT,
+            Self::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Self::Internal | Self::WrongMasterKey | Self::Corrupt | Self::LogDiverged => {
@@ -103,6 +110,10 @@ impl From<sealdex_client::Error> for ApiError {
             Error::TooLarge { .. } => ErrorCode::TooLarge,
             Error::Forbidden { .. } => ErrorCode::Forbidden,
             Error::IdempotencyKeyReused => ErrorCode::IdempotencyKeyReused,
+            Error::NotFound { .. } => ErrorCode::NotFound,
+            Error::PreconditionFailed { .. } => ErrorCode::PreconditionFailed,
+            Error::OnHold { .. } => ErrorCode::OnHold,
+            Error::CountMismatch { .. } => ErrorCode::CountMismatch,
             Error::Overloaded(..) => ErrorCode::Overloaded,
             Error::Unavailable(..) => ErrorCode::Unavailable,
             Error::OutcomeUnknown(..) => ErrorCode::OutcomeUnknown,

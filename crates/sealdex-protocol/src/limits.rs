@@ -26,6 +26,16 @@ pub const MAX_POSTINGS_IN_FLIGHT: usize = 32 << 20;
 pub const MAX_BATCH_OPERATIONS: usize = 10_000;
 /// Bytes of IDs and keywords in a batch.
 pub const MAX_BATCH_RECORD_BYTES: usize = 128 << 20;
+/// Documents in one batch of a change by query.
+pub const MAX_MATCH_BATCH_DOCUMENTS: usize = 2000;
+/// Such a batch takes no further document once its records have this size.
+pub const MAX_MATCH_BATCH_BYTES: usize = 8 << 20;
+/// How long a conditional update is repeated while other updates overtake it.
+pub const CONTENTION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
+/// Bytes in the name of a hold.
+pub const MAX_HOLD_NAME_BYTES: usize = 128;
+/// Bytes in the names and queries of all holds.
+pub const MAX_HOLD_TABLE_BYTES: usize = 1 << 20;
 
 /// Bytes in a stored object.
 pub const MAX_OBJECT_BYTES: usize = 33 << 20;

@@ -6,6 +6,7 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::command::{Command, Publication, Rejection, Upload};
+use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{RunId, codec};
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 
@@ -14,7 +15,8 @@ use super::build::BuiltRun;
 use super::import::fence::ImportFence;
 use crate::Result;
 use crate::cluster::{ObjectWriter, POLL_INTERVAL, Payload, Session, run_blocking};
-use crate::snapshot::{CatalogView, DeletionDelta, RunView, SPARSE_ENTRY_BITS};
+use crate::holds::ImportHoldCheck;
+use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{encode_run_identity, find_ordinals};
 
 /// After this many deltas, the next one is a checkpoint that replaces them.
@@ -30,6 +32,8 @@ pub(crate) struct PendingPublication {
     pub other_uploads: Vec<Upload>,
     pub(super) replaces: Replaced,
     pub(super) fence: Option<Arc<ImportFence>>,
+    /// An import's records in ascending order of hash, for the check of holds.
+    pub(super) imported_records: Vec<HashedRecord>,
 }
 
 pub(super) enum Replaced {
@@ -43,6 +47,7 @@ impl Indexer {
     /// Commits `pending`. If another publication comes first, only the deletions are recomputed.
     pub(super) async fn publish_runs(&self, pending: PendingPublication) -> Result<()> {
         let (mut superseded, mut failure_count) = (HashMap::default(), 0);
+        let mut hold_check = ImportHoldCheck::default();
         loop {
             let catalog = self.load_latest_catalog().await?;
 
@@ -68,13 +73,24 @@ impl Indexer {
                     }))
                 }
             };
+            let mut required_setting = None;
+            if pending.fence.is_some() {
+                let check = hold_check.check_replacements(
+                    &self.cluster,
+                    &catalog,
+                    &deletions,
+                    &pending.imported_records,
+                );
+                required_setting = Some(check.await?);
+            }
             let publication = self.create_publication(&pending, &catalog, deletions).await?;
             if let Some(fence) = &pending.fence
                 && !fence.allow_publication().await?
             {
                 return Ok(());
             }
-            match self.cluster.propose_command(Command::Publish(publication)).await? {
+            let proposal = Proposal::new(Command::Publish(publication), self.cluster.get_index());
+            match self.cluster.submit_proposal(Proposal { required_setting, ..proposal }).await? {
                 Err(Rejection::Conflict) => continue,
                 result => result?,
             };

@@ -67,7 +67,14 @@ impl Indexer {
         let purged = get_purge_point(&catalog);
         let runs = self.build_runs(session.id, records, depth, Repacking::Never, purged).await?;
         let replaces = Replaced::Documents(Arc::new(hashes));
-        Ok(PendingPublication { session, runs, other_uploads: Vec::new(), replaces, fence: None })
+        Ok(PendingPublication {
+            session,
+            runs,
+            other_uploads: Vec::new(),
+            replaces,
+            fence: None,
+            imported_records: Vec::new(),
+        })
     }
 
     /// Builds runs from the documents of the plan's inputs that are not deleted.
@@ -114,6 +121,7 @@ impl Indexer {
             other_uploads: Vec::new(),
             replaces,
             fence: None,
+            imported_records: Vec::new(),
         }))
     }
 

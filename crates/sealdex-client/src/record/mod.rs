@@ -5,6 +5,7 @@ mod layout;
 mod matching;
 #[cfg(test)]
 mod tests;
+mod version;
 
 pub use encode::build_source_query;
 pub(crate) use layout::{ContentLocation, Record};

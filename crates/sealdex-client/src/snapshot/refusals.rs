@@ -1,7 +1,7 @@
 //! Updates that are in the log but take no effect.
 //!
-//! A restricted writer checks its documents before it commits. If another put moves one of them
-//! outside the restriction in between, servers cannot tell, so every reader refuses the whole
+//! A conditional writer reads its documents before it commits. If another update writes one of them
+//! in between, servers cannot tell, so every reader refuses the whole
 //! update. A seal records the refused indexes, so that the writer and its retries learn the outcome.
 
 use std::collections::BTreeSet;
@@ -29,7 +29,9 @@ pub(crate) fn clear_refused_updates(earlier: &LatestVersions, updates: &mut [(u6
             let mut versions =
                 hashes.filter_map(|hash| recent.0.get(&hash).or(earlier.0.get(&hash)));
             if versions.any(|(written_index, record)| {
-                written_index > read_index && restriction.check_records(record).is_err()
+                // Only 0.1.0 wrote a restriction here, and accepted a write that stayed within it.
+                written_index > read_index
+                    && (restriction.is_empty() || restriction.check_records(record).is_err())
             }) {
                 update.operations.clear();
             }

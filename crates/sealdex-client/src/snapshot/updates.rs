@@ -21,7 +21,7 @@ pub(crate) struct LoggedUpdate {
     pub operations: Vec<LoggedOperation>,
     /// The catalog version at which the writer looked for earlier versions, or 0 if it could not.
     pub resolved_version: u64,
-    /// The index at which the writer checked its restriction, and that restriction.
+    /// The index at which the writer read the documents. See [`super::refusals`].
     pub guard: Option<(u64, Restriction)>,
 }
 

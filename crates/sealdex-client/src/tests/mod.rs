@@ -1,6 +1,7 @@
 //! Tests of the client against in-process servers with real sockets and disks.
 
 mod commits;
+mod conditional;
 mod contents;
 mod error_causes;
 mod imports;

@@ -1,30 +1,37 @@
 //! Puts, deletes and batches.
 
+mod by_query;
+mod commit;
+mod condition;
+mod conditional;
+mod labels;
 mod prepare;
 mod uploader;
 
-use std::time::Duration;
-
-use bytes::Bytes;
+pub use by_query::{MatchChange, QueryUpdate};
+use commit::Commit;
+pub use condition::{Condition, VersionSet};
+pub(crate) use conditional::{ConditionalUpdate, Records};
+pub use labels::LabelChange;
 use prepare::PreparedBatch;
 pub(crate) use prepare::hash_document;
 use sealdex_protocol::codec;
-use sealdex_protocol::command::{Command, Update};
-use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
-use sealdex_scheme::envelope::pad_length;
-use sealdex_scheme::keys::{DocumentHash, Purpose};
 pub(crate) use uploader::{Uploaded, Uploader};
 
-use crate::cluster::{Payload, retry_operation};
-use crate::error::check_limit;
-use crate::record::ContentLocation;
-use crate::snapshot::{LoggedOperation, LoggedUpdate, Resolution};
+use crate::cluster::retry_operation;
+use crate::document::validate_id;
+use crate::record::Record;
+use crate::snapshot::LoggedOperation;
 use crate::{Attempt, Client, Document, Error, Operation, Restriction, Result};
 
-/// An update goes into an object if the leader would send more than this to all servers together.
-const MAX_REPLICATED_BYTES: usize = 160 << 10;
-/// After this long the writer leaves the lookup of earlier versions to the readers.
-const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
+/// A document after a change of its labels.
+#[derive(Debug)]
+pub struct Relabeled {
+    /// All of its labels.
+    pub keywords: Vec<String>,
+    /// See [`StoredDocument::get_version`](crate::StoredDocument::get_version).
+    pub version: String,
+}
 
 impl Client {
     /// Adds `document` or replaces its whole earlier version, and returns once that is durable.
@@ -71,118 +78,121 @@ impl Client {
             return Ok(());
         }
         let batch = PreparedBatch::encode(&self.0.cluster, operations, attempt).await?;
-        restriction
-            .check_records(batch.operations.iter().flat_map(|operation| &operation.record))?;
-        retry_operation(|| self.commit_batch(&batch, restriction)).await
+        self.commit_batch(batch, restriction).await
     }
 
-    async fn commit_batch(&self, batch: &PreparedBatch, restriction: &Restriction) -> Result<()> {
-        let cluster = &self.0.cluster;
-        let hashes: Vec<_> = batch.operations.iter().map(LoggedOperation::get_hash).collect();
-        let (mut read_index, mut known_resolution) = (None, None);
-        if !restriction.is_empty() {
-            let current = self.0.snapshots.retry_read(|| self.read_records(&hashes)).await?;
-            restriction.check_records(&current.records)?;
-            (read_index, known_resolution) = (Some(current.index), Some(current.resolution));
-        }
-        let mut operations = batch.operations.clone();
-        let max_inline_bytes = MAX_REPLICATED_BYTES / cluster.count_scaling_servers() as usize;
-        let resolve_documents = async {
-            match known_resolution {
-                Some(resolution) => resolution,
-                None => self.resolve_documents(hashes).await,
-            }
-        };
-        let (contents, resolution) = tokio::join!(
-            self.upload_contents(&mut operations, max_inline_bytes),
-            resolve_documents
-        );
-        let mut uploaded: Vec<Uploaded> = batch.streamed.iter().cloned().chain(contents?).collect();
-        for operation in &mut operations {
-            if let Some(&(run, ordinal)) = resolution.ordinals.get(&operation.get_hash()) {
-                operation.set_superseded(run, ordinal);
-            }
-        }
-
-        let resolved_version = resolution.version;
-        let guard = read_index.map(|index| (index, restriction.clone()));
-        let logged_update = LoggedUpdate { operations, resolved_version, guard };
-        let bytes = Bytes::from(codec::encode(&logged_update));
-        check_limit("the IDs and keywords of the batch", bytes.len(), MAX_BATCH_RECORD_BYTES)?;
-        let record_bytes = pad_length(bytes.len()) as u64;
-        let payload = if bytes.len() <= max_inline_bytes {
-            Payload::Inline(bytes)
-        } else {
-            let stored = self.0.uploader.upload_parts(vec![bytes]).await?;
-            uploaded.push(stored.clone());
-            Payload::Stored(stored.extents)
-        };
-        let uploads: Vec<_> = uploaded.iter().flat_map(|stored| stored.uploads.clone()).collect();
-        let objects = uploads.iter().map(|upload| upload.object);
-        let records = cluster.encrypt_envelope(Purpose::Update, &[], &payload, objects);
-        if let Payload::Stored(_) = payload {
-            self.0.snapshots.own_updates.add_update(&records, logged_update);
-        }
-        // For an inline payload, a second rounding of its length would reveal more than the first.
-        let record_bytes = record_bytes.max(records.ciphertext.len() as u64);
-        let update = Update { records, record_bytes, uploads, read_index };
-        let index =
-            batch.attempt.commit_command(Command::Update(update), batch.fingerprint).await??;
-        if read_index.is_some() {
-            self.check_refusal(index).await?;
-        }
-        Ok(())
-    }
-
-    /// Looks up `hashes` in the runs. After a failure, version 0 leaves that to the readers.
-    async fn resolve_documents(&self, hashes: Vec<DocumentHash>) -> Resolution {
-        let catalog = self.0.snapshots.get_cached_catalog();
-        let lookup = catalog.find_live_documents(&self.0.cluster, hashes);
-        match tokio::time::timeout(LOOKUP_TIMEOUT, lookup).await {
-            Ok(Ok(live)) => Resolution::new(&catalog, &live),
-            _ => Resolution::default(),
-        }
-    }
-
-    /// Fails if a concurrent put made the restricted update at `index` take no effect.
-    async fn check_refusal(&self, index: u64) -> Result<()> {
-        let cluster = &self.0.cluster;
-        let is_refused = retry_operation(|| async {
-            cluster.run_barrier().await?;
-            self.0.snapshots.lock_snapshot().await?.is_update_refused(cluster, index)
-        });
-        match is_refused.await {
-            Ok(false) => Ok(()),
-            Ok(true) => Err(Error::Forbidden { id: None }),
-            Err(error) => Err(Error::OutcomeUnknown(error.to_string())),
-        }
-    }
-
-    /// Moves the contents into objects, unless the whole update fits in the log.
-    async fn upload_contents(
+    /// Like [`Client::apply_attempt`], but fails with [`Error::PreconditionFailed`] unless
+    /// `condition` holds when `operation` applies. Returns the version that a put wrote.
+    pub async fn apply_conditionally(
         &self,
-        operations: &mut [LoggedOperation],
-        max_inline_bytes: usize,
-    ) -> Result<Option<Uploaded>> {
-        let records: Vec<_> =
-            operations.iter_mut().flat_map(|operation| &mut operation.record).collect();
-        if records.iter().map(|record| record.0.len()).sum::<usize>() <= max_inline_bytes {
-            return Ok(None);
+        operation: Operation,
+        condition: Condition,
+        attempt: &Attempt,
+        restriction: &Restriction,
+    ) -> Result<Option<String>> {
+        let id = operation.get_id().to_owned();
+        let batch = PreparedBatch::encode(&self.0.cluster, vec![operation], attempt).await?;
+        let version = batch.operations[0].record.as_ref().map(Record::compute_version);
+        if condition == Condition::default() {
+            self.commit_batch(batch, restriction).await?;
+        } else {
+            let check = create_check(id, condition, restriction.clone());
+            self.commit_checked_batch(batch, restriction, check).await?;
         }
-        let (contents, records): (Vec<_>, Vec<_>) = records
-            .into_iter()
-            .filter_map(|record| Some((record.get_oversized_content()?, record)))
-            .unzip();
-        if contents.is_empty() {
-            return Ok(None);
+        Ok(version)
+    }
+
+    /// Changes the labels of the document `id` atomically, if `condition` holds.
+    /// May return `None` if an earlier attempt has applied.
+    pub async fn change_labels(
+        &self,
+        id: &str,
+        change: LabelChange,
+        condition: Condition,
+        attempt: &Attempt,
+        restriction: &Restriction,
+    ) -> Result<Option<Relabeled>> {
+        validate_id(id)?;
+        let hash = self.0.cluster.keys.hash_document_id(id.as_bytes());
+        let fingerprint = attempt.compute_fingerprint(|hasher| {
+            // No batch starts with an empty ID.
+            hasher.update(&codec::encode(&("", "labels", id, &change)));
+        });
+        let id = id.to_owned();
+        let check = create_check(id.clone(), condition, restriction.clone());
+        let relabel = move |records: &Records| {
+            let old = records.get(&hash).ok_or_else(|| Error::NotFound { id: id.clone() })?;
+            check(records)?;
+            let new = change.apply_to_record(old)?;
+            let current = new.as_ref().unwrap_or(old);
+            let keywords = current.list_labels().into_iter().map(str::to_owned).collect();
+            let output = Relabeled { keywords, version: current.compute_version() };
+            Ok((Vec::from_iter(new.map(|new| LoggedOperation::new(hash, Some(new)))), output))
+        };
+        let update = ConditionalUpdate {
+            hashes: &[hash],
+            attempt,
+            fingerprint,
+            restriction,
+            streamed: &[],
+            ignores_holds: false,
+        };
+        self.modify_records(update, relabel).await
+    }
+
+    /// Reads the earlier versions only if a restriction or a hold needs them.
+    async fn commit_batch(&self, batch: PreparedBatch, restriction: &Restriction) -> Result<()> {
+        let commit_without_reading = || async {
+            let holds = self.0.holds.load_table(&self.0.cluster)?;
+            if !(restriction.is_empty() && holds.is_empty()) {
+                return Ok(None);
+            }
+            let commit = Commit {
+                operations: batch.operations.clone(),
+                streamed: &batch.streamed,
+                attempt: &batch.attempt,
+                fingerprint: batch.fingerprint,
+                holds: Some(&holds),
+                read: None,
+            };
+            self.commit_update(commit).await.map(Some)
+        };
+        match retry_operation(commit_without_reading).await {
+            Ok(None) | Err(Error::IdempotencyKeyReused) => {
+                Box::pin(self.commit_checked_batch(batch, restriction, |_| Ok(()))).await
+            }
+            result => result.map(drop),
         }
-        let uploaded = self.0.uploader.upload_parts(contents.clone()).await?;
-        let mut offset = 0;
-        for (record, content) in records.into_iter().zip(contents) {
-            let extents = uploaded.extents.slice(offset, content.len() as u64);
-            record.set_content(&ContentLocation::from_extents(extents));
-            offset += content.len() as u64;
-        }
-        Ok(Some(uploaded))
+    }
+
+    async fn commit_checked_batch(
+        &self,
+        batch: PreparedBatch,
+        restriction: &Restriction,
+        check: impl Fn(&Records) -> Result<()> + Send + Sync + 'static,
+    ) -> Result<()> {
+        let update = ConditionalUpdate {
+            hashes: &Vec::from_iter(batch.operations.iter().map(LoggedOperation::get_hash)),
+            attempt: &batch.attempt,
+            fingerprint: batch.fingerprint,
+            restriction,
+            streamed: &batch.streamed,
+            ignores_holds: false,
+        };
+        let decide =
+            move |records: &Records| check(records).map(|()| (batch.operations.clone(), ()));
+        self.modify_records(update, decide).await.map(drop)
+    }
+}
+
+/// The restriction comes first, so that a condition cannot test a guess about a hidden document.
+fn create_check(
+    id: String,
+    condition: Condition,
+    restriction: Restriction,
+) -> impl Fn(&Records) -> Result<()> {
+    move |records| {
+        restriction.check_records(records.values())?;
+        condition.check_record(&id, records.values().next())
     }
 }

@@ -79,14 +79,17 @@ impl Chunk {
             (records.iter().map(|record| record.hash).collect(), records)
         })
         .await?;
-        let mut pending =
-            self.indexer.prepare_new_versions(session, hashes, records, Some(part.depth)).await?;
+        let mut pending = self
+            .indexer
+            .prepare_new_versions(session, hashes, records.clone(), Some(part.depth))
+            .await?;
         pending.other_uploads = content_uploads;
         let objects = HashSet::from_iter(pending.runs.iter().flat_map(|run| &run.objects));
         let streamed = self.streamed.iter().flat_map(|stored| &stored.uploads);
         pending
             .other_uploads
             .extend(streamed.filter(|upload| objects.contains(&upload.object)).cloned());
+        pending.imported_records = records;
         pending.fence = Some(self.fence.clone());
         self.indexer.publish_runs(pending).await
     }

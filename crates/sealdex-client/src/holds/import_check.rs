@@ -1,0 +1,55 @@
+//! Checks the versions that an import is about to replace.
+//!
+//! Only those in runs matter, because the tail overrides every run.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use futures::{StreamExt, TryStreamExt};
+use sealdex_protocol::RunId;
+use sealdex_protocol::proposal::SettingVersion;
+
+use super::table::HoldCache;
+use crate::cluster::Cluster;
+use crate::error::Result;
+use crate::snapshot::{CatalogView, HashedRecord};
+
+const MAX_CONCURRENT_READS: usize = 32;
+
+/// Remembers its work, because a publication repeats the check whenever another one comes first.
+#[derive(Default)]
+pub(crate) struct ImportHoldCheck {
+    holds: HoldCache,
+    /// Each run that passed, with the version of the holds.
+    checked_runs: HashSet<(RunId, u64)>,
+}
+
+impl ImportHoldCheck {
+    /// Fails if a hold forbids replacing `deletions` with the ascending `records`. Otherwise returns
+    /// the version of the holds under which they may be published.
+    pub async fn check_replacements(
+        &mut self,
+        cluster: &Arc<Cluster>,
+        catalog: &CatalogView,
+        deletions: &[(RunId, Vec<u32>)],
+        records: &[HashedRecord],
+    ) -> Result<SettingVersion> {
+        let holds = &self.holds.load_table(cluster)?;
+        for (run_id, ordinals) in deletions {
+            if holds.is_empty() || self.checked_runs.contains(&(*run_id, holds.version)) {
+                continue;
+            }
+            let run = catalog.get_run(*run_id).expect("deletions are computed from the catalog");
+            let check_ordinal = |ordinal| async move {
+                let old = run.read_record(cluster, ordinal).await?;
+                let hash = cluster.keys.hash_document_id(old.get_header().id);
+                let index = records.binary_search_by_key(&hash, |new| new.hash);
+                holds.check_replacement(&old, index.ok().map(|index| &records[index].record))
+            };
+            let checks = futures::stream::iter(ordinals.clone()).map(Ok);
+            checks.try_for_each_concurrent(MAX_CONCURRENT_READS, check_ordinal).await?;
+            self.checked_runs.insert((*run_id, holds.version));
+        }
+        Ok(holds.get_required_setting())
+    }
+}

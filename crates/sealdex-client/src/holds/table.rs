@@ -1,0 +1,130 @@
+//! The holds of a cluster at one version of their setting, and what they forbid.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sealdex_protocol::codec;
+use sealdex_protocol::proposal::SettingVersion;
+use sealdex_text::query::{Query, parse_query};
+use sealdex_text::term::is_internal;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::Cluster;
+use crate::error::{Error, Result};
+use crate::record::Record;
+use crate::settings::get_setting;
+
+pub(super) const HOLDS_SETTING: &str = "holds";
+const FORMAT_VERSION: u8 = 1;
+
+/// Protects every document that matches a query, now or later.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// Unique in the cluster.
+    pub name: String,
+    /// In the typed syntax.
+    pub query: String,
+    /// The user who placed the hold.
+    pub created_by: String,
+    /// When it was placed, in RFC 3339.
+    pub created_at: String,
+}
+
+pub(crate) struct HoldTable {
+    pub(super) version: u64,
+    pub(super) holds: Vec<Hold>,
+    queries: Vec<Query>,
+    /// The disjunction of `queries`.
+    union: Query,
+}
+
+/// The last table that was parsed.
+#[derive(Default)]
+pub(crate) struct HoldCache(Mutex<Option<Arc<HoldTable>>>);
+
+impl HoldCache {
+    /// Returns the table in the log's replica.
+    pub fn load_table(&self, cluster: &Cluster) -> Result<Arc<HoldTable>> {
+        let version = cluster.read_state(|state| state.get_setting_version(HOLDS_SETTING));
+        let mut cached = self.0.lock();
+        match &*cached {
+            Some(table) if table.version >= version => Ok(table.clone()),
+            _ => Ok(cached.insert(Arc::new(HoldTable::read(cluster)?)).clone()),
+        }
+    }
+}
+
+impl HoldTable {
+    /// Parses the table in the log's replica.
+    pub fn read(cluster: &Cluster) -> Result<Self> {
+        let (version, (format, holds)): (_, (u8, Vec<Hold>)) =
+            match get_setting(cluster, HOLDS_SETTING)? {
+                Some(setting) => (setting.version, codec::decode(&setting.value)?),
+                None => (0, (FORMAT_VERSION, Vec::new())),
+            };
+        if format != FORMAT_VERSION {
+            return Err(Error::Corrupt(format!("the holds are not in format {FORMAT_VERSION}")));
+        }
+        let queries: Vec<_> = holds.iter().map(Hold::parse_query).collect::<Result<_>>()?;
+        Ok(Self { version, holds, union: Query::any(queries.clone()), queries })
+    }
+
+    pub(super) fn encode_holds(holds: &[Hold]) -> Vec<u8> {
+        codec::encode(&(FORMAT_VERSION, holds))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.holds.is_empty()
+    }
+
+    /// Returns the condition under which the servers accept a command that this table allows.
+    pub fn get_required_setting(&self) -> SettingVersion {
+        SettingVersion { name: HOLDS_SETTING.into(), version: self.version }
+    }
+
+    /// Whether a hold covers `record`.
+    pub fn covers_record(&self, record: &Record) -> bool {
+        !self.is_empty() && may_match(&record.upgrade(), &self.union)
+    }
+
+    /// Fails unless each hold that covers `old` also covers `new`, with the same content.
+    pub fn check_replacement(&self, old: &Record, new: Option<&Record>) -> Result<()> {
+        if !self.covers_record(old) {
+            return Ok(());
+        }
+        let new = new.filter(|new| new.hash_content() == old.hash_content()).map(Record::upgrade);
+        let old = old.upgrade();
+        let is_violated = |query: &Query| {
+            may_match(&old, query) && !new.as_ref().is_some_and(|new| may_match(new, query))
+        };
+        self.queries.iter().position(is_violated).map_or(Ok(()), |index| {
+            Err(Error::OnHold { id: old.get_id(), hold: Some(self.holds[index].name.clone()) })
+        })
+    }
+}
+
+impl Hold {
+    pub(super) fn parse_query(&self) -> Result<Query> {
+        let refuse = |reason| Error::from_input("query", reason);
+        let query =
+            parse_query(&self.query).map_err(|error| refuse(format!("is invalid: {error}")))?;
+        match query.is_bounded() {
+            true => Ok(query),
+            false => Err(refuse("needs a term that is not excluded".into())),
+        }
+    }
+}
+
+/// Whether `record` matches `query`, or might once its content is indexed again.
+fn may_match(record: &Record, query: &Query) -> bool {
+    if !record.is_outdated() {
+        return record.matches(query);
+    }
+    let mut evaluate_leaf = |leaf: &Query| match leaf {
+        Query::Term(term) if term.contains(':') && !is_internal(term.as_bytes()) => {
+            Some(record.matches(leaf))
+        }
+        _ => record.matches(leaf).then_some(true),
+    };
+    query.evaluate(&mut evaluate_leaf) != Some(false)
+}

@@ -1,0 +1,36 @@
+//! Identifies a document's version by its value, so that no seal, merge or restore changes it.
+
+use sealdex_protocol::codec;
+
+use super::layout::{ContentLocation, Record};
+use crate::document::BodyKind;
+
+impl Record {
+    pub fn get_id(&self) -> String {
+        String::from_utf8_lossy(self.get_header().id).into_owned()
+    }
+
+    /// Returns a hash of the labels, the source and [`Self::hash_content`].
+    pub fn compute_version(&self) -> String {
+        let mut labels = self.list_labels();
+        labels.sort_unstable();
+        let source = self.get_details().and_then(|details| details.source);
+        let hash = blake3::hash(&codec::encode(&(labels, source, self.hash_content())));
+        hash.to_hex()[..32].to_owned()
+    }
+
+    /// Returns a hash of the content and its file name.
+    pub fn hash_content(&self) -> [u8; 32] {
+        let content_hash = self.get_details().and_then(|details| details.content_hash);
+        let identity = match (content_hash, self.get_content()) {
+            (Some(hash), _) => (0, hash.to_vec()),
+            (None, ContentLocation::Inline(bytes)) => (1, bytes.into()),
+            (None, ContentLocation::Stored { content_id, .. }) => (2, codec::encode(&content_id)),
+        };
+        let name = match self.get_kind() {
+            BodyKind::File { name, .. } => Some(name),
+            BodyKind::Empty | BodyKind::Text => None,
+        };
+        blake3::hash(&codec::encode(&(identity, name))).into()
+    }
+}

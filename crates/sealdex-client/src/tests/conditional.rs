@@ -1,0 +1,130 @@
+//! Conditional updates, label changes and holds, between two clients.
+
+use futures::future::join_all;
+
+use super::*;
+
+fn create_hold(query: &str) -> Hold {
+    Hold { name: "hold".into(), query: query.into(), created_by: "a".into(), created_at: "".into() }
+}
+
+fn create_text(id: &str, labels: &str, text: &str) -> Document {
+    Document { body: Body::Text(text.into()), ..create_document(id, labels) }
+}
+
+async fn change_labels(client: &Client, key: &str, added: &str, removed: &str) -> Result<()> {
+    let change = LabelChange::new(&split_words(added), &split_words(removed))?;
+    let attempt = client.begin_attempt(Some(key), None);
+    client
+        .change_labels("d", change, Condition::default(), &attempt, &Restriction::default())
+        .await
+        .map(drop)
+}
+
+async fn put_if_absent(client: &Client, label: &str) -> Result<Option<String>> {
+    let condition = Condition { if_match: None, if_none_match: Some(VersionSet::Any) };
+    let put = Operation::Put(create_document("d", label));
+    client
+        .apply_conditionally(
+            put,
+            condition,
+            &client.begin_attempt(Some(label), None),
+            &Restriction::default(),
+        )
+        .await
+}
+
+async fn get_labels(client: &Client) -> Vec<String> {
+    client.get_document("d").await.unwrap().unwrap().keywords
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_label_changes_all_apply_once_and_keep_the_content() {
+    let (servers, first) = start_cluster(3).await;
+    let clients = &[first, connect_client(&servers).await];
+    let text = "lease ".repeat(20_000);
+    clients[0].put_document(create_text("d", "", &text)).await.unwrap();
+    clients[0].seal().await.unwrap();
+    let labels = Vec::from_iter((0..12).map(|number| format!("label:{number}")));
+    let add_all = || {
+        let additions = labels.iter().zip(clients.iter().cycle());
+        futures::future::try_join_all(
+            additions.map(|(label, client)| change_labels(client, label, label, "")),
+        )
+    };
+    tokio::try_join!(add_all(), clients[1].compact()).unwrap();
+    assert_eq!(get_labels(&clients[0]).await.len(), labels.len());
+
+    change_labels(&clients[0], "no effect", "label:0", "").await.unwrap();
+    change_labels(&clients[0], "removal", "", &labels.join(" ")).await.unwrap();
+    clients[0].compact().await.unwrap();
+    add_all().await.unwrap();
+    change_labels(&clients[1], "no effect", "label:0", "").await.unwrap();
+    let reuse = change_labels(&clients[1], "label:0", "other", "").await;
+    assert!(matches!(reuse, Err(Error::IdempotencyKeyReused)), "{reuse:?}");
+    let document = clients[1].get_document("d").await.unwrap().unwrap();
+    assert!(document.keywords.is_empty());
+    assert!(read_bytes(&clients[1], &document).await == text.as_bytes());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relabeled_content_outlives_the_merge_of_its_earlier_version() {
+    let (_servers, client) = start_cluster(1).await;
+    let text = "lease ".repeat(20_000);
+    import_documents(&client, vec![create_text("d", "", &text)]).await;
+    change_labels(&client, "key", "new", "").await.unwrap();
+    client.0.indexer.merge_runs(&plan_full_merge(&client, 0).await).await.unwrap();
+    let document = client.get_document("d").await.unwrap().unwrap();
+    assert!(read_bytes(&client, &document).await == text.as_bytes());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_several_creations_wins_and_only_its_retry_succeeds() {
+    let (servers, first) = start_cluster(3).await;
+    let clients = [first, connect_client(&servers).await];
+    let labels = split_words("a b c d e f g h");
+    for _ in 0..2 {
+        let puts = labels.iter().zip(clients.iter().cycle());
+        let results = join_all(puts.map(|(label, client)| put_if_absent(client, label))).await;
+        let stored = get_labels(&clients[0]).await;
+        for (label, result) in labels.iter().zip(results) {
+            match result {
+                Err(Error::PreconditionFailed { .. }) => assert_ne!(*label, stored[0]),
+                result => assert!(result.unwrap().is_some() && *label == stored[0]),
+            }
+        }
+        clients[0].seal().await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hold_binds_a_client_that_has_not_seen_it_yet() {
+    let (servers, admin) = start_cluster(3).await;
+    let writer = connect_client(&servers).await;
+    admin.put_document(create_document("d", "matter:a")).await.unwrap();
+    for _ in 0..10 {
+        writer.synchronize().await.unwrap();
+        admin.add_hold(create_hold("matter:a")).await.unwrap();
+        let result = writer.delete_document("d").await;
+        assert!(matches!(result, Err(Error::OnHold { .. })), "{result:?}");
+        admin.remove_hold("hold").await.unwrap();
+    }
+    writer.delete_document("d").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hold_binds_an_import_that_began_before_it() {
+    let (_servers, client) = start_cluster(1).await;
+    let original = create_text("d", "", &"force majeure ".repeat(100));
+    client.put_document(original.clone()).await.unwrap();
+    let mut importer = client.begin_import().await.unwrap();
+    let mut encoded = EncodedDocuments::default();
+    encoded.push(create_text("d", "", "force majeure")).unwrap();
+    importer.add_documents(encoded).await.unwrap();
+    client.add_hold(create_hold("\"force majeure\"")).await.unwrap();
+    let result = importer.finish().await;
+    assert!(matches!(result, Err(Error::OnHold { .. })), "{result:?}");
+
+    import_documents(&client, vec![Document { keywords: split_words("new"), ..original }]).await;
+    assert_eq!(get_labels(&client).await, ["new"]);
+}

@@ -1,0 +1,152 @@
+//! Stores an update's large parts, and appends it to the log.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sealdex_protocol::codec;
+use sealdex_protocol::command::{Command, Rejection, Update};
+use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
+use sealdex_scheme::envelope::pad_length;
+use sealdex_scheme::keys::{DocumentHash, Purpose};
+
+use super::uploader::Uploaded;
+use crate::cluster::Payload;
+use crate::error::check_limit;
+use crate::holds::HoldTable;
+use crate::record::ContentLocation;
+use crate::snapshot::{LoggedOperation, LoggedUpdate, Resolution};
+use crate::{Attempt, Client, Restriction, Result};
+
+/// An update goes into an object if the leader would send more than this to all servers together.
+const MAX_REPLICATED_BYTES: usize = 160 << 10;
+/// After this long the writer leaves the lookup of earlier versions to the readers.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
+
+pub(super) struct Commit<'a> {
+    pub operations: Vec<LoggedOperation>,
+    /// The contents that were uploaded for the operations.
+    pub streamed: &'a [Uploaded],
+    pub attempt: &'a Attempt,
+    pub fingerprint: u64,
+    /// The holds that allow the operations, unless no hold could forbid them.
+    pub holds: Option<&'a HoldTable>,
+    /// For a conditional update, the index at which its documents were read, and where they were.
+    pub read: Option<(u64, Resolution)>,
+}
+
+impl Client {
+    /// Uses up the idempotency key of a request that had nothing left to change, so that its other
+    /// attempts cannot apply later. Servers see an ordinary delete.
+    pub(super) async fn record_request(
+        &self,
+        attempt: &Attempt,
+        fingerprint: u64,
+    ) -> Result<Option<u64>> {
+        if attempt.get_key().is_none() {
+            return Ok(None);
+        }
+        let operations = vec![LoggedOperation::new(DocumentHash(rand::random()), None)];
+        let commit =
+            Commit { operations, streamed: &[], attempt, fingerprint, holds: None, read: None };
+        self.commit_update(commit).await.map(Some)
+    }
+
+    /// Returns the index of the update, or of an earlier attempt's.
+    pub(super) async fn commit_update(&self, commit: Commit<'_>) -> Result<u64> {
+        let Commit { mut operations, streamed, attempt, fingerprint, holds, read } = commit;
+        let cluster = &self.0.cluster;
+        let hashes: Vec<_> = operations.iter().map(LoggedOperation::get_hash).collect();
+        let (read_index, known_resolution) = read.unzip();
+        let max_inline_bytes = MAX_REPLICATED_BYTES / cluster.count_scaling_servers() as usize;
+        let resolve_documents = async {
+            match known_resolution {
+                Some(resolution) => resolution,
+                None => self.resolve_documents(hashes).await,
+            }
+        };
+        let (contents, resolution) = tokio::join!(
+            self.upload_contents(&mut operations, max_inline_bytes),
+            resolve_documents
+        );
+        let mut uploaded: Vec<Uploaded> = streamed.iter().cloned().chain(contents?).collect();
+        for operation in &mut operations {
+            if let Some(&(run, ordinal)) = resolution.ordinals.get(&operation.get_hash()) {
+                operation.set_superseded(run, ordinal);
+            }
+        }
+
+        // A relabeled record keeps the content that another update stored.
+        let records = operations.iter().flat_map(|operation| &operation.record);
+        let extents = records.flat_map(|record| record.get_content_extents().0);
+        let mut objects = BTreeSet::from_iter(extents.map(|extent| extent.object));
+        let resolved_version = resolution.version;
+        let guard = read_index.map(|index| (index, Restriction::default()));
+        let logged_update = LoggedUpdate { operations, resolved_version, guard };
+        let bytes = Bytes::from(codec::encode(&logged_update));
+        check_limit("the IDs and keywords of the batch", bytes.len(), MAX_BATCH_RECORD_BYTES)?;
+        let record_bytes = pad_length(bytes.len()) as u64;
+        let payload = if bytes.len() <= max_inline_bytes {
+            Payload::Inline(bytes)
+        } else {
+            let stored = self.0.uploader.upload_parts(vec![bytes]).await?;
+            uploaded.push(stored.clone());
+            Payload::Stored(stored.extents)
+        };
+        let uploads: Vec<_> = uploaded.iter().flat_map(|stored| stored.uploads.clone()).collect();
+        objects.extend(uploads.iter().map(|upload| upload.object));
+        let records = cluster.encrypt_envelope(Purpose::Update, &[], &payload, objects);
+        if let Payload::Stored(_) = payload {
+            self.0.snapshots.own_updates.add_update(&records, logged_update);
+        }
+        // For an inline payload, a second rounding of its length would reveal more than the first.
+        let record_bytes = record_bytes.max(records.ciphertext.len() as u64);
+        let update = Update { records, record_bytes, uploads, read_index };
+        let setting = holds.map(HoldTable::get_required_setting);
+        let result =
+            attempt.commit_command_under(Command::Update(update), fingerprint, setting).await?;
+        if result == Err(Rejection::Conflict) {
+            // The next attempt needs the current holds.
+            cluster.run_barrier().await?;
+        }
+        Ok(result?)
+    }
+
+    /// Looks up `hashes` in the runs. After a failure, version 0 leaves that to the readers.
+    async fn resolve_documents(&self, hashes: Vec<DocumentHash>) -> Resolution {
+        let catalog = self.0.snapshots.get_cached_catalog();
+        let lookup = catalog.find_live_documents(&self.0.cluster, hashes);
+        match tokio::time::timeout(LOOKUP_TIMEOUT, lookup).await {
+            Ok(Ok(live)) => Resolution::new(&catalog, &live),
+            _ => Resolution::default(),
+        }
+    }
+
+    /// Moves the contents into objects, unless the whole update fits in the log.
+    async fn upload_contents(
+        &self,
+        operations: &mut [LoggedOperation],
+        max_inline_bytes: usize,
+    ) -> Result<Option<Uploaded>> {
+        let records: Vec<_> =
+            operations.iter_mut().flat_map(|operation| &mut operation.record).collect();
+        if records.iter().map(|record| record.0.len()).sum::<usize>() <= max_inline_bytes {
+            return Ok(None);
+        }
+        let (contents, records): (Vec<_>, Vec<_>) = records
+            .into_iter()
+            .filter_map(|record| Some((record.get_oversized_content()?, record)))
+            .unzip();
+        if contents.is_empty() {
+            return Ok(None);
+        }
+        let uploaded = self.0.uploader.upload_parts(contents.clone()).await?;
+        let mut offset = 0;
+        for (record, content) in records.into_iter().zip(contents) {
+            let extents = uploaded.extents.slice(offset, content.len() as u64);
+            record.set_content(&ContentLocation::from_extents(extents));
+            offset += content.len() as u64;
+        }
+        Ok(Some(uploaded))
+    }
+}
