@@ -6,10 +6,14 @@
 mod compression;
 mod encode;
 mod parse;
+mod transfer;
 
 pub use compression::{Decompressor, ZSTD_CODING, compress_chunk, is_loopback_host, prefers_zstd};
 pub use encode::ReplyEncoder;
 pub use parse::{ReplyParser, ReplySummary};
+pub use transfer::{
+    BACKUP_TRAILER_BYTES, BackupTrailer, decode_backup_trailer, encode_backup_trailer,
+};
 
 /// The IDs come first, since a streamed result knows its count only at the end.
 const REPLY_START: &[u8] = br#"{"ids":["#;

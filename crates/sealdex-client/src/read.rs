@@ -59,6 +59,11 @@ impl StoredDocument {
         self.record.compute_version()
     }
 
+    /// Returns a hash that changes whenever the document does. Incremental backups compare it.
+    pub fn compute_version_hash(&self) -> [u8; 16] {
+        self.record.compute_version_hash()
+    }
+
     /// Whether this version matches `query`.
     pub fn matches(&self, query: &Query) -> bool {
         self.record.matches(query)
@@ -218,6 +223,11 @@ impl Client {
         };
         let cluster = self.0.cluster.clone();
         async move { cluster.run_in_foreground(open_scan).await }.try_flatten_stream().boxed()
+    }
+
+    /// Returns about how much memory [`Client::scan_documents`] needs, without the contents.
+    pub fn estimate_scan_memory(&self) -> usize {
+        self.0.indexer.estimate_scan_memory()
     }
 
     /// Returns those of `ids` that no document has. Servers see none of the lookups.

@@ -1,20 +1,24 @@
 //! The backup file format.
 //!
 //! ```text
-//! file   = header frame+
-//! header = "SEALDEXB" version:u8 backup_id:[u8; 16]
-//! frame  = length:u32 (little-endian) encrypted_message
+//! file      = documents manifest trailer
+//! documents = "SEALDEXB" version:u8 backup_id:[u8; 16] frame+
+//! manifest  = "SEALDEXM" version:u8 backup_id:[u8; 16] frame+
+//! frame     = length:u32 (little-endian) encrypted_message
+//! trailer   = manifest_length:u64 "SEALDEXE"
 //! ```
 //!
 //! A frame decrypts to a sequence of postcard-encoded [`Entry`] values. Its key derives from the
-//! master key and the random `backup_id`, and its associated data is the header and the frame's
-//! index. The last entry is [`Entry::End`]. So a changed, moved, foreign or missing frame is an
-//! error.
+//! master key and the random `backup_id`, and its associated data is its section's header and its
+//! index there. Each section ends with [`Entry::End`]. So a changed, moved, foreign or missing frame
+//! is an error. Format 1 has only the documents.
 
 use std::sync::Arc;
 
 use axum::body::Body;
 use bytes::{Bytes, BytesMut};
+use sealdex_api::encode_backup_trailer;
+use sealdex_client::{MemoryAccount, MemoryReservation};
 use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
 use sealdex_scheme::keys::{Keys, MasterKey, Purpose};
 use sealdex_text::ExtractedText;
@@ -22,15 +26,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::ApiKey;
 use crate::error::{ApiError, ErrorCode};
+use crate::limits::MEMORY_PER_TEXT_BYTE;
 use crate::request::read_chunk;
+use crate::reservation::resize_reservation;
 
 const MAGIC: &[u8] = b"SEALDEXB";
-const FORMAT_VERSION: u8 = 1;
+const MANIFEST_MAGIC: &[u8] = b"SEALDEXM";
+const FORMAT_VERSION: u8 = 2;
 const BACKUP_ID_BYTES: usize = 16;
 /// A frame is closed once its entries have this size, just below a padded length.
 pub(crate) const FRAME_BYTES: usize = 252 << 10;
-/// Above [`FRAME_BYTES`] plus the largest entry, which is a document with the most keywords.
-const MAX_FRAME_BYTES: usize = 128 << 20;
+
+/// See [`sealdex_client::StoredDocument::compute_version_hash`].
+pub(crate) type VersionHash = [u8; 16];
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Entry {
@@ -43,6 +51,12 @@ pub(crate) enum Entry {
         kind: EntryKind,
     },
     End,
+    /// 0 for a full backup, and otherwise one more than its base has. Begins both sections.
+    Generation(u32),
+    /// Precedes the content of each `Document`.
+    Version(VersionHash),
+    /// Some versions of the snapshot, whether they are in this file or in a base.
+    Manifest(Vec<VersionHash>),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -72,10 +86,15 @@ struct FrameSequence {
 }
 
 impl FrameSequence {
-    fn new(master_key: &MasterKey, backup_id: [u8; BACKUP_ID_BYTES]) -> Self {
-        let header = [MAGIC, &[FORMAT_VERSION], &backup_id].concat();
+    fn new(master_key: &MasterKey, version: u8, backup_id: [u8; BACKUP_ID_BYTES]) -> Self {
+        let header = [MAGIC, &[version], &backup_id].concat();
         // The backup ID replaces the cluster ID, so any cluster with this master key can restore.
         Self { header, keys: Keys::new(master_key, backup_id), frame_index: 0 }
+    }
+
+    fn begin_manifest(&mut self) {
+        self.header[..MAGIC.len()].copy_from_slice(MANIFEST_MAGIC);
+        self.frame_index = 0;
     }
 
     fn build_associated_data(&self) -> Vec<u8> {
@@ -86,16 +105,35 @@ impl FrameSequence {
 pub(crate) struct BackupWriter {
     frames: FrameSequence,
     plaintext: Vec<u8>,
+    section_bytes: u64,
 }
 
 impl BackupWriter {
-    /// Appends the header and an empty frame, which tells a wrong key apart from later damage.
     pub fn start(master_key: &MasterKey, output: &mut Vec<u8>) -> Self {
-        let frames = FrameSequence::new(master_key, rand::random());
-        output.extend_from_slice(&frames.header);
-        let mut writer = Self { frames, plaintext: Vec::new() };
-        writer.write_frame(output);
+        let frames = FrameSequence::new(master_key, FORMAT_VERSION, rand::random());
+        let mut writer = Self { frames, plaintext: Vec::new(), section_bytes: 0 };
+        writer.write_header(output);
         writer
+    }
+
+    /// Ends the documents.
+    pub fn begin_manifest(&mut self, output: &mut Vec<u8>) {
+        self.write_entry(&Entry::End, output);
+        self.frames.begin_manifest();
+        self.write_header(output);
+    }
+
+    /// Ends the manifest and the file.
+    pub fn finish(mut self, output: &mut Vec<u8>) {
+        self.write_entry(&Entry::End, output);
+        output.extend(encode_backup_trailer(self.section_bytes));
+    }
+
+    /// Appends the header and an empty frame, which tells a wrong key apart from later damage.
+    fn write_header(&mut self, output: &mut Vec<u8>) {
+        output.extend_from_slice(&self.frames.header);
+        self.section_bytes = self.frames.header.len() as u64;
+        self.write_frame(output);
     }
 
     pub fn write_entry(&mut self, entry: &Entry, output: &mut Vec<u8>) {
@@ -111,54 +149,85 @@ impl BackupWriter {
             encrypt_message(&self.frames.keys, Purpose::Backup, &associated, &self.plaintext);
         output.extend_from_slice(&(frame.len() as u32).to_le_bytes());
         output.extend_from_slice(&frame);
+        self.section_bytes += (size_of::<u32>() + frame.len()) as u64;
         self.plaintext.clear();
         self.frames.frame_index += 1;
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Section {
+    Documents,
+    Manifest { start_offset: u64 },
+    Ended,
+}
+
+/// Reads one backup, or several that are concatenated.
 pub(crate) struct BackupReader {
+    master_key: MasterKey,
     input: Input,
     frames: FrameSequence,
-    has_ended: bool,
+    section: Section,
+    max_entry_bytes: usize,
 }
 
 impl BackupReader {
-    pub async fn open(master_key: &MasterKey, body: Body) -> Result<Self, ApiError> {
-        let mut input = Input { body, buffer: BytesMut::new(), offset: 0 };
-        if !input.fill_buffer(MAGIC.len()).await? || input.read_exact(MAGIC.len()).await? != MAGIC {
-            return Err(build_error(
-                "the file is not a Sealdex backup; load JSON lines with import",
-            ));
+    pub async fn open(
+        master_key: &MasterKey,
+        body: Body,
+        account: &MemoryAccount,
+    ) -> Result<Self, ApiError> {
+        let reader = Self::open_base(master_key, body, account).await?;
+        if reader.section != Section::Documents {
+            return Err(build_error("the file is only the manifest of a backup"));
         }
-        let version = input.read_exact(1).await?[0];
-        if version != FORMAT_VERSION {
-            return Err(build_error(format!(
-                "the backup has format {version}, and this gateway reads format {FORMAT_VERSION}"
-            )));
-        }
-        let frames = FrameSequence::new(master_key, input.read_array().await?);
-        let mut reader = Self { input, frames, has_ended: false };
+        Ok(reader)
+    }
+
+    /// Opens a backup of which the documents may be omitted.
+    pub async fn open_base(
+        master_key: &MasterKey,
+        body: Body,
+        account: &MemoryAccount,
+    ) -> Result<Self, ApiError> {
+        let reservation = account.try_reserve(0)?;
+        let mut input = Input { body, buffer: BytesMut::new(), offset: 0, reservation };
+        let (frames, section) = input.read_header(master_key).await?;
+        let max_entry_bytes = account.get_max_bytes() / 3;
+        let mut reader =
+            Self { master_key: master_key.clone(), input, frames, section, max_entry_bytes };
         reader.read_entries().await?;
         Ok(reader)
     }
 
-    /// Returns the entries of the next frame, or `None` once the whole file is authenticated.
+    /// After the end of a file, opens the next one if there is any.
+    pub async fn open_next_file(&mut self) -> Result<bool, ApiError> {
+        let has_next_file = self.input.fill_buffer(1).await?;
+        if has_next_file {
+            (self.frames, self.section) = self.input.read_header(&self.master_key).await?;
+        }
+        Ok(has_next_file)
+    }
+
+    /// After the end of a file, fails if anything follows it.
+    pub async fn expect_end(&mut self) -> Result<(), ApiError> {
+        if self.input.fill_buffer(1).await? {
+            let reason = "data follows the last frame, or several backups are out of order";
+            return Err(build_damage_error(self.input.offset, reason));
+        }
+        Ok(())
+    }
+
+    /// Returns the entries of the next frame, or `None` once the whole file is authenticated. Their
+    /// memory is reserved until the next call.
     pub async fn read_entries(&mut self) -> Result<Option<Vec<Entry>>, ApiError> {
+        if self.section == Section::Ended {
+            return Ok(None);
+        }
         let offset = self.input.offset;
-        let damage =
-            |reason| build_error(format!("the backup is damaged at byte {offset}: {reason}"));
-        if self.has_ended {
-            let has_more_bytes = self.input.fill_buffer(1).await?;
-            return if has_more_bytes {
-                Err(damage("data follows the last frame"))
-            } else {
-                Ok(None)
-            };
-        }
+        let damage = |reason| build_damage_error(offset, reason);
+        // The length has no limit of its own, which could disagree with what the writer accepts.
         let length = u32::from_le_bytes(self.input.read_array().await?) as usize;
-        if length > MAX_FRAME_BYTES {
-            return Err(damage("the frame length is out of range"));
-        }
         let frame = self.input.read_exact(length).await?;
         let associated = self.frames.build_associated_data();
         let plaintext = decrypt_message(&self.frames.keys, Purpose::Backup, &associated, &frame)
@@ -167,6 +236,10 @@ impl BackupReader {
                 _ => damage("the frame fails authentication"),
             })?;
         self.frames.frame_index += 1;
+        drop(frame);
+        // Any stored document must be restorable, so the estimate yields to a small budget.
+        let memory_bytes = self.max_entry_bytes.min(length * MEMORY_PER_TEXT_BYTE).max(length);
+        resize_reservation(&mut self.input.reservation, memory_bytes).await?;
 
         let (mut entries, mut remaining) = (Vec::new(), &plaintext[..]);
         while !remaining.is_empty() {
@@ -175,8 +248,29 @@ impl BackupReader {
             entries.push(entry);
             remaining = rest;
         }
-        self.has_ended = entries.last() == Some(&Entry::End);
+        if entries.last() == Some(&Entry::End) {
+            self.section = self.end_section().await?;
+        }
         Ok(Some(entries))
+    }
+
+    /// Checks the bytes between the current section and the next one, which it returns.
+    async fn end_section(&mut self) -> Result<Section, ApiError> {
+        let offset = self.input.offset;
+        let (expected, next_section) = match self.section {
+            _ if self.frames.header[MAGIC.len()] == 1 => return Ok(Section::Ended),
+            Section::Manifest { start_offset } => {
+                (encode_backup_trailer(offset - start_offset).to_vec(), Section::Ended)
+            }
+            _ => {
+                self.frames.begin_manifest();
+                (self.frames.header.clone(), Section::Manifest { start_offset: offset })
+            }
+        };
+        if self.input.read_exact(expected.len()).await? != expected {
+            return Err(build_damage_error(offset, "the manifest's header or trailer is wrong"));
+        }
+        Ok(next_section)
     }
 }
 
@@ -185,13 +279,45 @@ struct Input {
     buffer: BytesMut,
     /// The position of `buffer` in the file.
     offset: u64,
+    reservation: MemoryReservation,
 }
 
 impl Input {
+    async fn read_header(
+        &mut self,
+        master_key: &MasterKey,
+    ) -> Result<(FrameSequence, Section), ApiError> {
+        let start_offset = self.offset;
+        self.fill_buffer(MAGIC.len()).await?;
+        let is_manifest = self.buffer.starts_with(MANIFEST_MAGIC);
+        if !is_manifest && !self.buffer.starts_with(MAGIC) {
+            return Err(build_error(
+                "the file is not a Sealdex backup; load JSON lines with import",
+            ));
+        }
+        let version = self.read_exact(MAGIC.len() + 1).await?[MAGIC.len()];
+        if !(1..=FORMAT_VERSION).contains(&version) {
+            return Err(build_error(format!(
+                "the backup has format {version}, and this gateway reads formats 1 to {FORMAT_VERSION}"
+            )));
+        }
+        let mut frames = FrameSequence::new(master_key, version, self.read_array().await?);
+        if !is_manifest {
+            return Ok((frames, Section::Documents));
+        }
+        frames.begin_manifest();
+        Ok((frames, Section::Manifest { start_offset }))
+    }
+
     /// Returns false if the body ends before `buffer` has `length` bytes.
     async fn fill_buffer(&mut self, length: usize) -> Result<bool, ApiError> {
         while self.buffer.len() < length {
             let Some(chunk) = read_chunk(&mut self.body).await? else { return Ok(false) };
+            let memory_bytes = self.reservation.get_bytes().max(self.buffer.len() + chunk.len());
+            resize_reservation(&mut self.reservation, memory_bytes).await.map_err(|error| {
+                let location = format!("the frame at byte {} is large or damaged", self.offset);
+                ApiError::from(error).with_location(location)
+            })?;
             self.buffer.extend_from_slice(&chunk);
         }
         Ok(true)
@@ -211,7 +337,11 @@ impl Input {
     }
 }
 
-fn build_error(message: impl std::fmt::Display) -> ApiError {
+fn build_damage_error(offset: u64, reason: &str) -> ApiError {
+    build_error(format!("the backup is damaged at byte {offset}: {reason}"))
+}
+
+pub(crate) fn build_error(message: impl std::fmt::Display) -> ApiError {
     ApiError::new(ErrorCode::InvalidBackup, message)
 }
 
@@ -219,7 +349,7 @@ fn build_error(message: impl std::fmt::Display) -> ApiError {
 mod tests {
     use super::*;
 
-    /// Returns the header with the key check, two frames of content and the last frame.
+    /// Returns the header with the key check, two frames of content and the rest.
     fn write_parts(master_key: &MasterKey) -> [Vec<u8>; 4] {
         let mut parts: [Vec<u8>; 4] = Default::default();
         let mut writer = BackupWriter::start(master_key, &mut parts[0]);
@@ -227,18 +357,20 @@ mod tests {
             writer.write_entry(&Entry::Content(content.into()), part);
             writer.write_frame(part);
         }
-        writer.write_entry(&Entry::End, &mut parts[3]);
+        writer.begin_manifest(&mut parts[3]);
+        writer.finish(&mut parts[3]);
         parts
     }
 
     async fn read_file(master_key: &MasterKey, file: Vec<u8>) -> Result<Vec<Entry>, ErrorCode> {
         let read_all = async {
-            let mut reader = BackupReader::open(master_key, file.into()).await?;
+            let account = sealdex_client::MemoryBudget::new(1 << 30).get_account("user");
+            let mut reader = BackupReader::open(master_key, file.into(), &account).await?;
             let mut entries = Vec::new();
             while let Some(frame_entries) = reader.read_entries().await? {
                 entries.extend(frame_entries);
             }
-            Ok(entries)
+            reader.expect_end().await.map(|()| entries)
         };
         read_all.await.map_err(|error: ApiError| error.code)
     }
@@ -247,8 +379,12 @@ mod tests {
     async fn every_truncation_and_flipped_byte_is_rejected() {
         let key = MasterKey::from_bytes([1; 32]);
         let file = write_parts(&key).concat();
-        let expected =
-            [Entry::Content("first".into()), Entry::Content("second".into()), Entry::End];
+        let expected = [
+            Entry::Content("first".into()),
+            Entry::Content("second".into()),
+            Entry::End,
+            Entry::End,
+        ];
         assert_eq!(read_file(&key, file.clone()).await.unwrap(), expected);
         for offset in 0..file.len() {
             let mut flipped = file.clone();

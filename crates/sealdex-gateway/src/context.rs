@@ -5,7 +5,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use sealdex_client::Client;
+use axum::extract::Request;
+use sealdex_client::{Attempt, Client, Importer};
 use sealdex_scheme::keys::MasterKey;
 use sealdex_text::ExtractOptions;
 use serde::Serialize;
@@ -15,6 +16,7 @@ use crate::admission::{Admission, RequestPermit};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
 use crate::error::ApiError;
+use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
 use crate::metrics::Metrics;
 use crate::response::append_json;
 use crate::shared_barrier::SharedBarrier;
@@ -65,6 +67,8 @@ pub(crate) struct RequestContext {
     pub api_key: Arc<ApiKey>,
     /// The request's slot and memory, until its response takes them over.
     pub permit: Option<RequestPermit>,
+    /// Set for every request that may change something.
+    pub attempt: Option<Attempt>,
     /// JSON that says what the request acted on, or nothing.
     pub audit_target: Vec<u8>,
 }
@@ -72,6 +76,35 @@ pub(crate) struct RequestContext {
 impl RequestContext {
     pub fn check_not_revoked(&self) -> Result<(), ApiError> {
         self.state.key_store.check_not_revoked(&self.api_key)
+    }
+
+    /// Begins the attempt under the request's `Idempotency-Key`, before its body is read.
+    pub fn begin_attempt(&mut self, request: &Request) -> Result<(), ApiError> {
+        let key = match request.headers().get("idempotency-key").map(|value| value.as_bytes()) {
+            None => None,
+            Some([]) => return Err(ApiError::invalid_input("Idempotency-Key must not be empty")),
+            Some(key) if key.len() > MAX_IDEMPOTENCY_KEY_BYTES => {
+                return Err(ApiError::too_large("Idempotency-Key", MAX_IDEMPOTENCY_KEY_BYTES));
+            }
+            Some(key) => Some(self.api_key.scope_idempotency_key(key)),
+        };
+        let arrival = request.extensions().get().copied();
+        self.attempt = Some(self.state.client.begin_attempt(key.as_deref(), arrival));
+        Ok(())
+    }
+
+    pub fn get_attempt(&self) -> &Attempt {
+        self.attempt.as_ref().expect("the request's class is not `Read`")
+    }
+
+    /// Begins an import whose buffer is charged to the request.
+    pub async fn begin_import(&mut self) -> Result<Importer, ApiError> {
+        let spool_directory = self.state.spool_directory.clone();
+        let client = &self.state.client;
+        let importer =
+            client.begin_import_attempt(self.get_attempt().clone(), spool_directory).await?;
+        self.get_permit().reserve_memory(importer.get_buffer_bytes())?;
+        Ok(importer)
     }
 
     pub fn get_permit(&mut self) -> &mut RequestPermit {

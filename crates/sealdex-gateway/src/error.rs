@@ -84,16 +84,26 @@ impl ApiError {
         Self::new(ErrorCode::TooLarge, format!("{field} exceeds the limit of {limit_bytes} bytes"))
     }
 
-    /// Says that a request failed after it had stored `document_count` documents. It then cannot
-    /// have a code that promises that nothing was applied.
-    pub fn with_applied_count(mut self, document_count: u64) -> Self {
+    pub fn from_spool_error(error: std::io::Error) -> Self {
+        let message = format!("cannot spool the file in the gateway's data directory: {error}");
+        Self::new(ErrorCode::Unavailable, message)
+    }
+
+    /// With `may_have_applied`, replaces a code that promises that nothing was applied.
+    pub fn qualify(mut self, may_have_applied: bool) -> Self {
+        if may_have_applied && matches!(self.code, ErrorCode::Unavailable | ErrorCode::Overloaded) {
+            self.code = ErrorCode::OutcomeUnknown;
+        }
+        self
+    }
+
+    /// Says that a request failed after it had stored `document_count` documents.
+    pub fn with_applied_count(self, document_count: u64) -> Self {
         if document_count == 0 {
             return self;
         }
-        if matches!(self.code, ErrorCode::Unavailable | ErrorCode::Overloaded) {
-            self.code = ErrorCode::OutcomeUnknown;
-        }
-        self.with_location(format_args!("after {document_count} documents were stored"))
+        self.qualify(true)
+            .with_location(format_args!("after {document_count} documents were stored"))
     }
 
     /// Prefixes the message with the part of the input that it is about.

@@ -17,12 +17,14 @@ pub mod limits;
 mod line_blocks;
 mod metrics;
 mod request;
+mod reservation;
 mod response;
 mod router;
 mod routes;
 mod scan;
 mod server;
 mod shared_barrier;
+mod version_set;
 
 pub use access::generate_api_key;
 pub use config::{GatewayConfig, GatewayError, HttpsConfig};

@@ -12,8 +12,12 @@ pub const MAX_REQUEST_JSON_BYTES: usize = 1 << 20;
 pub const MAX_SEARCHES_PER_REQUEST: usize = 256;
 /// Bytes of a multipart form outside its file.
 pub const MAX_FORM_OVERHEAD_BYTES: usize = 64 << 20;
-/// Bytes of all request bodies that are in memory at once.
-pub const MAX_BUFFERED_BYTES: usize = 2048 << 20;
+/// Bytes of the IDs of one request for import buckets.
+pub const MAX_BUCKET_REQUEST_BYTES: usize = 16 << 20;
+/// How long an import, a restore or a backup in progress waits for more memory.
+pub const TRANSFER_MEMORY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Peak bytes that an import or a restore allocates for each byte of a file, or of its base64.
+pub const MEMORY_PER_FILE_BYTE: usize = 4;
 /// Peak bytes that a request allocates for each byte of JSON or extracted text
 /// (`journal/memory-budget.md`).
 pub const MEMORY_PER_TEXT_BYTE: usize = 8;

@@ -1,10 +1,11 @@
 //! Cuts a request body into blocks of whole lines, which can be parsed independently.
 
 use axum::body::{Body, HttpBody};
+use sealdex_client::{MemoryAccount, MemoryReservation};
 
-use crate::admission::{Admission, MemoryReservation};
 use crate::error::ApiError;
 use crate::request::{UTF8_BOM, read_chunk};
+use crate::reservation::resize_reservation;
 
 pub(crate) struct LineBlockReader {
     body: Body,
@@ -47,10 +48,10 @@ impl LineBlockReader {
     /// Returns about `block_bytes` of lines, or more if one line is longer.
     pub async fn read_block(
         &mut self,
-        admission: &Admission,
+        account: &MemoryAccount,
     ) -> Result<Option<LineBlock>, ApiError> {
         let first_line_number = self.next_line_number;
-        let mut reservation = MemoryReservation::default();
+        let mut reservation = account.try_reserve(0)?;
         let mut bytes = Vec::with_capacity(2 * self.block_bytes);
         bytes.append(&mut self.partial_line);
         let mut line_start = 0;
@@ -68,7 +69,7 @@ impl LineBlockReader {
                 self.next_line_number += 1;
             }
             self.check_line_length(bytes.len() + chunk.len() - line_start)?;
-            admission.reserve_memory(&mut reservation, bytes.len() + chunk.len())?;
+            resize_reservation(&mut reservation, bytes.len() + chunk.len()).await?;
             bytes.extend_from_slice(chunk);
         }
         self.partial_line.extend(bytes.drain(line_start..));
@@ -112,12 +113,12 @@ mod tests {
         let chunks = input.as_bytes().chunks(chunk_bytes).map(|chunk| Ok(chunk.to_vec()));
         let chunks: Vec<std::io::Result<_>> = chunks.collect();
         let body = Body::from_stream(futures::stream::iter(chunks));
-        let (mut reader, admission) = (
+        let (mut reader, account) = (
             LineBlockReader::new(body, block_bytes, 8),
-            Admission::new(sealdex_client::MemoryBudget::new(0)),
+            sealdex_client::MemoryBudget::new(1 << 20).get_account("user"),
         );
         let mut lines = Vec::new();
-        while let Some(block) = reader.read_block(&admission).await? {
+        while let Some(block) = reader.read_block(&account).await? {
             let format_line =
                 |(number, line): (_, &[u8])| format!("{number}:{}", line.escape_ascii());
             lines.extend(block.lines().map(format_line));
@@ -133,7 +134,7 @@ mod tests {
                 LineBlockReader::new(Body::from_stream(chunks), 8, 8).limit_body(max_body_bytes);
             assert_eq!(
                 reader
-                    .read_block(&Admission::new(sealdex_client::MemoryBudget::new(0)))
+                    .read_block(&sealdex_client::MemoryBudget::new(1 << 20).get_account("user"))
                     .await
                     .is_ok(),
                 is_accepted

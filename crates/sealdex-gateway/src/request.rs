@@ -61,6 +61,12 @@ pub(crate) fn read_query_parameter(
     value.map(Some).map_err(|error| ApiError::invalid_input(error).with_location(name))
 }
 
+/// Like [`read_query_parameter`], for a flag that is false by default.
+pub(crate) fn read_boolean_parameter(request: &Request, name: &str) -> Result<bool, ApiError> {
+    let value = read_query_parameter(request, name)?.map_or(Ok(false), |value| value.parse());
+    value.map_err(|_| ApiError::invalid_input(format!("{name} must be true or false")))
+}
+
 /// Returns the next bytes of `body`, or `None` at its end. A truncated body is an error.
 pub(crate) async fn read_chunk(body: &mut Body) -> Result<Option<Bytes>, ApiError> {
     if body.is_end_stream() {

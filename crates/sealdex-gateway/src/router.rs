@@ -77,7 +77,13 @@ async fn authenticate_request(
 ) -> Result<RequestContext, ApiError> {
     let authorization = headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
     let api_key = state.key_store.authenticate(authorization).await?;
-    Ok(RequestContext { state: state.clone(), api_key, permit: None, audit_target: Vec::new() })
+    Ok(RequestContext {
+        state: state.clone(),
+        api_key,
+        permit: None,
+        attempt: None,
+        audit_target: Vec::new(),
+    })
 }
 
 /// Runs the handler if the request's API key is authorized.
@@ -96,6 +102,7 @@ async fn run_handler(
         let (head, body) = context.check_not_revoked().and(result)?.into_parts();
         return Ok(Response::from_parts(head, charge_body(body, context.permit.take()).await?));
     }
+    context.begin_attempt(&request)?;
     if !context.state.key_store.is_built_in(&context.api_key) {
         Box::pin(context.state.client.synchronize()).await?;
         context.check_not_revoked()?;

@@ -3,9 +3,13 @@
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use sealdex_client::{Client, Error, Restriction, StoredDocument};
+use sealdex_client::{Client, Error, StoredDocument};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::admission::RequestPermit;
+use crate::error::ApiError;
+use crate::limits::MAX_CONTENT_READ_MEMORY_BYTES;
 
 /// Contents up to this size are read ahead, so that their round trips overlap.
 const MAX_PREFETCHED_CONTENT_BYTES: u64 = 1 << 20;
@@ -16,33 +20,39 @@ pub(crate) type ContentStream = BoxStream<'static, Result<Bytes, Error>>;
 /// A scan that runs in its own task. A slow HTTP client therefore pauses it only between two
 /// reads, never within one, where it would run into a timeout.
 pub(crate) struct DocumentScan {
-    documents: mpsc::Receiver<(StoredDocument, ContentStream)>,
+    documents: mpsc::Receiver<(StoredDocument, Option<ContentStream>)>,
     task: AbortOnDropHandle<Result<(), Error>>,
 }
 
 impl DocumentScan {
-    /// Scans the documents that `restriction` allows.
-    pub fn start(client: Client, restriction: Restriction) -> Self {
+    /// Scans all documents, and the contents of the selected ones. The memory is charged to `permit`.
+    pub fn start(
+        client: Client,
+        mut is_selected: impl FnMut(&StoredDocument) -> bool + Send + 'static,
+        permit: &mut RequestPermit,
+    ) -> Result<Self, ApiError> {
+        let prefetched_bytes = MAX_PREFETCHED_DOCUMENTS * MAX_PREFETCHED_CONTENT_BYTES as usize;
+        let memory_bytes =
+            client.estimate_scan_memory() + prefetched_bytes + MAX_CONTENT_READ_MEMORY_BYTES;
+        // A small budget allows fewer scans at once, but must never make a backup impossible.
+        permit.reserve_memory(memory_bytes.min(permit.get_memory_account().get_max_bytes() / 2))?;
         let (sender, documents) = mpsc::channel(MAX_PREFETCHED_DOCUMENTS);
         let task = tokio::spawn(async move {
             let mut scan = client.scan_documents();
             while let Some(document) = scan.try_next().await? {
-                if restriction.allows_document(&document) {
-                    let content = start_content_read(&client, &document);
-                    let _ = sender.send((document, content)).await;
-                } else {
-                    tokio::task::consume_budget().await;
-                }
+                let content =
+                    is_selected(&document).then(|| start_content_read(&client, &document));
+                let _ = sender.send((document, content)).await;
             }
             Ok(())
         });
-        Self { documents, task: AbortOnDropHandle::new(task) }
+        Ok(Self { documents, task: AbortOnDropHandle::new(task) })
     }
 
     /// Returns `None` only if the whole snapshot was read. Do not call it again after that.
     pub async fn next_document(
         &mut self,
-    ) -> Result<Option<(StoredDocument, ContentStream)>, Error> {
+    ) -> Result<Option<(StoredDocument, Option<ContentStream>)>, Error> {
         let next = self.documents.recv().await;
         if next.is_none() {
             (&mut self.task).await??;

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use sealdex_client::{Client, ClientConfig, GatewayOptions};
+use sealdex_client::{Arrival, Client, ClientConfig, GatewayOptions};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
-use crate::connection::{Connection, ConnectionSlots};
+use crate::connection::{ArrivalTracker, Connection, ConnectionSlots};
 use crate::context::GatewayState;
 use crate::limits::{MAX_CONNECTIONS, MIN_API_KEY_BYTES};
 use crate::router::build_router;
@@ -37,6 +37,8 @@ pub async fn run_gateway(
 /// A gateway that is connected to its cluster and listens for HTTP connections.
 pub struct Gateway {
     listener: TcpListener,
+    /// A moment before `listener` existed.
+    first_arrival: Arrival,
     local_address: SocketAddr,
     tls: Option<TlsAcceptor>,
     state: Arc<GatewayState>,
@@ -59,10 +61,11 @@ impl Gateway {
         let options = GatewayOptions { head_file: config.data_directory.join("head") };
         let client = connect_client(&config.client, &options).await?;
         let state = Arc::new(GatewayState::new(client, &config)?);
+        let first_arrival = *state.client.subscribe_to_arrivals().borrow();
         let listener = socket.listen(LISTEN_BACKLOG).map_err(listen_error)?;
         let local_address = listener.local_addr().map_err(listen_error)?;
         tracing::info!(%local_address, https = tls.is_some(), "gateway is listening");
-        Ok(Self { listener, local_address, tls, state })
+        Ok(Self { listener, first_arrival, local_address, tls, state })
     }
 
     /// The bound address, which has the chosen port if `listen_address` had port 0.
@@ -84,9 +87,11 @@ impl Gateway {
 
     async fn accept_connections(&self, slots: &mut ConnectionSlots) {
         let router = build_router(&self.state);
+        let mut arrivals =
+            ArrivalTracker::new(self.state.client.subscribe_to_arrivals(), self.first_arrival);
         loop {
             let slot = slots.acquire_slot().await;
-            match self.listener.accept().await {
+            match arrivals.accept_connection(&self.listener).await {
                 Ok((stream, peer)) => {
                     let connection = Connection::new(router.clone(), peer, slot);
                     let tls = self.tls.clone();

@@ -6,6 +6,7 @@
 mod build;
 mod compact;
 mod contents;
+mod footprint;
 mod import;
 mod policy;
 mod publish;
@@ -16,16 +17,18 @@ mod workers;
 
 use std::sync::Arc;
 
+use footprint::InputSize;
 pub use import::{EncodedDocuments, Importer};
 pub(crate) use policy::MergePlan;
 use policy::RunSummary;
+use sealdex_protocol::RunId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 pub use watchdog::StalledTask;
 
 use crate::cluster::{Cluster, retry_operation};
 use crate::snapshot::{CatalogView, PurgePoint, RunView, Snapshots};
-use crate::{Error, Result};
+use crate::{Error, MemoryReservation, Result};
 
 /// Settings of the background work.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,9 +65,11 @@ impl Indexer {
         }
         let indexer = Arc::new(Self {
             cluster: snapshots.cluster.clone(),
-            snapshots,
             config,
-            workers: workers::BuildWorkers::new()?,
+            workers: workers::BuildWorkers::new(
+                snapshots.cluster.memory.get_background_account().get_max_bytes(),
+            )?,
+            snapshots,
             watchdog: watchdog::Watchdog::default(),
             merge_permits: [3, 2].map(|count| Arc::new(Semaphore::new(count))),
         });
@@ -122,6 +127,35 @@ impl Indexer {
             self.snapshots.load_catalog().await
         })
         .await
+    }
+
+    /// Waits for the memory to build runs from an input of `size`. A task calls this before it
+    /// holds anything for which another may wait.
+    async fn reserve_build_memory(&self, size: InputSize) -> MemoryReservation {
+        self.cluster
+            .memory
+            .get_background_account()
+            .reserve(size.estimate_build_memory() as usize)
+            .await
+    }
+
+    /// Like [`Self::reserve_build_memory`] for `runs`. Small merges must not wait for large ones,
+    /// and only their permits bound them.
+    async fn reserve_merge_memory(&self, runs: &[RunId]) -> Result<Option<MemoryReservation>> {
+        let catalog = self.snapshots.load_catalog().await?;
+        let inputs = runs.iter().filter_map(|&id| catalog.get_run(id));
+        let size: InputSize = inputs.map(InputSize::from_run).sum();
+        if size.weight <= workers::MAX_SMALL_WEIGHT {
+            return Ok(None);
+        }
+        Ok(Some(self.reserve_build_memory(size).await))
+    }
+
+    /// Returns the memory of the records of the largest run, which a scan holds at once.
+    pub fn estimate_scan_memory(&self) -> usize {
+        let catalog = self.snapshots.get_cached_catalog();
+        let sizes = catalog.runs.iter().map(InputSize::from_run);
+        sizes.map(InputSize::estimate_record_memory).max().unwrap_or(0) as usize
     }
 
     /// Runs `work`, and cancels it if it makes no progress.

@@ -131,12 +131,14 @@ impl Indexer {
     }
 
     pub async fn merge_runs(&self, plan: &MergePlan) -> Result<bool> {
+        let _memory = self.reserve_merge_memory(&plan.inputs).await?;
         let merge = async { self.publish_if_claimed(self.prepare_merge(plan).await?).await };
         self.watch_task("merge", merge).await
     }
 
     /// Builds a new segment for a run from its records. Its ordinals and deletion set stay valid.
     pub async fn rebuild_segment(&self, id: RunId) -> Result<bool> {
+        let _memory = self.reserve_merge_memory(&[id]).await?;
         let Some(session) = self.cluster.claim_task(Task::Rebuild(id)).await? else {
             return Ok(false);
         };

@@ -6,12 +6,13 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use sealdex_transport::priority::{ThreadPriority, get_core_count, set_thread_priority};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
+use super::footprint::BUILD_BYTES_PER_WEIGHT;
 use crate::{Error, Result};
 
 /// Work up to this weight has its own threads and queue, so that it never waits for a large merge.
 pub(super) const MAX_SMALL_WEIGHT: u64 = 2_000_000;
 /// The total weight of the large segments that are in memory at once.
-const MAX_WEIGHT_IN_MEMORY: u32 = 128_000_000;
+const MAX_WEIGHT_IN_MEMORY: u64 = 128_000_000;
 
 const MAX_LARGE_UPLOADS: usize = 8;
 
@@ -21,14 +22,18 @@ pub(super) struct BuildWorkers {
     /// Replaces `large_pool` while the client answers searches. Even at a low priority, more build
     /// threads raise their p99 (`journal/search-path-tuning.md`).
     throttled_pool: ThreadPool,
+    /// Keeps the builds of a task that is larger than the memory budget from running at once.
     memory: Semaphore,
+    max_weight: u64,
     uploads: Semaphore,
     /// Each queued or running build holds a clone.
     build_token: Arc<()>,
 }
 
 impl BuildWorkers {
-    pub fn new() -> Result<Self> {
+    pub fn new(memory_bytes: usize) -> Result<Self> {
+        let max_weight =
+            (memory_bytes as u64 / BUILD_BYTES_PER_WEIGHT).clamp(1, MAX_WEIGHT_IN_MEMORY);
         let core_count = get_core_count();
         let create_pool = |thread_count: usize| {
             ThreadPoolBuilder::new()
@@ -48,7 +53,8 @@ impl BuildWorkers {
             throttled_pool: create_pool((core_count / 4).max(4).min(large_thread_count))?,
             build_token: Arc::default(),
             uploads: Semaphore::new(MAX_LARGE_UPLOADS),
-            memory: Semaphore::new(MAX_WEIGHT_IN_MEMORY as usize),
+            memory: Semaphore::new(max_weight as usize),
+            max_weight,
         })
     }
 
@@ -57,7 +63,7 @@ impl BuildWorkers {
         if weight <= MAX_SMALL_WEIGHT {
             return Ok(None);
         }
-        Ok(Some(self.memory.acquire_many(weight.min(MAX_WEIGHT_IN_MEMORY.into()) as u32).await?))
+        Ok(Some(self.memory.acquire_many(weight.min(self.max_weight) as u32).await?))
     }
 
     /// Waits until a segment of `weight` may be uploaded.

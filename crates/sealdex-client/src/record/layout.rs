@@ -191,6 +191,21 @@ impl Record {
         self.0 = bytes.into();
     }
 
+    /// Returns a hash that no move of the content changes, unless the content's own hash is unknown.
+    pub fn compute_version_hash(&self) -> [u8; 16] {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.0[..self.find_content().1]);
+        if self.get_details().is_none_or(|details| details.content_hash.is_none()) {
+            match self.get_content() {
+                ContentLocation::Inline(bytes) => hasher.update(&[0]).update(&bytes),
+                ContentLocation::Stored { content_id, .. } => {
+                    hasher.update(&[1]).update(&content_id.to_le_bytes())
+                }
+            };
+        }
+        *hasher.finalize().as_bytes().first_chunk().expect("32 bytes")
+    }
+
     /// Returns the body kind and the offset of the content location.
     fn find_content(&self) -> (BodyKind, usize) {
         let mut rest = &self.0[..];

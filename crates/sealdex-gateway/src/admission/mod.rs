@@ -23,14 +23,9 @@ pub(crate) struct Admission {
     request_slots: [Arc<Semaphore>; CLASS_COUNT],
     users: Mutex<Users>,
     memory_budget: MemoryBudget,
-    buffered_bytes: Arc<Semaphore>,
     blocking_slots: Arc<Semaphore>,
     pub core_count: usize,
 }
-
-/// A share of [`limits::MAX_BUFFERED_BYTES`], released on drop.
-#[derive(Default)]
-pub(crate) struct MemoryReservation(Option<OwnedSemaphorePermit>);
 
 #[derive(Default)]
 struct Users {
@@ -85,7 +80,6 @@ impl Admission {
                 .map(|class| Arc::new(Semaphore::new(2 * class.max_admitted))),
             users: Mutex::default(),
             memory_budget,
-            buffered_bytes: Arc::new(Semaphore::new(limits::MAX_BUFFERED_BYTES)),
             blocking_slots: Arc::new(Semaphore::new(2 * core_count)),
             core_count,
         }
@@ -152,29 +146,6 @@ impl Admission {
         });
         users.shares.insert(name.to_owned(), Arc::downgrade(&share));
         share
-    }
-
-    /// Grows `reservation` to `total_bytes`.
-    pub fn reserve_memory(
-        &self,
-        reservation: &mut MemoryReservation,
-        total_bytes: usize,
-    ) -> Result<(), ApiError> {
-        let reserved_bytes = reservation.0.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
-        if total_bytes <= reserved_bytes.max(MAX_UNRESERVED_BYTES) {
-            return Ok(());
-        }
-        let added_bytes = u32::try_from(total_bytes - reserved_bytes).unwrap_or(u32::MAX);
-        let Ok(added) = self.buffered_bytes.clone().try_acquire_many_owned(added_bytes) else {
-            let limit = limits::MAX_BUFFERED_BYTES;
-            let message = format!("the gateway is at its limit of {limit} buffered request bytes");
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
-        };
-        match &mut reservation.0 {
-            Some(permit) => permit.merge(added),
-            None => reservation.0 = Some(added),
-        }
-        Ok(())
     }
 
     /// Runs CPU-bound `work` on a blocking thread, with at most two such threads for each core.

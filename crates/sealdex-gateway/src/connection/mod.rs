@@ -1,5 +1,6 @@
 //! One HTTP/1.1 connection, served by hyper.
 
+mod arrival;
 mod shared_body;
 mod slots;
 
@@ -17,12 +18,15 @@ use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use sealdex_client::Arrival;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
+use self::arrival::ArrivalStream;
+pub(crate) use self::arrival::ArrivalTracker;
 use self::shared_body::SharedBody;
 use self::slots::ConnectionSlot;
 pub(crate) use self::slots::ConnectionSlots;
@@ -40,20 +44,26 @@ impl Connection {
     }
 
     /// Serves `stream` until it is closed.
-    pub async fn serve_tcp(&self, stream: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
-        stream.set_nodelay(true)?;
-        let Some(tls) = tls else { return self.serve_requests(stream).await };
+    pub async fn serve_tcp(
+        &self,
+        stream: ArrivalStream,
+        tls: Option<TlsAcceptor>,
+    ) -> io::Result<()> {
+        stream.socket.set_nodelay(true)?;
+        let arrival = stream.arrival.clone();
+        let Some(tls) = tls else { return self.serve_requests(stream, &arrival).await };
         // Boxing keeps the large TLS state out of the tasks of plain connections.
         let handshake = Box::pin(async { tls.accept(stream).await.map(Box::new) });
-        self.serve_requests(timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??).await
+        self.serve_requests(timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??, &arrival).await
     }
 
     async fn serve_requests(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        arrival: &Mutex<Arrival>,
     ) -> io::Result<()> {
         {
-            let service = service_fn(|request| self.answer_request(request));
+            let service = service_fn(|request| self.answer_request(request, *arrival.lock()));
             let mut connection = pin!(
                 http1::Builder::new()
                     // Otherwise the end of the input drops a complete request, at times unstarted.
@@ -81,9 +91,14 @@ impl Connection {
 
     /// hyper closes the connection after an unread body. The response must announce that, or the
     /// client may send its next request there and lose it.
-    async fn answer_request(&self, request: Request<Incoming>) -> Result<Response, Infallible> {
+    async fn answer_request(
+        &self,
+        request: Request<Incoming>,
+        arrival: Arrival,
+    ) -> Result<Response, Infallible> {
         let mut request = request.map(SharedBody::new);
         request.extensions_mut().insert(self.peer);
+        request.extensions_mut().insert(arrival);
         let body = request.body().clone();
         // A read would send `100 Continue` for a body that was refused.
         let may_read = !request.headers().contains_key(header::EXPECT);

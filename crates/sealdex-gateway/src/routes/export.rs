@@ -12,18 +12,32 @@ use super::import::DocumentLine;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
+use crate::request::read_boolean_parameter;
 use crate::response::{BodyWriter, append_json, respond_with_body, stream_body};
 use crate::scan::{ContentStream, DocumentScan};
 
 /// Get every document of one snapshot, in the import format
-#[utoipa::path(get, path = "/v1/export", responses((status = 200, body = DocumentLine,
+#[utoipa::path(get, path = "/v1/export",
+    params(("end_marker" = Option<bool>, Query, description = "End with an empty line")),
+    responses((status = 200, body = DocumentLine,
     description = "One JSON object a line", content_type = "application/x-ndjson")))]
-pub(crate) async fn export_documents(context: &mut RequestContext, _: Request) -> HandlerResult {
+pub(crate) async fn export_documents(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let has_end_marker = read_boolean_parameter(&request, "end_marker")?;
     let restriction = context.api_key.rule.to_restriction()?;
-    let mut scan = DocumentScan::start(context.state.client.clone(), restriction);
+    let is_allowed = move |document: &StoredDocument| restriction.allows_document(document);
+    let mut scan =
+        DocumentScan::start(context.state.client.clone(), is_allowed, context.get_permit())?;
     let produce = async move |mut writer: BodyWriter| {
         while let Some((document, content)) = scan.next_document().await? {
-            write_line(&mut writer, &document, content).await?;
+            if let Some(content) = content {
+                write_line(&mut writer, &document, content).await?;
+            }
+        }
+        if has_end_marker {
+            writer.buffer.push(b'\n');
         }
         Ok(writer)
     };

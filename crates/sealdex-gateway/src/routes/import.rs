@@ -4,28 +4,34 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use axum::extract::Request;
-use axum::http::HeaderMap;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use sealdex_client::{Body, Document, EncodedDocuments, Operation};
+use sealdex_client::{
+    Body, Document, EncodedDocuments, MemoryAccount, MemoryReservation, Operation,
+};
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 use utoipa::ToSchema;
 
 use super::updates::{apply_operations, build_document};
-use crate::admission::MemoryReservation;
 use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
-use crate::limits::MAX_DOCUMENT_JSON_BYTES;
+use crate::limits::{
+    MAX_BUCKET_REQUEST_BYTES, MAX_DOCUMENT_JSON_BYTES, MEMORY_PER_FILE_BYTE, MEMORY_PER_TEXT_BYTE,
+};
 use crate::line_blocks::{LineBlock, LineBlockReader};
-use crate::request::{parse_json_object, read_query_parameter};
+use crate::request::{
+    estimate_json_memory, parse_json_object, read_boolean_parameter, read_json_with_limit,
+};
+use crate::reservation::resize_reservation;
 use crate::response::respond_with_json;
 
 const BLOCK_BYTES: usize = 1 << 20;
 const MAX_PARALLEL_BLOCKS: usize = 16;
 const CHECKED_BATCH_OPERATIONS: usize = 1000;
+const CHECKED_BATCH_BYTES: usize = 4 << 20;
 
 /// One line of an import or an export. It has `text`, `file` or neither.
 #[derive(Deserialize, ToSchema)]
@@ -60,25 +66,33 @@ struct ImportResponse {
     imported: u64,
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct BucketsBody {
+    ids: Vec<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct BucketsResponse {
+    /// From 0 to 255.
+    #[schema(value_type = Vec<u16>)]
+    buckets: Vec<u8>,
+}
+
 /// Add or replace any number of documents, one JSON object a line
 #[utoipa::path(post, path = "/v1/import",
-    params(("atomic" = Option<bool>, Query, description = "Apply the lines as one batch")),
+    params(("atomic" = Option<bool>, Query, description = "Apply the lines as one batch"),
+        ("Idempotency-Key" = Option<String>, Header)),
     request_body(content = DocumentLine, content_type = "application/x-ndjson"),
     responses((status = 200, description = "All are durable and searchable", body = ImportResponse)))]
 pub(crate) async fn import_documents(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
-    let is_atomic = match read_query_parameter(&request, "atomic")?.as_deref() {
-        Some("true") => true,
-        Some("false") | None => false,
-        Some(_) => return Err(ApiError::invalid_input("atomic must be true or false")),
-    };
-    let (head, body) = request.into_parts();
-    let reader = LineBlockReader::new(body, BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
+    let is_atomic = read_boolean_parameter(&request, "atomic")?;
+    let reader = LineBlockReader::new(request.into_body(), BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
     let imported = if is_atomic {
-        import_as_one_batch(context, &head.headers, reader.limit_body(MAX_DOCUMENT_JSON_BYTES))
-            .await?
+        import_as_one_batch(context, reader.limit_body(MAX_DOCUMENT_JSON_BYTES)).await?
     } else if context.api_key.rule.is_restricted() {
         import_as_checked_batches(context, reader).await?
     } else {
@@ -89,54 +103,80 @@ pub(crate) async fn import_documents(
     Ok(respond_with_json(&response))
 }
 
+/// Tell which of 256 ranges of the keyed hash holds each ID
+///
+/// A client that sends contiguous ranges to different gateways lets each shard be built only once.
+#[utoipa::path(post, path = "/v1/import/buckets", request_body = BucketsBody,
+    responses((status = 200, description = "One bucket for each ID", body = BucketsResponse)))]
+pub(crate) async fn get_import_buckets(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let BucketsBody { ids } =
+        read_json_with_limit(context, request.into_body(), MAX_BUCKET_REQUEST_BYTES).await?;
+    let client = context.state.client.clone();
+    let hash_ids = move || ids.iter().map(|id| client.get_import_bucket(id)).collect();
+    let buckets = context.state.admission.run_blocking(hash_ids).await?;
+    Ok(respond_with_json(&BucketsResponse { buckets }))
+}
+
 async fn import_as_segments(
-    context: &RequestContext,
+    context: &mut RequestContext,
     reader: LineBlockReader,
 ) -> Result<u64, ApiError> {
-    let mut importer = context.state.client.begin_import().await?;
-    let mut parser = ParallelParser::new(context, reader, EncodedDocuments::push);
-    while let Some((documents, _reservation)) = parser.next_block().await? {
-        context.check_not_revoked()?;
-        importer.add_documents(documents).await?;
-    }
+    let mut importer = context.begin_import().await?;
+    let mut parser = ParallelParser::<EncodedDocuments>::new(context, reader);
+    let add_blocks = async {
+        while let Some((documents, _reservation)) = parser.next_block().await? {
+            context.check_not_revoked()?;
+            importer.add_documents(documents).await?;
+        }
+        Ok::<_, ApiError>(())
+    };
+    add_blocks.await.map_err(|error| error.qualify(importer.may_have_published()))?;
     Ok(importer.finish().await?)
 }
 
 /// A bulk import replaces documents without reading them, which a restricted key must not do.
 async fn import_as_checked_batches(
-    context: &RequestContext,
+    context: &mut RequestContext,
     reader: LineBlockReader,
 ) -> Result<u64, ApiError> {
-    let mut parser = ParallelParser::new(context, reader, add_operation);
-    let restriction = context.api_key.rule.to_restriction()?;
+    context.get_permit().reserve_memory(CHECKED_BATCH_BYTES * MEMORY_PER_TEXT_BYTE)?;
+    let mut parser = ParallelParser::<SizedOperations>::new(context, reader);
     let mut document_count = 0;
-    while let Some((mut operations, _reservation)) = parser.next_block().await? {
-        context.check_not_revoked()?;
-        while !operations.is_empty() {
-            let batch = operations.drain(..operations.len().min(CHECKED_BATCH_OPERATIONS));
-            let batch_length = batch.len() as u64;
-            let result = context
-                .state
-                .client
-                .apply_restricted_batch(batch.collect(), None, &restriction)
-                .await;
-            result.map_err(|error| ApiError::from(error).with_applied_count(document_count))?;
-            document_count += batch_length;
+    let apply_batches = async {
+        let mut batch = Vec::new();
+        let mut batch_bytes = 0;
+        while let Some((operations, _reservation)) = parser.next_block().await? {
+            for (operation, line_bytes) in operations {
+                batch.push(operation);
+                batch_bytes += line_bytes;
+                // Batches depend only on the lines, so that a retry skips those that applied.
+                if batch.len() == CHECKED_BATCH_OPERATIONS || batch_bytes >= CHECKED_BATCH_BYTES {
+                    let batch_length = batch.len() as u64;
+                    apply_operations(context, std::mem::take(&mut batch)).await?;
+                    context.attempt = Some(context.get_attempt().begin_next_part());
+                    document_count += batch_length;
+                    batch_bytes = 0;
+                }
+            }
         }
-    }
-    Ok(document_count)
+        let total_count = document_count + batch.len() as u64;
+        apply_operations(context, batch).await.map(|()| total_count)
+    };
+    apply_batches.await.map_err(|error| error.with_applied_count(document_count))
 }
 
 /// A few documents are faster to log than to build a segment for.
 async fn import_as_one_batch(
-    context: &RequestContext,
-    headers: &HeaderMap,
+    context: &mut RequestContext,
     reader: LineBlockReader,
 ) -> Result<u64, ApiError> {
-    let mut parser = ParallelParser::new(context, reader, add_operation);
+    let mut parser = ParallelParser::<SizedOperations>::new(context, reader);
     let (mut operations, mut reservations) = (Vec::new(), Vec::new());
     while let Some((block_operations, reservation)) = parser.next_block().await? {
-        operations.extend(block_operations);
+        operations.extend(block_operations.into_iter().map(|(operation, _)| operation));
         reservations.push(reservation);
         if operations.len() > MAX_BATCH_OPERATIONS {
             let message =
@@ -145,28 +185,70 @@ async fn import_as_one_batch(
         }
     }
     let document_count = operations.len() as u64;
-    apply_operations(context, headers, operations).await?;
+    apply_operations(context, operations).await?;
     Ok(document_count)
 }
 
-fn add_operation(
-    operations: &mut Vec<Operation>,
-    document: Document,
-) -> sealdex_client::Result<()> {
-    // Checks the limits while the line number is known.
-    EncodedDocuments::default().push(document.clone())?;
-    operations.push(Operation::Put(document));
-    Ok(())
+/// The documents of one block.
+trait DocumentCollection: Default + Send + 'static {
+    /// Returns the peak memory of parsing `block` and using its documents.
+    fn estimate_memory(block: &LineBlock) -> usize;
+
+    fn add_document(&mut self, document: Document, line_bytes: usize)
+    -> sealdex_client::Result<()>;
 }
 
-type AddDocument<T> = fn(&mut T, Document) -> Result<(), sealdex_client::Error>;
+impl DocumentCollection for EncodedDocuments {
+    fn estimate_memory(block: &LineBlock) -> usize {
+        // Lines are parsed one at a time, and only their records stay.
+        let lines = block.lines().map(|(_, line)| line);
+        let longest = lines.max_by_key(|line| line.len()).unwrap_or_default();
+        (block.byte_count() - longest.len()) * MEMORY_PER_FILE_BYTE + estimate_line_memory(longest)
+    }
+
+    fn add_document(&mut self, document: Document, _: usize) -> sealdex_client::Result<()> {
+        self.push(document)
+    }
+}
+
+/// Puts, each with the length of its line.
+type SizedOperations = Vec<(Operation, usize)>;
+
+impl DocumentCollection for SizedOperations {
+    fn estimate_memory(block: &LineBlock) -> usize {
+        block.lines().map(|(_, line)| estimate_line_memory(line)).sum()
+    }
+
+    fn add_document(
+        &mut self,
+        document: Document,
+        line_bytes: usize,
+    ) -> sealdex_client::Result<()> {
+        // Checks the limits while the line number is known.
+        EncodedDocuments::default().push(document.clone())?;
+        self.push((Operation::Put(document), line_bytes));
+        Ok(())
+    }
+}
+
+/// A file's content is not tokenized, so it needs less memory than other JSON.
+fn estimate_line_memory(line: &[u8]) -> usize {
+    let content_bytes = memchr::memmem::find(line, br#""content_base64""#).and_then(|start| {
+        let mut quotes = memchr::memchr_iter(b'"', &line[start..]).skip(2);
+        let opening = quotes.next()?;
+        Some(quotes.next()? - opening)
+    });
+    estimate_json_memory(line)
+        - content_bytes.unwrap_or(0) * (MEMORY_PER_TEXT_BYTE - MEMORY_PER_FILE_BYTE)
+}
+
 type ParsedBlock<T> = (T, MemoryReservation);
 
 /// Parses blocks on several threads, and returns a collection `T` for each, in input order.
 struct ParallelParser<T> {
     state: Arc<GatewayState>,
+    account: MemoryAccount,
     reader: LineBlockReader,
-    add_document: AddDocument<T>,
     tasks: VecDeque<ParseTask<T>>,
 }
 
@@ -175,25 +257,25 @@ struct ParseTask<T> {
     output: AbortOnDropHandle<Result<ParsedBlock<T>, ApiError>>,
 }
 
-impl<T: Default + Send + 'static> ParallelParser<T> {
-    fn new(
-        context: &RequestContext,
-        reader: LineBlockReader,
-        add_document: AddDocument<T>,
-    ) -> Self {
-        Self { state: context.state.clone(), reader, add_document, tasks: VecDeque::new() }
+impl<T: DocumentCollection> ParallelParser<T> {
+    fn new(context: &mut RequestContext, reader: LineBlockReader) -> Self {
+        let account = context.get_permit().get_memory_account().clone();
+        Self { state: context.state.clone(), account, reader, tasks: VecDeque::new() }
     }
 
     async fn next_block(&mut self) -> Result<Option<ParsedBlock<T>>, ApiError> {
         // The window counts bytes, not blocks, so very long lines are in memory one at a time.
         let window_bytes = self.state.admission.core_count.min(MAX_PARALLEL_BLOCKS) * BLOCK_BYTES;
+        let window_bytes = window_bytes.min(self.account.get_max_bytes() / 128);
         while self.tasks.iter().map(|task| task.input_bytes).sum::<usize>() < window_bytes
-            && let Some(block) = self.reader.read_block(&self.state.admission).await?
+            && let Some(mut block) = self.reader.read_block(&self.account).await?
         {
-            let (state, add_document) = (self.state.clone(), self.add_document);
+            let memory_bytes = T::estimate_memory(&block);
+            resize_reservation(&mut block.reservation, memory_bytes).await?;
+            let state = self.state.clone();
             let input_bytes = block.byte_count();
             let output = AbortOnDropHandle::new(tokio::spawn(async move {
-                state.admission.run_blocking(move || parse_block(block, add_document)).await?
+                state.admission.run_blocking(move || parse_block(block)).await?
             }));
             self.tasks.push_back(ParseTask { input_bytes, output });
         }
@@ -204,14 +286,11 @@ impl<T: Default + Send + 'static> ParallelParser<T> {
     }
 }
 
-fn parse_block<T: Default>(
-    block: LineBlock,
-    add_document: AddDocument<T>,
-) -> Result<ParsedBlock<T>, ApiError> {
+fn parse_block<T: DocumentCollection>(block: LineBlock) -> Result<ParsedBlock<T>, ApiError> {
     let mut documents = T::default();
     for (line_number, line) in block.lines() {
         parse_document(line)
-            .and_then(|document| Ok(add_document(&mut documents, document)?))
+            .and_then(|document| Ok(documents.add_document(document, line.len())?))
             .map_err(|error| error.with_location(format_args!("line {line_number}")))?;
     }
     Ok((documents, block.reservation))

@@ -8,6 +8,7 @@ pub(crate) mod export;
 pub(crate) mod import;
 pub(crate) mod multi_search;
 pub(crate) mod openapi;
+pub(crate) mod restore;
 pub(crate) mod search;
 mod search_reply;
 pub(crate) mod table;

@@ -5,7 +5,9 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
-use super::{api_keys, backup, cluster, documents, export, import, multi_search, search, updates};
+use super::{
+    api_keys, backup, cluster, documents, export, import, multi_search, restore, search, updates,
+};
 use crate::error::ErrorResponse;
 use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
 
@@ -21,9 +23,11 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         updates::delete_document,
         updates::apply_batch,
         import::import_documents,
+        import::get_import_buckets,
         export::export_documents,
         backup::create_backup,
-        backup::restore_backup,
+        backup::create_incremental_backup,
+        restore::restore_backup,
         api_keys::list_api_keys,
         api_keys::create_api_key,
         api_keys::revoke_api_key,

@@ -2,7 +2,9 @@
 
 use axum::routing::MethodFilter;
 
-use super::{api_keys, backup, cluster, documents, export, import, multi_search, search, updates};
+use super::{
+    api_keys, backup, cluster, documents, export, import, multi_search, restore, search, updates,
+};
 use crate::access::Scope;
 use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
@@ -32,8 +34,10 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(DELETE "/v1/documents/{id}", Write, Update, updates::delete_document),
     endpoint!(POST "/v1/batch", Write, Update, updates::apply_batch),
     endpoint!(POST "/v1/import", Write, Transfer, import::import_documents),
+    endpoint!(POST "/v1/import/buckets", Write, Read, import::get_import_buckets),
     endpoint!(GET "/v1/backup", Admin, Backup, backup::create_backup),
-    endpoint!(POST "/v1/restore", Admin, Backup, backup::restore_backup),
+    endpoint!(POST "/v1/backup", Admin, Backup, backup::create_incremental_backup),
+    endpoint!(POST "/v1/restore", Admin, Backup, restore::restore_backup),
     endpoint!(POST "/v1/compact", Admin, Administration, cluster::compact_cluster),
     endpoint!(POST "/v1/verify", Admin, Administration, cluster::verify_cluster),
     endpoint!(POST "/v1/nodes", Admin, Administration, cluster::add_node),

@@ -1,7 +1,6 @@
 //! Put, delete and atomic batches.
 
 use axum::extract::Request;
-use axum::http::HeaderMap;
 use sealdex_client::{Body, Document, Operation};
 use sealdex_protocol::limits::{MAX_BATCH_OPERATIONS, MAX_ID_BYTES};
 use serde::{Deserialize, Serialize};
@@ -11,7 +10,7 @@ use super::upload::{UploadForm, find_multipart_boundary, receive_upload};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
-use crate::limits::{MAX_DOCUMENT_JSON_BYTES, MAX_IDEMPOTENCY_KEY_BYTES};
+use crate::limits::MAX_DOCUMENT_JSON_BYTES;
 use crate::request::{read_document_id, read_json_with_limit};
 use crate::response::respond_with_json;
 
@@ -92,7 +91,7 @@ pub(crate) async fn put_document(
         }
         (build_document(id, put.keywords, put.text), None)
     };
-    apply_operations(context, &head.headers, vec![Operation::Put(document)]).await?;
+    apply_operations(context, vec![Operation::Put(document)]).await?;
     Ok(respond_with_json(&response))
 }
 
@@ -106,7 +105,7 @@ pub(crate) async fn delete_document(
 ) -> HandlerResult {
     let id = read_document_id(&mut request).await?;
     context.set_audit_target(&id);
-    apply_operations(context, request.headers(), vec![Operation::Delete(id.clone())]).await?;
+    apply_operations(context, vec![Operation::Delete(id.clone())]).await?;
     Ok(respond_with_json(&UpdateResponse { id, word_count: None, warning: None }))
 }
 
@@ -115,7 +114,7 @@ pub(crate) async fn delete_document(
     params(("Idempotency-Key" = Option<String>, Header)),
     responses((status = 200, description = "The batch is durable", body = BatchResponse)))]
 pub(crate) async fn apply_batch(context: &mut RequestContext, request: Request) -> HandlerResult {
-    let (head, body) = request.into_parts();
+    let body = request.into_body();
     let BatchBody { operations } =
         read_json_with_limit(context, body, MAX_DOCUMENT_JSON_BYTES).await?;
     // The client checks the limits later; here they only bound the record of a refused batch.
@@ -126,7 +125,7 @@ pub(crate) async fn apply_batch(context: &mut RequestContext, request: Request) 
 
     let response = BatchResponse { applied: operations.len() };
     let operations = operations.into_iter().enumerate().map(convert_operation);
-    apply_operations(context, &head.headers, operations.collect::<Result<_, _>>()?).await?;
+    apply_operations(context, operations.collect::<Result<_, _>>()?).await?;
     Ok(respond_with_json(&response))
 }
 
@@ -152,19 +151,10 @@ fn convert_operation((index, operation): (usize, BatchOperation)) -> Result<Oper
 
 pub(super) async fn apply_operations(
     context: &RequestContext,
-    headers: &HeaderMap,
     operations: Vec<Operation>,
 ) -> Result<(), ApiError> {
-    let idempotency_key = match headers.get("idempotency-key").map(|value| value.as_bytes()) {
-        None => None,
-        Some([]) => return Err(ApiError::invalid_input("Idempotency-Key must not be empty")),
-        Some(key) if key.len() > MAX_IDEMPOTENCY_KEY_BYTES => {
-            return Err(ApiError::too_large("Idempotency-Key", MAX_IDEMPOTENCY_KEY_BYTES));
-        }
-        Some(key) => Some(context.api_key.scope_idempotency_key(key)),
-    };
     // The body can arrive long after the request head was authenticated.
     context.check_not_revoked()?;
     let (client, restriction) = (&context.state.client, context.api_key.rule.to_restriction()?);
-    Ok(client.apply_restricted_batch(operations, idempotency_key.as_deref(), &restriction).await?)
+    Ok(client.apply_attempt(operations, context.get_attempt(), &restriction).await?)
 }

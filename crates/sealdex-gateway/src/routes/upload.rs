@@ -1,6 +1,5 @@
 //! Multipart uploads: spool the file to disk, extract its words, and store its bytes.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -17,7 +16,7 @@ use utoipa::ToSchema;
 
 use crate::admission::RequestClass;
 use crate::context::{GatewayState, RequestContext};
-use crate::error::{ApiError, ErrorCode};
+use crate::error::ApiError;
 use crate::limits::{
     MAX_CONTENT_UPLOAD_MEMORY_BYTES, MAX_FORM_OVERHEAD_BYTES, MEMORY_PER_TEXT_BYTE,
 };
@@ -89,7 +88,7 @@ pub(super) async fn receive_upload(
     };
 
     let (path, name) = (file.spool.path().to_owned(), file.name.clone());
-    let reader = tokio::fs::File::open(&path).await.map_err(convert_spool_error)?;
+    let reader = tokio::fs::File::open(&path).await.map_err(ApiError::from_spool_error)?;
     let options = state.extract_options.clone();
     let extract_text = move || {
         let Extraction { media_type, text, fields, warning, .. } =
@@ -174,8 +173,9 @@ async fn spool_file(
     unspooled_bytes: &AtomicUsize,
 ) -> Result<SpooledFile, ApiError> {
     let name = field.file_name().unwrap_or_default().to_owned();
-    let spool = NamedTempFile::new_in(&state.spool_directory).map_err(convert_spool_error)?;
-    let file = spool.as_file().try_clone().map_err(convert_spool_error)?;
+    let spool =
+        NamedTempFile::new_in(&state.spool_directory).map_err(ApiError::from_spool_error)?;
+    let file = spool.as_file().try_clone().map_err(ApiError::from_spool_error)?;
     let mut writer = BufWriter::with_capacity(SPOOL_BUFFER_BYTES, tokio::fs::File::from(file));
     let mut length = 0;
     while let Some(chunk) = field.chunk().await? {
@@ -183,16 +183,11 @@ async fn spool_file(
         if length > MAX_CONTENT_BYTES {
             return Err(ApiError::too_large("file", MAX_CONTENT_BYTES));
         }
-        writer.write_all(&chunk).await.map_err(convert_spool_error)?;
+        writer.write_all(&chunk).await.map_err(ApiError::from_spool_error)?;
         unspooled_bytes.fetch_sub(chunk.len(), Relaxed);
     }
-    writer.flush().await.map_err(convert_spool_error)?;
+    writer.flush().await.map_err(ApiError::from_spool_error)?;
     Ok(SpooledFile { name, spool, length: length as usize })
-}
-
-fn convert_spool_error(error: io::Error) -> ApiError {
-    let message = format!("cannot spool the file in the gateway's data directory: {error}");
-    ApiError::new(ErrorCode::Unavailable, message)
 }
 
 impl From<multer::Error> for ApiError {

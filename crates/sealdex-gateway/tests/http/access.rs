@@ -25,9 +25,8 @@ async fn every_described_route_checks_the_key_and_its_scope() {
                 }
                 "search_documents" | "search_many" | "get_document" | "get_content"
                 | "export_documents" | "get_status" | "get_metrics" => &[],
-                "put_document" | "delete_document" | "apply_batch" | "import_documents" => {
-                    &[&reader]
-                }
+                "put_document" | "delete_document" | "apply_batch" | "import_documents"
+                | "get_import_buckets" => &[&reader],
                 _ => &[&reader, &writer],
             };
             anonymous.request(&route).expect_error(401, "Authorization").await;

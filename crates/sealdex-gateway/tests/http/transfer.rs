@@ -156,3 +156,73 @@ async fn atomic_import_applies_all_or_nothing_and_once() {
     import(2, "").expect_json().await;
     assert_eq!(api.search_ids("all").await, ["1"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn document_with_140_megabytes_of_keywords_is_restored() {
+    let system = TestSystem::start(1).await;
+    let mut config = system.build_config("gateway");
+    config.client.memory_budget_bytes = Some(8 << 30);
+    let api = system.start_gateway_with(config).await;
+    let keywords = Vec::from_iter((0..560_000).map(|number| format!("k{number:0249}")));
+    api.import_lines([json!({"id": "large", "keywords": keywords})]).expect_json().await;
+    let backup = api.request("GET /v1/backup").expect_bytes().await;
+    api.request("DELETE /v1/documents/large").expect_json().await;
+    assert_eq!(api.request("POST /v1/restore").body(backup).expect_json().await["restored"], 1);
+    assert_eq!(api.search_ids(&keywords[559_999]).await, ["large"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn file_that_exceeds_the_memory_of_a_restore_is_streamed() {
+    let system = TestSystem::start(1).await;
+    let mut config = system.build_config("gateway");
+    config.client.memory_budget_bytes = Some(512 << 20);
+    let api = system.start_gateway_with(config).await;
+    let content = generate_bytes(60 << 20);
+    api.upload_file("scan.bin", &content, "file").expect_json().await;
+    let backup = api.request("GET /v1/backup").expect_bytes().await;
+    api.request("DELETE /v1/documents/scan.bin").expect_json().await;
+    api.request("POST /v1/restore").body(backup).expect_json().await;
+    assert!(api.request("GET /v1/documents/scan.bin/content").expect_bytes().await == content);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_that_fails_after_storing_a_part_does_not_claim_to_have_stored_nothing() {
+    let (system, source) = start_single_server().await;
+    source.upload_file("scan.bin", &generate_bytes(BINARY_LENGTH), "file").expect_json().await;
+    source.request("POST /v1/compact").expect_json().await;
+    let full = source.request("GET /v1/backup").expect_bytes().await;
+    source.put_document("first", json!({"keywords": ["all"]})).await;
+    let incremental = source.request("POST /v1/backup").body(full.clone()).expect_bytes().await;
+    source.request("DELETE /v1/documents/first").expect_json().await;
+
+    for (import_chunk_bytes, expected_status, expected_count) in [(u64::MAX, 503, 0), (1, 504, 1)] {
+        let mut config = system.build_config(&format!("gateway-{expected_status}"));
+        config.client.indexer.import_chunk_bytes = import_chunk_bytes;
+        let spool_directory = config.data_directory.join("upload-spool");
+        let target = system.start_gateway_with(config).await;
+        std::fs::remove_dir(spool_directory).unwrap();
+        let restore = target.request("POST /v1/restore").body([&incremental[..], &full].concat());
+        restore.expect_error(expected_status, "cannot spool").await;
+        assert_eq!(target.search_ids("all").await.len(), expected_count);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replayed_restore_and_restricted_import_change_nothing() {
+    let (_system, api) = start_single_server().await;
+    let clerk = api.create_key(json!({"name": "clerk", "scope": "write", "deny": ["x"]})).await;
+    let lines = Vec::from_iter((0..2500).map(|id| json!({"id": id.to_string(), "text": "all"})));
+    for expected_count in [2500, 2499] {
+        clerk.import_lines(lines.clone()).header("idempotency-key", "1").expect_json().await;
+        assert_eq!(api.search_ids("all").await.len(), expected_count);
+        api.request("DELETE /v1/documents/1500").expect_json().await;
+    }
+    let backup = api.request("GET /v1/backup").expect_bytes().await;
+    let restore = || api.request("POST /v1/restore").body(backup.clone());
+    restore().header("idempotency-key", "2").expect_json().await;
+    api.request("DELETE /v1/documents/7").expect_json().await;
+    api.request("DELETE /v1/api-keys/clerk").expect_json().await;
+    restore().header("idempotency-key", "2").expect_json().await;
+    assert_eq!(api.search_ids("all").await.len(), 2498);
+    clerk.request("GET /v1/export").expect_error(401, "").await;
+}

@@ -1,6 +1,5 @@
 //! HTTP requests with retries, idempotency keys and failover between gateways.
 
-use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -20,11 +19,6 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
-const EXIT_DELAY: Duration = Duration::from_millis(500);
-
-/// Updates that ignore the idempotency key. While their gateway runs, an abandoned attempt could
-/// apply after its retry and undo later updates, so they fail over only from one that has exited.
-const BULK_UPDATE_PATHS: [&str; 2] = ["/v1/import", "/v1/restore"];
 
 /// Where the gateways are and how to authenticate.
 #[derive(Clone)]
@@ -131,11 +125,6 @@ impl GatewayClient {
                 self.has_connected.store(true, Relaxed);
             }
             match result {
-                Err(error @ RequestError::Interrupted { .. })
-                    if BULK_UPDATE_PATHS.contains(&path) && !self.has_exited(url).await =>
-                {
-                    return Err(error);
-                }
                 Err(error) if error.is_retryable() => {
                     // Concurrent requests that fail together advance the route only once.
                     let next_index = (index + 1) % self.urls.len();
@@ -145,17 +134,6 @@ impl GatewayClient {
                 result => return result,
             }
         }
-    }
-
-    /// Whether the gateway at `url`, whose connection just broke, refuses new connections.
-    async fn has_exited(&self, url: &str) -> bool {
-        // An exiting process may close its connections before its listener.
-        tokio::time::sleep(EXIT_DELAY).await;
-        self.send_probe(url).await.is_err_and(|error| {
-            let error = anyhow::Error::new(error);
-            let kind = error.root_cause().downcast_ref().map(io::Error::kind);
-            kind == Some(io::ErrorKind::ConnectionRefused)
-        })
     }
 
     async fn send_probe(&self, url: &str) -> reqwest::Result<Response> {

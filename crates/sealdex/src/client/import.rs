@@ -1,27 +1,34 @@
-//! `sealdex import`: one batch is read while the previous one is sent to all gateways at once.
+//! `sealdex import`: sends batches of lines, each to all gateways at once.
 
+use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use bytes::Bytes;
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use reqwest::{Body, Method, RequestBuilder, Response, header};
 use serde::Deserialize;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio_util::task::AbortOnDropHandle;
 
+use super::ConnectionArguments;
 use super::error::RequestError;
-use super::import_batch::{Batch, BatchReader};
+use super::gateway::GatewayClient;
+use super::import_batch::{BLOCK_BYTES, BatchReader, Input};
+use super::import_partition::PartitionedBatch;
 use super::output::{format_count, start_progress, write_output};
 use super::transfer::{cancel_on_interrupt, inspect_input};
-use super::{ConnectionArguments, GatewayClient};
 
-const CHUNK_BYTES: usize = 1 << 20;
-/// A file up to this size is applied as one batch for each gateway, which builds no segment. It has
+/// Below what a gateway spools before it builds.
+const DEFAULT_FILE_BATCH_MIB: u16 = 48 << 10;
+const DEFAULT_STREAM_BATCH_MIB: u16 = 256;
+/// A file up to this size is applied as one batch, which builds no segment. It has
 /// fewer lines than a batch may have operations.
 const MAX_ATOMIC_FILE_BYTES: u64 = 96 << 10;
-
-type InputReader = BatchReader<BufReader<Box<dyn Read + Send>>>;
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -30,9 +37,9 @@ pub struct ImportArguments {
     /// Skip the lines before this one, to resume an interrupted import
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     start_line: u64,
-    /// MiB of input in one request. Two requests for each gateway are held in memory
-    #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u16).range(1..))]
-    batch_mib: u16,
+    /// MiB of input in one request [default: 49152 from a file, 256 from a pipe]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    batch_mib: Option<u16>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -43,7 +50,8 @@ struct ImportReply {
 }
 
 struct Import {
-    gateway: GatewayClient,
+    gateway: Arc<GatewayClient>,
+    partition_count: usize,
     path: &'static str,
     progress: ProgressBar,
     document_count: u64,
@@ -52,16 +60,26 @@ struct Import {
 }
 
 pub(super) async fn import_documents(arguments: ImportArguments) -> Result<()> {
-    let gateway = arguments.connection.connect()?;
+    let gateway = Arc::new(arguments.connection.connect()?);
     let (input, length) = open_input(&arguments.file)?;
-    let partition_bytes = usize::from(arguments.batch_mib) << 20;
-    let input = BufReader::with_capacity(CHUNK_BYTES, input);
-    let reader = BatchReader::new(input, gateway.gateway_count(), partition_bytes);
-    let progress = start_progress(length);
-    let is_small = length.is_some_and(|length| length <= MAX_ATOMIC_FILE_BYTES);
-    let path = if is_small { "/v1/import?atomic=true" } else { "/v1/import" };
-    let mut import =
-        Import { gateway, path, progress, document_count: 0, next_line: arguments.start_line };
+    let (path, partition_count) = match length {
+        Some(..=MAX_ATOMIC_FILE_BYTES) => ("/v1/import?atomic=true", 1),
+        _ => ("/v1/import", gateway.gateway_count()),
+    };
+    let batch_mib = arguments.batch_mib.unwrap_or(match input {
+        Input::File(_) => DEFAULT_FILE_BATCH_MIB,
+        Input::Stream(_) => DEFAULT_STREAM_BATCH_MIB,
+    });
+    let batch_bytes = (u64::from(batch_mib) << 20) * partition_count as u64;
+    let reader = BatchReader { input, batch_bytes, offset: 0 };
+    let mut import = Import {
+        gateway,
+        partition_count,
+        path,
+        progress: start_progress(length),
+        document_count: 0,
+        next_line: arguments.start_line,
+    };
 
     let result = cancel_on_interrupt(import.send_batches(reader)).await;
     import.progress.finish_and_clear();
@@ -74,7 +92,7 @@ pub(super) async fn import_documents(arguments: ImportArguments) -> Result<()> {
 }
 
 /// Opens `path` as UTF-8, and returns its length if that is known.
-fn open_input(path: &Path) -> Result<(Box<dyn Read + Send>, Option<u64>)> {
+fn open_input(path: &Path) -> Result<(Input, Option<u64>)> {
     for (extension, program) in [("gz", "gzip"), ("xz", "xz"), ("zst", "zstd"), ("bz2", "bzip2")] {
         if path.extension().is_some_and(|actual| actual == extension) {
             bail!("{path:?} is compressed\nhint: run `{program} -dc {path:?} | sealdex import -`");
@@ -82,34 +100,49 @@ fn open_input(path: &Path) -> Result<(Box<dyn Read + Send>, Option<u64>)> {
     }
     let (path, length) = inspect_input(path)?;
     let input: Box<dyn Read + Send> = match path {
-        Some(path) => Box::new(std::fs::File::open(path)?),
+        Some(path) if length.is_some() && !is_utf16(&path)? => {
+            return Ok((Input::File(path), length));
+        }
+        Some(path) => Box::new(File::open(path)?),
         None => Box::new(io::stdin()),
     };
-    // PowerShell redirects output as UTF-16.
-    Ok((Box::new(DecodeReaderBytesBuilder::new().utf8_passthru(true).build(input)), length))
+    let decoded = DecodeReaderBytesBuilder::new().utf8_passthru(true).build(input);
+    Ok((Input::Stream(Box::new(BufReader::with_capacity(BLOCK_BYTES, decoded))), length))
+}
+
+/// PowerShell redirects output as UTF-16.
+fn is_utf16(path: &Path) -> io::Result<bool> {
+    let mut start = Vec::new();
+    File::open(path)?.take(2).read_to_end(&mut start)?;
+    Ok(matches!(start[..], [0xFF, 0xFE] | [0xFE, 0xFF]))
 }
 
 impl Import {
     /// A batch starts after the previous one is durable, so the last line with an ID wins.
-    async fn send_batches(&mut self, reader: InputReader) -> Result<()> {
+    async fn send_batches(&mut self, mut reader: BatchReader) -> Result<()> {
         let start_line = self.next_line;
-        let start_read = |mut reader: InputReader| {
-            tokio::task::spawn_blocking(move || {
-                reader.skip_to_line(start_line)?;
+        let reader = spawn_blocking(move || reader.skip_to_line(start_line).map(|()| reader));
+        let start_read = |mut reader: BatchReader| {
+            spawn_blocking(move || {
                 io::Result::Ok(reader.read_batch()?.map(|batch| (batch, reader)))
             })
         };
-        let mut pending_read = start_read(reader);
-        while let Some((batch, reader)) = pending_read.await?? {
+        let mut pending_read = start_read(reader.await??);
+        while let Some((mut batch, reader)) = pending_read.await?? {
             pending_read = start_read(reader);
-            let indexes = 0..batch.partitions.len();
-            let requests = indexes.map(|index| self.send_partition(&batch, index));
+            batch.first_line = self.next_line;
+            let end_offset = batch.range.end;
+            let batch =
+                Arc::new(PartitionedBatch::new(self.gateway.clone(), batch, self.partition_count));
+            let requests =
+                (0..self.partition_count).map(|index| self.send_partition(&batch, index));
             // All requests are awaited even if one fails, so that none outlives the command.
-            for reply in futures::future::join_all(requests).await {
-                self.document_count += reply?.imported;
+            let results = futures::future::join_all(requests).await;
+            for (reply, end_line) in results.into_iter().collect::<Result<Vec<_>>>()? {
+                self.document_count += reply.imported;
+                self.next_line = end_line;
             }
-            self.next_line = batch.end_line;
-            self.report_checkpoint(batch.end_offset);
+            self.report_checkpoint(end_offset);
         }
         Ok(())
     }
@@ -124,27 +157,57 @@ impl Import {
         self.progress.set_message(message);
     }
 
+    /// Returns the reply, and the number of the line after the batch.
     async fn send_partition(
         &self,
-        batch: &Batch,
+        batch: &Arc<PartitionedBatch>,
         index: usize,
-    ) -> Result<ImportReply, RequestError> {
+    ) -> Result<(ImportReply, u64)> {
+        let (outcome_sender, mut outcomes) = mpsc::unbounded_channel();
         let attach_body = |request: RequestBuilder| {
-            let body = stream_with_progress(batch.partitions[index].clone(), self.progress.clone());
+            let body = self.stream_partition(batch.clone(), index, outcome_sender.clone());
             request.header(header::CONTENT_TYPE, "application/x-ndjson").body(body)
         };
         let reply =
             self.gateway.send_request(index, Method::POST, self.path, attach_body, Response::json);
-        reply.await.map_err(|error| offset_line_number(error, batch.first_line - 1))
+        let mut reply = std::pin::pin!(reply);
+        let mut end_line = None;
+        loop {
+            tokio::select! {
+                biased;
+                // An unreadable input ends the command at once, with its own error.
+                Some(outcome) = outcomes.recv() => end_line = Some(outcome?),
+                reply = &mut reply => {
+                    let reply = reply.map_err(|error| offset_line_number(error, self.next_line - 1))?;
+                    return Ok((reply, end_line.context("the reply preceded the request's end")?));
+                }
+            }
+        }
     }
-}
 
-fn stream_with_progress(mut bytes: Bytes, progress: ProgressBar) -> Body {
-    Body::wrap_stream(futures::stream::iter(std::iter::from_fn(move || {
-        let chunk = bytes.split_to(bytes.len().min(CHUNK_BYTES));
-        progress.inc(chunk.len() as u64);
-        (!chunk.is_empty()).then_some(io::Result::Ok(chunk))
-    })))
+    /// Before the body ends, `outcomes` gets the result of [`PartitionedBatch::send_lines`].
+    fn stream_partition(
+        &self,
+        batch: Arc<PartitionedBatch>,
+        index: usize,
+        outcomes: mpsc::UnboundedSender<Result<u64>>,
+    ) -> Body {
+        let (sender, mut chunks) = mpsc::channel(2);
+        let producer =
+            AbortOnDropHandle::new(tokio::spawn(
+                async move { batch.send_lines(index, sender).await },
+            ));
+        let progress = self.progress.clone();
+        let chunks = stream::poll_fn(move |context| chunks.poll_recv(context));
+        let chunks = chunks.inspect(move |chunk| progress.inc(chunk.len() as u64)).map(Ok);
+        let end = stream::once(async move {
+            let outcome = producer.await?;
+            let is_complete = outcome.is_ok();
+            _ = outcomes.send(outcome);
+            is_complete.then(Default::default).ok_or(io::Error::other("cannot read the input"))
+        });
+        Body::wrap_stream(chunks.chain(end))
+    }
 }
 
 /// Converts the line number in `error`, which counts from the start of a batch, to the input's.

@@ -1,108 +1,141 @@
-//! Cuts JSON Lines into batches, and each batch into one partition for each gateway.
+//! Cuts JSON Lines into batches that can be read repeatedly, and each batch into blocks.
 
-use std::hash::{BuildHasher, RandomState};
-use std::io::{self, BufRead, Read};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::path::PathBuf;
 
 use bytes::Bytes;
-use serde::Deserialize;
 
 /// The gateway's limit: the largest content in base64, and its keywords.
-const MAX_LINE_BYTES: u64 = 1536 << 20;
+const MAX_LINE_BYTES: u64 = sealdex_gateway::limits::MAX_DOCUMENT_JSON_BYTES as u64;
+pub(super) const BLOCK_BYTES: usize = 4 << 20;
+const MAX_BLOCK_LINES: usize = 1 << 15;
+
+pub(super) enum Input {
+    /// A regular file of UTF-8, whose batches are byte ranges.
+    File(PathBuf),
+    /// Anything else, whose batches are held in memory.
+    Stream(Box<dyn BufRead + Send>),
+}
 
 /// Consecutive lines of the input.
 pub(super) struct Batch {
     pub first_line: u64,
-    /// The number of the line after this batch.
-    pub end_line: u64,
-    /// Bytes of input up to the end of this batch.
-    pub end_offset: u64,
-    /// All lines with one ID are in one partition, in input order. Each partition has an empty
-    /// line for each line of another, so that a gateway's line numbers are those of the batch.
-    pub partitions: Vec<Bytes>,
+    /// Its bytes in the input.
+    pub range: Range<u64>,
+    source: BatchSource,
 }
 
-pub(super) struct BatchReader<R> {
-    input: R,
-    partition_count: usize,
-    partition_bytes: usize,
-    next_line: u64,
-    offset: u64,
-    hasher: RandomState,
+enum BatchSource {
+    File(PathBuf),
+    Memory(Bytes),
 }
 
-impl<R: BufRead> BatchReader<R> {
-    pub fn new(input: R, partition_count: usize, partition_bytes: usize) -> Self {
-        let hasher = RandomState::new();
-        Self { input, partition_count, partition_bytes, next_line: 1, offset: 0, hasher }
-    }
+pub(super) struct BatchReader {
+    pub input: Input,
+    pub batch_bytes: u64,
+    pub offset: u64,
+}
 
+/// Consecutive lines of a batch.
+pub(super) struct Block {
+    pub first_line: u64,
+    pub bytes: Vec<u8>,
+    /// The start of each line, then the end of the last one.
+    offsets: Vec<usize>,
+}
+
+pub(super) struct BlockReader {
+    input: Box<dyn BufRead + Send>,
+    pub next_line: u64,
+}
+
+impl BatchReader {
+    /// Call this before the first batch.
     pub fn skip_to_line(&mut self, line_number: u64) -> io::Result<()> {
-        while self.next_line < line_number {
-            let length = self.input.skip_until(b'\n')?;
+        let input: &mut dyn BufRead = match &mut self.input {
+            Input::File(path) => &mut open_range(path, 0..u64::MAX)?,
+            Input::Stream(stream) => stream,
+        };
+        for _ in 1..line_number {
+            let length = input.skip_until(b'\n')?;
             if length == 0 {
                 return Err(io::Error::other(format!("the input ends before line {line_number}")));
             }
             self.offset += length as u64;
-            self.next_line += 1;
         }
         Ok(())
     }
 
+    /// Returns `batch_bytes` of the input and the rest of their last line. The caller sets
+    /// `first_line`.
     pub fn read_batch(&mut self) -> io::Result<Option<Batch>> {
-        let first_line = self.next_line;
-        let mut partitions = vec![Vec::new(); self.partition_count];
-        let mut line = Vec::new();
-        while self.read_line(&mut line)? {
-            let index = self.choose_partition(&line);
-            partitions[index].extend_from_slice(line.strip_suffix(b"\n").unwrap_or(&line));
-            partitions.iter_mut().for_each(|partition| partition.push(b'\n'));
-            if partitions[index].len() >= self.partition_bytes {
-                break;
+        let start = self.offset;
+        let source = match &mut self.input {
+            Input::File(path) => {
+                let end = std::fs::metadata(&path)?.len().min(start + self.batch_bytes);
+                self.offset = end + open_range(path, end..u64::MAX)?.skip_until(b'\n')? as u64;
+                BatchSource::File(path.clone())
             }
-        }
-        Ok((self.next_line > first_line).then(|| Batch {
-            first_line,
-            end_line: self.next_line,
-            end_offset: self.offset,
-            partitions: partitions.into_iter().map(Bytes::from).collect(),
+            Input::Stream(stream) => {
+                let mut bytes = Vec::new();
+                stream.take(self.batch_bytes).read_to_end(&mut bytes)?;
+                stream.take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut bytes)?;
+                self.offset += bytes.len() as u64;
+                BatchSource::Memory(bytes.into())
+            }
+        };
+        Ok((self.offset > start).then_some(Batch {
+            first_line: 0,
+            range: start..self.offset,
+            source,
         }))
-    }
-
-    /// Replaces the content of `line`. Returns false at the end of the input.
-    fn read_line(&mut self, line: &mut Vec<u8>) -> io::Result<bool> {
-        line.clear();
-        let length = self.input.by_ref().take(MAX_LINE_BYTES + 1).read_until(b'\n', line)? as u64;
-        if length > MAX_LINE_BYTES {
-            let line_number = self.next_line;
-            let message = format!("line {line_number} exceeds the limit of {MAX_LINE_BYTES} bytes");
-            return Err(io::Error::other(message));
-        }
-        self.offset += length;
-        self.next_line += u64::from(length > 0);
-        Ok(length > 0)
-    }
-
-    /// A line without a valid ID goes to any gateway, which names its defect.
-    fn choose_partition(&self, line: &[u8]) -> usize {
-        match self.partition_count {
-            1 => 0,
-            count => self.hasher.hash_one(parse_id(line)) as usize % count,
-        }
     }
 }
 
-fn parse_id(line: &[u8]) -> Option<String> {
-    #[derive(Deserialize)]
-    struct Document {
-        id: String,
+impl Batch {
+    pub fn open_reader(&self) -> io::Result<BlockReader> {
+        let input: Box<dyn BufRead + Send> = match &self.source {
+            BatchSource::File(path) => Box::new(open_range(path, self.range.clone())?),
+            BatchSource::Memory(bytes) => Box::new(Cursor::new(bytes.clone())),
+        };
+        Ok(BlockReader { input, next_line: self.first_line })
     }
-    // Concatenated files can have a byte order mark on any line.
-    let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii();
-    match line.strip_prefix(br#"{"id":"#) {
-        // The ID usually comes first, and then the rest of the line need not be parsed.
-        Some(value) => String::deserialize(&mut serde_json::Deserializer::from_slice(value)).ok(),
-        None => serde_json::from_slice(line).ok().map(|document: Document| document.id),
+}
+
+impl BlockReader {
+    pub fn read_block(&mut self) -> io::Result<Option<Block>> {
+        let bytes = Vec::with_capacity(BLOCK_BYTES + BLOCK_BYTES / 8);
+        let mut block = Block { first_line: self.next_line, bytes, offsets: vec![0] };
+        while block.bytes.len() < BLOCK_BYTES && block.offsets.len() <= MAX_BLOCK_LINES {
+            let mut line = self.input.by_ref().take(MAX_LINE_BYTES + 1);
+            match line.read_until(b'\n', &mut block.bytes)? as u64 {
+                0 => break,
+                1..=MAX_LINE_BYTES => block.offsets.push(block.bytes.len()),
+                _ => {
+                    let line_number = self.next_line;
+                    let message =
+                        format!("line {line_number} exceeds the limit of {MAX_LINE_BYTES} bytes");
+                    return Err(io::Error::other(message));
+                }
+            }
+            self.next_line += 1;
+        }
+        Ok((!block.bytes.is_empty()).then_some(block))
     }
+}
+
+impl Block {
+    pub fn iter_lines(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.offsets.windows(2).map(|pair| &self.bytes[pair[0]..pair[1]])
+    }
+}
+
+fn open_range(path: &PathBuf, range: Range<u64>) -> io::Result<impl BufRead + use<>> {
+    let mut file = File::open(path)?;
+    file.seek(SeekFrom::Start(range.start))?;
+    Ok(BufReader::with_capacity(BLOCK_BYTES / 16, file.take(range.end - range.start)))
 }
 
 #[cfg(test)]
@@ -110,34 +143,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_spelling_of_an_id_is_parsed_alike() {
-        for line in [
-            r#"{"id":"a/é"}"#,
-            r#"{"id": "a\/\u00e9", "text": "x"}"#,
-            r#" { "text": "\"id\":\"b\"", "id" : "a/é" }"#,
-            "\u{feff}{\"id\":\"a/é\"}\r\n",
-        ] {
-            assert_eq!(parse_id(line.as_bytes()).as_deref(), Some("a/é"), "{line}");
-        }
-    }
-
-    #[test]
-    fn each_line_is_in_one_partition_at_its_own_line_number() {
-        let lines: Vec<_> = (1..=200).map(|number| format!(r#"{{"id":"{number}"}}"#)).collect();
-        let input = lines.join("\n");
-        let mut reader = BatchReader::new(input.as_bytes(), 3, 100);
-        reader.skip_to_line(11).unwrap();
-        let mut line_numbers = Vec::new();
-        while let Some(batch) = reader.read_batch().unwrap() {
-            for partition in &batch.partitions {
-                let lines = (batch.first_line..).zip(partition.split(|&byte| byte == b'\n'));
-                for (number, line) in lines.filter(|(_, line)| !line.is_empty()) {
-                    assert_eq!(parse_id(line), Some(number.to_string()));
-                    line_numbers.push(number);
+    fn each_line_of_a_file_or_stream_is_in_one_batch_at_its_own_line_number() {
+        let text = Vec::from_iter((1..=200).map(|number| number.to_string())).join("\n");
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, &text).unwrap();
+        for input in [Input::File(file.path().into()), Input::Stream(Box::new(Cursor::new(text)))] {
+            let mut reader = BatchReader { input, batch_bytes: 100, offset: 0 };
+            reader.skip_to_line(11).unwrap();
+            let mut first_line = 11;
+            while let Some(batch) = reader.read_batch().unwrap() {
+                let mut blocks = Batch { first_line, ..batch }.open_reader().unwrap();
+                while let Some(block) = blocks.read_block().unwrap() {
+                    for (number, line) in (block.first_line..).zip(block.iter_lines()) {
+                        assert_eq!(line.trim_ascii(), number.to_string().as_bytes());
+                    }
                 }
+                first_line = blocks.next_line;
             }
+            assert_eq!(first_line, 201);
         }
-        line_numbers.sort_unstable();
-        assert_eq!(line_numbers, (11..=200).collect::<Vec<_>>());
     }
 }

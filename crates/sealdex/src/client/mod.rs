@@ -7,6 +7,7 @@ mod error;
 mod gateway;
 mod import;
 mod import_batch;
+mod import_partition;
 mod output;
 mod search;
 mod settings;

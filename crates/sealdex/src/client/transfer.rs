@@ -1,18 +1,20 @@
 //! `sealdex backup`, `restore` and `export`, and streaming of files in both directions.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures::{Stream, TryFutureExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use indicatif::HumanBytes;
 use reqwest::{Body, Method, RequestBuilder, Response};
+use sealdex_api::{BACKUP_TRAILER_BYTES, BackupTrailer, decode_backup_trailer};
 use serde::Deserialize;
 use tempfile::NamedTempFile;
+use tokio::io::AsyncSeekExt;
 use tokio_util::io::ReaderStream;
 
 use super::output::{format_count, start_progress, write_output};
@@ -24,6 +26,9 @@ const READ_BUFFER_BYTES: usize = 1 << 20;
 pub struct BackupArguments {
     /// The file to write; `-` is standard output
     file: PathBuf,
+    /// Omit the documents that are unchanged since this earlier backup
+    #[arg(long, value_name = "BACKUP")]
+    since: Option<PathBuf>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -39,8 +44,9 @@ pub struct ExportArguments {
 
 #[derive(clap::Args)]
 pub struct RestoreArguments {
-    /// A file that `sealdex backup` wrote; `-` is standard input
-    file: PathBuf,
+    /// A full backup, then its incremental backups, oldest first; `-` is standard input
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -51,19 +57,72 @@ struct RestoreReply {
     api_keys: Vec<String>,
 }
 
+/// What shows that a download is complete. Behind an HTTP/1.0 proxy, an aborted response ends like
+/// any other.
+#[derive(Clone, Copy, PartialEq)]
+enum EndMarker {
+    ContentLength,
+    BackupTrailer,
+    /// It is not written.
+    EmptyLine,
+}
+
+/// A request whose response is a file.
+struct Download<'a> {
+    gateway: &'a GatewayClient,
+    path: &'a str,
+    /// A file and an offset in it. The request is then a POST of the bytes from there.
+    body: Option<(PathBuf, u64)>,
+    end_marker: EndMarker,
+}
+
 pub(super) async fn create_backup(arguments: BackupArguments) -> Result<()> {
-    download_file(&arguments.connection.connect()?, "/v1/backup", &arguments.file).await?;
-    eprintln!("The backup holds no key. Restoring it needs this cluster's master key.");
+    let mut body = None;
+    if let Some(base) = arguments.since {
+        let offset = find_manifest(&base)
+            .with_context(|| format!("cannot use {} as the earlier backup", base.display()))?;
+        ensure!(
+            fs::canonicalize(&arguments.file).ok() != Some(fs::canonicalize(&base)?),
+            "the new backup would replace {}, which it needs\nhint: choose another file name",
+            base.display()
+        );
+        body = Some((base, offset));
+    }
+    let gateway = &arguments.connection.connect()?;
+    let requirement = if body.is_some() { " and the earlier backups" } else { "" };
+    let download =
+        Download { gateway, path: "/v1/backup", body, end_marker: EndMarker::BackupTrailer };
+    write_download(&download, &arguments.file).await?;
+    eprintln!(
+        "The backup holds no key. Restoring it needs this cluster's master key{requirement}."
+    );
     Ok(())
 }
 
+/// Returns the offset of the manifest in the backup at `path`.
+fn find_manifest(path: &Path) -> Result<u64> {
+    let mut file = File::open(path)?;
+    let offset = file.metadata()?.len().saturating_sub(BACKUP_TRAILER_BYTES as u64);
+    let mut trailer = BackupTrailer::default();
+    file.seek(SeekFrom::Start(offset))?;
+    file.read_exact(&mut trailer)?;
+    decode_backup_trailer(&trailer).and_then(|length| offset.checked_sub(length)).context(
+        "it is not a backup, is truncated, or was written by version 0.1\nhint: take a full backup",
+    )
+}
+
 pub(super) async fn export_documents(arguments: ExportArguments) -> Result<()> {
-    download_file(&arguments.connection.connect()?, "/v1/export", &arguments.file).await
+    let gateway = &arguments.connection.connect()?;
+    let path = "/v1/export?end_marker=true";
+    let download = Download { gateway, path, body: None, end_marker: EndMarker::EmptyLine };
+    write_download(&download, &arguments.file).await
 }
 
 pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     let gateway = arguments.connection.connect()?;
-    let (path, length) = inspect_input(&arguments.file)?;
+    let inputs = arguments.files.iter().rev().map(|file| inspect_input(file));
+    let (paths, lengths): (Vec<_>, Vec<_>) = inputs.collect::<Result<_>>()?;
+    let length: Option<u64> = lengths.into_iter().sum();
     let progress = start_progress(length);
     let is_consumed = Arc::new(AtomicBool::new(false));
     let attach_body = |request: RequestBuilder| {
@@ -75,7 +134,8 @@ pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
         }
         let (progress, is_consumed) = (progress.clone(), is_consumed.clone());
         progress.set_position(0);
-        request.body(Body::wrap_stream(stream_input(path.clone()).inspect_ok(move |chunk| {
+        let chunks = futures::stream::iter(paths.clone()).flat_map(stream_input);
+        request.body(Body::wrap_stream(chunks.inspect_ok(move |chunk| {
             is_consumed.store(length.is_none(), Relaxed);
             progress.inc(chunk.len() as u64);
         })))
@@ -121,29 +181,33 @@ pub(super) fn stream_input(path: Option<PathBuf>) -> impl Stream<Item = std::io:
     open_input.try_flatten_stream()
 }
 
-/// Writes the body of `GET path` to `destination`. A file is replaced only by a complete download.
+/// Writes the body of `GET path`, which has a `Content-Length`, to `destination`.
 pub(super) async fn download_file(
     gateway: &GatewayClient,
     path: &str,
     destination: &Path,
 ) -> Result<()> {
+    let download = Download { gateway, path, body: None, end_marker: EndMarker::ContentLength };
+    write_download(&download, destination).await
+}
+
+/// A file is replaced only by a complete download.
+async fn write_download(download: &Download<'_>, destination: &Path) -> Result<()> {
     if destination == "-" {
-        return download_chunks(gateway, path, write_output).await;
+        return download_chunks(download, write_output).await;
     }
     let context = || format!("cannot write {}", destination.display());
     if fs::metadata(destination).is_ok_and(|metadata| !metadata.is_file()) {
         // A rename would replace the device or pipe itself.
         let mut file = File::create(destination).with_context(context)?;
-        return download_chunks(gateway, path, |chunk| {
-            file.write_all(&chunk).with_context(context)
-        })
-        .await;
+        return download_chunks(download, |chunk| file.write_all(&chunk).with_context(context))
+            .await;
     }
     let target = fs::canonicalize(destination).or_else(|_| std::path::absolute(destination))?;
     let directory = target.parent().with_context(context)?;
     let mut file = NamedTempFile::new_in(directory).with_context(context)?;
     let progress = start_progress(None);
-    let download = download_chunks(gateway, path, |chunk| {
+    let download = download_chunks(download, |chunk| {
         progress.inc(chunk.len() as u64);
         file.write_all(&chunk).with_context(context)
     });
@@ -158,20 +222,48 @@ pub(super) async fn download_file(
 }
 
 async fn download_chunks(
-    gateway: &GatewayClient,
-    path: &str,
+    download: &Download<'_>,
     mut write_chunk: impl FnMut(Bytes) -> Result<()>,
 ) -> Result<()> {
+    let Download { gateway, path, body, end_marker } = download;
+    let method = if body.is_some() { Method::POST } else { Method::GET };
+    let attach_body = |request: RequestBuilder| {
+        let Some((file, offset)) = body.clone() else { return request };
+        let open_file = async move {
+            let mut file = tokio::fs::File::open(file).await?;
+            file.seek(SeekFrom::Start(offset)).await?;
+            std::io::Result::Ok(ReaderStream::with_capacity(file, READ_BUFFER_BYTES))
+        };
+        request.body(Body::wrap_stream(open_file.try_flatten_stream()))
+    };
     let mut response =
-        gateway.send_request(0, Method::GET, path, |request| request, futures::future::ok).await?;
+        gateway.send_request(0, method, path, attach_body, futures::future::ok).await?;
     let url = response.url().origin().ascii_serialization();
-    while let Some(chunk) = gateway
+    // An empty export is one empty line, as if it followed the end of a line.
+    let mut last_bytes = vec![b'\n'];
+    let mut withheld = Bytes::new();
+    while let Some(mut chunk) = gateway
         .wait_for_reply(&url, response.chunk())
         .await
         .context("the download is incomplete")?
     {
+        last_bytes.drain(..last_bytes.len().saturating_sub(BACKUP_TRAILER_BYTES));
+        last_bytes.extend(&chunk[chunk.len().saturating_sub(BACKUP_TRAILER_BYTES)..]);
+        if *end_marker == EndMarker::EmptyLine && !chunk.is_empty() {
+            write_chunk(std::mem::replace(&mut withheld, chunk.split_off(chunk.len() - 1)))?;
+        }
         write_chunk(chunk)?;
     }
+    let is_complete = match end_marker {
+        EndMarker::ContentLength => true,
+        EndMarker::BackupTrailer => decode_backup_trailer(&last_bytes).is_some(),
+        EndMarker::EmptyLine => last_bytes.ends_with(b"\n\n"),
+    };
+    ensure!(
+        is_complete,
+        "the download is incomplete: it has no end marker\n\
+         hint: the gateway's log has the cause; run the command again"
+    );
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! `import` through several gateways.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 
 use serde_json::json;
 
@@ -31,30 +32,27 @@ fn last_line_of_an_id_wins_across_batches_and_gateways() {
 }
 
 #[test]
-fn interrupted_batch_fails_over_only_if_its_gateway_has_exited() {
+fn interrupted_batch_fails_over_and_its_first_attempt_cannot_apply_later() {
     let cluster = Cluster::start(1);
-    // IDs are divided among the gateways at random, so some of these go to the proxy.
-    cluster.write_file("a.jsonl", generate_lines("lease"));
-    for has_exited in [false, true] {
-        let (proxy, options) = cluster.bind_proxy();
-        let mut import =
-            cluster.build_command(&format!("import a.jsonl {options}")).spawn().unwrap();
-        let (connection, _) = proxy.accept().unwrap();
-        let interrupted_id = BufReader::new(&connection).lines().find_map(|line| {
-            let document: serde_json::Value = serde_json::from_str(&line.unwrap()).ok()?;
-            Some(document["id"].as_str()?.to_owned())
-        });
-        if has_exited {
-            drop(proxy);
-        } else {
-            std::thread::spawn(move || proxy.incoming().for_each(drop));
-        }
-        drop(connection);
-        assert_eq!(import.wait().unwrap().success(), has_exited);
-        let ids = cluster.search_ids("lease");
-        assert_eq!(ids.contains(&interrupted_id.unwrap()), has_exited);
-        assert_eq!(ids.len() == 1000, has_exited);
+    cluster.write_file(
+        "a.jsonl",
+        "{\"id\": \"a\", \"text\": \"lease\"}\n{\"id\": \"b\", \"text\": \"lease\"}",
+    );
+    let (proxy, options) = cluster.bind_proxy();
+    let mut import = cluster.build_command(&format!("import a.jsonl {options}")).spawn().unwrap();
+    let mut connection = BufReader::new(proxy.accept().unwrap().0);
+    let mut first_attempt = String::new();
+    while !first_attempt.ends_with("\r\n0\r\n\r\n") {
+        assert_ne!(connection.read_line(&mut first_attempt).unwrap(), 0);
     }
+    drop(connection);
+    assert!(import.wait().unwrap().success());
+    cluster.run_command("delete a").assert_success();
+
+    let mut gateway = TcpStream::connect(cluster.get_gateway_address(0)).unwrap();
+    gateway.write_all(first_attempt.as_bytes()).unwrap();
+    assert_eq!(BufReader::new(gateway).lines().next().unwrap().unwrap(), "HTTP/1.1 200 OK");
+    assert_eq!(cluster.search_ids("lease"), ["b"]);
 }
 
 #[test]

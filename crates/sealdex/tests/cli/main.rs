@@ -1,5 +1,6 @@
 //! The client commands, run as a user runs them, against local clusters of real processes.
 
+mod backup;
 mod deployment;
 mod files;
 mod harness;

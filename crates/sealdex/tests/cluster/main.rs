@@ -6,4 +6,5 @@ mod leadership;
 mod old_disks;
 mod privacy;
 mod resources;
+mod retries;
 mod support;

@@ -49,6 +49,7 @@ impl Chunk {
     }
 
     async fn import_part(&self, part: &Part) -> Result<()> {
+        let _memory = self.indexer.reserve_build_memory(part.size).await;
         let mut attempt = 1;
         loop {
             match self.indexer.watch_task("import", self.build_and_publish(part)).await {

@@ -22,6 +22,7 @@ use crate::{Attempt, Client, Document, Error, Result};
 
 /// Records go to the disk whenever they reach this size in memory.
 const SPILL_BYTES: u64 = 32 << 20;
+const MAX_STREAMED_CONTENTS: usize = 64;
 /// The memory that a record needs besides its bytes.
 const RECORD_OVERHEAD_BYTES: usize = 128;
 
@@ -115,11 +116,21 @@ impl Importer {
         self.pending.records.extend(documents.records);
         self.pending.streamed.extend(documents.streamed);
         self.pending.byte_count += documents.byte_count;
-        if self.pending.byte_count as u64 >= SPILL_BYTES.min(self.indexer.config.import_chunk_bytes)
-        {
+        if self.pending.byte_count >= self.get_buffer_bytes() || self.has_many_sessions() {
             self.flush_records(false).await.map_err(|error| self.fence.qualify_error(error))?;
         }
         Ok(())
+    }
+
+    /// Returns the bytes of documents that the import keeps in memory while it receives them.
+    pub fn get_buffer_bytes(&self) -> usize {
+        let max_bytes = SPILL_BYTES.min(self.indexer.config.import_chunk_bytes) as usize;
+        max_bytes.min(self.indexer.cluster.memory.get_total_bytes() / 64)
+    }
+
+    /// Each streamed content keeps a session open until it is published.
+    fn has_many_sessions(&self) -> bool {
+        self.pending.streamed.len() >= MAX_STREAMED_CONTENTS
     }
 
     /// Whether some documents may be stored already.
@@ -161,7 +172,8 @@ impl Importer {
         self.fence.check_session()?;
         let records = std::mem::take(&mut self.pending.records);
         self.pending.byte_count = 0;
-        let max_bytes = self.indexer.config.import_chunk_bytes;
+        let max_bytes =
+            if self.has_many_sessions() { 0 } else { self.indexer.config.import_chunk_bytes };
         let (mut spool, has_room) = run_blocking(usize::MAX, move || {
             spool.add_spill(records);
             let has_room = !is_last

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use super::spool::{BUCKET_COUNT, BUCKET_DEPTH, BucketSize};
+use super::spool::{BUCKET_COUNT, BUCKET_DEPTH};
+use crate::indexer::footprint::InputSize;
 use crate::indexer::policy::{self, RunSummary};
 
 /// Several shards form one part up to this weight, and up to these bytes of records and contents.
@@ -15,12 +16,12 @@ pub(super) struct Part {
     pub buckets: Range<usize>,
     /// The depth of its runs.
     pub depth: u8,
-    pub size: BucketSize,
+    pub size: InputSize,
 }
 
 /// With `is_bulk`, more chunks precede or follow, so the records go straight to the leaves.
 pub(super) fn plan_parts(
-    sizes: &[BucketSize],
+    sizes: &[InputSize],
     runs: &[RunSummary],
     server_count: usize,
     is_bulk: bool,
@@ -34,9 +35,9 @@ pub(super) fn plan_parts(
     let mut parts = Vec::<Part>::new();
     for start in (0..BUCKET_COUNT).step_by(shard_width) {
         let buckets = start..start + shard_width;
-        let size: BucketSize = sizes[buckets.clone()].iter().copied().sum();
+        let size: InputSize = sizes[buckets.clone()].iter().copied().sum();
         if let Some(last) = parts.last_mut()
-            && let joined = [last.size, size].into_iter().sum::<BucketSize>()
+            && let joined = [last.size, size].into_iter().sum::<InputSize>()
             && joined.weight <= MAX_SHARED_WEIGHT
             && joined.record_bytes + joined.content_bytes <= MAX_SHARED_BYTES
         {
@@ -51,12 +52,12 @@ pub(super) fn plan_parts(
 
 /// Returns the new and the existing weight of all buckets. If other gateways import the empty
 /// buckets, both are extrapolated from this one's, so that all gateways choose the same depth.
-fn estimate_weights(sizes: &[BucketSize], runs: &[RunSummary]) -> (u64, u64) {
-    let total: BucketSize = sizes.iter().copied().sum();
+fn estimate_weights(sizes: &[InputSize], runs: &[RunSummary]) -> (u64, u64) {
+    let total: InputSize = sizes.iter().copied().sum();
     if total.document_count < MIN_DOCUMENTS_FOR_DENSITY {
         return (total.weight, policy::sum_weights(runs));
     }
-    let get_occupancy = |sizes: &[BucketSize]| {
+    let get_occupancy = |sizes: &[InputSize]| {
         sizes.iter().filter(|size| size.document_count > 0).count() as f64 / sizes.len() as f64
     };
     let overlaps = runs.iter().map(|RunSummary { shard, weight, .. }| {
@@ -80,8 +81,8 @@ mod tests {
         let weight = policy::get_weight(document_count, 60 * document_count);
         let mut runs = Vec::new();
         for gateway in 0..8 {
-            let mut sizes = vec![BucketSize::default(); BUCKET_COUNT];
-            sizes[gateway * 32..][..32].fill(BucketSize {
+            let mut sizes = vec![InputSize::default(); BUCKET_COUNT];
+            sizes[gateway * 32..][..32].fill(InputSize {
                 document_count,
                 weight,
                 ..Default::default()

@@ -13,6 +13,7 @@ use sealdex_protocol::Shard;
 use sealdex_scheme::envelope::ObjectCipher;
 use sealdex_scheme::keys::Keys;
 
+use crate::indexer::footprint::InputSize;
 use crate::indexer::policy;
 use crate::record::Record;
 use crate::snapshot::HashedRecord;
@@ -21,15 +22,6 @@ use crate::{Error, Result};
 /// A bucket is a shard at this depth.
 pub(super) const BUCKET_DEPTH: u8 = 8;
 pub(super) const BUCKET_COUNT: usize = 1 << BUCKET_DEPTH;
-
-#[derive(Clone, Copy, Default)]
-pub(super) struct BucketSize {
-    pub document_count: u64,
-    pub weight: u64,
-    /// Without the contents that go into objects.
-    pub record_bytes: u64,
-    pub content_bytes: u64,
-}
 
 /// The records of one bucket in one spill, in input order.
 enum Block {
@@ -44,23 +36,12 @@ pub(super) struct Spool {
     file_length: u64,
     /// In input order. Each has one block for each bucket.
     spills: Vec<Vec<Block>>,
-    pub bucket_sizes: Vec<BucketSize>,
-}
-
-impl std::iter::Sum for BucketSize {
-    fn sum<I: Iterator<Item = Self>>(sizes: I) -> Self {
-        sizes.fold(Self::default(), |sum, size| Self {
-            document_count: sum.document_count + size.document_count,
-            weight: sum.weight + size.weight,
-            record_bytes: sum.record_bytes + size.record_bytes,
-            content_bytes: sum.content_bytes + size.content_bytes,
-        })
-    }
+    pub bucket_sizes: Vec<InputSize>,
 }
 
 impl Spool {
     pub fn new(keys: Keys, directory: PathBuf) -> Self {
-        let bucket_sizes = vec![BucketSize::default(); BUCKET_COUNT];
+        let bucket_sizes = vec![InputSize::default(); BUCKET_COUNT];
         Self { keys, directory, file: None, file_length: 0, spills: Vec::new(), bucket_sizes }
     }
 

@@ -1,0 +1,56 @@
+//! Estimates the peak memory of builds and scans. `journal/imports.md` has the measurements.
+
+use crate::cluster::OBJECT_BYTES;
+use crate::snapshot::RunView;
+
+/// Bytes that a segment build allocates for each unit of weight, its output included.
+pub(super) const BUILD_BYTES_PER_WEIGHT: u64 = 56;
+/// Bytes of the vectors that refer to one record.
+const BYTES_PER_DOCUMENT: u64 = 256;
+/// The objects that a task is reading, filling, encoding or sending.
+const MAX_CONTENT_BYTES: u64 = 16 * OBJECT_BYTES as u64;
+
+/// What a task reads.
+#[derive(Clone, Copy, Default)]
+pub(super) struct InputSize {
+    pub document_count: u64,
+    pub weight: u64,
+    /// Without the contents that go into objects.
+    pub record_bytes: u64,
+    pub content_bytes: u64,
+}
+
+impl InputSize {
+    pub fn from_run(RunView { run, descriptor, .. }: &RunView) -> Self {
+        let document_count = descriptor.document_count.into();
+        let content_objects = run.descriptor.objects.len().saturating_sub(descriptor.data.0.len());
+        Self {
+            document_count,
+            weight: super::policy::get_weight(document_count, descriptor.pair_count),
+            record_bytes: descriptor.data.get_length(),
+            content_bytes: (content_objects * OBJECT_BYTES) as u64,
+        }
+    }
+
+    /// Records exist twice while they are joined after a read, or laid out for a write.
+    pub fn estimate_record_memory(self) -> u64 {
+        2 * self.record_bytes + BYTES_PER_DOCUMENT * self.document_count
+    }
+
+    pub fn estimate_build_memory(self) -> u64 {
+        self.estimate_record_memory()
+            + (BUILD_BYTES_PER_WEIGHT * self.weight)
+                .max(MAX_CONTENT_BYTES.min(3 * self.content_bytes))
+    }
+}
+
+impl std::iter::Sum for InputSize {
+    fn sum<I: Iterator<Item = Self>>(sizes: I) -> Self {
+        sizes.fold(Self::default(), |sum, size| Self {
+            document_count: sum.document_count + size.document_count,
+            weight: sum.weight + size.weight,
+            record_bytes: sum.record_bytes + size.record_bytes,
+            content_bytes: sum.content_bytes + size.content_bytes,
+        })
+    }
+}

@@ -1,0 +1,231 @@
+//! `POST /v1/restore`: a full backup, or an incremental one followed by its bases.
+
+use std::io::{Read, Seek, Write};
+use std::sync::Arc;
+
+use axum::extract::Request;
+use bytes::Bytes;
+use sealdex_client::{Body, Content, Document, EncodedDocuments, Importer, MemoryAccount};
+use serde::Serialize;
+use tempfile::SpooledTempFile;
+use tokio_util::io::ReaderStream;
+use utoipa::ToSchema;
+
+use crate::access::ApiKey;
+use crate::backup_format::{BackupReader, Entry, EntryKind, FRAME_BYTES, build_error};
+use crate::context::{GatewayState, RequestContext};
+use crate::endpoint::HandlerResult;
+use crate::error::ApiError;
+use crate::limits::{MAX_CONTENT_UPLOAD_MEMORY_BYTES, MEMORY_PER_FILE_BYTE, MEMORY_PER_TEXT_BYTE};
+use crate::reservation::resize_reservation;
+use crate::response::respond_with_json;
+use crate::version_set::VersionSet;
+
+/// A larger content waits for its document in the spool directory.
+const MAX_BUFFERED_CONTENT_BYTES: usize = 4 << 20;
+
+#[derive(Serialize, ToSchema)]
+struct RestoreResponse {
+    /// The number of documents.
+    restored: u64,
+    /// The names of the API keys that were added.
+    api_keys: Vec<String>,
+}
+
+struct Restore {
+    state: Arc<GatewayState>,
+    account: MemoryAccount,
+    reader: BackupReader,
+    importer: Importer,
+    api_keys: Vec<Arc<ApiKey>>,
+    /// The content of the next document, which can span many frames.
+    content: SpooledTempFile,
+    /// The documents that end in the current frame.
+    documents: Vec<Document>,
+    /// Covers `documents`.
+    reservation: sealdex_client::MemoryReservation,
+}
+
+/// Add the documents and API keys of a backup that has this cluster's master key
+#[utoipa::path(post, path = "/v1/restore", params(("Idempotency-Key" = Option<String>, Header)),
+    request_body(description = "The backup file. An incremental one is followed by its bases",
+        content(("application/octet-stream"))),
+    responses((status = 200, description = "All is durable and searchable", body = RestoreResponse)))]
+pub(crate) async fn restore_backup(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let state = context.state.clone();
+    let account = context.get_permit().get_memory_account().clone();
+    let mut restore = Restore {
+        reader: BackupReader::open(&state.master_key, request.into_body(), &account).await?,
+        importer: context.begin_import().await?,
+        api_keys: Vec::new(),
+        content: SpooledTempFile::new_in(MAX_BUFFERED_CONTENT_BYTES, &state.spool_directory),
+        documents: Vec::new(),
+        reservation: account.try_reserve(0)?,
+        state,
+        account,
+    };
+    let api_keys = restore.store_all().await;
+    let api_keys =
+        api_keys.map_err(|error| error.qualify(restore.importer.may_have_published()))?;
+    let restored = restore.importer.finish().await;
+    let restored = restored.map_err(|error| ApiError::from(error).qualify(!api_keys.is_empty()))?;
+    let response = RestoreResponse { restored, api_keys };
+    context.set_audit_target(&response);
+    Ok(respond_with_json(&response))
+}
+
+impl Restore {
+    /// Returns the names of the API keys that were added.
+    async fn store_all(&mut self) -> Result<Vec<String>, ApiError> {
+        let (generation, mut missing) = self.read_newest_backup().await?;
+        if generation == 0 {
+            self.reader.expect_end().await?;
+        }
+        while self.reader.open_next_file().await? {
+            self.read_base_backup(generation, &mut missing).await?;
+        }
+        let missing_count = missing.iter_versions().count();
+        if missing_count > 0 {
+            return Err(build_error(format!(
+                "the backup is incremental, and {missing_count} of its documents are in an earlier \
+                 backup that was not given"
+            )));
+        }
+        match self.importer.publish_documents().await? {
+            true => self.state.key_store.add_keys(&self.api_keys).await,
+            false => Ok(Vec::new()),
+        }
+    }
+
+    /// Returns the backup's generation, and the versions that its bases must supply.
+    async fn read_newest_backup(&mut self) -> Result<(u32, VersionSet), ApiError> {
+        let mut generation = 0;
+        let mut included = VersionSet::new(&self.account)?;
+        let mut manifest = VersionSet::new(&self.account)?;
+        while let Some(entries) = self.reader.read_entries().await? {
+            for entry in entries {
+                match entry {
+                    Entry::Generation(number) => generation = number,
+                    Entry::ApiKeys(api_keys) => self.api_keys = api_keys,
+                    Entry::Version(version) if generation > 0 => {
+                        included.add_versions(&[version]).await?;
+                    }
+                    Entry::Manifest(versions) if generation > 0 => {
+                        manifest.add_versions(&versions).await?;
+                    }
+                    entry => self.add_document_entry(entry).await?,
+                }
+            }
+            self.import_documents().await?;
+        }
+        let mut missing = manifest.into_sorted().await?;
+        let subtract = move || {
+            included.iter_versions().for_each(|version| _ = missing.remove_version(version));
+            (generation, missing)
+        };
+        self.state.admission.run_blocking(subtract).await
+    }
+
+    async fn read_base_backup(
+        &mut self,
+        newest_generation: u32,
+        missing: &mut VersionSet,
+    ) -> Result<(), ApiError> {
+        let mut is_needed = false;
+        while let Some(entries) = self.reader.read_entries().await? {
+            for entry in entries {
+                match entry {
+                    Entry::Generation(number) if number >= newest_generation => {
+                        return Err(build_error(format!(
+                            "the backups are out of order: one of generation {number} cannot be a \
+                             base of one of generation {newest_generation}"
+                        )));
+                    }
+                    Entry::Version(version) => is_needed = missing.remove_version(version),
+                    entry if is_needed => self.add_document_entry(entry).await?,
+                    _ => {}
+                }
+            }
+            self.import_documents().await?;
+        }
+        Ok(())
+    }
+
+    /// Ignores an entry that is not a part of a document.
+    async fn add_document_entry(&mut self, entry: Entry) -> Result<(), ApiError> {
+        match entry {
+            Entry::Content(part) => {
+                self.content.write_all(&part).map_err(ApiError::from_spool_error)?
+            }
+            Entry::Document { id, keywords, kind } => {
+                let body = self.build_body(kind).await?;
+                self.documents.push(Document { id, keywords, body });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    async fn build_body(&mut self, kind: EntryKind) -> Result<Body, ApiError> {
+        let (name, media_type, words, source, extracted) = match kind {
+            EntryKind::Empty => return Ok(Body::Empty),
+            EntryKind::Text => {
+                let text = String::from_utf8(self.load_content(MEMORY_PER_TEXT_BYTE).await?);
+                return text.map(Body::Text).map_err(|_| build_error("a text is not valid UTF-8"));
+            }
+            EntryKind::File { name, media_type, words } => (name, media_type, words, None, None),
+            EntryKind::ExtractedFile { name, media_type, words, source, extracted } => {
+                (name, media_type, words, source, *extracted)
+            }
+        };
+        let content = self.take_file_content().await?;
+        Ok(Body::File { name, media_type, words, content, source, extracted })
+    }
+
+    /// Streams a content that would take much of the user's memory, as its upload did.
+    async fn take_file_content(&mut self) -> Result<Content, ApiError> {
+        let length = self.content.stream_position().map_err(ApiError::from_spool_error)? as usize;
+        let max_bytes = MAX_CONTENT_UPLOAD_MEMORY_BYTES.max(self.account.get_max_bytes() / 2);
+        if length * MEMORY_PER_FILE_BYTE <= max_bytes {
+            return Ok(Bytes::from(self.load_content(MEMORY_PER_FILE_BYTE).await?).into());
+        }
+        let spool = self.take_content(MAX_CONTENT_UPLOAD_MEMORY_BYTES).await?;
+        let file = tokio::fs::File::from(spool.into_file().map_err(ApiError::from_spool_error)?);
+        Ok(self.state.client.upload_content(ReaderStream::with_capacity(file, FRAME_BYTES)).await?)
+    }
+
+    async fn load_content(&mut self, memory_per_byte: usize) -> Result<Vec<u8>, ApiError> {
+        let length = self.content.stream_position().map_err(ApiError::from_spool_error)? as usize;
+        let mut spool = self.take_content(length * memory_per_byte).await?;
+        let mut bytes = vec![0; length];
+        spool.read_exact(&mut bytes).map_err(ApiError::from_spool_error)?;
+        Ok(bytes)
+    }
+
+    /// Reserves `memory_bytes` more, and returns the rewound content.
+    async fn take_content(&mut self, memory_bytes: usize) -> Result<SpooledTempFile, ApiError> {
+        let total_bytes = self.reservation.get_bytes() + memory_bytes;
+        resize_reservation(&mut self.reservation, total_bytes).await?;
+        let empty =
+            SpooledTempFile::new_in(MAX_BUFFERED_CONTENT_BYTES, &self.state.spool_directory);
+        let mut spool = std::mem::replace(&mut self.content, empty);
+        spool.rewind().map_err(ApiError::from_spool_error)?;
+        Ok(spool)
+    }
+
+    async fn import_documents(&mut self) -> Result<(), ApiError> {
+        if self.documents.is_empty() {
+            return Ok(());
+        }
+        let documents = std::mem::take(&mut self.documents);
+        let encode = move || {
+            let mut encoded = EncodedDocuments::default();
+            documents.into_iter().try_for_each(|document| encoded.push(document)).map(|()| encoded)
+        };
+        self.importer.add_documents(self.state.admission.run_blocking(encode).await??).await?;
+        Ok(self.reservation.try_resize(0)?)
+    }
+}

@@ -1,0 +1,76 @@
+//! Incremental backups, and downloads through a proxy that hides an aborted response.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use crate::harness::Cluster;
+
+/// Relays one request without a body as HTTP/1.0 does, and drops the response's last bytes.
+fn relay_request(proxy: &TcpListener, gateway_address: &str, dropped_bytes: usize) {
+    let (mut connection, _) = proxy.accept().unwrap();
+    let head = BufReader::new(&connection).lines().map(Result::unwrap);
+    let head = Vec::from_iter(head.take_while(|line| !line.is_empty())).join("\r\n");
+    let mut gateway = TcpStream::connect(gateway_address).unwrap();
+    write!(gateway, "{}\r\n\r\n", head.replace("HTTP/1.1", "HTTP/1.0")).unwrap();
+    let mut response = Vec::new();
+    gateway.read_to_end(&mut response).unwrap();
+    let body_start = response.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap() + 4;
+    connection.write_all(b"HTTP/1.0 200 OK\r\n\r\n").unwrap();
+    connection.write_all(&response[body_start..response.len() - dropped_bytes]).unwrap();
+}
+
+#[test]
+fn truncated_backup_and_export_fail_behind_an_http_1_0_proxy() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("a.jsonl", r#"{"id": "a", "text": "lease"}"#);
+    cluster.run_command("import a.jsonl").assert_success();
+    let (proxy, options) = cluster.bind_proxy();
+    for command in ["backup", "export"] {
+        for dropped_bytes in [1, 16, 0] {
+            let output = std::thread::scope(|scope| {
+                scope
+                    .spawn(|| relay_request(&proxy, cluster.get_gateway_address(0), dropped_bytes));
+                cluster.run_command(&format!("{command} {command}.out {options}"))
+            });
+            assert_eq!(output.succeeded, dropped_bytes == 0, "{command}: {}", output.stderr);
+            assert_eq!(cluster.get_path(&format!("{command}.out")).exists(), output.succeeded);
+        }
+    }
+    let exported = std::fs::read_to_string(cluster.get_path("export.out")).unwrap();
+    assert_eq!(exported, "{\"id\":\"a\",\"keywords\":[],\"text\":\"lease\"}\n");
+    cluster.run_command("restore backup.out").assert_success();
+}
+
+#[test]
+fn incremental_backups_hold_only_changes_and_restore_the_last_snapshot() {
+    let cluster = Cluster::start(1);
+    let put_text = |id: &str, text: &str| {
+        cluster.write_file("a.jsonl", serde_json::json!({"id": id, "text": text}).to_string());
+        cluster.run_command("import a.jsonl").assert_success();
+    };
+    put_text("large", &format!("all{}", " ".repeat(2 << 20)));
+    put_text("changed", "all old");
+    put_text("deleted", "all");
+    cluster.run_command("backup 0.backup").assert_success();
+    put_text("changed", "all new");
+    cluster.run_command("compact").assert_success();
+    cluster.run_command("backup 1.backup --since 0.backup").assert_success();
+    put_text("added", "all");
+    cluster.run_command("delete deleted").assert_success();
+    cluster.run_command("backup 2.backup --since 1.backup").assert_success();
+    for name in ["1.backup", "2.backup"] {
+        assert!(cluster.get_path(name).metadata().unwrap().len() < 10_000);
+    }
+    cluster.run_command("backup 2.backup --since 2.backup").assert_failure(&["would replace"]);
+    cluster.run_command("backup 3.backup --since a.jsonl").assert_failure(&["not a backup"]);
+
+    cluster.run_command("delete large changed added").assert_success();
+    cluster.run_command("restore 0.backup 2.backup").assert_failure(&["1 of its documents"]);
+    cluster.run_command("restore 0.backup 2.backup 1.backup").assert_failure(&["out of order"]);
+    cluster.run_command("restore 2.backup 1.backup 0.backup").assert_failure(&["out of order"]);
+    assert!(cluster.search_ids("all").is_empty());
+    let output = cluster.run_command("restore 0.backup 1.backup 2.backup").assert_success();
+    assert!(output.starts_with("Restored 3 documents"), "{output}");
+    assert_eq!(cluster.search_ids("all"), ["added", "changed", "large"]);
+    assert_eq!(cluster.search_ids("new"), ["changed"]);
+}
