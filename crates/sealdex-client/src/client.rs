@@ -43,6 +43,8 @@ pub struct GatewayOptions {
     /// Where the client stores the latest point of the log that it has seen. After a restart it
     /// refuses any older state. The file may be missing.
     pub head_file: PathBuf,
+    /// The base URL under which the cluster lists the gateway.
+    pub url: String,
 }
 
 /// A connection to a cluster. Clones share it, and dropping the last one stops its tasks.
@@ -69,7 +71,10 @@ impl Client {
     /// Like [`Self::connect`], for a gateway.
     pub async fn connect_gateway(config: ClientConfig, options: GatewayOptions) -> Result<Self> {
         let head_file = HeadFile::open(options.head_file, config.cluster_id);
-        Self::connect_with_head(config, head_file).await
+        let client = Self::connect_with_head(config, head_file).await?;
+        let cluster = &client.0.cluster;
+        cluster.spawn_task(cluster.clone().run_registration(options.url));
+        Ok(client)
     }
 
     async fn connect_with_head(config: ClientConfig, head_file: HeadFile) -> Result<Self> {

@@ -1,19 +1,23 @@
-//! The cluster's status, and changes to its servers.
+//! The cluster's status.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use futures::future::join_all;
-use sealdex_protocol::command::{Command, MembershipCommand, Task};
+use sealdex_protocol::ServerId;
+use sealdex_protocol::command::Task;
 use sealdex_protocol::membership::{Member, MemberState};
 use sealdex_protocol::message::{Request, Response, ServerStatus};
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::{ServerAddress, ServerId};
+use sealdex_protocol::zone::Zone;
 use sealdex_storage::repair_plan;
 use sealdex_transport::Lane;
 use sealdex_transport::process;
 use serde::Serialize;
 use tokio::time::timeout;
 
+use crate::gateway_list::{GatewaySummary, list_gateways};
 use crate::snapshot::CatalogView;
 use crate::{Client, Result, StalledTask};
 
@@ -42,6 +46,8 @@ pub struct ClusterStatus {
     pub object_bytes: u64,
     /// How many of the reachable servers can still be destroyed without loss of data or majority.
     pub tolerated_server_losses: usize,
+    /// Whether searches would continue without any one zone. `None` if no server has a zone.
+    pub tolerates_zone_loss: Option<bool>,
     /// Whether a server is being added or removed.
     pub membership_change_pending: bool,
     /// Merges that are due or running.
@@ -62,6 +68,8 @@ pub struct ClusterStatus {
     pub gateway_memory_bytes: u64,
     /// The members.
     pub servers: Vec<ServerSummary>,
+    /// The gateway certificates that have been used or revoked.
+    pub gateways: Vec<GatewaySummary>,
 }
 
 /// Files that have too few copies or are on the wrong servers.
@@ -82,6 +90,10 @@ pub struct ServerSummary {
     pub incarnation: u32,
     /// `host:port`.
     pub address: String,
+    /// The servers that can fail together with it.
+    pub zone: Option<Zone>,
+    /// The fingerprint of the only key that may use its number, once a gateway has reached it.
+    pub key_fingerprint: Option<String>,
     /// Its part in a membership change.
     pub state: MemberState,
     /// Whether it answered just now, as this incarnation.
@@ -131,9 +143,11 @@ impl Client {
                 ),
             };
         let membership = cluster.get_membership();
-        let servers =
-            membership.members.iter().map(|member| self.describe_server(member, &catalog));
-        let servers = join_all(servers).await;
+        let members = membership.members.iter();
+        let statuses = join_all(members.clone().map(|member| self.fetch_status(member))).await;
+        let gateways = list_gateways(&membership, &statuses, cluster.fingerprint);
+        let describe = |(member, status)| self.describe_server(member, status, &catalog);
+        let servers = Vec::from_iter(members.zip(statuses).map(describe));
         let pending_merges = self.0.indexer.plan_merges(&catalog, 0).len();
         let stalled_tasks = self.0.indexer.watchdog.list_stalled_tasks();
         let restarted_task_count = self.0.indexer.watchdog.count_restarts();
@@ -152,7 +166,13 @@ impl Client {
                 index_bytes: catalog.runs.iter().map(|run| run.run.segment.length).sum(),
                 object_count: state.objects.count_objects(),
                 object_bytes: state.objects.iter_range(..).map(|(_, layout)| layout.length).sum(),
-                tolerated_server_losses: count_tolerated_losses(&state, &voter_sets, &servers),
+                tolerated_server_losses: count_tolerated_losses(
+                    &state,
+                    &voter_sets,
+                    &list_intact_servers(&servers, None),
+                )
+                .unwrap_or(0),
+                tolerates_zone_loss: check_zone_losses(&state, &voter_sets, &servers),
                 membership_change_pending: state.membership.is_changing(),
                 pending_merges,
                 active_tasks: state.sessions.values().map(|open| name_task(&open.task)).collect(),
@@ -166,41 +186,37 @@ impl Client {
                 gateway_cpu_seconds: process::get_cpu_seconds(),
                 gateway_memory_bytes: process::get_memory_bytes(),
                 servers,
+                gateways,
             }
         })
         .await?)
     }
 
-    /// Starts adding a server. [`ClusterStatus::membership_change_pending`] tells when it is done.
-    pub async fn add_server(&self, address: ServerAddress) -> Result<()> {
-        self.change_membership(MembershipCommand::AddServer(address)).await
-    }
-
-    /// Starts removing a server, which must keep running until the change is done.
-    pub async fn remove_server(&self, number: u16) -> Result<()> {
-        self.change_membership(MembershipCommand::RemoveServer(number)).await
-    }
-
-    async fn change_membership(&self, command: MembershipCommand) -> Result<()> {
-        self.0.cluster.propose_command(Command::Membership(command)).await??;
-        Ok(())
-    }
-
-    async fn describe_server(&self, member: &Member, catalog: &CatalogView) -> ServerSummary {
+    async fn fetch_status(&self, member: &Member) -> ServerStatus {
         let connections = &self.0.cluster.connections;
-        let status = match connections
+        match connections
             .call(&member.address, Lane::Large, &Request::GetStatus, STATUS_TIMEOUT)
             .await
         {
             Ok(Response::Status(status)) => status,
             _ => ServerStatus::default(),
-        };
+        }
+    }
+
+    fn describe_server(
+        &self,
+        member: &Member,
+        status: ServerStatus,
+        catalog: &CatalogView,
+    ) -> ServerSummary {
         let segments = catalog.runs.iter().map(|run| &run.run.segment);
         let checks = self.0.cluster.get_failed_checks(member.id.number);
         ServerSummary {
             number: member.id.number,
             incarnation: member.id.incarnation,
             address: member.address.address.clone(),
+            zone: member.zone.clone(),
+            key_fingerprint: member.key.map(|key| key.to_string()),
             state: member.state,
             reachable: status.server == Some(member.id),
             quarantined: self.0.cluster.is_quarantined(member.id.number),
@@ -215,28 +231,48 @@ impl Client {
     }
 }
 
+/// Returns the numbers of the servers outside `lost_zone` that answer and have their log.
+fn list_intact_servers(servers: &[ServerSummary], lost_zone: Option<&Zone>) -> HashSet<u16> {
+    let is_intact = |server: &&ServerSummary| {
+        server.reachable
+            && server.log_intact
+            && (lost_zone.is_none() || server.zone.as_ref() != lost_zone)
+    };
+    servers.iter().filter(is_intact).map(|server| server.number).collect()
+}
+
+/// Returns `None` if the servers `intact` already lack a majority or an object.
 fn count_tolerated_losses(
     state: &ClusterState,
     voter_sets: &[Vec<ServerId>],
-    servers: &[ServerSummary],
-) -> usize {
-    let reachable = servers
-        .iter()
-        .filter(|server| server.reachable && server.log_intact)
-        .map(|server| server.number);
-    let reachable = foldhash::HashSet::from_iter(reachable);
-    let is_reachable = |member: &Member| reachable.contains(&member.id.number);
+    intact: &HashSet<u16>,
+) -> Option<usize> {
+    let is_intact = |member: &Member| intact.contains(&member.id.number);
     let spare_voters = voter_sets.iter().map(|voters| {
         let members = voters.iter().filter_map(|&id| state.membership.get_member(id));
-        members.filter(|member| is_reachable(member)).count().saturating_sub(voters.len() / 2 + 1)
+        members.filter(|member| is_intact(member)).count().checked_sub(voters.len() / 2 + 1)
     });
     let spare_holders = state.objects.iter_range(..).map(|(_, layout)| {
-        state
-            .membership
-            .count_holders(layout, is_reachable)
-            .saturating_sub(layout.data_fragments.into())
+        state.membership.count_holders(layout, is_intact).checked_sub(layout.data_fragments.into())
     });
-    spare_voters.chain(spare_holders).min().unwrap_or(0)
+    spare_voters.chain(spare_holders).min()?
+}
+
+fn check_zone_losses(
+    state: &ClusterState,
+    voter_sets: &[Vec<ServerId>],
+    servers: &[ServerSummary],
+) -> Option<bool> {
+    let zones = BTreeSet::from_iter(servers.iter().filter_map(|server| server.zone.as_ref()));
+    let is_tolerated = |zone: &&Zone| {
+        let intact = list_intact_servers(servers, Some(zone));
+        let is_intact = |&id: &ServerId| {
+            intact.contains(&id.number) && state.membership.get_member(id).is_some()
+        };
+        state.catalog.runs.iter().all(|run| run.segment.replicas.iter().any(is_intact))
+            && count_tolerated_losses(state, voter_sets, &intact).is_some()
+    };
+    (!zones.is_empty()).then(|| zones.iter().all(is_tolerated))
 }
 
 fn name_task(task: &Task) -> &'static str {

@@ -16,6 +16,9 @@ pub struct GatewayConfig {
     pub client: ClientConfig,
     /// The `host:port` of the HTTP API. Any address but loopback requires `https`.
     pub listen_address: String,
+    /// The `host:port` at which other machines reach the API. By default it is derived from
+    /// `listen_address` and the route to the servers.
+    pub public_address: Option<String>,
     /// Holds the audit log, the head file and uploads in progress. It may be empty.
     pub data_directory: PathBuf,
     /// The built-in API key, which has the name `admin` and the admin scope.

@@ -16,6 +16,7 @@ mod error;
 pub mod limits;
 mod line_blocks;
 mod metrics;
+mod public_url;
 mod request;
 mod reservation;
 mod response;

@@ -17,6 +17,7 @@ use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
 use crate::connection::{ArrivalTracker, Connection, ConnectionSlots};
 use crate::context::GatewayState;
 use crate::limits::{MAX_CONNECTIONS, MIN_API_KEY_BYTES};
+use crate::public_url::build_public_url;
 use crate::router::build_router;
 
 const LISTEN_BACKLOG: u32 = 8192;
@@ -58,7 +59,8 @@ impl Gateway {
             return Err(GatewayError::HttpsRequired(address));
         }
         let socket = bind_socket(address).map_err(listen_error)?;
-        let options = GatewayOptions { head_file: config.data_directory.join("head") };
+        let url = build_public_url(&config, socket.local_addr().map_err(listen_error)?).await;
+        let options = GatewayOptions { head_file: config.data_directory.join("head"), url };
         let client = connect_client(&config.client, &options).await?;
         let state = Arc::new(GatewayState::new(client, &config)?);
         let first_arrival = *state.client.subscribe_to_arrivals().borrow();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Envelope, ObjectLayout, Run, SegmentLayout};
-use crate::message::Role;
-pub use crate::state::members::MembershipCommand;
+use crate::ids::Role;
+pub use crate::membership::MembershipCommand;
 pub use crate::state::repair::RepairCommand;
 use crate::{ObjectId, RunId, SegmentId, SessionId};
 

@@ -50,7 +50,9 @@ define_random_id! {
     /// Identifies a run.
     RunId,
     /// Identifies a proposal across its retries.
-    RequestId
+    RequestId,
+    /// Identifies a certificate by the hash of its public key.
+    KeyFingerprint
 }
 
 /// Identifies a session by the index of the command that opened it.
@@ -88,6 +90,15 @@ impl fmt::Display for ServerId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}.{}", self.number, self.incarnation)
     }
+}
+
+/// The identity in a peer's certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// A holder of the master key.
+    Gateway,
+    /// The server with this number.
+    Server(u16),
 }
 
 /// Where a server listens.

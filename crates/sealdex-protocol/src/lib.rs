@@ -10,9 +10,12 @@ pub mod membership;
 pub mod message;
 pub mod placement;
 pub mod proposal;
+mod replica_groups;
 pub mod state;
 pub mod storage_message;
+pub mod zone;
 
 pub use ids::{
-    ClusterId, EntryId, ObjectId, RunId, SegmentId, ServerAddress, ServerId, SessionId, Shard,
+    ClusterId, EntryId, KeyFingerprint, ObjectId, RunId, SegmentId, ServerAddress, ServerId,
+    SessionId, Shard,
 };

@@ -53,3 +53,7 @@ pub const SEGMENT_REPLICAS: usize = 3;
 pub const SESSION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 /// How often the owner of a session renews it.
 pub const SESSION_RENEWAL_INTERVAL: std::time::Duration = std::time::Duration::from_secs(2);
+/// Gateways in the membership, revoked ones included.
+pub const MAX_GATEWAYS: usize = 4096;
+/// Bytes in the name of a zone.
+pub const MAX_ZONE_BYTES: usize = 64;

@@ -1,17 +1,31 @@
-//! The servers of a cluster, and the durability that they require of objects.
+//! The servers and gateways of a cluster, and the durability that the servers require of objects.
 
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::ObjectLayout;
-use crate::{ServerAddress, ServerId};
+use crate::zone::Zone;
+use crate::{KeyFingerprint, ServerAddress, ServerId};
 
-/// The servers of a cluster.
+/// The servers and gateways of a cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    /// Increases with every change to `members`.
+    /// Increases with every [`MembershipCommand`].
     pub epoch: u64,
     /// One for each server number, in ascending order.
     pub members: Vec<Member>,
+    /// The highest number that a member has had. A lower one that is not in use counts as removed.
+    pub highest_number: u16,
+    /// In the order of their first start.
+    pub gateways: Vec<GatewayMember>,
+}
+
+/// One gateway certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayMember {
+    pub key: KeyFingerprint,
+    /// The base URL of its HTTP API. Empty if it was revoked before its first start.
+    pub url: String,
+    pub is_revoked: bool,
 }
 
 /// One server.
@@ -25,6 +39,63 @@ pub struct Member {
     pub state: MemberState,
     /// The leader has not heard from it for a while. A hint for placement, never for safety.
     pub is_down: bool,
+    /// The only key that may use this number. `None` until a gateway has reached the server.
+    pub key: Option<KeyFingerprint>,
+    /// The servers that can fail together with it. Without one, it fails independently.
+    pub zone: Option<Zone>,
+    /// Its replica group, in a cluster with zones. See [`placement`](crate::placement).
+    pub group_index: Option<u16>,
+}
+
+impl Member {
+    /// Returns a member with incarnation 0 that is up.
+    pub fn new(address: ServerAddress, state: MemberState) -> Self {
+        let id = ServerId { number: address.number, incarnation: 0 };
+        Self { id, address, state, is_down: false, key: None, zone: None, group_index: None }
+    }
+
+    /// Whether both are the same server or have the same zone.
+    pub fn shares_zone(&self, other: &Self) -> bool {
+        self.id == other.id || (self.zone.is_some() && self.zone == other.zone)
+    }
+}
+
+/// A change to the servers or the gateways.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MembershipCommand {
+    /// Adds a [`MemberState::Learner`].
+    AddServer(ServerAddress),
+    /// Starts the removal of the server with this number.
+    RemoveServer(u16),
+    /// Makes a learner that has caught up [`MemberState::Joining`].
+    PromoteLearner(ServerId),
+    /// Gives a server a new incarnation. The files of `previous` no longer count.
+    ReplaceServer { previous: ServerId, incarnation: u32 },
+    /// Makes the target set the current set, if [`ClusterState::can_finish_change`].
+    FinishChange,
+    /// Marks exactly these members as down.
+    SetLiveness { down: Vec<ServerId> },
+    /// Records the key of each of these server numbers that is a member and has none yet.
+    PinServerKeys(Vec<(u16, KeyFingerprint)>),
+    /// Moves the server with this number to `zone`.
+    SetZone { number: u16, zone: Zone },
+    /// Adds a gateway or changes its URL.
+    RegisterGateway { key: KeyFingerprint, url: String },
+    /// Makes the servers refuse this gateway certificate for good.
+    RevokeGateway(KeyFingerprint),
+}
+
+impl MembershipCommand {
+    /// Whether a gateway issues this command. Servers issue the others.
+    pub fn is_operator_request(&self) -> bool {
+        !matches!(
+            self,
+            Self::PromoteLearner(_)
+                | Self::ReplaceServer { .. }
+                | Self::FinishChange
+                | Self::SetLiveness { .. }
+        )
+    }
 }
 
 /// A member's part in a change from the current set of servers to the target set.
@@ -67,6 +138,17 @@ impl Membership {
     /// Returns the index of server `number` in `members`, or else where to insert it.
     pub fn find_index(&self, number: u16) -> Result<usize, usize> {
         self.members.binary_search_by_key(&number, |member| member.id.number)
+    }
+
+    /// Whether server `number` is no longer a member. A higher number than any so far may belong to
+    /// a member of a later state.
+    pub fn is_removed(&self, number: u16) -> bool {
+        number <= self.highest_number && self.find_index(number).is_err()
+    }
+
+    /// Returns the gateway with the certificate `key`.
+    pub fn get_gateway(&self, key: KeyFingerprint) -> Option<&GatewayMember> {
+        self.gateways.iter().find(|gateway| gateway.key == key)
     }
 
     /// Whether a server is being added or removed.

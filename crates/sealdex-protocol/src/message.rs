@@ -1,24 +1,17 @@
 //! Requests to a server and their responses.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Rejection};
+pub use crate::ids::Role;
 use crate::proposal::{Origin, Proposal};
 use crate::state::ClusterState;
 use crate::storage_message::{StorageRequest, StorageResponse};
-use crate::{EntryId, SegmentId, ServerAddress, ServerId};
-
-/// The identity in a peer's certificate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// A holder of the master key.
-    Gateway,
-    /// The server with this number.
-    Server(u16),
-}
+use crate::{EntryId, KeyFingerprint, SegmentId, ServerAddress, ServerId};
 
 /// A request to a server. It has no `Debug`, so that tokens cannot be logged.
 #[derive(Clone, Serialize, Deserialize)]
@@ -142,6 +135,16 @@ pub struct ServerStatus {
     pub cpu_seconds: f64,
     /// Bytes of segment replies since the process started.
     pub search_reply_bytes: u64,
+    /// Each gateway certificate that was used since the process started.
+    pub gateway_contacts: Vec<GatewayContact>,
+}
+
+/// The last request that a server received under one gateway certificate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatewayContact {
+    pub key: KeyFingerprint,
+    pub source_ip: IpAddr,
+    pub idle_seconds: u64,
 }
 
 /// Why a server did not complete a request.
@@ -170,6 +173,8 @@ pub enum ServerError {
     Corrupt(String),
     #[error("the peer's certificate does not allow this request")]
     Forbidden,
+    #[error("certificate {key} is revoked or does not belong to a member")]
+    CertificateRefused { key: KeyFingerprint },
     #[error("invalid request: {0}")]
     InvalidRequest(String),
     #[error("internal error: {0}")]

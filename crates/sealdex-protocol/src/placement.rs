@@ -20,9 +20,7 @@ pub fn get_preferred_replicas(membership: &Membership, shard: Shard) -> Vec<Serv
 /// Orders all members except learners by their suitability for `shard`: its replica group, then
 /// substitutes in an order that differs between shards, then leaving members, then down members.
 pub fn rank_servers(membership: &Membership, shard: Shard) -> Vec<&Member> {
-    let targets = membership.members.iter().filter(|member| member.state.is_target());
-    let numbers: Vec<u16> = targets.map(|member| member.id.number).collect();
-    let group = get_replica_group(&numbers, shard);
+    let group = get_replica_group(membership, shard);
     let mut ranking: Vec<&Member> =
         membership.members.iter().filter(|member| member.state != MemberState::Learner).collect();
     ranking.sort_by_cached_key(|member| {
@@ -30,11 +28,38 @@ pub fn rank_servers(membership: &Membership, shard: Shard) -> Vec<&Member> {
         let weight = *blake3::hash(&codec::encode(&(shard, number))).as_bytes();
         (member.is_down, !member.state.is_target(), Reverse(group.contains(&number)), weight)
     });
+    spread_over_zones(&mut ranking);
     ranking
 }
 
-/// Returns those of the ascending server `numbers` that hold `shard` while all are up.
-fn get_replica_group(numbers: &[u16], shard: Shard) -> Vec<u16> {
+/// Moves servers that are up to the front of `ranking` until its replicas span the most zones.
+fn spread_over_zones(ranking: &mut [&Member]) {
+    let live_count = ranking.partition_point(|member| member.state.is_target() && !member.is_down);
+    for index in 1..live_count.min(SEGMENT_REPLICAS) {
+        let (chosen, others) = ranking[..live_count].split_at_mut(index);
+        let count_shared = |&offset: &usize| {
+            chosen.iter().filter(|member| member.shares_zone(others[offset])).count()
+        };
+        let offset = (0..others.len()).min_by_key(count_shared).unwrap_or(0);
+        others[..=offset].rotate_right(1);
+    }
+}
+
+/// Returns the numbers of the servers that hold `shard` while all are up.
+fn get_replica_group(membership: &Membership, shard: Shard) -> Vec<u16> {
+    let targets = membership.members.iter().filter(|member| member.state.is_target());
+    let get_number = |member: &Member| member.id.number;
+    match targets.clone().filter_map(|member| member.group_index).max() {
+        Some(last_index) => {
+            let index = get_group_index(shard, u64::from(last_index) + 1) as u16;
+            targets.filter(|member| member.group_index == Some(index)).map(get_number).collect()
+        }
+        None => get_group_by_number(&Vec::from_iter(targets.map(get_number)), shard),
+    }
+}
+
+/// Returns those of the ascending server `numbers` that hold `shard` in a cluster without zones.
+fn get_group_by_number(numbers: &[u16], shard: Shard) -> Vec<u16> {
     let group_count = numbers.len() / SEGMENT_REPLICAS;
     if group_count < 2 {
         let start = shard.prefix as usize * SEGMENT_REPLICAS % numbers.len().max(1);

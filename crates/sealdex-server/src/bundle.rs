@@ -6,6 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use sealdex_process::files::{read_json_file, remove_file_if_present};
 use sealdex_process::{Address, ServiceArguments};
+use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::zone::Zone;
 use sealdex_protocol::{ClusterId, ServerAddress};
 use sealdex_transport::priority::separate_cores_permanently;
 use sealdex_transport::tls::TlsIdentity;
@@ -29,6 +31,9 @@ pub struct ServerSettings {
     pub log: LogOptions,
     /// Servers to contact first. In a founding server's bundle these are the founders.
     pub seeds: Vec<ServerAddress>,
+    /// The zone of each founder, by server number. It is read only at the first start.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub founder_zones: Vec<(u16, Zone)>,
     pub tls: TlsIdentity,
 }
 
@@ -46,7 +51,7 @@ pub async fn run_server_from_bundle(arguments: ServiceArguments) -> Result<()> {
         tls: settings.tls,
         log: settings.log,
     };
-    format_at_first_start(&arguments.bundle, &config)?;
+    format_at_first_start(&arguments.bundle, &config, settings.founder_zones)?;
     Ok(crate::run_server(config, shutdown).await?)
 }
 
@@ -54,7 +59,11 @@ pub async fn run_server_from_bundle(arguments: ServiceArguments) -> Result<()> {
 ///
 /// The founder file is durably removed before the server first votes. A data directory that is
 /// emptied later therefore rejoins the cluster instead of founding a second one.
-fn format_at_first_start(bundle: &Path, config: &ServerConfig) -> Result<()> {
+fn format_at_first_start(
+    bundle: &Path,
+    config: &ServerConfig,
+    zones: Vec<(u16, Zone)>,
+) -> Result<()> {
     let founder_file = bundle.join(FOUNDER_FILE);
     if !founder_file.exists() {
         return Ok(());
@@ -63,7 +72,8 @@ fn format_at_first_start(bundle: &Path, config: &ServerConfig) -> Result<()> {
     let is_empty = fs::read_dir(directory)?
         .all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found"));
     if is_empty {
-        crate::format_data_directory(directory, config.cluster_id, config.number, &config.seeds)
+        let state = ClusterState::with_zones(&config.seeds, &zones.into_iter().collect());
+        crate::format_data_directory(directory, config.cluster_id, config.number, state)
             .with_context(|| format!("cannot format {}", directory.display()))?;
     }
     remove_file_if_present(&founder_file)?;

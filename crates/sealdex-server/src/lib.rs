@@ -4,6 +4,7 @@
 pub mod bundle;
 mod config;
 mod error;
+mod gateway_contacts;
 pub mod log;
 mod service;
 mod storage;

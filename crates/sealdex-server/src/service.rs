@@ -10,12 +10,13 @@ use sealdex_protocol::message::{
 };
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::process::get_cpu_seconds;
-use sealdex_transport::{Connections, Handler, Lane};
+use sealdex_transport::{Connections, Handler, Lane, Peer};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use crate::gateway_contacts::GatewayContacts;
 use crate::log::{CheckDepth, Log, LogHandle};
 use crate::storage::Storage;
 use crate::{Error, ServerConfig};
@@ -33,8 +34,11 @@ pub async fn run_server(config: ServerConfig, shutdown: CancellationToken) -> Re
     let service = Arc::new(Service {
         log,
         storage: watch::Sender::default(),
+        gateway_contacts: GatewayContacts::default(),
         search_reply_bytes: AtomicU64::new(0),
     });
+    let weak_service = Arc::downgrade(&service);
+    connections.require_keys(move |number| weak_service.upgrade()?.log.get_server_key(number));
     let shutdown = shutdown.child_token();
     let serving = async {
         let _cancel_on_return = shutdown.drop_guard_ref();
@@ -58,6 +62,7 @@ struct Service {
     /// `None` until the log has verified the disk.
     storage: watch::Sender<Option<Arc<Storage>>>,
     search_reply_bytes: AtomicU64,
+    gateway_contacts: GatewayContacts,
 }
 
 impl Service {
@@ -123,6 +128,7 @@ impl Service {
             disk_bytes: log.map_or(0, |log| log.get_disk_bytes())
                 + storage.map_or(0, |storage| storage.get_disk_bytes()),
             is_log_intact,
+            gateway_contacts: self.gateway_contacts.list_contacts(),
             cpu_seconds: get_cpu_seconds(),
             search_reply_bytes: self.search_reply_bytes.load(Ordering::Relaxed),
         }
@@ -130,6 +136,13 @@ impl Service {
 }
 
 impl Handler for Service {
+    fn admit_peer(&self, peer: &Peer) -> Result<(), ServerError> {
+        if peer.role == Role::Gateway {
+            self.gateway_contacts.record_contact(peer);
+        }
+        self.log.admit_peer(peer)
+    }
+
     async fn handle(
         self: &Arc<Self>,
         peer: Role,

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use sealdex_protocol::message::Request;
+use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::StorageRequest;
 use sealdex_protocol::{ClusterId, ServerAddress};
 pub use sealdex_server::LogOptions;
@@ -31,6 +32,7 @@ pub struct InProcessCluster {
 
 struct Server {
     address: ServerAddress,
+    identity: TlsIdentity,
     thread: Option<ServerThread>,
     _port: ReservedPort,
 }
@@ -85,8 +87,13 @@ impl InProcessCluster {
         let founders: Vec<_> = (0..server_count).map(|_| cluster.register_server()).collect();
         for (index, server) in founders.iter().enumerate() {
             let directory = cluster.data_directory(index);
-            format_data_directory(&directory, cluster.cluster_id, server.number, &founders)
-                .expect("cannot format the data directory");
+            format_data_directory(
+                &directory,
+                cluster.cluster_id,
+                server.number,
+                ClusterState::new(&founders),
+            )
+            .expect("cannot format the data directory");
             cluster.start_server(index).await;
         }
         let startup = tokio::time::timeout(START_TIMEOUT, cluster.wait_until_ready());
@@ -109,8 +116,13 @@ impl InProcessCluster {
         self.authority.issue_gateway().expect("cannot issue a gateway certificate")
     }
 
-    /// Issues a new certificate for the server at `index`.
+    /// The certificate and key of the server at `index`.
     pub fn server_identity(&self, index: usize) -> TlsIdentity {
+        self.servers[index].identity.clone()
+    }
+
+    /// Issues a certificate with the number of the server at `index` and another key.
+    pub fn issue_server_identity(&self, index: usize) -> TlsIdentity {
         let number = self.servers[index].address.number;
         self.authority.issue_server(number).expect("cannot issue a server certificate")
     }
@@ -178,7 +190,8 @@ impl InProcessCluster {
         let number = u16::try_from(self.servers.len() + 1).expect("too many servers");
         let port = ReservedPort::reserve_any().expect("cannot find a free port");
         let address = ServerAddress { number, address: port.address.to_string() };
-        self.servers.push(Server { address: address.clone(), thread: None, _port: port });
+        let identity = self.authority.issue_server(number).expect("cannot issue a certificate");
+        self.servers.push(Server { address: address.clone(), identity, thread: None, _port: port });
         address
     }
 }

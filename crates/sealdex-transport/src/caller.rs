@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use sealdex_protocol::ServerAddress;
 use sealdex_protocol::message::Request;
+use sealdex_protocol::{KeyFingerprint, ServerAddress};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -14,10 +14,11 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use super::channel::{
-    Channel, Event, HEARTBEAT_CALL_ID, OutgoingFrame, TICK_INTERVAL, configure_socket,
+    Channel, Event, HEARTBEAT_CALL_ID, OutgoingFrame, REFUSAL_CALL_ID, TICK_INTERVAL,
+    configure_socket,
 };
 use super::{CallError, Lane};
-use crate::tls::get_server_name;
+use crate::tls::{compute_fingerprint, get_server_name};
 
 /// Covers one retransmission of a SYN. A new attempt is faster than the kernel's later ones.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -40,16 +41,19 @@ struct QueuedCall {
 
 /// A handle to the task that owns a connection. Dropping it closes the connection.
 pub(super) struct Caller {
+    /// The key in the server's certificate.
+    pub server_key: KeyFingerprint,
     /// Bounded in bytes by `queue_capacity`.
     queue: mpsc::UnboundedSender<QueuedCall>,
     queue_capacity: Arc<Semaphore>,
 }
 
 impl Caller {
-    /// Connects to `server` and verifies its certificate.
+    /// Connects to `server` and verifies its certificate, which must have `expected_key`, if given.
     pub async fn connect(
         connector: &TlsConnector,
         server: &ServerAddress,
+        expected_key: Option<KeyFingerprint>,
         lane: Lane,
     ) -> io::Result<(Self, CallerTask)> {
         let addresses: Vec<_> = tokio::net::lookup_host(&server.address).await?.collect();
@@ -57,11 +61,19 @@ impl Caller {
         let handshake =
             connector.connect(get_server_name(server.number), configure_socket(socket)?);
         let mut stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let server_key = stream.get_ref().1.peer_certificates().and_then(compute_fingerprint);
+        let server_key = server_key
+            .filter(|&key| expected_key.is_none_or(|expected| expected == key))
+            .ok_or_else(|| io::Error::other("its key differs from the one in the membership"))?;
         stream.write_u8(lane as u8).await?;
         let (sender, queue) = mpsc::unbounded_channel();
         let channel = Channel::new(stream);
         Ok((
-            Self { queue: sender, queue_capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)) },
+            Self {
+                server_key,
+                queue: sender,
+                queue_capacity: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
+            },
             CallerTask { channel, lane, queue, unanswered_calls: HashMap::default() },
         ))
     }
@@ -113,6 +125,10 @@ impl CallerTask {
                     }
                 }
                 event = self.channel.next_event(true) => match event? {
+                    Event::Frame { call_id: REFUSAL_CALL_ID, payload } => {
+                        self.refuse_calls(&payload).await;
+                        return Err(io::ErrorKind::PermissionDenied.into());
+                    }
                     Event::Frame { call_id, payload } => {
                         if let Some(result_sender) = self.unanswered_calls.remove(&call_id) {
                             let _ = result_sender.send(Ok(payload));
@@ -132,6 +148,19 @@ impl CallerTask {
                 },
             }
         }
+    }
+
+    /// Answers all calls of one tick with `refusal`, which also limits the rate of handshakes.
+    async fn refuse_calls(&mut self, refusal: &[u8]) {
+        for (_, result_sender) in self.unanswered_calls.drain() {
+            let _ = result_sender.send(Ok(refusal.to_vec()));
+        }
+        let answer_queued = async {
+            while let Some(call) = self.queue.recv().await {
+                let _ = call.result_sender.send(Ok(refusal.to_vec()));
+            }
+        };
+        let _ = timeout(TICK_INTERVAL, answer_queued).await;
     }
 
     /// Closes the connection and reports `reason` to each of its calls.

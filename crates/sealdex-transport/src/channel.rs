@@ -25,6 +25,8 @@ use tokio_rustls::TlsStream;
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// The call ID of a frame that only shows that the server is running.
 pub(super) const HEARTBEAT_CALL_ID: u64 = 0;
+/// The call ID of the only frame on a refused connection. Its payload answers every call.
+pub(super) const REFUSAL_CALL_ID: u64 = u64::MAX;
 
 const LENGTH_BYTES: usize = 4;
 const HEADER_BYTES: usize = LENGTH_BYTES + 8;

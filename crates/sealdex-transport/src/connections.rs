@@ -1,13 +1,13 @@
 //! The connection pool: one connection for each server and lane, opened on demand.
 
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use sealdex_protocol::message::{Request, Response, ServerError};
-use sealdex_protocol::{ServerAddress, codec};
+use sealdex_protocol::{KeyFingerprint, ServerAddress, codec};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -41,6 +41,7 @@ enum ConnectionState {
 }
 
 type Endpoint = watch::Sender<ConnectionState>;
+type KeyLookup = Box<dyn Fn(u16) -> Option<KeyFingerprint> + Send + Sync>;
 
 /// Calls servers under one identity. Clones share their connections.
 #[derive(Clone)]
@@ -48,6 +49,7 @@ pub struct Connections(Arc<Pool>);
 
 struct Pool {
     connector: TlsConnector,
+    key_lookup: OnceLock<KeyLookup>,
     /// Runs the connections of the lanes that have no runtime of their own.
     runtime: Handle,
     endpoints: RwLock<HashMap<ServerAddress, [Arc<Endpoint>; LANE_COUNT]>>,
@@ -62,9 +64,27 @@ impl Connections {
         let connector = identity.build_client_config()?.into();
         Ok(Self(Arc::new(Pool {
             connector,
+            key_lookup: OnceLock::new(),
             runtime: Handle::current(),
             endpoints: RwLock::default(),
         })))
+    }
+
+    /// Makes each later handshake require the key that `lookup` returns for the server's number.
+    /// Only the first call has an effect.
+    pub fn require_keys(
+        &self,
+        lookup: impl Fn(u16) -> Option<KeyFingerprint> + Send + Sync + 'static,
+    ) {
+        _ = self.0.key_lookup.set(Box::new(lookup));
+    }
+
+    /// Connects to `server` and returns the key in its certificate.
+    pub async fn fetch_server_key(
+        &self,
+        server: &ServerAddress,
+    ) -> Result<KeyFingerprint, CallError> {
+        Ok(self.get_caller(server, Lane::Interactive).await?.server_key)
     }
 
     /// Sends `request` at most once and waits up to `timeout`, connecting included, for a response.
@@ -122,7 +142,8 @@ impl Connections {
         if endpoint.send_if_modified(begin_attempt) {
             let (connector, endpoint) = (self.0.connector.clone(), Arc::downgrade(&endpoint));
             let runtime = lane.get_runtime().unwrap_or(&self.0.runtime);
-            runtime.spawn(run_connection(connector, server.clone(), lane, endpoint));
+            let key = self.0.key_lookup.get().and_then(|lookup| lookup(server.number));
+            runtime.spawn(run_connection(connector, server.clone(), key, lane, endpoint));
         }
         let mut states = endpoint.subscribe();
         let reason = loop {
@@ -166,6 +187,7 @@ fn begin_attempt(state: &mut ConnectionState) -> bool {
 async fn run_connection(
     connector: TlsConnector,
     server: ServerAddress,
+    expected_key: Option<KeyFingerprint>,
     lane: Lane,
     endpoint: Weak<Endpoint>,
 ) {
@@ -179,7 +201,7 @@ async fn run_connection(
         }
         .into()
     };
-    let (caller, mut task) = match Caller::connect(&connector, &server, lane).await {
+    let (caller, mut task) = match Caller::connect(&connector, &server, expected_key, lane).await {
         Ok(connection) => connection,
         Err(error) => {
             let (reason, retry_time) = (describe_error(&error), Instant::now() + RECONNECT_BACKOFF);

@@ -16,7 +16,7 @@ pub mod tls;
 use std::time::Duration;
 
 pub use connections::Connections;
-pub use listener::{Handler, serve};
+pub use listener::{Handler, Peer, serve};
 pub use ports::ReservedPort;
 use sealdex_protocol::message::ServerError;
 use tokio::runtime::Handle;

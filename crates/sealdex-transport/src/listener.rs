@@ -1,15 +1,15 @@
 //! The answering end of connections.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use sealdex_protocol::codec;
 use sealdex_protocol::message::{Request, Response, Role, ServerError};
+use sealdex_protocol::{KeyFingerprint, codec};
 use tokio::io::{AsyncReadExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -19,8 +19,10 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::Lane;
-use super::channel::{Channel, Event, HEARTBEAT_CALL_ID, OutgoingFrame, configure_socket};
-use crate::tls::{TlsError, TlsIdentity, parse_role};
+use super::channel::{
+    Channel, Event, HEARTBEAT_CALL_ID, OutgoingFrame, REFUSAL_CALL_ID, configure_socket,
+};
+use crate::tls::{TlsError, TlsIdentity, compute_fingerprint, parse_role};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
@@ -33,8 +35,22 @@ const MAX_UNWRITTEN_BYTES: usize = 8 << 20;
 
 type AcceptedStream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
 
+/// The calling end of a connection, whose certificate the cluster's authority has issued.
+#[derive(Clone, Copy)]
+pub struct Peer {
+    pub role: Role,
+    pub key: KeyFingerprint,
+    pub source_ip: IpAddr,
+}
+
 /// Executes the requests that a server receives.
 pub trait Handler: Send + Sync + 'static {
+    /// Decides after the handshake whether `peer` may connect. It is repeated before each request,
+    /// so that a revocation also reaches open connections.
+    fn admit_peer(&self, _peer: &Peer) -> Result<(), ServerError> {
+        Ok(())
+    }
+
     /// Answers `request`, which the certificate of `peer` allows.
     ///
     /// The connection's task polls the future once, in the order of arrival, and spawns it only if
@@ -94,14 +110,17 @@ impl TaskGroup {
 async fn accept_peer(
     socket: TcpStream,
     acceptor: TlsAcceptor,
-) -> io::Result<(AcceptedStream, Role, Lane)> {
+) -> io::Result<(AcceptedStream, Peer, Lane)> {
+    let source_ip = socket.peer_addr()?.ip();
     let mut stream = acceptor.accept(configure_socket(socket)?).await?;
     let certificates = stream.get_ref().1.peer_certificates();
     let role = certificates.and_then(|chain| parse_role(chain.first()?));
-    let role = role.ok_or_else(|| io::Error::other("the peer's certificate has no role"))?;
+    let identity = role.zip(certificates.and_then(compute_fingerprint));
+    let (role, key) =
+        identity.ok_or_else(|| io::Error::other("the peer's certificate has no role"))?;
     let code = stream.read_u8().await?;
     let lane = Lane::from_code(code).ok_or_else(|| io::Error::other(format!("no lane {code}")))?;
-    Ok((stream, role, lane))
+    Ok((stream, Peer { role, key, source_ip }, lane))
 }
 
 /// Completes the handshake, and serves the connection on the runtime of its lane.
@@ -116,6 +135,10 @@ async fn start_connection(
     let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept_peer(socket, acceptor)).await;
     match accepted.map_err(io::Error::from).flatten() {
         Ok((stream, peer, lane)) => {
+            if let Err(error) = handler.admit_peer(&peer) {
+                log_error(io::Error::other(error.clone()));
+                return send_refusal(stream, error).await;
+            }
             let _runtime_guard = lane.get_runtime().map(Handle::enter);
             let connection = serve_connection(stream, peer, lane, handler, tasks.clone());
             tasks.spawn(connection.map(move |Err(error)| log_error(error)));
@@ -124,9 +147,16 @@ async fn start_connection(
     }
 }
 
+/// Reads no request. The connection stays open for one tick, so that the peer receives the frame.
+async fn send_refusal(stream: AcceptedStream, error: ServerError) {
+    let mut channel = Channel::new(stream);
+    channel.queue_frame(REFUSAL_CALL_ID, encode_result(Err(error)));
+    _ = channel.next_event(false).await;
+}
+
 async fn serve_connection(
     mut stream: AcceptedStream,
-    peer: Role,
+    peer: Peer,
     lane: Lane,
     handler: Arc<impl Handler>,
     tasks: TaskGroup,
@@ -180,23 +210,28 @@ async fn serve_connection(
 
 async fn answer_request(
     handler: Arc<impl Handler>,
-    peer: Role,
+    peer: Peer,
     lane: Lane,
     payload: Vec<u8>,
 ) -> OutgoingFrame {
     let execution = async move {
+        handler.admit_peer(&peer)?;
         let request: Request = codec::decode(&payload)
             .map_err(|error| ServerError::InvalidRequest(error.to_string()))?;
         drop(payload);
-        if !request.is_allowed_for(peer) {
+        if !request.is_allowed_for(peer.role) {
             return Err(ServerError::Forbidden);
         }
-        handler.handle(peer, lane, request).await
+        handler.handle(peer.role, lane, request).await
     };
-    let mut result = AssertUnwindSafe(execution)
+    let result = AssertUnwindSafe(execution)
         .catch_unwind()
         .await
         .unwrap_or_else(|_| Err(ServerError::Internal("the request handler panicked".into())));
+    encode_result(result)
+}
+
+fn encode_result(mut result: Result<Response, ServerError>) -> OutgoingFrame {
     loop {
         match OutgoingFrame::measure_payload(&result) {
             Ok(length) => return OutgoingFrame::encode(&result, length),

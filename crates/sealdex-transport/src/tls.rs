@@ -15,6 +15,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use sealdex_protocol::KeyFingerprint;
 use sealdex_protocol::message::Role;
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +121,12 @@ impl fmt::Debug for TlsIdentity {
 }
 
 impl TlsIdentity {
+    /// Returns the fingerprint under which the membership lists this process.
+    pub fn compute_fingerprint(&self) -> Result<KeyFingerprint, TlsError> {
+        let error = rustls::Error::InvalidCertificate(rustls::CertificateError::BadEncoding);
+        Ok(compute_fingerprint(&self.parse_chain()?).ok_or(error)?)
+    }
+
     /// Builds the configuration of connections that this process opens.
     pub fn build_client_config(&self) -> Result<Arc<ClientConfig>, TlsError> {
         let mut config = ClientConfig::builder_with_provider(build_provider())
@@ -172,6 +179,12 @@ pub(crate) fn parse_role(certificate: &CertificateDer<'_>) -> Option<Role> {
         return Some(Role::Gateway);
     }
     name.strip_prefix(SERVER_NAME_PREFIX)?.strip_suffix(NAME_SUFFIX)?.parse().ok().map(Role::Server)
+}
+
+/// Hashes the public key of the first certificate in `chain`.
+pub(crate) fn compute_fingerprint(chain: &[CertificateDer<'_>]) -> Option<KeyFingerprint> {
+    let key = webpki::EndEntityCert::try_from(chain.first()?).ok()?.subject_public_key_info();
+    blake3::hash(&key).as_bytes().first_chunk().copied().map(KeyFingerprint)
 }
 
 fn format_server_name(number: u16) -> String {

@@ -1,13 +1,15 @@
-//! `sealdex node add` and `sealdex node remove`.
+//! `sealdex node`: changes to the cluster's servers and gateways.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use reqwest::Method;
-use sealdex_protocol::ServerAddress;
+use sealdex_protocol::zone::Zone;
+use sealdex_protocol::{KeyFingerprint, ServerAddress};
 use sealdex_transport::ReservedPort;
 use serde::Deserialize;
+use serde_json::json;
 
 use crate::client::{ConnectionArguments, GatewayClient};
 use crate::deployment::{Address, Deployment};
@@ -27,6 +29,9 @@ pub enum NodeCommand {
         /// Where the server is reached
         #[arg(value_name = "HOST:PORT", value_parser = Address::parse_advertised)]
         address: Option<Address>,
+        /// The server's rack or site. Required if every member has one
+        #[arg(long)]
+        zone: Option<Zone>,
         #[command(flatten)]
         options: NodeOptions,
     },
@@ -36,6 +41,25 @@ pub enum NodeCommand {
         number: u16,
         #[command(flatten)]
         options: NodeOptions,
+    },
+    /// Record a server's rack or site. Each segment's replicas move to different zones
+    SetZone {
+        /// The server's number in `sealdex status`
+        number: u16,
+        /// Servers that can fail together have the same zone
+        zone: Zone,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+    /// Make the servers refuse a retired or stolen gateway for good
+    RevokeGateway {
+        /// The gateway's ID in `sealdex status`
+        id: KeyFingerprint,
+        /// Accept the ID of a bundle that has never run. `deployment.json` lists those
+        #[arg(long)]
+        unlisted: bool,
+        #[command(flatten)]
+        connection: ConnectionArguments,
     },
 }
 
@@ -65,31 +89,62 @@ impl NodeOptions {
 #[derive(Deserialize)]
 struct MembershipStatus {
     membership_change_pending: bool,
-    servers: Vec<ServerAddress>,
+    servers: Vec<MemberStatus>,
+}
+
+#[derive(Deserialize)]
+struct MemberStatus {
+    number: u16,
+    zone: Option<Zone>,
 }
 
 pub async fn run_node_command(command: NodeCommand) -> Result<()> {
     match command {
-        NodeCommand::Add { number, address, options } => {
-            add_server(number.zip(address), &options).await
+        NodeCommand::Add { number, address, zone, options } => {
+            add_server(number.zip(address), zone, &options).await
         }
         NodeCommand::Remove { number, options } => remove_server(number, &options).await,
+        NodeCommand::SetZone { number, zone, connection } => {
+            let path = format!("/v1/nodes/{number}/zone");
+            connection
+                .connect()?
+                .request_json(Method::PUT, &path, Some(&json!({"zone": zone})))
+                .await?;
+            println!("Server {number} is in zone {zone}.");
+            Ok(())
+        }
+        NodeCommand::RevokeGateway { id, unlisted, connection } => {
+            let path = format!("/v1/gateways/{id}?unlisted={unlisted}");
+            connection.connect()?.request_json(Method::DELETE, &path, None).await?;
+            println!(
+                "Gateway {id} is revoked. Its bundle still holds the master key and the admin API key."
+            );
+            Ok(())
+        }
     }
 }
 
-async fn add_server(server: Option<(u16, Address)>, options: &NodeOptions) -> Result<()> {
+async fn add_server(
+    server: Option<(u16, Address)>,
+    mut zone: Option<Zone>,
+    options: &NodeOptions,
+) -> Result<()> {
     let (gateway, local_directory) = options.connect()?;
     let (server, _reserved_port) = match server {
         Some((number, address)) => (ServerAddress { number, address: address.to_string() }, None),
         None => {
-            let (server, port) = create_local_server(&local_directory.context(
+            let directory = local_directory.context(
                 "give the server's NUMBER and HOST:PORT, or the --cluster-dir of a local cluster",
-            )?)?;
+            )?;
+            if zone.is_none() {
+                zone = find_smallest_zone(&gateway).await?;
+            }
+            let (server, port) = create_local_server(&directory)?;
             (server, Some(port))
         }
     };
     let ServerAddress { number, address } = &server;
-    let body = serde_json::to_value(&server)?;
+    let body = json!({"number": number, "address": address, "zone": zone});
     let result = gateway.request_json(Method::POST, "/v1/nodes", Some(&body)).await;
     result.with_context(|| format!("cannot add server {number} at {address}"))?;
     println!("Adding server {number} at {address}.");
@@ -118,6 +173,16 @@ async fn remove_server(number: u16, options: &NodeOptions) -> Result<()> {
         None => println!("Server {number} is removed. Stop its process and delete its files."),
     }
     Ok(())
+}
+
+async fn find_smallest_zone(gateway: &GatewayClient) -> Result<Option<Zone>> {
+    let status = gateway.request_json(Method::GET, "/v1/status", None).await?;
+    let MembershipStatus { servers, .. } = serde_json::from_value(status)?;
+    let zones = servers.iter().filter_map(|server| server.zone.as_ref());
+    Ok(zones
+        .clone()
+        .min_by_key(|&zone| zones.clone().filter(|&other| other == zone).count())
+        .cloned())
 }
 
 /// Records a new server in the local cluster in `directory`, whose supervisor then starts it.

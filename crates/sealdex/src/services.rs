@@ -22,6 +22,7 @@ pub async fn run_gateway(arguments: ServiceArguments) -> Result<()> {
         client,
         data_directory: arguments.create_data_directory()?,
         listen_address: arguments.listen.unwrap_or(settings.listen_address).to_string(),
+        public_address: settings.public_address.map(|address| address.to_string()),
         admin_api_key: read_api_key(bundle)?,
         https: read_https_config(bundle)?,
         extract_options: ExtractOptions {

@@ -1,14 +1,14 @@
 //! Records the gateway's head, and reports it to servers that have no confirmed leader.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sealdex_protocol::message::{Request, Response};
+use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::{EntryId, ServerAddress};
-use sealdex_transport::Lane;
+use sealdex_transport::{CallError, Lane};
 use tokio::time::{Instant, sleep};
 
 use super::Cluster;
@@ -38,9 +38,7 @@ impl Cluster {
         loop {
             tokio::select! {
                 () = self.report_requested.notified() => {
-                    let membership = self.get_membership();
-                    let members = membership.members.iter().map(|member| &member.address);
-                    for address in members.chain(&self.seeds).cloned().chain(learned.drain()) {
+                    for address in self.list_addresses().into_iter().chain(learned.drain()) {
                         if called.len() < MAX_CONCURRENT_REPORTS && called.insert(address.clone()) {
                             calls.push(self.report_head(address));
                         }
@@ -61,6 +59,12 @@ impl Cluster {
         let request = Request::ReportHead(self.head_file.get_head().entry);
         let call = self.connections.call(&address, Lane::Interactive, &request, REPORT_TIMEOUT);
         let (response, ()) = tokio::join!(call, sleep(REPORT_INTERVAL));
+        if let Err(CallError::Server(error @ ServerError::CertificateRefused { .. })) = &response {
+            static LOG_REFUSAL: Once = Once::new();
+            LOG_REFUSAL.call_once(|| {
+                tracing::error!("server {} refuses this gateway: {error}", address.number)
+            });
+        }
         (address, response.ok())
     }
 }

@@ -138,10 +138,7 @@ impl Cluster {
     pub(super) async fn locate_leaders(self: Arc<Self>) {
         loop {
             self.leader.discovery_requested.notified().await;
-            let membership = self.get_membership();
-            let members = membership.members.iter().map(|member| &member.address);
-            let addresses: Vec<_> = members.chain(&self.seeds).collect();
-            for &address in addresses.choose_multiple(&mut rand::rng(), 3) {
+            for address in self.list_addresses().choose_multiple(&mut rand::rng(), 3) {
                 self.spawn_task(self.clone().ask_for_leader(address.clone()));
             }
             sleep(DISCOVERY_INTERVAL).await;

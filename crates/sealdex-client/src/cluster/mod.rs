@@ -11,6 +11,7 @@ mod health;
 mod leader;
 mod objects;
 mod quarantine;
+mod registration;
 mod sessions;
 
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -26,7 +27,7 @@ pub(crate) use objects::{Layouts, OBJECT_BYTES, ObjectWriter};
 use parking_lot::{Mutex, RwLock};
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::{ServerAddress, ServerId};
+use sealdex_protocol::{KeyFingerprint, ServerAddress, ServerId};
 use sealdex_scheme::keys::Keys;
 use sealdex_transport::Connections;
 pub(crate) use sessions::Session;
@@ -47,6 +48,8 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct Cluster {
     pub keys: Keys,
     pub connections: Connections,
+    /// Identifies this client's certificate.
+    pub fingerprint: KeyFingerprint,
     pub memory: MemoryBudget,
     seeds: Vec<ServerAddress>,
     /// A replica of the servers' state machine. It has no members until the first sync.
@@ -75,10 +78,11 @@ impl Cluster {
         if config.seeds.is_empty() {
             return Err(Error::from_input("seeds", "must name at least one server"));
         }
+        let describe_error = |error| Error::from_input("tls", format!("is invalid: {error}"));
         let cluster = Arc::new(Self {
             keys: Keys::new(&config.master_key, config.cluster_id.0),
-            connections: Connections::new(&config.tls)
-                .map_err(|error| Error::from_input("tls", format!("is invalid: {error}")))?,
+            connections: Connections::new(&config.tls).map_err(describe_error)?,
+            fingerprint: config.tls.compute_fingerprint().map_err(describe_error)?,
             memory: MemoryBudget::from_config(config.memory_budget_bytes)?,
             seeds: config.seeds.clone(),
             state: RwLock::default(),
@@ -92,6 +96,10 @@ impl Cluster {
             health: health::ServerHealth::default(),
             runtime: Handle::current(),
             shutdown: CancellationToken::new(),
+        });
+        let weak_cluster = Arc::downgrade(&cluster);
+        cluster.connections.require_keys(move |number| {
+            weak_cluster.upgrade()?.get_membership().get_member_by_number(number)?.key
         });
         cluster.spawn_task(cluster.clone().locate_leaders());
         cluster.spawn_task(cluster.clone().report_heads());
@@ -143,6 +151,13 @@ impl Cluster {
 
     pub fn get_failed_checks(&self, number: u16) -> Option<quarantine::FailedChecks> {
         self.health.quarantine.get_failed_checks(number)
+    }
+
+    /// Returns the addresses of the members, and of the seeds that have not been removed.
+    fn list_addresses(&self) -> Vec<ServerAddress> {
+        let membership = self.get_membership();
+        let seeds = self.seeds.iter().filter(|seed| !membership.is_removed(seed.number));
+        membership.members.iter().map(|member| &member.address).chain(seeds).cloned().collect()
     }
 
     /// Returns the server count by which batches and messages scale. Smaller clusters count as 5.

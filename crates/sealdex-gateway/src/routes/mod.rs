@@ -6,6 +6,7 @@ pub(crate) mod cluster;
 pub(crate) mod documents;
 pub(crate) mod export;
 pub(crate) mod import;
+pub(crate) mod membership;
 pub(crate) mod multi_search;
 pub(crate) mod openapi;
 pub(crate) mod restore;

@@ -6,7 +6,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    api_keys, backup, cluster, documents, export, import, multi_search, restore, search, updates,
+    api_keys, backup, cluster, documents, export, import, membership, multi_search, restore,
+    search, updates,
 };
 use crate::error::ErrorResponse;
 use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
@@ -36,8 +37,10 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         cluster::get_metrics,
         cluster::compact_cluster,
         cluster::verify_cluster,
-        cluster::add_node,
-        cluster::remove_node,
+        membership::add_node,
+        membership::remove_node,
+        membership::set_node_zone,
+        membership::revoke_gateway,
     ),
     components(schemas(ErrorResponse)),
     security(("api_key" = []))

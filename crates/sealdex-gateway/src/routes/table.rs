@@ -3,7 +3,8 @@
 use axum::routing::MethodFilter;
 
 use super::{
-    api_keys, backup, cluster, documents, export, import, multi_search, restore, search, updates,
+    api_keys, backup, cluster, documents, export, import, membership, multi_search, restore,
+    search, updates,
 };
 use crate::access::Scope;
 use crate::admission::RequestClass;
@@ -40,8 +41,10 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/restore", Admin, Backup, restore::restore_backup),
     endpoint!(POST "/v1/compact", Admin, Administration, cluster::compact_cluster),
     endpoint!(POST "/v1/verify", Admin, Administration, cluster::verify_cluster),
-    endpoint!(POST "/v1/nodes", Admin, Administration, cluster::add_node),
-    endpoint!(DELETE "/v1/nodes/{number}", Admin, Administration, cluster::remove_node),
+    endpoint!(POST "/v1/nodes", Admin, Administration, membership::add_node),
+    endpoint!(DELETE "/v1/nodes/{number}", Admin, Administration, membership::remove_node),
+    endpoint!(PUT "/v1/nodes/{number}/zone", Admin, Administration, membership::set_node_zone),
+    endpoint!(DELETE "/v1/gateways/{id}", Admin, Administration, membership::revoke_gateway),
     endpoint!(GET "/v1/api-keys", Admin, Administration, api_keys::list_api_keys),
     endpoint!(POST "/v1/api-keys", Admin, Administration, api_keys::create_api_key),
     endpoint!(DELETE "/v1/api-keys/{name}", Admin, Administration, api_keys::revoke_api_key),

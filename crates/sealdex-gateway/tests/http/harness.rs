@@ -45,6 +45,7 @@ impl TestSystem {
                 indexer: Default::default(),
             },
             listen_address: "127.0.0.1:0".to_owned(),
+            public_address: None,
             data_directory: self.directory.path().join(gateway_name),
             admin_api_key: ADMIN_KEY.to_owned(),
             https: None,

@@ -41,13 +41,13 @@ struct Format5Member {
 
 impl From<Format5Member> for Member {
     fn from(Format5Member { id, address, state, is_down }: Format5Member) -> Self {
-        Self { id, address, state, is_down }
+        Self { id, is_down, ..Self::new(address, state) }
     }
 }
 
 impl From<Format5Membership> for Membership {
     fn from(Format5Membership { epoch, members }: Format5Membership) -> Self {
-        Self { epoch, members: members.into_iter().map(Member::from).collect() }
+        Self { epoch, members: members.into_iter().map(Member::from).collect(), ..Self::default() }
     }
 }
 
@@ -76,5 +76,10 @@ impl ClusterState {
     ///
     /// Servers are upgraded with snapshots at different indexes. This runs after the conversion of
     /// a snapshot and after each command of format 5, so that all reach the same state.
-    pub(super) fn initialize_format6_fields(&mut self) {}
+    pub(super) fn initialize_format6_fields(&mut self) {
+        let highest_number = self.membership.members.last().map_or(0, |member| member.id.number);
+        if self.membership.highest_number != highest_number {
+            Arc::make_mut(&mut self.membership).highest_number = highest_number;
+        }
+    }
 }

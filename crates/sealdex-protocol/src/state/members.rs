@@ -1,46 +1,32 @@
 //! Changes to the membership.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-
-use serde::{Deserialize, Serialize};
 
 use super::ClusterState;
 use crate::command::Rejection;
-use crate::limits::SEGMENT_REPLICAS;
-use crate::membership::{Member, MemberState, Membership};
-use crate::{ServerAddress, ServerId};
-
-/// A change to the servers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum MembershipCommand {
-    /// Adds a [`MemberState::Learner`].
-    AddServer(ServerAddress),
-    /// Starts the removal of the server with this number.
-    RemoveServer(u16),
-    /// Makes a learner that has caught up [`MemberState::Joining`].
-    PromoteLearner(ServerId),
-    /// Gives a server a new incarnation. The files of `previous` no longer count.
-    ReplaceServer { previous: ServerId, incarnation: u32 },
-    /// Makes the target set the current set, if [`ClusterState::can_finish_change`].
-    FinishChange,
-    /// Marks exactly these members as down.
-    SetLiveness { down: Vec<ServerId> },
-}
-
-impl MembershipCommand {
-    /// Whether an operator issues this command through a gateway. The leader issues the others.
-    pub fn is_operator_request(&self) -> bool {
-        matches!(self, Self::AddServer(_) | Self::RemoveServer(_))
-    }
-}
+use crate::limits::{MAX_GATEWAYS, SEGMENT_REPLICAS};
+use crate::membership::{GatewayMember, Member, MemberState, Membership, MembershipCommand};
+use crate::replica_groups::assign_groups;
+use crate::zone::Zone;
+use crate::{KeyFingerprint, ServerAddress, ServerId};
 
 impl ClusterState {
     /// Returns the state at index 0 of a cluster whose `founders` have incarnation 0.
     pub fn new(founders: &[ServerAddress]) -> Self {
-        let mut members: Vec<_> =
-            founders.iter().map(|address| create_member(address, MemberState::Active)).collect();
+        Self::with_zones(founders, &BTreeMap::new())
+    }
+
+    /// Like [`Self::new`], with the founders' `zones` by server number.
+    pub fn with_zones(founders: &[ServerAddress], zones: &BTreeMap<u16, Zone>) -> Self {
+        let mut members = Vec::from_iter(founders.iter().map(|address| Member {
+            zone: zones.get(&address.number).cloned(),
+            ..Member::new(address.clone(), MemberState::Active)
+        }));
         members.sort_by_key(|member| member.id);
-        Self { membership: Arc::new(Membership { epoch: 1, members }), ..Self::default() }
+        let mut state = Self::default();
+        state.replace_membership(members, Vec::new());
+        state
     }
 
     /// Whether the target set alone keeps every object durable and every segment replicated.
@@ -62,6 +48,7 @@ impl ClusterState {
         command: &MembershipCommand,
     ) -> Result<(), Rejection> {
         let mut members = self.membership.members.clone();
+        let mut gateways = self.membership.gateways.clone();
         let find_index = |id: ServerId| {
             let mut members = self.membership.members.iter();
             members.position(|member| member.id == id).ok_or(Rejection::Conflict)
@@ -70,7 +57,7 @@ impl ClusterState {
             MembershipCommand::AddServer(address) => {
                 match self.membership.find_index(address.number) {
                     Err(index) => {
-                        members.insert(index, create_member(address, MemberState::Learner));
+                        members.insert(index, Member::new(address.clone(), MemberState::Learner));
                     }
                     Ok(index) if members[index].address != *address => {
                         let ServerAddress { number, address } = &members[index].address;
@@ -84,9 +71,7 @@ impl ClusterState {
                 }
             }
             MembershipCommand::RemoveServer(number) => {
-                let Ok(index) = self.membership.find_index(*number) else {
-                    return Err(Rejection::Invalid(format!("server {number} is not a member")));
-                };
+                let index = self.require_member(*number)?;
                 if members[index].state.is_current() {
                     members[index].state = MemberState::Leaving;
                 } else {
@@ -120,13 +105,53 @@ impl ClusterState {
             MembershipCommand::SetLiveness { down } => {
                 members.iter_mut().for_each(|member| member.is_down = down.contains(&member.id));
             }
+            MembershipCommand::PinServerKeys(keys) => {
+                for &(number, key) in keys {
+                    if let Ok(index) = self.membership.find_index(number) {
+                        members[index].key.get_or_insert(key);
+                    }
+                }
+            }
+            MembershipCommand::SetZone { number, zone } => {
+                members[self.require_member(*number)?].zone = Some(zone.clone());
+            }
+            MembershipCommand::RegisterGateway { key, url } => {
+                // A revocation is accepted beyond the limit, so that a full list cannot prevent it.
+                if gateways.len() >= MAX_GATEWAYS && self.membership.get_gateway(*key).is_none() {
+                    let reason = format!("the cluster already lists {MAX_GATEWAYS} gateways");
+                    return Err(Rejection::Invalid(reason));
+                }
+                insert_gateway(&mut gateways, *key).url = url.clone();
+            }
+            MembershipCommand::RevokeGateway(key) => {
+                insert_gateway(&mut gateways, *key).is_revoked = true;
+                // The purge writes a snapshot, so a restarted server refuses the key from its start.
+                self.purge_index = self.index + 1;
+            }
         }
-        self.membership = Arc::new(Membership { epoch: self.membership.epoch + 1, members });
+        self.replace_membership(members, gateways);
         Ok(())
+    }
+
+    fn require_member(&self, number: u16) -> Result<usize, Rejection> {
+        let index = self.membership.find_index(number);
+        index.map_err(|_| Rejection::Invalid(format!("server {number} is not a member")))
+    }
+
+    fn replace_membership(&mut self, mut members: Vec<Member>, gateways: Vec<GatewayMember>) {
+        assign_groups(&mut members);
+        let numbers = members.iter().map(|member| member.id.number);
+        let highest_number = numbers.fold(self.membership.highest_number, u16::max);
+        let epoch = self.membership.epoch + 1;
+        self.membership = Arc::new(Membership { epoch, members, highest_number, gateways });
     }
 }
 
-fn create_member(address: &ServerAddress, state: MemberState) -> Member {
-    let id = ServerId { number: address.number, incarnation: 0 };
-    Member { id, address: address.clone(), state, is_down: false }
+/// Returns the gateway with `key`, which is appended if it is new.
+fn insert_gateway(gateways: &mut Vec<GatewayMember>, key: KeyFingerprint) -> &mut GatewayMember {
+    let index = gateways.iter().position(|gateway| gateway.key == key).unwrap_or_else(|| {
+        gateways.push(GatewayMember { key, url: String::new(), is_revoked: false });
+        gateways.len() - 1
+    });
+    &mut gateways[index]
 }

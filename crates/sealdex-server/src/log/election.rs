@@ -47,7 +47,7 @@ pub(super) async fn run_elections(replica: Arc<Replica>) {
 fn get_rank(replica: &Replica) -> u32 {
     let first = replica.store.get_vote().map_or(0, |vote| vote.leader_id.voted_for + 1);
     let configuration = replica.get_configuration();
-    let membership = replica.machine.applied.read().state.membership.clone();
+    let membership = replica.get_membership();
     let predecessors = configuration.voter_ids().filter(|&voter| {
         voter.wrapping_sub(first) < replica.node.wrapping_sub(first)
             && membership.get_member(to_server_id(voter)).is_some_and(|member| !member.is_down)

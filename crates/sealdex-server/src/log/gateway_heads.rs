@@ -11,6 +11,8 @@ use sealdex_protocol::EntryId;
 
 /// How long the other gateways have to report after the first one, whose head may be older.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long reports are ignored after their heads were discarded, so that the server can catch up.
+const DISCARD_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct GatewayHeads {
@@ -23,14 +25,28 @@ pub(super) struct GatewayHeads {
 struct HeadState {
     highest: EntryId,
     first_report_time: Option<Instant>,
+    discard_time: Option<Instant>,
 }
 
 impl GatewayHeads {
     pub fn record_head(&self, head: EntryId) {
         let mut state = self.state.lock();
-        self.term.fetch_max(head.term, Ordering::SeqCst);
-        state.highest = state.highest.max(head);
         state.first_report_time.get_or_insert_with(Instant::now);
+        if state.discard_time.is_none_or(|time| time.elapsed() >= DISCARD_PERIOD) {
+            self.term.fetch_max(head.term, Ordering::SeqCst);
+            state.highest = state.highest.max(head);
+        }
+    }
+
+    /// Discards the heads if they exclude the leader of `term`, which a majority of the other
+    /// servers has confirmed. They come from a gateway whose revocation this server has missed.
+    pub fn record_confirmed_term(&self, term: u64) {
+        let mut state = self.state.lock();
+        if state.highest.term > term {
+            state.highest = EntryId { term, index: 0 };
+            state.discard_time = Some(Instant::now());
+            self.term.store(term, Ordering::SeqCst);
+        }
     }
 
     pub fn get_highest(&self) -> EntryId {

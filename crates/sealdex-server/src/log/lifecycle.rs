@@ -13,8 +13,8 @@ use parking_lot::{Mutex, RwLock};
 use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::message::{Response, Role, ServerError};
 use sealdex_protocol::proposal::Proposal;
-use sealdex_protocol::{EntryId, ServerAddress, ServerId, codec};
-use sealdex_transport::Connections;
+use sealdex_protocol::{EntryId, KeyFingerprint, ServerAddress, ServerId, codec};
+use sealdex_transport::{Connections, Peer};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::TaskTracker;
 
@@ -26,7 +26,7 @@ use super::replica::{Replica, ReplicaFiles};
 use super::rpc::{Message, forward_proposal};
 use super::types::{list_addresses, to_entry_id, to_server_id};
 use super::verification::{Report, Reports, Verdict};
-use super::{election, integrity, leader, truncation};
+use super::{admission, election, integrity, leader, truncation};
 use crate::{Error, ServerConfig};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,6 +35,7 @@ const REVERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
 /// Raft reads the files only at the start. Without a periodic check of their checksums, damage
 /// could accumulate unnoticed on a majority of the servers.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(600);
+const NOT_A_MEMBER: &str = "it has not been added to the cluster, or has been removed";
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A server's part of the log, across its incarnations.
@@ -177,6 +178,20 @@ impl Log {
         ServerError::NotReady(self.wait_reason.lock().to_string())
     }
 
+    /// Fails if the membership excludes `peer`. Without a log, the server has nothing to protect.
+    pub fn admit_peer(&self, peer: &Peer) -> Result<(), ServerError> {
+        let replica = self.replica.read().clone();
+        match replica.is_none_or(|replica| admission::is_admitted(&replica, peer)) {
+            true => Ok(()),
+            false => Err(ServerError::CertificateRefused { key: peer.key }),
+        }
+    }
+
+    /// Returns the key that the membership records for server `number`.
+    pub fn get_server_key(&self, number: u16) -> Option<KeyFingerprint> {
+        self.get_replica().ok()?.get_membership().get_member_by_number(number)?.key
+    }
+
     /// Answers `Request::ReportHead`, also before the log is verified.
     pub fn record_gateway_head(&self, head: EntryId) -> Result<Response, ServerError> {
         self.gateway_heads.record_head(head);
@@ -264,6 +279,7 @@ impl Log {
                     return true;
                 }
                 Verdict::Stale => return false,
+                Verdict::Unknown if reports.is_refused => self.wait_for_retry(NOT_A_MEMBER).await,
                 Verdict::Unknown => {
                     let reason = "it must verify its log with a leader, with all other servers, \
                                   or with a majority of the servers and a gateway";
@@ -312,8 +328,10 @@ impl Log {
                     }
                     "the leader has not committed its new incarnation"
                 }
-                Some(_) => "it has not been added to the cluster",
-                None => "its log is missing, corrupt or stale, and it finds no leader to copy from",
+                None if !reports.is_refused => {
+                    "its log is missing, corrupt or stale, and it finds no leader to copy from"
+                }
+                _ => NOT_A_MEMBER,
             };
             self.wait_for_retry(reason).await;
         }

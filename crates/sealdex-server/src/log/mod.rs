@@ -7,12 +7,14 @@
 //! | `disk` | identity file, snapshot file, write-ahead log |
 //! | `machine` | applies entries to the [`ClusterState`](sealdex_protocol::state::ClusterState) |
 //! | `rpc`, `network` | messages between servers, and openraft's use of them |
+//! | `admission` | which certificates may call this server |
 //! | `replica` | one incarnation's Raft node with its background tasks |
 //! | `evidence`, `gateway_heads`, `verification` | detection of a disk that lost writes |
 //! | `integrity` | detection and repair of damage to the files of a running replica |
 //! | `election`, `truncation` | duties of every replica |
 //! | `leader` | group commit, timeouts, membership, leadership transfer |
 
+mod admission;
 mod disk;
 mod election;
 mod election_timer;

@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{EntryPayload, SnapshotPolicy};
+use parking_lot::Mutex;
+use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::{EntryId, ServerAddress, ServerId, codec};
 use sealdex_transport::Connections;
@@ -71,6 +73,8 @@ pub(super) struct Replica {
     pub is_quorum_full: AtomicBool,
     /// Cancelled when the replica must stop: at shutdown, or on proof that it has lost writes.
     pub stop: CancellationToken,
+    /// The newest configuration among the last reports of the peers.
+    pub reported_configuration: Mutex<Arc<Configuration>>,
     is_verified: AtomicBool,
     /// The stored term at the start. Leadership of that term ended with the previous process.
     initial_term: u64,
@@ -118,6 +122,7 @@ impl Replica {
             gateway_heads,
             is_quorum_full: AtomicBool::new(false),
             stop,
+            reported_configuration: Mutex::default(),
             is_verified: AtomicBool::new(false),
             initial_term,
             tasks,
@@ -228,6 +233,22 @@ impl Replica {
     /// Returns the latest configuration in the log.
     pub fn get_configuration(&self) -> Arc<Configuration> {
         self.raft.metrics().borrow_watched().membership_config.clone()
+    }
+
+    /// Returns the configuration in the log, or a newer one that a peer has reported.
+    pub fn get_newest_configuration(&self) -> Arc<Configuration> {
+        let reported = self.reported_configuration.lock().clone();
+        std::cmp::max_by_key(reported, self.get_configuration(), |known| *known.log_id())
+    }
+
+    /// Whether the newest known configuration has an incarnation of server `number`.
+    pub fn has_node_with_number(&self, number: u16) -> bool {
+        self.get_newest_configuration().nodes().any(|(_, address)| address.number == number)
+    }
+
+    /// Returns the membership in the applied state.
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.machine.applied.read().state.membership.clone()
     }
 
     /// Passes `call` to Raft and returns the encoded reply.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use openraft::EntryPayload;
 use openraft::raft::AppendEntriesRequest;
 use openraft::vote::leader_id_std::CommittedLeaderId;
+use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{ClusterId, ServerAddress, ServerId};
 use sealdex_transport::Connections;
 use sealdex_transport::tls::CertificateAuthority;
@@ -24,7 +25,7 @@ fn format_directory() -> TempDir {
     let directory = TempDir::new().unwrap();
     // The follower is never activated, so it calls no address.
     let founders = [1, 2, 3].map(|number| ServerAddress { number, address: String::new() });
-    format_data_directory(&directory, ClusterId([1; 16]), 1, &founders).unwrap();
+    format_data_directory(&directory, ClusterId([1; 16]), 1, ClusterState::new(&founders)).unwrap();
     directory
 }
 

@@ -1,12 +1,14 @@
 //! Asks the peers whether this server's log still has every write that they know of.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use sealdex_protocol::message::ServerError;
 use sealdex_protocol::{ServerAddress, ServerId};
-use sealdex_transport::Connections;
+use sealdex_transport::{CallError, Connections};
 use serde::{Deserialize, Serialize};
 
 use super::replica::Replica;
@@ -62,7 +64,11 @@ pub(super) enum Verdict {
 }
 
 /// The reports of all reachable peers.
-pub(super) struct Reports(Vec<(ServerAddress, Report)>);
+pub(super) struct Reports {
+    reports: Vec<(ServerAddress, Report)>,
+    /// Whether a peer has refused the certificate of the asking server.
+    pub is_refused: bool,
+}
 
 impl Reports {
     /// Asks the servers at `addresses` about `subject`, and all servers that their reports name.
@@ -75,6 +81,7 @@ impl Reports {
         let mut contacted = HashSet::new();
         let mut calls = FuturesUnordered::new();
         let mut reports = Vec::new();
+        let mut is_refused = false;
         loop {
             for address in addresses.drain(..) {
                 if address.number != subject.number && contacted.insert(address.clone()) {
@@ -91,8 +98,11 @@ impl Reports {
                     addresses.extend(list_addresses(&report.configuration));
                     reports.push((address, report));
                 }
+                Some(Err(CallError::Server(ServerError::CertificateRefused { .. }))) => {
+                    is_refused = true
+                }
                 Some(Err(error)) => tracing::debug!(%error, "a peer sent no report"),
-                None => return Self(reports),
+                None => return Self { reports, is_refused },
             }
         }
     }
@@ -100,13 +110,23 @@ impl Reports {
     /// Asks `seeds` and the nodes in the log of `replica` about that replica.
     pub async fn collect_for_replica(replica: &Replica, seeds: &[ServerAddress]) -> Self {
         let mut addresses = seeds.to_vec();
+        let membership = replica.get_membership();
+        addresses.retain(|seed| !membership.is_removed(seed.number));
         addresses.extend(list_addresses(&replica.get_configuration()));
         let (network, subject) = (&replica.network, to_server_id(replica.node));
-        Self::collect(&network.connections, subject, addresses, network.call_timeout).await
+        let reports =
+            Self::collect(&network.connections, subject, addresses, network.call_timeout).await;
+        let configurations = reports.iter().map(|report| &report.configuration);
+        let newest = configurations.max_by_key(|configuration| *configuration.log_id());
+        *replica.reported_configuration.lock() = Arc::new(newest.cloned().unwrap_or_default());
+        if let Some(term) = reports.find_confirmed_term() {
+            replica.gateway_heads.record_confirmed_term(term);
+        }
+        reports
     }
 
     pub fn find_leader(&self) -> Option<&(ServerAddress, Report)> {
-        let leaders = self.0.iter().filter(|(_, report)| report.leader_term.is_some());
+        let leaders = self.reports.iter().filter(|(_, report)| report.leader_term.is_some());
         leaders.max_by_key(|(_, report)| report.leader_term)
     }
 
@@ -122,7 +142,7 @@ impl Reports {
             || member.is_some_and(|member| to_node_id(member) != replica.node)
         {
             Verdict::Stale
-        } else if self.has_confirmed_leader() || self.has_enough_reporters(replica) {
+        } else if self.find_confirmed_term().is_some() || self.has_enough_reporters(replica) {
             Verdict::Intact
         } else {
             Verdict::Unknown
@@ -130,21 +150,18 @@ impl Reports {
     }
 
     /// The read barrier, without the asking server: it may have lost its vote for a later leader.
-    fn has_confirmed_leader(&self) -> bool {
-        self.find_leader().is_some_and(|(_, leader)| {
-            has_quorum(&leader.configuration, |node| {
-                let term = self.find_report(node).and_then(|report| report.witness_term);
-                term.is_some() && term <= leader.leader_term
-            })
-        })
+    fn find_confirmed_term(&self) -> Option<u64> {
+        let (_, leader) = self.find_leader()?;
+        let is_confirmed = has_quorum(&leader.configuration, |node| {
+            let term = self.find_report(node).and_then(|report| report.witness_term);
+            term.is_some() && term <= leader.leader_term
+        });
+        leader.leader_term.filter(|_| is_confirmed)
     }
 
     /// Whether all voters of the newest configuration have answered, or a quorum and the gateways.
     fn has_enough_reporters(&self, replica: &Replica) -> bool {
-        let local = replica.get_configuration();
-        let configurations = self.iter().map(|report| &report.configuration).chain([&*local]);
-        let newest = configurations.max_by_key(|configuration| *configuration.log_id());
-        let newest = newest.unwrap_or(&local);
+        let newest = &replica.get_newest_configuration();
         let has_answered = |node| node == replica.node || self.find_report(node).is_some();
         has_quorum(newest, has_answered)
             && (newest.voter_ids().all(has_answered) || replica.has_gateway_heads())
@@ -155,6 +172,6 @@ impl Reports {
     }
 
     fn iter(&self) -> impl Iterator<Item = &Report> {
-        self.0.iter().map(|(_, report)| report)
+        self.reports.iter().map(|(_, report)| report)
     }
 }

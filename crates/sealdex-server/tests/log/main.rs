@@ -1,5 +1,6 @@
 //! Tests of the replicated log on real servers.
 
+mod certificates;
 mod cluster;
 mod measurement;
 mod membership;

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use rand::prelude::*;
 use sealdex_protocol::catalog::{Envelope, ObjectLayout, Run, SegmentLayout};
+use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::membership::{MemberState, Membership};
 use sealdex_protocol::placement::get_preferred_replicas;
+use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, ServerAddress, Shard};
 use sealdex_storage::repair_plan::{ObjectDefect, ObjectPlanner, ReplicaAction, plan_replica};
@@ -164,4 +166,71 @@ fn exactly_one_live_server_repairs_each_object() {
         });
         assert_eq!(owners.map(|member| member.is_down).collect::<Vec<_>>(), [false]);
     }
+}
+
+/// Returns a cluster whose server `n` is in the zone with the `n`th letter of `zones`.
+fn create_zoned_state(zones: &str) -> ClusterState {
+    let zones =
+        BTreeMap::from_iter((1..).zip(zones.chars().map(|name| name.to_string().parse().unwrap())));
+    let addresses = zones.keys().map(|&number| ServerAddress { number, address: String::new() });
+    ClusterState::with_zones(&Vec::from_iter(addresses), &zones)
+}
+
+fn change_membership(state: &mut ClusterState, command: MembershipCommand) {
+    state.apply_proposal(&Proposal::new(Command::Membership(command), 0)).unwrap();
+}
+
+#[test]
+fn replicas_span_the_most_zones_after_any_changes() {
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..100 {
+        let names = &['a', 'b', 'c', 'd', 'e'][..random.random_range(1..=5)];
+        let server_count = random.random_range(1..=40);
+        let zones =
+            String::from_iter((0..server_count).map(|_| names.choose(&mut random).unwrap()));
+        let mut state = create_zoned_state(&zones);
+        for _ in 0..10 {
+            let membership = state.membership.clone();
+            let live = membership.members.iter().filter(|member| !member.is_down);
+            let zone_count = BTreeSet::from_iter(live.map(|member| &member.zone)).len();
+            let get_zone = |number| &membership.get_member_by_number(number).unwrap().zone;
+            for replicas in assign_shards(&membership, 4) {
+                assert_eq!(
+                    BTreeSet::from_iter(replicas.into_iter().map(get_zone)).len(),
+                    zone_count.min(3)
+                );
+            }
+            let mut groups =
+                Vec::from_iter(membership.members.iter().filter_map(|member| member.group_index));
+            groups.sort();
+            assert!(
+                groups.len() % 3 == 0
+                    && (0..).zip(&groups).all(|(index, &group)| group == index / 3),
+                "{membership:?}"
+            );
+
+            let id = membership.members.choose(&mut random).unwrap().id;
+            let zone = names.choose(&mut random).unwrap().to_string().parse().unwrap();
+            change_membership(
+                &mut state,
+                match random.random() {
+                    true => MembershipCommand::SetZone { number: id.number, zone },
+                    false => MembershipCommand::SetLiveness { down: vec![id] },
+                },
+            );
+        }
+    }
+}
+
+#[test]
+fn equal_zones_use_every_server_and_a_spare_replaces_a_removed_one() {
+    for zones in ["aaabbbccc", "aaabbbcccddd", "aaabbb"] {
+        let counts = count_copies(&Membership::default(), &create_zoned_state(zones).membership, 6);
+        assert_eq!(counts.len(), zones.len());
+        assert!(counts.values().max().unwrap() - counts.values().min().unwrap() <= 1);
+    }
+    let mut state = create_zoned_state("aaaaabbbbcccc");
+    let before = state.membership.clone();
+    change_membership(&mut state, MembershipCommand::RemoveServer(1));
+    assert_eq!(Vec::from_iter(count_copies(&before, &state.membership, 6).into_values()), [16]);
 }

@@ -32,7 +32,7 @@ pub enum ClientCommand {
     /// Delete documents
     Delete(documents::DeleteArguments),
     /// Show the health of the cluster
-    Status(status::ReportArguments),
+    Status(status::StatusArguments),
     /// Check every object and segment
     Verify(status::ReportArguments),
     /// Merge segments and remove deleted documents from the servers' files

@@ -19,18 +19,35 @@ pub struct ReportArguments {
     connection: ConnectionArguments,
 }
 
-pub(super) async fn print_status(arguments: ReportArguments) -> Result<()> {
-    let gateway = arguments.connection.connect()?;
+#[derive(clap::Args)]
+pub struct StatusArguments {
+    /// Also fail if the cluster has no leader, or if no more servers can be lost
+    #[arg(long)]
+    check: bool,
+    #[command(flatten)]
+    report: ReportArguments,
+}
+
+pub(super) async fn print_status(StatusArguments { check, report }: StatusArguments) -> Result<()> {
+    let gateway = report.connection.connect()?;
     let status = gateway.request_json(Method::GET, "/v1/status", None).await?;
-    if arguments.json {
-        return print_json(&status);
-    }
     let servers = status["servers"].as_array().context("the status has no `servers`")?;
-    write_output(format!(
-        "{}\n{}",
-        format_summary(&status, servers),
-        format_servers(&status, servers)
-    ))
+    let output_result = if report.json {
+        print_json(&status)
+    } else {
+        let summary = format_summary(&status, servers);
+        write_output(
+            [summary, format_servers(&status, servers), format_gateways(&status)].join("\n"),
+        )
+    };
+    if check {
+        ensure!(!status["leader"].is_null(), "the cluster has no leader");
+        ensure!(
+            status["tolerated_server_losses"].as_u64() > Some(0),
+            "no more servers can be lost"
+        );
+    }
+    output_result
 }
 
 fn format_summary(status: &Value, servers: &[Value]) -> String {
@@ -101,6 +118,19 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
             format!("server {} failed {checks}: {reason}", server["number"]),
         ]);
     }
+    for server in
+        servers.iter().filter(|server| server["reachable"] == true && server["log_intact"] == false)
+    {
+        rows.push([
+            "Warning".to_owned(),
+            format!("server {} has damaged log files", server["number"]),
+        ]);
+    }
+    if let Some(is_tolerated) = status["tolerates_zone_loss"].as_bool() {
+        let text =
+            if is_tolerated { "any one can be lost" } else { "the loss of one can stop searches" };
+        rows.push(["Zones", text].map(str::to_owned));
+    }
     if status["membership_change_pending"] == true {
         rows.push(["Membership", "a change is in progress"].map(str::to_owned));
     }
@@ -108,7 +138,8 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
 }
 
 fn format_servers(status: &Value, servers: &[Value]) -> String {
-    let header = ["SERVER", "ADDRESS", "STATE", "REACHABLE", "SEGMENTS", "DISK"];
+    let zone_header = if status["tolerates_zone_loss"].is_null() { "" } else { "ZONE" };
+    let header = ["SERVER", "ADDRESS", "STATE", "REACHABLE", "SEGMENTS", "DISK", zone_header];
     let mut rows = vec![header.map(str::to_owned)];
     rows.extend(servers.iter().map(|server| {
         let role = if server["number"] == status["leader"] { ", leader" } else { "" };
@@ -119,7 +150,26 @@ fn format_servers(status: &Value, servers: &[Value]) -> String {
             if server["reachable"] == true { "yes" } else { "NO" }.to_owned(),
             format_value(&server["segment_count"]),
             format_bytes(&server["disk_bytes"]),
+            server["zone"].as_str().unwrap_or_default().to_owned(),
         ]
+    }));
+    format_table(&rows)
+}
+
+fn format_gateways(status: &Value) -> String {
+    let mut rows = vec![["GATEWAY", "URL", "SEEN AT", "STATE"].map(str::to_owned)];
+    rows.extend(status["gateways"].as_array().into_iter().flatten().map(|gateway| {
+        let state = match [&gateway["revoked"], &gateway["active"]].map(|flag| flag == true) {
+            [true, true] => "revoked, still connecting",
+            [true, false] => "revoked",
+            _ if gateway["current"] == true => "active, this one",
+            [false, true] => "active",
+            [false, false] => "INACTIVE",
+        };
+        let format_field = |name| {
+            gateway[name].as_str().map_or("unknown".into(), |_| format_value(&gateway[name]))
+        };
+        [format_field("id"), format_field("url"), format_field("source_ip"), state.to_owned()]
     }));
     format_table(&rows)
 }

@@ -25,6 +25,9 @@ pub struct GatewaySettings {
     #[serde(with = "hex")]
     pub cluster_id: [u8; 16],
     pub listen_address: Address,
+    /// Where other gateways reach this one. By default it is derived from the route to the servers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_address: Option<Address>,
     /// Written only by an operator, so that a bundle does not pin the defaults of one release.
     #[serde(default, skip_serializing)]
     pub indexer: IndexerConfig,

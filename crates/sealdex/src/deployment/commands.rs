@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
+use sealdex_protocol::zone::Zone;
 use sealdex_scheme::keys::MasterKey;
 
 use super::bundle::{API_KEY_FILE, MASTER_KEY_FILE};
@@ -18,6 +19,9 @@ pub struct InitArguments {
     #[arg(long, value_name = "HOST:PORT", required = true, value_delimiter = ',')]
     #[arg(value_parser = Address::parse_advertised)]
     servers: Vec<Address>,
+    /// The rack or site of each server, in the order of --servers. Replicas go to different zones
+    #[arg(long, value_name = "ZONE", value_delimiter = ',')]
+    zones: Vec<Zone>,
     /// Where the gateways are reached, comma-separated. Off loopback they serve HTTPS
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7700", value_delimiter = ',')]
     #[arg(value_parser = Address::parse_advertised)]
@@ -82,9 +86,10 @@ enum ProcessKind {
 }
 
 pub fn run_init(arguments: InitArguments) -> Result<()> {
-    let InitArguments { directory, servers, gateways, key } = arguments;
+    let InitArguments { directory, servers, zones, gateways, key } = arguments;
+    check_zones(&zones, servers.len())?;
     check_distinct(&[servers.as_slice(), &gateways].concat())?;
-    let mut deployment = Deployment::create(&directory, &servers, &key.build_key_file()?)?;
+    let mut deployment = Deployment::create(&directory, &servers, &zones, &key.build_key_file()?)?;
     let gateway_bundles: Vec<_> =
         gateways.iter().map(|address| deployment.add_gateway(address)).collect::<Result<_>>()?;
 
@@ -133,6 +138,32 @@ pub fn print_custody_warning(directory: &Path) {
 /// Quotes `path` for a command that the user pastes into a shell.
 pub fn quote_path(path: &Path) -> String {
     shell_words::quote(&path.to_string_lossy()).into_owned()
+}
+
+/// Gives consecutive servers the zones `zone-1` to `zone-{zone_count}`.
+pub fn divide_into_zones(server_count: u16, zone_count: u16) -> Result<Vec<Zone>> {
+    ensure!(zone_count <= server_count, "--zones {zone_count} exceeds the {server_count} servers");
+    let get_number = |index| u32::from(index) * u32::from(zone_count) / u32::from(server_count) + 1;
+    let zones = (0..server_count).map(|index| format!("zone-{}", get_number(index)).parse());
+    let zones = zones.collect::<Result<Vec<_>, _>>()?;
+    check_zones(&zones, server_count.into())?;
+    Ok(zones)
+}
+
+/// Fails unless `zones` is empty or has one for each server. Warns of a zone that cannot be lost.
+fn check_zones(zones: &[Zone], server_count: usize) -> Result<()> {
+    ensure!(
+        zones.is_empty() || zones.len() == server_count,
+        "--zones names {} zones, but needs one for each of the {server_count} servers",
+        zones.len()
+    );
+    let count_servers = |zone: &Zone| zones.iter().filter(|&other| other == zone).count();
+    if let Some(zone) = zones.iter().find(|zone| 2 * count_servers(zone) >= server_count) {
+        eprintln!(
+            "warning: zone {zone} has half of the servers or more, so its loss stops the cluster"
+        );
+    }
+    Ok(())
 }
 
 fn check_distinct(addresses: &[Address]) -> Result<()> {

@@ -5,6 +5,7 @@ pub mod bundle;
 pub mod commands;
 pub mod key_file;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -13,6 +14,7 @@ pub use sealdex_process::Address;
 use sealdex_process::files::{
     create_private_directory, read_json_file, write_json_file, write_private_file,
 };
+use sealdex_protocol::zone::Zone;
 use sealdex_protocol::{ClusterId, ServerAddress};
 use sealdex_transport::tls::CertificateAuthority;
 use serde::{Deserialize, Serialize};
@@ -35,6 +37,9 @@ pub struct Inventory {
     last_server_number: u16,
     /// Gateway `n` is at index `n - 1`.
     pub gateways: Vec<Address>,
+    /// The ID of each gateway certificate, with the address for which it was issued.
+    #[serde(default)]
+    gateway_ids: BTreeMap<String, Address>,
     authority: CertificateAuthority,
 }
 
@@ -62,7 +67,13 @@ impl Deployment {
     }
 
     /// Creates a deployment whose founding servers are at `servers`, numbered from 1.
-    pub fn create(directory: &Path, servers: &[Address], key_file: &KeyFile) -> Result<Self> {
+    /// `zones` is empty or has the zone of each.
+    pub fn create(
+        directory: &Path,
+        servers: &[Address],
+        zones: &[Zone],
+        key_file: &KeyFile,
+    ) -> Result<Self> {
         create_private_directory(directory)?;
         let lock = lock_directory(directory)?;
         let key_path = directory.join(MASTER_KEY_FILE);
@@ -79,11 +90,12 @@ impl Deployment {
                 .map(|(number, address)| ServerAddress { number, address: address.to_string() })
                 .collect(),
             gateways: Vec::new(),
+            gateway_ids: BTreeMap::new(),
             authority: CertificateAuthority::generate()?,
         };
         let deployment = Self { directory: directory.into(), inventory, _lock: lock };
         for (number, address) in (1..).zip(servers) {
-            let bundle = deployment.write_server_bundle(number, address)?;
+            let bundle = deployment.write_server_bundle(number, address, zones)?;
             write_private_file(&bundle.join(bundle::FOUNDER_FILE), b"")?;
         }
         let certificate = deployment.inventory.authority.certificate_pem();
@@ -117,7 +129,7 @@ impl Deployment {
         // An earlier server at this address is being replaced, so it is no longer a seed.
         self.inventory.servers.retain(|other| other.address != server.address);
         self.inventory.servers.push(server.clone());
-        self.write_server_bundle(server.number, address)?;
+        self.write_server_bundle(server.number, address, &[])?;
         self.update_seeds()?;
         Ok(server)
     }
@@ -150,11 +162,14 @@ impl Deployment {
             cluster_id: *cluster_id,
             listen_address: address.to_listen_address(),
             memory_budget_bytes: None,
+            public_address: Some(address.clone()).filter(|address| !address.is_loopback()),
             indexer: Default::default(),
             seeds: servers.clone(),
             tls: authority.issue_gateway()?,
         };
         write_json_file(&bundle.join(bundle::GATEWAY_SETTINGS_FILE), &settings)?;
+        let id = settings.tls.compute_fingerprint()?.to_string();
+        self.inventory.gateway_ids.insert(id, address.clone());
         self.inventory.gateways.push(address.clone());
         self.write_inventory()?;
         Ok(bundle)
@@ -180,7 +195,12 @@ impl Deployment {
         self.write_inventory()
     }
 
-    fn write_server_bundle(&self, number: u16, address: &Address) -> Result<PathBuf> {
+    fn write_server_bundle(
+        &self,
+        number: u16,
+        address: &Address,
+        founder_zones: &[Zone],
+    ) -> Result<PathBuf> {
         let bundle = get_server_bundle(&self.directory, number);
         let settings = ServerSettings {
             cluster_id: self.inventory.cluster_id,
@@ -188,6 +208,7 @@ impl Deployment {
             log: Default::default(),
             listen_address: address.to_listen_address(),
             seeds: self.inventory.servers.clone(),
+            founder_zones: (1..).zip(founder_zones.to_vec()).collect(),
             tls: self.inventory.authority.issue_server(number)?,
         };
         create_private_directory(&bundle)?;

@@ -14,7 +14,9 @@ use sealdex_transport::ReservedPort;
 pub use self::cluster::LocalCluster;
 use crate::client::{ConnectionSettings, get_default_local_directory};
 use crate::deployment::bundle::MASTER_KEY_FILE;
-use crate::deployment::commands::{KeyArguments, print_custody_warning, quote_path};
+use crate::deployment::commands::{
+    KeyArguments, divide_into_zones, print_custody_warning, quote_path,
+};
 use crate::deployment::{Address, Deployment, Inventory, KeyFile, read_api_key};
 
 /// The port of the first gateway.
@@ -40,6 +42,9 @@ pub struct ClusterArguments {
     /// Number of servers in a new cluster [default: 5]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=MAX_PROCESS_COUNT))]
     pub servers: Option<u16>,
+    /// Number of zones among which a new cluster's servers are divided [default: none]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=MAX_PROCESS_COUNT))]
+    pub zones: Option<u16>,
     /// Number of gateways [default: 1]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=MAX_PROCESS_COUNT))]
     pub gateways: Option<u16>,
@@ -69,7 +74,10 @@ impl ClusterArguments {
             let server_count = self.servers.unwrap_or(DEFAULT_SERVER_COUNT);
             let servers: Vec<_> =
                 (0..server_count).map(|_| ports.reserve_address(None)).collect::<Result<_>>()?;
-            Deployment::create(directory, &servers, &self.key.build_key_file()?)?
+            let zones = self
+                .zones
+                .map_or(Ok(Vec::new()), |count| divide_into_zones(server_count, count))?;
+            Deployment::create(directory, &servers, &zones, &self.key.build_key_file()?)?
         };
         let recorded = deployment.inventory.gateways.clone();
         let gateway_count = self.gateways.map_or(recorded.len().max(1), usize::from);

@@ -59,8 +59,12 @@ impl CommandOutput {
 
 impl Cluster {
     pub fn start(gateway_count: usize) -> Self {
+        Self::start_with_options(&format!("--servers 3 --gateways {gateway_count}"))
+    }
+
+    pub fn start_with_options(options: &str) -> Self {
         let home = TempDir::new().unwrap();
-        let arguments = format!("local --servers 3 --gateways {gateway_count} --port 0");
+        let arguments = format!("local {options} --port 0");
         let process = Process::spawn(&mut build_command(&home, &arguments));
         let mut cluster = Self { process, home, manifest: Value::Null };
         let path = cluster.get_path(".local/share/sealdex/local/cluster.json");
@@ -121,9 +125,14 @@ impl Cluster {
         self.manifest["gateways"][index]["url"].as_str().unwrap().trim_start_matches("http://")
     }
 
-    pub fn kill_gateway(&self, index: usize) {
-        let pid = self.manifest["gateways"][index]["pid"].as_i64().unwrap();
+    /// Kills the process at `index` of the manifest's list `kind`.
+    pub fn kill_process(&self, kind: &str, index: usize) {
+        let pid = self.manifest[kind][index]["pid"].as_i64().unwrap();
         kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+    }
+
+    pub fn kill_gateway(&self, index: usize) {
+        self.kill_process("gateways", index);
         wait_until("the gateway exits", || {
             TcpStream::connect(self.get_gateway_address(index)).is_err()
         });

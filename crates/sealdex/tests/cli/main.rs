@@ -6,5 +6,6 @@ mod files;
 mod harness;
 mod import;
 mod local;
+mod membership;
 mod operation;
 mod process;

@@ -14,7 +14,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use sealdex_protocol::{ClusterId, ServerAddress, ServerId, codec};
+use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::{ClusterId, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::file::CheckDepth;
@@ -27,7 +28,7 @@ pub(super) use self::store::LogStore;
 use super::machine::encode_initial_snapshot;
 use crate::Error;
 
-/// Prepares `directory` for server `number`, which is one of the `founders` of a new cluster.
+/// Prepares `directory` for server `number`, which is a member of a new cluster's `initial_state`.
 ///
 /// Only formatted directories can elect the first leader. A server with an empty directory waits
 /// until a running cluster admits it.
@@ -35,7 +36,7 @@ pub fn format_data_directory(
     directory: impl AsRef<Path>,
     cluster_id: ClusterId,
     number: u16,
-    founders: &[ServerAddress],
+    initial_state: ClusterState,
 ) -> Result<(), Error> {
     let directory = LogDirectory::lock(directory.as_ref())?;
     let write_files = || {
@@ -43,7 +44,7 @@ pub fn format_data_directory(
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, "it already holds a log"));
         }
         directory.clear_log()?;
-        write_file(&directory.get_snapshot_path(), &encode_initial_snapshot(founders))?;
+        write_file(&directory.get_snapshot_path(), &encode_initial_snapshot(initial_state))?;
         let server = ServerId { number, incarnation: 0 };
         directory.write_identity(&Identity { cluster_id, server, is_stale: false })
     };

@@ -8,6 +8,7 @@ use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{EntryPayload, StorageError};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use sealdex_protocol::ServerAddress;
 use tempfile::TempDir;
 
 use super::*;
@@ -227,7 +228,9 @@ fn damaged_or_truncated_file_is_corruption() {
 fn formatting_refuses_an_existing_log() {
     let directory = TempDir::new().unwrap();
     let founders = [ServerAddress { number: 1, address: "127.0.0.1:1".into() }];
-    let format = || format_data_directory(directory.path(), ClusterId([1; 16]), 1, &founders);
+    let format = || {
+        format_data_directory(directory.path(), ClusterId([1; 16]), 1, ClusterState::new(&founders))
+    };
     format().unwrap();
     assert!(format().unwrap_err().to_string().contains("already holds a log"));
 }

@@ -164,9 +164,9 @@ mod tests {
             Configuration::new(None, openraft::Membership::new_with_defaults(voter_sets, nodes));
         let members = members.iter().map(|&(node, state)| {
             let id = to_server_id(node);
-            Member { id, address: ServerAddress::default(), state, is_down: false }
+            Member { id, ..Member::new(ServerAddress::default(), state) }
         });
-        let membership = Membership { epoch: 1, members: members.collect() };
+        let membership = Membership { members: members.collect(), ..Membership::default() };
         let is_caught_up = |node| caught_up.contains(&node);
         plan_step(LEADER, &configuration, &membership, is_caught_up, is_finishing)
     }

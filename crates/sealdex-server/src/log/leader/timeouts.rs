@@ -52,7 +52,7 @@ fn update_liveness(replica: &Replica, start_time: Instant) -> Option<Command> {
         Some(reply_time) if reply_time >= start_time => reply_time.elapsed() > timeout,
         _ => member.is_down || start_time.elapsed() > timeout,
     };
-    let membership = replica.machine.applied.read().state.membership.clone();
+    let membership = replica.get_membership();
     let down: Vec<_> = membership.members.iter().filter(is_down).map(|member| member.id).collect();
     if membership.members.iter().all(|member| member.is_down == down.contains(&member.id)) {
         return None;

@@ -79,7 +79,7 @@ pub(super) fn choose_successor(replica: &Replica) -> Option<Member> {
     let metrics = replica.get_metrics();
     let progress = metrics.replication?;
     let voters = metrics.membership_config.get_joint_config().last()?;
-    let membership = replica.machine.applied.read().state.membership.clone();
+    let membership = replica.get_membership();
     let is_eligible = |member: &&Member| {
         let node = to_node_id(member.id);
         node != replica.node
@@ -100,7 +100,7 @@ pub(super) async fn transfer_leadership(replica: &Replica, successor: &Member, r
 
 /// Returns the latency of this server's disk plus the shortest round trip to a few random peers.
 pub(in crate::log) async fn measure_latency(replica: &Replica) -> Duration {
-    let membership = replica.machine.applied.read().state.membership.clone();
+    let membership = replica.get_membership();
     let is_leader = replica.get_leader_term().is_some();
     let peers = membership.members.iter().filter(|member| {
         let node = to_node_id(member.id);

@@ -15,8 +15,8 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
+use sealdex_protocol::codec;
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::{ServerAddress, codec};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
@@ -28,8 +28,7 @@ use super::types::{Configuration, LogId, Snapshot, SnapshotMeta, Types, to_node_
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns the snapshot with which every founder starts.
-pub(super) fn encode_initial_snapshot(founders: &[ServerAddress]) -> Vec<u8> {
-    let state = ClusterState::new(founders);
+pub(super) fn encode_initial_snapshot(state: ClusterState) -> Vec<u8> {
     let members = state.membership.members.iter();
     let voters: BTreeMap<_, _> =
         members.map(|member| (to_node_id(member.id), member.address.clone())).collect();

@@ -1,0 +1,59 @@
+//! The gateways in the cluster's status.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use sealdex_protocol::KeyFingerprint;
+use sealdex_protocol::limits::MAX_GATEWAYS;
+use sealdex_protocol::membership::Membership;
+use sealdex_protocol::message::{GatewayContact, ServerStatus};
+use serde::Serialize;
+
+/// A running gateway follows the log much more often than this.
+const MAX_IDLE_SECONDS: u64 = 3;
+
+/// One gateway certificate.
+#[derive(Clone, Debug, Serialize)]
+pub struct GatewaySummary {
+    /// The fingerprint of its key.
+    pub id: String,
+    /// `None` if its holder has never run as a gateway.
+    pub url: Option<String>,
+    /// Whether this status comes from it.
+    pub current: bool,
+    /// Whether the servers refuse it.
+    pub revoked: bool,
+    /// Whether it has contacted a server in the last seconds, even if it was refused.
+    pub active: bool,
+    /// Where a server last saw it.
+    pub source_ip: Option<IpAddr>,
+}
+
+/// Lists the registered gateways, then other gateway certificates that `servers` have seen.
+pub(crate) fn list_gateways(
+    membership: &Membership,
+    servers: &[ServerStatus],
+    own_key: KeyFingerprint,
+) -> Vec<GatewaySummary> {
+    let mut latest: BTreeMap<_, &GatewayContact> = BTreeMap::new();
+    for contact in
+        servers.iter().flat_map(|server| server.gateway_contacts.iter().take(MAX_GATEWAYS))
+    {
+        let known = latest.entry(contact.key).or_insert(contact);
+        *known = std::cmp::min_by_key(*known, contact, |contact| contact.idle_seconds);
+    }
+    let unregistered = latest.keys().copied().filter(|&key| membership.get_gateway(key).is_none());
+    let keys = membership.gateways.iter().map(|gateway| gateway.key).chain(unregistered);
+    Vec::from_iter(keys.map(|key| {
+        let member = membership.get_gateway(key);
+        let contact = latest.get(&key);
+        GatewaySummary {
+            id: key.to_string(),
+            url: member.map(|member| member.url.clone()).filter(|url| !url.is_empty()),
+            current: key == own_key,
+            revoked: member.is_some_and(|member| member.is_revoked),
+            active: contact.is_some_and(|contact| contact.idle_seconds < MAX_IDLE_SECONDS),
+            source_ip: contact.map(|contact| contact.source_ip),
+        }
+    }))
+}
