@@ -27,6 +27,11 @@ pub fn pad_length(length: usize) -> usize {
     length.max(1).next_multiple_of((length.next_power_of_two() / 16).max(256))
 }
 
+/// Returns the size of the result of [`encrypt_message`] for `plaintext_length` bytes.
+pub(crate) fn get_message_length(plaintext_length: usize) -> usize {
+    HEADER_BYTES + pad_length(LENGTH_BYTES + plaintext_length) + TAG_BYTES
+}
+
 /// Pads and encrypts `plaintext` under a freshly salted key, and binds it to `associated`.
 pub fn encrypt_message(
     keys: &Keys,
@@ -35,7 +40,7 @@ pub fn encrypt_message(
     plaintext: &[u8],
 ) -> Vec<u8> {
     let length = u32::try_from(plaintext.len()).expect("a message is shorter than 4 GiB");
-    let padded_end = HEADER_BYTES + pad_length(LENGTH_BYTES + plaintext.len());
+    let padded_end = get_message_length(plaintext.len()) - TAG_BYTES;
     let mut message = Vec::with_capacity(padded_end + TAG_BYTES);
     message.push(FORMAT_VERSION);
     message.extend(generate_random_bytes::<SALT_BYTES>());

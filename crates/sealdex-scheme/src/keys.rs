@@ -81,24 +81,18 @@ pub enum Purpose {
     ListToken = 32,
     /// Encrypts a segment's postings.
     Posting = 33,
-    /// Derives a segment's cross-tags.
+    /// Derives the seeds of a segment's cross-tags.
     CrossTag = 34,
-    /// Encrypts the cells of a segment's ID table.
-    IdEncryption = 35,
-    /// Authenticates the cells of a segment's ID table.
-    IdAuthentication = 36,
-    /// Maps document hashes to cells of a segment's lookup table.
-    LookupAddress = 37,
     /// Generates a segment's permutations and filler.
     SegmentRandomness = 38,
     /// Encrypts a segment's summary.
     Summary = 39,
-    /// Encrypts the cells of a segment's lookup table.
-    LookupEncryption = 40,
-    /// Authenticates the cells of a segment's lookup table.
-    LookupAuthentication = 41,
     /// Orders the columns of a segment's pair matrices.
     ColumnOrder = 42,
+    /// Authenticates a segment's lists, dictionary buckets and pages.
+    ListTag = 43,
+    /// Derives the targets and the MACs of a segment's cross-tag cells.
+    CrossTagCell = 44,
 }
 
 /// The keyed hash of a document ID. Only the trusted side sees it.

@@ -1,14 +1,17 @@
-//! Finds the lists of a batch of tokens in the heap.
+//! Finds the lists of a batch of tokens in the heap, or proves that a list is absent.
 
 use crate::IndexError;
+use crate::format::absence::{ProofSource, is_list_absent};
 use crate::format::blocks::PAYLOAD_BYTES;
+use crate::format::layout::PAGE_BYTES;
 use crate::format::list::{
-    DICTIONARY_CELL_BYTES, MATRIX_SALT_BYTES, MAX_HEADER_BYTES, MatrixKind, decode_dictionary_cell,
-    decode_header, expand_tokens, get_header_length,
+    DICTIONARY_CELL_BYTES, MAX_HEADER_BYTES, decode_header, expand_tokens, get_header_length,
 };
 use crate::format::loops::compact_values;
-use crate::format::table::{CellSet, select_bucket};
-use crate::segment::SegmentView;
+use crate::format::matrix::{MATRIX_SALT_BYTES, MatrixKind};
+use crate::format::modular::TAG_BYTES;
+use crate::format::table::{CellSet, find_cells, select_bucket};
+use crate::view::SegmentView;
 
 /// A posting list or a pair list in the heap.
 #[derive(Clone, Copy)]
@@ -59,13 +62,14 @@ impl DictionaryReader {
         }
         lists.resize(tokens.len(), None);
         let (tokens, lists) = (&tokens[start..], &mut lists[start..]);
-        let (file, dictionary, heap) = (&view.file, &view.layout.dictionary, &view.layout.heap);
+        let (file, dictionary) = (&view.file, &view.layout.dictionary);
         expand_tokens(view.hash, tokens.len(), |index| tokens[index], masks);
         let get_bucket = |label| select_bucket(label, dictionary.bucket_count);
         dictionary.prefetch_buckets(file, masks.iter().map(|&[label, _]| get_bucket(label)));
         cells.clear();
         for (index, &[label, _]) in masks.iter().enumerate() {
-            cells.push((index, dictionary.find_cells(file, get_bucket(label), label as u16)?));
+            let bucket = dictionary.read_bucket(file, get_bucket(label))?;
+            cells.push((index, find_cells(bucket, label as u16)));
         }
         let found_count = compact_values(cells, |(_, found)| found.count > 0);
         let cells = &cells[..found_count];
@@ -75,11 +79,7 @@ impl DictionaryReader {
             let [label, _] = masks[index];
             for offset in dictionary.list_offsets(found) {
                 let cell = file.read_integer(offset, DICTIONARY_CELL_BYTES)?;
-                let offset = decode_dictionary_cell(label, cell);
-                // Another list's cell can have the same fingerprint. It unmasks to a random offset.
-                if offset < heap.len() {
-                    headers.push((index, heap.start + offset));
-                }
+                headers.extend(view.layout.locate_header(label, cell).map(|start| (index, start)));
             }
         }
         file.prefetch_short_ranges(headers.iter().map(|&(_, start)| start..start + PAYLOAD_BYTES));
@@ -94,4 +94,39 @@ impl DictionaryReader {
         }
         Ok(())
     }
+}
+
+/// Copies each unit that it reads from `view` to `reply`.
+struct ProofWriter<'a, 'b> {
+    view: &'a mut SegmentView<'b>,
+    reply: &'a mut Vec<u8>,
+}
+
+impl ProofSource for ProofWriter<'_, '_> {
+    type Error = IndexError;
+
+    fn read_bucket(&mut self, index: usize) -> Result<[u8; PAYLOAD_BYTES], IndexError> {
+        let bucket = self.view.layout.dictionary.read_bucket(&self.view.file, index)?;
+        self.reply.extend_from_slice(bucket);
+        Ok(*bucket)
+    }
+
+    fn read_page(&mut self, index: usize) -> Result<[u8; PAGE_BYTES], IndexError> {
+        let SegmentView { file, layout, .. } = self.view;
+        let mut page = [0; PAGE_BYTES];
+        page.copy_from_slice(file.read_bytes(layout.pages.start + index * PAGE_BYTES, PAGE_BYTES)?);
+        self.reply.extend_from_slice(&page);
+        let tag = file.read_bytes(layout.page_tags.start + index * TAG_BYTES, TAG_BYTES)?;
+        self.reply.extend_from_slice(tag);
+        Ok(page)
+    }
+}
+
+/// Appends the proof for a `token` that has no list.
+pub(crate) fn write_absence_proof(
+    view: &mut SegmentView,
+    token: u128,
+    reply: &mut Vec<u8>,
+) -> Result<(), IndexError> {
+    is_list_absent(view.layout, view.hash, token, &mut ProofWriter { view, reply }).map(drop)
 }

@@ -9,17 +9,15 @@ compile_error!("the segment format treats an AES block as a little-endian u128")
 
 pub mod format;
 
-mod cells;
-mod cross_tags;
 mod dictionary;
 mod error;
 mod pair_lists;
-mod position_filter;
+mod postings;
 mod probe;
 mod request;
 mod scan;
 mod segment;
-mod tag_cells;
+mod view;
 
 pub use error::IndexError;
 pub use segment::Segment;

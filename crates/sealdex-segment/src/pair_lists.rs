@@ -1,53 +1,47 @@
-//! Locates and unmasks pair lists.
-
-use bytemuck::{cast_slice_mut, pod_read_unaligned};
+//! Locates pair lists, applies them to a scan, and copies them for its reply.
 
 use crate::IndexError;
 use crate::dictionary::List;
-use crate::format::bits::get_packed_length;
-use crate::format::list::{FOLD_COUNT, MatrixKind, get_mask_input, mask_selector};
-use crate::format::positions::PositionCodec;
-use crate::format::wire::{MalformedMessage, PairTerm};
-use crate::segment::SegmentView;
+use crate::format::bits::read_word;
+use crate::format::filter::PositionFilter;
+use crate::format::list::{count_posting_bytes, mask_positions};
+use crate::format::matrix::{Matrix, mask_selector};
+use crate::format::modular::TAG_BYTES;
+use crate::format::positions::PairListCodec;
+use crate::format::wire::{MalformedMessage, PairTerm, write_varint};
+use crate::view::{SegmentView, check_reply_length};
 
-pub(crate) const INVALID_PAIR_LIST: IndexError =
+const INVALID_PAIR_LIST: IndexError =
     IndexError::MalformedRequest(MalformedMessage("a pair token belongs to another posting list"));
 
-/// Lists are unmasked together until they fill this many AES blocks, which fit the L1 cache.
-const UNMASKED_BLOCKS: usize = 256;
-
-/// The location of a term's masked positions.
+/// The location of the tagged bytes that hold an x-term's masked positions.
+#[derive(Clone, Copy)]
 pub(crate) struct PairList {
-    pub codec: PositionCodec,
     pub offset: usize,
+    /// Without the tag.
     pub length: usize,
-    /// Whether the list holds the positions that lack the x-term.
-    pub is_complement: bool,
-    /// Whether the list is a column that must be repeated to cover the posting list.
-    pub is_folded: bool,
+    form: Form,
+}
+
+#[derive(Clone, Copy)]
+enum Form {
+    Separate { codec: PairListCodec, position_count: u32 },
+    Column { matrix: Matrix, column: u8 },
 }
 
 /// An x-term, and its pair list if it has one.
 pub(crate) type OpenTerm = (PairTerm, Option<PairList>);
 
-impl PairList {
-    /// Returns the number of AES blocks that the list occupies once it is unmasked and unfolded.
-    #[inline]
-    fn count_blocks(&self) -> usize {
-        (self.length * if self.is_folded { FOLD_COUNT } else { 1 }).div_ceil(16)
-    }
-}
-
 #[inline]
 pub(crate) fn open_list(postings: List, list: List) -> Result<PairList, IndexError> {
-    let (codec, is_complement) =
-        PositionCodec::for_pair_list(list.entry_count, postings.entry_count)
-            .ok_or(INVALID_PAIR_LIST)?;
-    let (offset, length) = (list.offset, codec.get_encoded_length());
-    Ok(PairList { codec, offset, length, is_complement, is_folded: false })
+    let position_count = list.entry_count;
+    let codec =
+        PairListCodec::new(position_count, postings.entry_count).ok_or(INVALID_PAIR_LIST)?;
+    let length = codec.positions.get_encoded_length();
+    Ok(PairList { offset: list.offset, length, form: Form::Separate { codec, position_count } })
 }
 
-/// Locates the column of `term` in the pair matrix that `postings` must have.
+/// Locates the column of `term` in the pair matrix of `postings`.
 #[inline]
 pub(crate) fn open_column(
     view: &SegmentView,
@@ -55,86 +49,89 @@ pub(crate) fn open_column(
     term: PairTerm,
     selector_mask: u128,
 ) -> Option<PairList> {
-    let List { entry_count, offset, matrix } = postings;
-    // A folded column is a superset, so excluding it would lose matches.
-    if term.is_excluded && matrix == MatrixKind::Folded {
+    if !postings.matrix.allows_clause(term.is_excluded) {
         return None;
     }
     let column = u8::try_from(mask_selector(term.selector, selector_mask)).ok()?;
-    let (codec, length) =
-        (PositionCodec::for_column(entry_count), matrix.count_column_bytes(entry_count));
-    let matrix_offset = offset + get_packed_length(entry_count as usize, view.layout.slot_bits);
-    let offset = matrix_offset + usize::from(column) * length;
-    let is_folded = length < codec.get_encoded_length();
-    Some(PairList { codec, offset, length, is_complement: false, is_folded })
+    let matrix = Matrix::new(postings.matrix, postings.entry_count)?;
+    let length = matrix.count_chunk_bytes();
+    let start = postings.offset + count_posting_bytes(postings.entry_count, view.layout.unit_bytes);
+    let offset = start + matrix.locate_column(column).0 * (length + TAG_BYTES);
+    Some(PairList { offset, length, form: Form::Column { matrix, column } })
 }
 
-/// Unmasks the pair lists of many terms together, because each call of AES has a fixed cost.
+/// Returns the clauses of `terms` whose pair lists all exist.
+#[inline]
+pub(crate) fn list_applicable_clauses(terms: &[OpenTerm]) -> impl Iterator<Item = &[OpenTerm]> {
+    let clauses = terms.chunk_by(|(left, _), (right, _)| left.clause == right.clause);
+    clauses.filter(|clause| clause.iter().all(|(_, list)| list.is_some()))
+}
+
+/// The fields are buffers that are reused between scans.
 #[derive(Default)]
 pub(crate) struct PairListReader {
-    /// The index of the first term in `first_blocks`.
-    first_term: usize,
-    /// The index in `blocks` at which the list of each consecutive term starts.
-    first_blocks: Vec<usize>,
-    inputs: Vec<u128>,
-    blocks: Vec<u128>,
+    pub filter: PositionFilter,
+    /// The applied lists of a batch of scans, as their replies encode them.
+    pub copies: Vec<u8>,
+    keystream: Vec<u128>,
 }
 
 impl PairListReader {
-    /// Discards the lists of the previous batch of terms.
-    pub fn clear(&mut self) {
-        self.first_blocks.clear();
-    }
-
-    /// Returns the encoded positions of `terms[index]`, followed by arbitrary blocks.
-    #[inline]
-    pub fn read_list(
-        &mut self,
-        view: &mut SegmentView,
-        terms: &[OpenTerm],
-        index: usize,
-    ) -> Result<&[u128], IndexError> {
-        if index.wrapping_sub(self.first_term) >= self.first_blocks.len() {
-            self.first_term = index;
-            self.unmask_lists(view, &terms[index..])?;
-        }
-        Ok(&self.blocks[self.first_blocks[index - self.first_term]..])
-    }
-
-    /// Unmasks the lists of a non-empty prefix of `terms`.
+    /// Filters `list_length` positions through each clause of `terms` whose pair lists all exist.
+    /// Returns the mask of those clauses and the sum of their lists' tags.
     #[inline(never)]
-    fn unmask_lists(
+    pub fn apply_clauses(
         &mut self,
         view: &mut SegmentView,
         terms: &[OpenTerm],
-    ) -> Result<(), IndexError> {
-        let Self { first_blocks, inputs, blocks, .. } = self;
-        first_blocks.clear();
-        inputs.clear();
-        for (term, list) in terms {
-            first_blocks.push(inputs.len());
-            let block_count = list.as_ref().map_or(0, PairList::count_blocks);
-            inputs.extend((0..block_count).map(|index| get_mask_input(term.token, index)));
-            if inputs.len() >= UNMASKED_BLOCKS {
-                break;
+        list_length: u32,
+    ) -> Result<(u32, u128), IndexError> {
+        let (mut applied_clauses, mut tag_sum) = (0, 0);
+        for clause in list_applicable_clauses(terms) {
+            if applied_clauses == 0 {
+                self.filter.begin_scan(list_length);
+            }
+            for (term, list) in clause {
+                let list = list.as_ref().expect("each list of the clause exists");
+                tag_sum += u128::from(self.add_list(view, term.token, list)?);
+            }
+            let (first_term, _) = &clause[0];
+            self.filter.end_clause(first_term.is_excluded);
+            applied_clauses |= 1 << first_term.clause;
+        }
+        Ok((applied_clauses, tag_sum))
+    }
+
+    /// Adds `list` to the current clause and to `copies`, and returns its tag.
+    #[inline]
+    fn add_list(
+        &mut self,
+        view: &mut SegmentView,
+        token: u128,
+        list: &PairList,
+    ) -> Result<u64, IndexError> {
+        let Self { filter, copies, keystream } = self;
+        check_reply_length(copies.len() + list.length)?;
+        let tagged = view.file.read_bytes(list.offset, list.length + TAG_BYTES)?;
+        let masked = &tagged[..list.length];
+        match list.form {
+            Form::Column { matrix, column } => {
+                copies.extend_from_slice(masked);
+                let (_, range) = matrix.locate_column(column);
+                filter.add_column(view.hash, matrix, token, &masked[range]);
+            }
+            Form::Separate { codec, position_count } => {
+                write_varint(position_count, copies);
+                let start = copies.len();
+                // The tag keeps the decoder on its whole-word path.
+                copies.extend_from_slice(tagged);
+                mask_positions(view.hash, token, &mut copies[start..][..list.length], keystream);
+                if !filter.add_list(codec, &copies[start..]) {
+                    return Err(INVALID_PAIR_LIST);
+                }
+                copies.truncate(start + list.length);
             }
         }
-        // One more block keeps the decoder of the last list on its whole-word path.
-        inputs.push(0);
-        view.hash.hash_inputs(inputs, blocks);
-        for ((_, list), &first_block) in terms.iter().zip(&*first_blocks) {
-            let &Some(PairList { offset, length, is_folded, .. }) = list else { continue };
-            let masked = view.file.read_padded(offset, length)?.chunks_exact(16);
-            for (block, masked) in
-                blocks[first_block..][..length.div_ceil(16)].iter_mut().zip(masked)
-            {
-                *block ^= pod_read_unaligned::<u128>(masked);
-            }
-            if is_folded {
-                let bytes: &mut [u8] = cast_slice_mut(&mut blocks[first_block..]);
-                (1..FOLD_COUNT).for_each(|fold| bytes.copy_within(..length, fold * length));
-            }
-        }
-        Ok(())
+        Ok(read_word(tagged, list.length))
     }
 }

@@ -6,16 +6,17 @@
 use std::ops::Range;
 
 use crate::IndexError;
-use crate::dictionary::{DictionaryReader, List};
-use crate::format::bits::{append_packed, get_packed_length, read_bits};
-use crate::format::blocks::PAYLOAD_BYTES;
-use crate::format::list::{MATRIX_SALT_BYTES, MatrixKind, get_selector_input};
-use crate::format::positions::PositionCodec;
-use crate::format::wire::write_varint;
-use crate::pair_lists::{INVALID_PAIR_LIST, OpenTerm, PairList, open_column, open_list};
-use crate::position_filter::PositionFilter;
+use crate::dictionary::{DictionaryReader, List, write_absence_proof};
+use crate::format::list::{convert_to_units, count_units};
+use crate::format::matrix::{MATRIX_SALT_BYTES, MatrixKind, get_selector_input};
+use crate::format::modular::{TAG_BYTES, TAG_PRIME, reduce_value};
+use crate::format::wire::{REPLY_TOO_LARGE, write_varint};
+use crate::pair_lists::{
+    OpenTerm, PairListReader, list_applicable_clauses, open_column, open_list,
+};
+use crate::postings::{prefetch_postings, write_postings};
 use crate::request::ScanRequest;
-use crate::segment::{PREFETCH_DISTANCE, SegmentView, check_reply_length};
+use crate::view::{SegmentView, check_reply_length};
 
 /// A batch of at most this many scans is bound by latency. So it looks up its pair tokens together
 /// with its list tokens, although those of a list with a matrix find nothing.
@@ -26,10 +27,31 @@ struct OpenScan {
     postings: List,
     /// Indexes of `ScanEvaluator::terms`.
     terms: Range<usize>,
-    /// A bit for each clause that all survivors are known to satisfy.
-    settled_clauses: u32,
-    /// Indexes of `ScanEvaluator::positions`, unless no clause was applied.
-    survivors: Option<Range<usize>>,
+    /// A bit for each clause whose pair lists were applied.
+    applied_clauses: u32,
+    /// The sum of the tags of those lists.
+    tag_sum: u128,
+    /// The range of those lists in `PairListReader::copies`.
+    copies: Range<usize>,
+    /// Indexes of `ScanEvaluator::units`.
+    units: Range<usize>,
+    /// Whether the reply would exceed the limit of the request.
+    is_declined: bool,
+}
+
+impl OpenScan {
+    /// Returns a lower bound on the size of the pair lists and postings in the reply.
+    #[inline]
+    fn count_min_reply_bytes(&self, terms: &[OpenTerm], unit_bytes: usize) -> usize {
+        let lists = list_applicable_clauses(terms).flatten().filter_map(|(_, list)| list.as_ref());
+        let list_bytes = lists.map(|list| list.length).reduce(|sum, length| sum + length);
+        list_bytes.unwrap_or(count_units(self.postings.entry_count) * unit_bytes)
+    }
+
+    /// Returns this scan's part of `units`, or `None` if it applied no clause.
+    fn select_units<'a>(&self, units: &'a [u32]) -> Option<&'a [u32]> {
+        (self.applied_clauses != 0).then(|| &units[self.units.clone()])
+    }
 }
 
 /// Evaluates scan requests. The fields are buffers that are reused between requests.
@@ -41,8 +63,9 @@ pub(crate) struct ScanEvaluator {
     selector_masks: Vec<u128>,
     scans: Vec<Option<OpenScan>>,
     terms: Vec<OpenTerm>,
-    filter: PositionFilter,
-    positions: Vec<u32>,
+    reader: PairListReader,
+    /// The units of postings that hold each scan's survivors.
+    units: Vec<u32>,
 }
 
 impl ScanEvaluator {
@@ -53,49 +76,59 @@ impl ScanEvaluator {
         requests: &[&ScanRequest],
     ) -> Result<(), IndexError> {
         self.open_lists(view, requests)?;
-        let Self { scans, terms, filter, positions, .. } = self;
-        positions.clear();
-        filter.clear();
-        for scan in scans.iter_mut().flatten() {
-            let (start, list_length) = (positions.len(), scan.postings.entry_count);
-            let settled =
-                filter.apply_clauses(view, terms, scan.terms.clone(), list_length, positions)?;
-            check_reply_length(get_packed_length(positions.len(), view.layout.slot_bits))?;
-            scan.settled_clauses = settled.unwrap_or(0);
-            scan.survivors = settled.map(|_| start..positions.len());
-        }
-        for &OpenScan { postings, ref survivors, .. } in scans.iter().flatten() {
-            match survivors.clone().map(|survivors| &positions[survivors]) {
-                Some(positions) if are_sparse(view, postings, positions) => {
-                    prefetch_postings(view, postings, positions.iter().take(PREFETCH_DISTANCE));
-                }
-                _ => view.file.prefetch_range(postings.offset, get_postings_length(view, postings)),
+        let Self { scans, terms, reader, units, .. } = self;
+        units.clear();
+        reader.copies.clear();
+        let unit_bytes = view.layout.unit_bytes;
+        for (scan, request) in scans.iter_mut().zip(requests) {
+            let Some(scan) = scan else { continue };
+            let terms = &terms[scan.terms.clone()];
+            if scan.count_min_reply_bytes(terms, unit_bytes) > request.max_reply_bytes {
+                scan.is_declined = true;
+                continue;
             }
+            (scan.copies.start, scan.units.start) = (reader.copies.len(), units.len());
+            (scan.applied_clauses, scan.tag_sum) =
+                reader.apply_clauses(view, terms, scan.postings.entry_count)?;
+            if scan.applied_clauses != 0 {
+                reader.filter.append_survivors(units);
+                let unit_count = convert_to_units(&mut units[scan.units.start..]);
+                units.truncate(scan.units.start + unit_count);
+                check_reply_length(size_of_val(&units[..]))?;
+            }
+            (scan.copies.end, scan.units.end) = (reader.copies.len(), units.len());
+            scan.is_declined =
+                scan.copies.len() + scan.units.len() * unit_bytes > request.max_reply_bytes;
+        }
+        for scan in scans.iter().flatten().filter(|scan| !scan.is_declined) {
+            prefetch_postings(view, scan.postings, scan.select_units(units));
         }
         Ok(())
     }
 
-    /// Appends the reply to the request that `find_survivors` received at `request_index`.
+    /// Appends the reply to the `request` that `find_survivors` received at `request_index`.
     #[inline(never)]
     pub fn write_reply(
         &self,
         view: &mut SegmentView,
+        request: &ScanRequest,
         request_index: usize,
         reply: &mut Vec<u8>,
     ) -> Result<(), IndexError> {
         let Some(scan) = &self.scans[request_index] else {
             write_varint(0, reply);
-            return Ok(());
+            return write_absence_proof(view, request.list_token, reply);
         };
-        let postings = scan.postings;
-        write_varint(postings.entry_count, reply);
-        write_varint(scan.settled_clauses, reply);
-        if let Some(survivors) = scan.survivors.clone() {
-            return write_survivors(view, postings, &self.positions[survivors], reply);
+        if scan.is_declined {
+            write_varint(REPLY_TOO_LARGE, reply);
+            return Ok(());
         }
-        write_varint(postings.entry_count, reply);
-        let length = get_postings_length(view, postings);
-        reply.extend_from_slice(view.file.read_bytes(postings.offset, length)?);
+        write_varint(scan.postings.entry_count, reply);
+        write_varint(scan.applied_clauses, reply);
+        reply.extend_from_slice(&self.reader.copies[scan.copies.clone()]);
+        let units = scan.select_units(&self.units);
+        let tag_sum = scan.tag_sum + write_postings(view, scan.postings, units, reply)?;
+        reply.extend_from_slice(&reduce_value::<TAG_PRIME>(tag_sum).to_le_bytes());
         Ok(())
     }
 
@@ -153,71 +186,19 @@ impl ScanEvaluator {
                 terms.push((term, list));
             }
             let terms = start..terms.len();
-            scans.push(Some(OpenScan { postings, terms, settled_clauses: 0, survivors: None }));
+            scans.push(Some(OpenScan {
+                postings,
+                terms,
+                applied_clauses: 0,
+                tag_sum: 0,
+                copies: 0..0,
+                units: 0..0,
+                is_declined: false,
+            }));
         }
-        for PairList { offset, length, .. } in terms.iter().filter_map(|(_, list)| list.as_ref()) {
-            view.file.prefetch_range(*offset, *length);
+        for list in terms.iter().filter_map(|(_, list)| list.as_ref()) {
+            view.file.prefetch_range(list.offset, list.length + TAG_BYTES);
         }
         Ok(())
     }
-}
-
-#[inline]
-fn get_postings_length(view: &SegmentView, postings: List) -> usize {
-    get_packed_length(postings.entry_count as usize, view.layout.slot_bits)
-}
-
-/// Returns the payload offset of the posting at `position`, and its first bit in that byte.
-#[inline]
-fn locate_posting(view: &SegmentView, postings: List, position: u32) -> (usize, usize) {
-    let bit_offset = position as usize * view.layout.slot_bits as usize;
-    (postings.offset + bit_offset / 8, bit_offset % 8)
-}
-
-/// Returns whether reading only the postings at `positions` checks fewer blocks than reading all.
-#[inline]
-fn are_sparse(view: &SegmentView, postings: List, positions: &[u32]) -> bool {
-    positions.len() <= get_postings_length(view, postings) / PAYLOAD_BYTES + 1
-}
-
-#[inline]
-fn prefetch_postings<'a>(
-    view: &SegmentView,
-    postings: List,
-    positions: impl Iterator<Item = &'a u32>,
-) {
-    let offsets = positions.map(|&position| locate_posting(view, postings, position).0);
-    view.file.prefetch_short_ranges(offsets.map(|offset| offset..offset + size_of::<u32>()));
-}
-
-/// Appends the number of survivors, their `positions` and their encrypted postings.
-fn write_survivors(
-    view: &mut SegmentView,
-    postings: List,
-    positions: &[u32],
-    reply: &mut Vec<u8>,
-) -> Result<(), IndexError> {
-    write_varint(positions.len() as u32, reply);
-    if positions.is_empty() {
-        return Ok(());
-    }
-    PositionCodec::new(positions.len() as u32, postings.entry_count)
-        .ok_or(INVALID_PAIR_LIST)?
-        .encode_positions(positions, reply);
-    let width = view.layout.slot_bits;
-    if !are_sparse(view, postings, positions) {
-        let list = view.file.read_padded(postings.offset, get_postings_length(view, postings))?;
-        let read_posting =
-            |position| read_bits(list, position as usize * width as usize, width) as u32;
-        append_packed(reply, width, positions, read_posting);
-        return Ok(());
-    }
-    let (mut later_positions, mut result) = (positions.iter().skip(PREFETCH_DISTANCE), Ok(()));
-    append_packed(reply, width, positions, |position| {
-        prefetch_postings(view, postings, later_positions.next().into_iter());
-        let (offset, first_bit) = locate_posting(view, postings, position);
-        let word = view.file.read_integer(offset, size_of::<u32>());
-        word.inspect_err(|&error| result = Err(error)).map_or(0, |word| word as u32 >> first_bit)
-    });
-    result
 }

@@ -5,21 +5,17 @@ use std::cell::RefCell;
 use smallvec::SmallVec;
 
 use crate::IndexError;
-use crate::cells::CellEvaluator;
 use crate::format::blocks::{BlockReader, PAYLOAD_BYTES, PagePrefetcher, skip_repeated_pages};
 use crate::format::cipher::PublicHash;
 use crate::format::layout::{HEADER_BYTES, Header, Layout};
-use crate::format::wire::{MalformedMessage, write_varint};
+use crate::format::wire::write_varint;
 use crate::probe::ProbeEvaluator;
 use crate::request::Request;
 use crate::scan::ScanEvaluator;
+use crate::view::{SegmentView, check_reply_length};
 
-/// Bounds the memory that one call of [`Segment::evaluate`] can be made to allocate.
-const MAX_REPLY_BYTES: usize = 1 << 30;
 /// The number of requests that are evaluated in lockstep, so that their cache misses overlap.
 const BATCH_REQUESTS: usize = 64;
-/// The number of cells or postings that are prefetched ahead of the one being copied.
-pub(crate) const PREFETCH_DISTANCE: usize = 32;
 
 /// An immutable encrypted index over `B`, typically a memory-mapped file.
 pub struct Segment<B> {
@@ -27,13 +23,6 @@ pub struct Segment<B> {
     header: Header,
     layout: Layout,
     hash: PublicHash,
-}
-
-/// What the evaluation of a request reads.
-pub(crate) struct SegmentView<'a> {
-    pub file: BlockReader<'a>,
-    pub layout: &'a Layout,
-    pub hash: &'a PublicHash,
 }
 
 /// Buffers that a thread reuses, so that a request allocates nothing.
@@ -47,7 +36,6 @@ struct Scratch {
 struct Evaluators {
     scan: ScanEvaluator,
     probe: ProbeEvaluator,
-    cells: CellEvaluator,
 }
 
 thread_local! {
@@ -131,7 +119,7 @@ impl<B: AsRef<[u8]>> Segment<B> {
         let view = &mut SegmentView { file, layout: &self.layout, hash: &self.hash };
         let mut batch = SmallVec::<[Request; BATCH_REQUESTS]>::new();
         while !requests.is_empty() {
-            batch.push(Request::parse(&mut requests, &self.layout)?);
+            batch.push(Request::parse(&mut requests)?);
             if batch.len() == BATCH_REQUESTS || requests.is_empty() {
                 evaluate_batch(view, &batch, &mut scratch.evaluators, replies)?;
                 batch.clear();
@@ -144,49 +132,35 @@ impl<B: AsRef<[u8]>> Segment<B> {
 fn evaluate_batch(
     view: &mut SegmentView,
     requests: &[Request],
-    Evaluators { scan, probe, cells }: &mut Evaluators,
+    Evaluators { scan, probe }: &mut Evaluators,
     replies: &mut Vec<u8>,
 ) -> Result<(), IndexError> {
     let mut scans = SmallVec::<[_; BATCH_REQUESTS]>::new();
-    let mut cell_requests = SmallVec::<[_; BATCH_REQUESTS]>::new();
     let mut probes = SmallVec::<[_; BATCH_REQUESTS]>::new();
     for request in requests {
         match request {
             Request::Scan(request) => scans.push(request),
             Request::Probe(request) => probes.push(request),
-            Request::Cells(request) => cell_requests.push(request),
             Request::Summary => {}
         }
     }
-    cells.find_cells(view, &cell_requests)?;
     if !scans.is_empty() {
         scan.find_survivors(view, &scans)?;
     }
     if !probes.is_empty() {
-        probe.find_hits(view, &probes)?;
+        probe.sum_cells(view, &probes)?;
     }
-    let (mut scan_index, mut probe_index) = (0, 0);
+    let mut scan_index = 0;
     for request in requests {
         match request {
-            Request::Scan(_) => {
-                scan.write_reply(view, scan_index, replies)?;
+            Request::Scan(request) => {
+                scan.write_reply(view, request, scan_index, replies)?;
                 scan_index += 1;
             }
-            Request::Probe(_) => {
-                probe.write_reply(view, probe_index, replies)?;
-                probe_index += 1;
-            }
-            Request::Cells(request) => cells.write_reply(view, request, replies)?,
+            Request::Probe(request) => probe.write_reply(request, replies),
             Request::Summary => read_summary(view, replies)?,
         }
         check_reply_length(replies.len())?;
-    }
-    Ok(())
-}
-
-pub(crate) fn check_reply_length(length: usize) -> Result<(), MalformedMessage> {
-    if length > MAX_REPLY_BYTES {
-        return Err(MalformedMessage("the reply would exceed 1 GiB"));
     }
     Ok(())
 }

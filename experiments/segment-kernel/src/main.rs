@@ -10,9 +10,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use cpu_time::ProcessTime;
-use sealdex_bench::workload::{
-    COMMON_LIMIT, Corpus, RealCorpus, create_rng, generate_common_query,
-};
+use sealdex_bench::workload::{Corpus, RealCorpus, create_rng, generate_common_query};
 use sealdex_scheme::keys::{Keys, MasterKey};
 use sealdex_scheme::segment::{BuildOptions, InProcessSearcher, build_segment};
 
@@ -57,7 +55,7 @@ fn main() -> anyhow::Result<()> {
     if let Some(path) = &arguments.real {
         let corpus = RealCorpus::read_file(path)?;
         let queries = (0..arguments.searches).map(|_| corpus.generate_query(rng)).collect();
-        let mix = Mix { name: "real", queries, id_limit: None };
+        let mix = Mix { name: "real", queries };
         return compare_budgets(&arguments, keys, &[Source::from_real(keys, &corpus)], &[mix]);
     }
     let corpus = Corpus::new(arguments.seed, arguments.documents);
@@ -68,9 +66,9 @@ fn main() -> anyhow::Result<()> {
         query.into_iter().map(|keyword| keyword.as_str()).collect()
     };
     let firm = (0..arguments.searches).map(|_| to_words(corpus.generate_firm_query(rng)));
-    let firm = Mix { name: "firm", queries: firm.collect(), id_limit: None };
+    let firm = Mix { name: "firm", queries: firm.collect() };
     let common = (0..arguments.searches / 20).map(|_| to_words(generate_common_query(rng)));
-    let common = Mix { name: "common", queries: common.collect(), id_limit: Some(COMMON_LIMIT) };
+    let common = Mix { name: "common", queries: common.collect() };
     compare_budgets(&arguments, keys, &sources, &[firm, common])
 }
 

@@ -1,13 +1,12 @@
-//! Runs a mix of searches phase by phase, as a gateway and its servers do.
+//! Runs a mix of searches phase by phase, as a gateway and its servers do. It ends at the verified
+//! ordinals of the matches, without the lookup of their IDs.
 
 use std::array::from_fn;
-use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use fixedbitset::FixedBitSet;
-use sealdex_scheme::keys::Keys;
-use sealdex_scheme::segment::{InProcessSearcher, Query};
+use sealdex_scheme::keys::{Keys, KeywordDigest};
+use sealdex_scheme::segment::{InProcessSearcher, Role, XTerm};
 
 use crate::source::Source;
 
@@ -24,11 +23,22 @@ type Searcher = InProcessSearcher<memmap2::MmapMut>;
 pub struct Mix<'a> {
     pub name: &'static str,
     pub queries: Vec<Vec<&'a str>>,
-    pub id_limit: Option<usize>,
 }
 
+/// The keywords of a conjunction. `choose_s_term` moves the s-term to index 0.
+type Query = Vec<XTerm>;
+
 fn create_query(keys: &Keys, words: &[&str]) -> Query {
-    Query::from_keywords(words.iter().map(|word| keys.digest_keyword(word.as_bytes())))
+    let keywords = words.iter().map(|word| keys.digest_keyword(word.as_bytes()));
+    keywords.map(|keyword| XTerm { keyword, role: Role::Required }).collect()
+}
+
+fn choose_s_term(searchers: &[Searcher], query: &mut Query) {
+    let sum_counts = |keyword: KeywordDigest| -> u32 {
+        searchers.iter().map(|searcher| searcher.reader().estimate_count(keyword)).sum()
+    };
+    let rarest = (0..query.len()).min_by_key(|&index| sum_counts(query[index].keyword));
+    query.swap(0, rarest.unwrap_or(0));
 }
 
 pub fn check_answers(
@@ -38,13 +48,12 @@ pub fn check_answers(
     mix: &Mix,
 ) -> Result<()> {
     for words in mix.queries.iter().take(CHECKED_SEARCHES) {
+        let mut query = create_query(keys, words);
+        choose_s_term(searchers, &mut query);
         for (searcher, source) in searchers.iter_mut().zip(sources) {
-            let (mut ids, mut expected) = (Vec::new(), source.find_ids(words));
-            let (query, hidden) = (create_query(keys, words), FixedBitSet::new());
-            searcher.search_documents(&query, &hidden, 0..u32::MAX, |id| ids.push(id.to_vec()))?;
-            ids.sort();
-            expected.sort();
-            ensure!(ids == expected, "wrong answer for {words:?}");
+            let mut ordinals = searcher.find_matches(query[0].keyword, &query[1..])?;
+            ordinals.sort_unstable();
+            ensure!(ordinals[..] == source.find_matches(words), "wrong answer for {words:?}");
         }
     }
     Ok(())
@@ -66,14 +75,14 @@ pub fn measure_mix(
     mix: &Mix,
     batch_size: usize,
 ) -> Result<()> {
-    let queries: Vec<_> = mix.queries.iter().map(|words| create_query(keys, words)).collect();
+    let mut queries: Vec<_> = mix.queries.iter().map(|words| create_query(keys, words)).collect();
     let mut messages = vec![(Vec::new(), Vec::new()); searchers.len()];
     let mut blocks = vec![Vec::new(); queries.len().div_ceil(BLOCK_SEARCHES)];
     for _ in 0..PASSES {
-        for (passes, queries) in blocks.iter_mut().zip(queries.chunks(BLOCK_SEARCHES)) {
+        for (passes, queries) in blocks.iter_mut().zip(queries.chunks_mut(BLOCK_SEARCHES)) {
             let mut totals = Totals::default();
-            for batch in queries.chunks(batch_size) {
-                run_batch(searchers, batch, mix.id_limit, &mut messages, &mut totals)?;
+            for batch in queries.chunks_mut(batch_size) {
+                run_batch(searchers, batch, &mut messages, &mut totals)?;
             }
             passes.push(totals);
         }
@@ -99,8 +108,7 @@ pub fn measure_mix(
 
 fn run_batch(
     searchers: &[Searcher],
-    queries: &[Query],
-    id_limit: Option<usize>,
+    queries: &mut [Query],
     messages: &mut [(Vec<u8>, Vec<u8>)],
     totals: &mut Totals,
 ) -> Result<()> {
@@ -108,57 +116,69 @@ fn run_batch(
     let mut scans = Vec::with_capacity(state_count);
     let mut candidates = Vec::with_capacity(state_count);
     let mut probes = Vec::with_capacity(state_count);
+    let mut open_keywords = Vec::with_capacity(8);
     let mut phase_start = Instant::now();
     let mut end_phase = |phase: usize| {
         let now = Instant::now();
         totals.phases[phase] += now - std::mem::replace(&mut phase_start, now);
     };
 
-    for (searcher, (request, _)) in searchers.iter().zip(&mut *messages) {
-        for chunk in queries.chunks(PREFETCHED_SEARCHES) {
-            chunk.iter().for_each(|query| searcher.reader().prefetch_counts(query));
-            scans.extend(chunk.iter().map(|query| searcher.reader().begin_scan(query, request)));
+    for chunk in queries.chunks_mut(PREFETCHED_SEARCHES) {
+        for searcher in searchers {
+            chunk.iter().flatten().for_each(|term| searcher.reader().prefetch_count(term.keyword));
         }
+        chunk.iter_mut().for_each(|query| choose_s_term(searchers, query));
+    }
+    for (searcher, (request, _)) in searchers.iter().zip(&mut *messages) {
+        let reader = searcher.reader();
+        scans.extend(
+            queries
+                .iter()
+                .map(|query| reader.begin_scan(query[0].keyword, &query[1..], None, request)),
+        );
     }
     end_phase(0);
     evaluate_requests(searchers, messages, &mut totals.bytes[..2])?;
     end_phase(1);
-    let mut scans = scans.into_iter();
+    let mut scans = scans.iter();
     for (searcher, (_, reply)) in searchers.iter().zip(&*messages) {
         let reply = &mut reply.as_slice();
         for scan in scans.by_ref().take(queries.len()) {
-            candidates.push(searcher.reader().read_candidates(scan, reply)?);
+            candidates.extend(searcher.reader().read_candidates(scan, reply)?);
         }
     }
     end_phase(2);
     let mut candidates = candidates.into_iter();
     for (searcher, (request, _)) in searchers.iter().zip(&mut *messages) {
-        let document_count = searcher.reader().document_count() as usize;
-        for index in 0..queries.len() {
-            if index % PREFETCHED_SEARCHES == 0 {
-                let chunk =
-                    &candidates.as_slice()[..PREFETCHED_SEARCHES.min(queries.len() - index)];
-                chunk.iter().for_each(|later| searcher.reader().prefetch_slots(later));
+        for (query, candidates) in queries.iter().zip(&mut candidates) {
+            totals.candidate_count += candidates.ordinals().len();
+            if candidates.is_exact() {
+                totals.match_count += candidates.ordinals().len();
+                probes.push(None);
+                continue;
             }
-            let candidates = candidates.next().expect("each scan has candidates");
-            let count = candidates.ordinals().len();
-            totals.candidate_count += count;
-            // Ordinals are uniform, so this window holds about the segment's share of the limit.
-            let end = id_limit.map_or(document_count, |limit| {
-                document_count * limit / limit.max(count * searchers.len())
-            });
-            probes.push(searcher.reader().begin_probe(candidates, 0..end as u32, request));
+            let open_terms = query[1..]
+                .iter()
+                .enumerate()
+                .filter(|&(index, _)| !candidates.is_clause_settled(index));
+            open_keywords.clear();
+            open_keywords.extend(open_terms.map(|(_, term)| term.keyword));
+            probes.push(Some(searcher.reader().begin_probe(
+                candidates.ordinals(),
+                &open_keywords,
+                request,
+            )));
         }
     }
     end_phase(3);
     evaluate_requests(searchers, messages, &mut totals.bytes[2..])?;
     end_phase(4);
-    let mut probes = probes.into_iter();
+    let mut probes = probes.iter();
     for (searcher, (_, reply)) in searchers.iter().zip(&*messages) {
         let reply = &mut reply.as_slice();
-        for probe in probes.by_ref().take(queries.len()) {
-            let count = searcher.reader().read_matches(probe, reply, |_, id| _ = black_box(id))?;
-            totals.match_count += count as usize;
+        for probe in probes.by_ref().take(queries.len()).flatten() {
+            let outcomes = searcher.reader().read_outcomes(probe, reply)?;
+            totals.match_count += outcomes.as_slice().iter().filter(|&&is_match| is_match).count();
         }
     }
     end_phase(5);

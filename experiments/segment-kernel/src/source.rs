@@ -3,11 +3,10 @@
 use rayon::prelude::*;
 use sealdex_bench::workload::{Corpus, RealCorpus};
 use sealdex_scheme::keys::{DocumentHash, Keys};
-use sealdex_scheme::segment::{RecordLocation, SegmentSource};
+use sealdex_scheme::segment::SegmentSource;
 
 struct Document {
     hash: DocumentHash,
-    id: Vec<u8>,
     /// Each keyword, after its length minus 1.
     keywords: Vec<u8>,
 }
@@ -20,7 +19,7 @@ impl Document {
             keywords.extend_from_slice(word.as_bytes());
         }
         keywords.shrink_to_fit();
-        Self { hash: keys.hash_document_id(id), id: id.to_vec(), keywords }
+        Self { hash: keys.hash_document_id(id), keywords }
     }
 }
 
@@ -58,13 +57,12 @@ impl Source {
         (0..self.document_count()).map(|ordinal| self.get_keywords(ordinal).count()).sum()
     }
 
-    /// Returns the IDs of the documents with all of the distinct `words`, by a full scan.
-    pub fn find_ids(&self, words: &[&str]) -> Vec<Vec<u8>> {
+    /// Returns the ordinals of the documents with all of the distinct `words`, by a full scan.
+    pub fn find_matches(&self, words: &[&str]) -> Vec<u32> {
         let is_queried = |keyword: &&[u8]| words.iter().any(|word| word.as_bytes() == *keyword);
         (0..self.document_count())
             .into_par_iter()
             .filter(|&ordinal| self.get_keywords(ordinal).filter(is_queried).count() == words.len())
-            .map(|ordinal| self.get_id(ordinal).to_vec())
             .collect()
     }
 }
@@ -72,18 +70,6 @@ impl Source {
 impl SegmentSource for Source {
     fn document_count(&self) -> u32 {
         self.0.len() as u32
-    }
-
-    fn get_hash(&self, ordinal: u32) -> DocumentHash {
-        self.0[ordinal as usize].hash
-    }
-
-    fn get_id(&self, ordinal: u32) -> &[u8] {
-        &self.0[ordinal as usize].id
-    }
-
-    fn get_location(&self, ordinal: u32) -> RecordLocation {
-        RecordLocation { offset: ordinal.into(), length: 1 }
     }
 
     fn get_keywords(&self, ordinal: u32) -> impl Iterator<Item = &[u8]> {

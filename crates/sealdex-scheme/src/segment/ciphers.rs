@@ -5,15 +5,12 @@
 //! probability, and every PRF costs one AES block.
 
 use bytemuck::cast;
-use sealdex_segment::format::cipher::{BlockCipher, PublicHash};
+use sealdex_segment::format::cipher::{BATCH_BLOCKS, BlockCipher, PublicHash};
+use sealdex_segment::format::modular::{CELL_PRIME, reduce_value};
 use serde::{Deserialize, Serialize};
 use wide::u32x4;
 
-use super::cells::CellCipher;
 use crate::keys::{Keys, KeywordDigest, Purpose};
-
-/// One AES block holds the 32-bit pads of this many consecutive postings.
-pub(super) const PADS_PER_BLOCK: u32 = 4;
 
 pub(super) struct SegmentCiphers {
     pub token: BlockCipher,
@@ -21,9 +18,12 @@ pub(super) struct SegmentCiphers {
     pub cross_tag: BlockCipher,
     pub public_hash: PublicHash,
     pub column_order: BlockCipher,
-    pub id_cell: CellCipher,
-    pub lookup_cell: CellCipher,
-    pub lookup_address: BlockCipher,
+    /// The PRF of the statements of tags.
+    pub tag: BlockCipher,
+    /// Maps a pair's seed to its target, and a cell's index to the mask of its MAC.
+    pub cell: BlockCipher,
+    /// A cell's MAC is this factor times its value, plus its mask.
+    pub mac_factor: u64,
     pub randomness: BlockCipher,
 }
 
@@ -33,21 +33,16 @@ impl SegmentCiphers {
             let key = keys.derive_key(purpose, segment_id);
             BlockCipher::new(key.as_bytes().first_chunk().expect("a key has 32 bytes"))
         };
+        let cell = derive_cipher(Purpose::CrossTagCell);
         Self {
             token: derive_cipher(Purpose::ListToken),
             posting: derive_cipher(Purpose::Posting),
             cross_tag: derive_cipher(Purpose::CrossTag),
             public_hash: PublicHash::new(segment_id),
             column_order: derive_cipher(Purpose::ColumnOrder),
-            id_cell: CellCipher {
-                encryption: derive_cipher(Purpose::IdEncryption),
-                authentication: derive_cipher(Purpose::IdAuthentication),
-            },
-            lookup_cell: CellCipher {
-                encryption: derive_cipher(Purpose::LookupEncryption),
-                authentication: derive_cipher(Purpose::LookupAuthentication),
-            },
-            lookup_address: derive_cipher(Purpose::LookupAddress),
+            tag: derive_cipher(Purpose::ListTag),
+            mac_factor: reduce_value::<CELL_PRIME>(cell.encrypt_block(u128::MAX)),
+            cell,
             randomness: derive_cipher(Purpose::SegmentRandomness),
         }
     }
@@ -61,6 +56,7 @@ impl SegmentCiphers {
 pub(super) struct Keyword(pub u128);
 
 impl From<KeywordDigest> for Keyword {
+    #[inline]
     fn from(digest: KeywordDigest) -> Self {
         Self(u128::from_le_bytes(digest.0))
     }
@@ -82,10 +78,10 @@ impl Keyword {
         self.0 ^ x_term.0 << 1
     }
 
-    /// The input of `posting` for the block that holds the pad of `position`.
+    /// The input of `posting` for the pad of the unit at `unit_index`.
     #[inline]
-    pub fn get_pad_input(self, position: u32) -> u128 {
-        self.xor_counter(position / PADS_PER_BLOCK)
+    pub fn get_pad_input(self, unit_index: u32) -> u128 {
+        self.xor_counter(unit_index)
     }
 
     /// The input of `column_order` for block `block_index` of this s-term's sort keys.
@@ -108,8 +104,18 @@ impl Keyword {
     }
 }
 
-/// Extracts the pad of `position` from the encryption of [`Keyword::get_pad_input`].
-#[inline]
-pub(super) fn select_pad(block: &u128, position: u32) -> u32 {
-    bytemuck::cast_ref::<u128, [u32; 4]>(block)[(position % PADS_PER_BLOCK) as usize]
+/// Calls `visit` with the index and the encryption of each of `inputs`, which are many.
+#[inline(always)]
+pub(super) fn visit_encrypted(
+    cipher: &BlockCipher,
+    mut inputs: impl ExactSizeIterator<Item = u128>,
+    mut visit: impl FnMut(usize, u128),
+) {
+    let mut buffer = [0; 4 * BATCH_BLOCKS];
+    for start in (0..inputs.len()).step_by(buffer.len()) {
+        let blocks = &mut buffer[..inputs.len().min(4 * BATCH_BLOCKS)];
+        blocks.iter_mut().zip(&mut inputs).for_each(|(block, input)| *block = input);
+        cipher.encrypt_blocks(blocks);
+        (start..).zip(blocks).for_each(|(index, block)| visit(index, *block));
+    }
 }

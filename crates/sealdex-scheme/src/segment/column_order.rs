@@ -3,7 +3,7 @@
 //! Each s-term has an independent order, so a column's index says nothing about its x-term.
 
 use sealdex_segment::format::cipher::BlockCipher;
-use sealdex_segment::format::list::MATRIX_COLUMNS;
+use sealdex_segment::format::matrix::MATRIX_COLUMNS;
 
 use super::ciphers::Keyword;
 

@@ -17,12 +17,20 @@ const FIXED_BYTES: usize = 15;
 /// A keyword's counters are all in one row of the sketch, so an estimate costs one cache miss.
 const SKETCH_ROW_BYTES: usize = 32;
 
-/// What the builder and a reader both know about a keyword.
+/// What a reader knows about a keyword.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Estimate {
+    /// An upper bound.
     pub count: u32,
     /// 0 for the commonest keyword, and `u32::MAX` if `count` is not exact.
     pub rank: u32,
+}
+
+impl Estimate {
+    #[inline]
+    pub fn is_exact(self) -> bool {
+        self.rank != u32::MAX
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,7 +97,7 @@ impl KeywordCounts {
         {
             return exact;
         }
-        Estimate { count: upper_bound.min(self.min_exact_count - 1), rank: u32::MAX }
+        Estimate { count: upper_bound.min(self.min_exact_count), rank: u32::MAX }
     }
 }
 

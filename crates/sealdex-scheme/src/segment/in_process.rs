@@ -1,12 +1,15 @@
 //! Runs both sides of the protocol in one process, for tests and benchmarks.
 
-use std::ops::Range;
-
-use fixedbitset::FixedBitSet;
+use sealdex_segment::format::loops::compact_values;
 use sealdex_segment::{IndexError, Segment};
+use smallvec::SmallVec;
 
-use super::{Candidates, PaddedId, Query, RecordLocation, SchemeError, SegmentReader};
-use crate::keys::{DocumentHash, Keys};
+use super::error::SchemeError;
+use super::reader::{Candidates, Ordinals, Outcomes, Role, SegmentReader, XTerm, list_clauses};
+use crate::keys::{Keys, KeywordDigest};
+
+/// A value for each candidate.
+type Flags = SmallVec<[bool; 32]>;
 
 /// An error of either side.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -71,56 +74,78 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
         self.channel.transferred_bytes
     }
 
-    /// Returns the number of matches of `query` that are not in `hidden`, and passes the IDs of
-    /// those in `id_window` to `on_id`.
-    pub fn search_documents(
-        &mut self,
-        query: &Query,
-        hidden: &FixedBitSet,
-        id_window: Range<u32>,
-        on_id: impl FnMut(PaddedId),
-    ) -> Result<u64, InProcessError> {
-        let candidates = self.find_candidates(query, hidden)?;
-        self.fetch_matches(candidates, id_window, on_id)
-    }
-
-    /// Runs the scan of a search and, if it needs one, the filter.
+    /// Runs the first round of a search.
     pub fn find_candidates(
         &mut self,
-        query: &Query,
-        hidden: &FixedBitSet,
+        s_term: KeywordDigest,
+        x_terms: &[XTerm],
     ) -> Result<Candidates, InProcessError> {
         let Self { reader, channel } = self;
-        reader.prefetch_counts(query);
-        let scan = reader.begin_scan(query, &mut channel.request);
-        let mut candidates = reader.read_candidates(scan, &mut channel.exchange_messages()?)?;
-        candidates.remove_hidden(hidden);
-        if !candidates.needs_filter() {
-            return Ok(candidates);
+        let scan = reader.begin_scan(s_term, x_terms, None, &mut channel.request);
+        let candidates = reader.read_candidates(&scan, &mut channel.exchange_messages()?)?;
+        Ok(candidates.expect("the scan has no max_reply_bytes"))
+    }
+
+    /// Tests whether each of `ordinals` holds all of `keywords`.
+    pub fn probe_keywords(
+        &mut self,
+        ordinals: &[u32],
+        keywords: &[KeywordDigest],
+    ) -> Result<Outcomes, InProcessError> {
+        let Self { reader, channel } = self;
+        let probe = reader.begin_probe(ordinals, keywords, &mut channel.request);
+        Ok(reader.read_outcomes(&probe, &mut channel.exchange_messages()?)?)
+    }
+
+    /// Returns the documents that hold `s_term` and satisfy `x_terms`, in no particular order.
+    pub fn find_matches(
+        &mut self,
+        s_term: KeywordDigest,
+        x_terms: &[XTerm],
+    ) -> Result<Ordinals, InProcessError> {
+        let candidates = self.find_candidates(s_term, x_terms)?;
+        if candidates.is_exact() {
+            return Ok(candidates.into_ordinals());
         }
-        let filter = reader.begin_filter(candidates, &mut channel.request);
-        Ok(reader.read_filter(filter, &mut channel.exchange_messages()?)?)
+        let ordinals = candidates.ordinals();
+        let mut is_match = Flags::from_elem(true, ordinals.len());
+        let mut require_flags = |flags: &[bool], expected: bool| {
+            is_match
+                .iter_mut()
+                .zip(flags)
+                .for_each(|(is_match, &flag)| *is_match &= flag == expected);
+        };
+        let mut required = SmallVec::<[_; 4]>::new();
+        for (index, clause) in list_clauses(x_terms).enumerate() {
+            match *clause {
+                _ if candidates.is_clause_settled(index) => {}
+                [XTerm { keyword, role: Role::Required }] => required.push(keyword),
+                _ => require_flags(
+                    &self.probe_clause(ordinals, clause)?,
+                    clause[0].role != Role::Excluded,
+                ),
+            }
+        }
+        if !required.is_empty() {
+            require_flags(self.probe_keywords(ordinals, &required)?.as_slice(), true);
+        }
+        let (mut ordinals, mut is_match) = (candidates.into_ordinals(), is_match.iter());
+        let match_count = compact_values(&mut ordinals, |_| is_match.next() == Some(&true));
+        ordinals.truncate(match_count);
+        Ok(ordinals)
     }
 
-    /// Runs the last round of a search, and returns the number of matches.
-    pub fn fetch_matches(
+    /// Tests whether each of `ordinals` holds any keyword of `clause`.
+    fn probe_clause(
         &mut self,
-        candidates: Candidates,
-        id_window: Range<u32>,
-        mut on_id: impl FnMut(PaddedId),
-    ) -> Result<u64, InProcessError> {
-        let Self { reader, channel } = self;
-        let probe = reader.begin_probe(candidates, id_window, &mut channel.request);
-        Ok(reader.read_matches(probe, &mut channel.exchange_messages()?, move |_, id| on_id(id))?)
-    }
-
-    /// Returns the ordinal and the record location of each of `hashes`.
-    pub fn look_up_documents(
-        &mut self,
-        hashes: &[DocumentHash],
-    ) -> Result<Vec<Option<(u32, RecordLocation)>>, InProcessError> {
-        let Self { reader, channel } = self;
-        let lookup = reader.begin_lookup(hashes, &mut channel.request);
-        Ok(reader.read_lookup(lookup, &mut channel.exchange_messages()?)?)
+        ordinals: &[u32],
+        clause: &[XTerm],
+    ) -> Result<Flags, InProcessError> {
+        let mut holds_any = Flags::from_elem(false, ordinals.len());
+        for term in clause {
+            let outcomes = self.probe_keywords(ordinals, &[term.keyword])?;
+            holds_any.iter_mut().zip(outcomes.as_slice()).for_each(|(any, holds)| *any |= holds);
+        }
+        Ok(holds_any)
     }
 }

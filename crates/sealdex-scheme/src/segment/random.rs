@@ -3,18 +3,14 @@
 use rayon::prelude::*;
 use sealdex_segment::format::cipher::{BATCH_BLOCKS, BlockCipher};
 
-/// The use of a stream. The discriminant of `Slots` is part of the stored format.
+/// The use of a stream.
 #[derive(Clone, Copy)]
 pub(super) enum Domain {
-    Slots = 1,
     PostingOrder,
     HeapOrder,
     HeapFiller,
     DictionaryFiller,
     CrossTagFiller,
-    LookupEviction,
-    ProbeNonce,
-    IdFiller,
     HeapStripe,
 }
 
@@ -48,7 +44,7 @@ impl<'a> RandomStream<'a> {
         ((u128::from(word) * bound as u128) >> 64) as usize
     }
 
-    /// The Fisher-Yates shuffle. It is written here because its output is part of the format.
+    /// The Fisher-Yates shuffle.
     pub fn shuffle_values(&mut self, values: &mut [u32]) {
         for index in 1..values.len() {
             values.swap(index, self.generate_below(index + 1));
@@ -73,11 +69,4 @@ pub(super) fn fill_bytes(cipher: &BlockCipher, domain: Domain, part: u8, bytes: 
             part.copy_from_slice(&bytemuck::cast_slice(&stream.buffer)[..part.len()]);
         }
     });
-}
-
-/// Returns the slot of each ordinal, padding ordinals included.
-pub(super) fn generate_slots(cipher: &BlockCipher, slot_count: u32) -> Vec<u32> {
-    let mut slots: Vec<u32> = (0..slot_count).collect();
-    RandomStream::new(cipher, Domain::Slots, 0).shuffle_values(&mut slots);
-    slots
 }

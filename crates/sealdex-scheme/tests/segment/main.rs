@@ -2,9 +2,8 @@
 
 mod corpus;
 mod corruption;
+mod lying_server;
 mod model;
-mod paging;
 mod pair_matrices;
-mod plans;
 mod privacy_at_rest;
 mod privacy_of_requests;

@@ -1,48 +1,27 @@
-//! Searches and lookups equal a plaintext model.
+//! Searches equal a plaintext model.
 
-use fixedbitset::FixedBitSet;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sealdex_scheme::keys::DocumentHash;
-use sealdex_scheme::segment::{BuildOptions, FENCE_INTERVAL, PaddedId, SegmentSource};
-use sealdex_segment::format::table::count_buckets;
-use sealdex_segment::format::wire::CandidateFormat;
+use sealdex_scheme::segment::{BuildOptions, SchemeError};
 
-use crate::corpus::{Corpus, PlainQuery, format_id, search_ids};
+use crate::corpus::{Corpus, PlainQuery, digest_keyword, exchange_messages};
 
 fn check_random_queries(corpus: &Corpus, seed: u64, vocabulary_size: u32, budget: u8, count: u32) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut searcher = corpus.open_searcher(seed, budget);
-    let document_count = corpus.document_count();
     for _ in 0..count {
         let query = PlainQuery::generate(rng, vocabulary_size);
-        let hidden_fraction = if rng.random() { 0.0 } else { 0.3 };
-        let hidden: FixedBitSet =
-            (0..document_count as usize).filter(|_| rng.random_bool(hidden_fraction)).collect();
-        let id_window = match rng.random() {
-            true => 0..document_count,
-            false => rng.random_range(0..=document_count / 2)..rng.random_range(0..=document_count),
-        };
-        let mut ids = Vec::new();
-        let on_id = |id: PaddedId| ids.push(id.to_vec());
-        let count = searcher.search_documents(&query.to_query(), &hidden, id_window.clone(), on_id);
-        ids.sort();
-
-        let mut expected = corpus.find_matches(&query);
-        expected.retain(|&ordinal| !hidden.contains(ordinal as usize));
-        assert_eq!(count, Ok(expected.len() as u64), "{query:?}");
-        expected.retain(|ordinal| id_window.contains(ordinal));
-        assert_eq!(ids, corpus.get_sorted_ids(&expected), "{query:?}");
+        assert_eq!(query.find_matches(&mut searcher), Ok(corpus.find_matches(&query)), "{query:?}");
     }
 }
 
-pub fn check_query(corpus: &Corpus, query: &PlainQuery, expected_count: usize) {
-    let expected = corpus.get_sorted_ids(&corpus.find_matches(query));
+fn check_query(corpus: &Corpus, query: &PlainQuery, expected_count: usize) {
+    let expected = corpus.find_matches(query);
     assert_eq!(expected.len(), expected_count);
     for budget in [0, 10] {
-        assert_eq!(search_ids(&mut corpus.open_searcher(1, budget), query).unwrap(), expected);
+        assert_eq!(query.find_matches(&mut corpus.open_searcher(1, budget)).unwrap(), expected);
     }
 }
 
@@ -65,23 +44,6 @@ proptest! {
         let corpus = Corpus::generate(seed, document_count, vocabulary_size, max_length);
         check_random_queries(&corpus, seed, vocabulary_size, budget, 30);
     }
-
-    #[test]
-    fn lookups_and_fences_equal_the_model(seed: u64, document_count in 0..600_u32) {
-        let corpus = Corpus::generate(seed, document_count, 5, 2);
-        let mut searcher = corpus.open_searcher(seed, 10);
-        let ordinals = 0..document_count;
-        let present = ordinals.clone().map(|ordinal| corpus.get_hash(ordinal));
-        let absent = present.clone().map(|hash| DocumentHash(hash.0 ^ 1)).chain([DocumentHash(0)]);
-        let hashes: Vec<_> = present.clone().chain(absent).collect();
-        let mut expected: Vec<_> =
-            ordinals.map(|ordinal| Some((ordinal, corpus.get_location(ordinal)))).collect();
-        expected.resize(hashes.len(), None);
-        prop_assert_eq!(searcher.look_up_documents(&hashes).unwrap(), expected);
-
-        let fences = present.step_by(FENCE_INTERVAL as usize).map(|hash| (hash.0 >> 64) as u64);
-        prop_assert_eq!(searcher.reader().fences(), fences.collect::<Vec<_>>());
-    }
 }
 
 #[test]
@@ -99,17 +61,19 @@ fn all_distinct_keywords_fill_the_dictionary_exactly() {
     let mut searcher = corpus.open_searcher(1, 0);
     assert_eq!(searcher.segment().header().pair_count, 4096);
     for keyword in 0..4096 {
-        let ids = search_ids(&mut searcher, &PlainQuery::from_keywords([keyword])).unwrap();
-        assert_eq!(ids, [format_id(keyword as usize / 4)]);
+        assert_eq!(
+            PlainQuery::from_keywords([keyword]).find_matches(&mut searcher),
+            Ok(vec![keyword / 4])
+        );
     }
 }
 
 #[test]
 fn absent_keywords_match_nothing_despite_fingerprint_collisions() {
-    // About one token in 8,000 matches the dictionary fingerprint of an unrelated cell.
+    // About one token in 60 matches the dictionary fingerprint of an unrelated cell.
     let mut searcher = Corpus::generate(1, 100, 10, 10).open_searcher(1, 10);
     for keyword in 10..100_000 {
-        assert_eq!(search_ids(&mut searcher, &PlainQuery::from_keywords([keyword])), Ok(vec![]));
+        assert_eq!(PlainQuery::from_keywords([keyword]).find_matches(&mut searcher), Ok(vec![]));
     }
 }
 
@@ -119,7 +83,11 @@ fn queries_may_have_more_clauses_than_a_scan() {
     check_query(&corpus, &PlainQuery::from_keywords(0..90), 210);
     check_query(&corpus, &PlainQuery::from_keywords([1, 2].repeat(100)), 298);
     let corpus = Corpus::from_fn(1000, |number| vec![0, 1 + number % 50]);
-    check_query(&corpus, &PlainQuery { groups: vec![vec![0]], excluded: (1..=45).collect() }, 100);
+    check_query(
+        &corpus,
+        &PlainQuery { s_term: 0, groups: vec![], excluded: (1..=45).collect() },
+        100,
+    );
 }
 
 #[test]
@@ -129,7 +97,7 @@ fn documents_may_share_ten_thousand_keywords() {
 }
 
 #[test]
-fn long_documents_get_a_larger_budget_within_50_bytes_a_pair() {
+fn long_documents_get_a_larger_budget_within_60_bytes_a_pair() {
     // Both have the pair count with the most padding: one above a power of two.
     let pair_count = (1 << 17) + 1;
     let [short, long] = [60, 2000].map(|length| {
@@ -139,23 +107,29 @@ fn long_documents_get_a_larger_budget_within_50_bytes_a_pair() {
                 .collect()
         });
         let searcher = corpus.open_searcher(1, BuildOptions::default().pair_list_bytes_per_pair);
-        assert!(searcher.segment().as_bytes().len() <= 50 * pair_count as usize);
+        assert!(searcher.segment().as_bytes().len() <= 60 * pair_count as usize);
         searcher.segment().header().heap_bytes
     });
     assert!(long > short);
 }
 
 #[test]
-fn probes_with_five_byte_addresses_or_short_prefixes_equal_the_model() {
+fn probes_of_a_table_with_several_partitions_equal_the_model() {
     let corpus = Corpus::from_fn(240, |number| (0..10_000).filter(|&n| n != number).collect());
     let mut searcher = corpus.open_searcher(1, 0);
-    let bucket_count = count_buckets(searcher.segment().header().pair_count);
-    for (keyword_count, expected_format) in [(20, (5, 16)), (2, (4, 15)), (5, (4, 15))] {
-        let format = CandidateFormat::new(bucket_count, keyword_count as usize - 1, 0);
-        assert_eq!((format.address_bytes, format.prefix_bits), expected_format);
-        let query = PlainQuery::from_keywords(0..keyword_count);
-        let expected = corpus.get_sorted_ids(&corpus.find_matches(&query));
-        assert_eq!(search_ids(&mut searcher, &query), Ok(expected));
+    for keywords in [0..20, 0..2, 0..5, 200..10_000] {
+        let query = PlainQuery::from_keywords(keywords);
+        assert_eq!(query.find_matches(&mut searcher), Ok(corpus.find_matches(&query)));
+    }
+}
+
+#[test]
+fn full_cross_tag_tables_of_every_small_size_hold_each_pair() {
+    for document_count in (16..1024).step_by(16) {
+        let mut searcher =
+            Corpus::from_fn(document_count, |_| (0..16).collect()).open_searcher(1, 0);
+        let expected = Vec::from_iter(0..document_count);
+        assert_eq!(PlainQuery::from_keywords(0..16).find_matches(&mut searcher), Ok(expected));
     }
 }
 
@@ -168,11 +142,10 @@ fn dense_pair_lists_settle_conjunctions_alternatives_and_exclusions() {
     let mut searcher = corpus.open_searcher(1, 10);
     for (first, second) in (1..14).flat_map(|first| (1..first).map(move |second| (first, second))) {
         let alternatives =
-            PlainQuery { groups: vec![vec![0], vec![first, second]], excluded: vec![] };
-        let exclusion = PlainQuery { groups: vec![vec![0], vec![first]], excluded: vec![second] };
+            PlainQuery { s_term: 0, groups: vec![vec![first, second]], excluded: vec![] };
+        let exclusion = PlainQuery { s_term: 0, groups: vec![vec![first]], excluded: vec![second] };
         for query in [PlainQuery::from_keywords([0, first, second]), alternatives, exclusion] {
-            let candidates =
-                searcher.find_candidates(&query.to_query(), &FixedBitSet::new()).unwrap();
+            let candidates = query.find_candidates(&mut searcher);
             let mut ordinals = candidates.ordinals().to_vec();
             ordinals.sort_unstable();
             assert!(candidates.is_exact(), "{query:?}");
@@ -182,58 +155,56 @@ fn dense_pair_lists_settle_conjunctions_alternatives_and_exclusions() {
 }
 
 #[test]
-fn query_without_a_required_keyword_matches_nothing() {
-    let mut searcher = Corpus::from_fn(10, |_| vec![0]).open_searcher(1, 10);
-    for groups in [vec![], vec![vec![0], vec![]]] {
-        let query = PlainQuery { groups, excluded: vec![1] };
-        assert_eq!(search_ids(&mut searcher, &query), Ok(vec![]));
-    }
-}
-
-#[test]
-fn ids_of_every_length_and_byte_value_are_returned() {
-    let ids = (1..=1024).flat_map(|length| [0, 1, 255].map(|byte| vec![byte; length]));
-    let corpus = Corpus::new(ids.map(|id| (id, vec![0, 1])));
-    check_query(&corpus, &PlainQuery::from_keywords([0, 1]), 3072);
-}
-
-#[test]
-fn ids_are_returned_from_cells_of_every_small_size() {
-    for length in (4..=68).step_by(4) {
-        let ids = (0..70).map(|number| format!("{number:0length$}").into_bytes());
-        check_query(
-            &Corpus::new(ids.map(|id| (id, vec![0, 1]))),
-            &PlainQuery::from_keywords([0, 1]),
-            70,
-        );
-    }
-}
-
-#[test]
-fn one_long_id_does_not_enlarge_the_file() {
-    let create_corpus =
-        |last_id| Corpus::new((0..999).map(format_id).chain([last_id]).map(|id| (id, vec![0, 1])));
-    let (uniform, mixed) = (create_corpus(format_id(999)), create_corpus(vec![b'x'; 1024]));
-    assert_eq!(mixed.build_file(1, 10).len(), uniform.build_file(2, 10).len());
-    check_query(&mixed, &PlainQuery::from_keywords([0, 1]), 1000);
-}
-
-#[test]
-fn pair_lists_settle_common_keywords_in_the_first_round() {
-    // Keywords 0 to 5 have equal counts, so reader and builder must break the tie alike.
-    let corpus =
-        Corpus::from_fn(4096, |number| (0..6).filter(|bit| number >> bit & 1 == 1).collect());
+fn pair_lists_settle_keywords_of_similar_counts_in_both_directions() {
+    // Keyword `n` is in about `2048 - 20 * n` documents.
+    let corpus = Corpus::from_fn(4096, |number| {
+        (0..6).filter(|bit| number >> bit & 1 == 1 && number >= 40 * bit).collect()
+    });
+    let [mut unpaired, mut paired] = [0, 10].map(|budget| corpus.open_searcher(1, budget));
     for keywords in [[0, 1, 2], [5, 3, 1], [2, 4, 0]] {
-        let query = PlainQuery::from_keywords(keywords).to_query();
-        let [(unpaired_cost, unpaired), (paired_cost, paired)] = [0, 10].map(|budget| {
-            let mut searcher = corpus.open_searcher(1, budget);
-            let candidates = searcher.find_candidates(&query, &FixedBitSet::new()).unwrap();
-            (searcher.reader().estimate_cost(&query, u32::MAX), candidates)
-        });
-        assert_eq!((unpaired.is_exact(), unpaired.ordinals().len()), (false, 2048));
-        assert_eq!((paired.is_exact(), paired.ordinals().len()), (true, 512));
-        assert!(paired_cost < unpaired_cost / 2);
+        let query = PlainQuery::from_keywords(keywords);
+        assert!(!query.find_candidates(&mut unpaired).is_exact());
+        assert!(query.find_candidates(&mut paired).is_exact());
+        assert_eq!(query.find_matches(&mut paired), Ok(corpus.find_matches(&query)));
     }
+}
+
+#[test]
+fn estimated_count_is_an_upper_bound() {
+    let corpus = Corpus::generate(4, 2000, 3000, 200);
+    let searcher = corpus.open_searcher(1, 10);
+    for keyword in 0..3000 {
+        let count = corpus.find_matches(&PlainQuery::from_keywords([keyword])).len() as u32;
+        let estimate = searcher.reader().estimate_count(digest_keyword(keyword));
+        assert!(estimate >= count && (count < 200 || estimate == count), "{estimate} for {count}");
+    }
+}
+
+#[test]
+fn scan_is_declined_only_if_its_reply_exceeds_the_limit() {
+    let searcher = Corpus::generate(3, 3000, 200, 30).open_searcher(1, 10);
+    let (reader, rng) = (searcher.reader(), &mut StdRng::seed_from_u64(1));
+    let mut declined_count = 0;
+    for query in std::iter::repeat_with(|| PlainQuery::generate(rng, 198)).take(300) {
+        let (unlimited, _, full_reply) = query.exchange_scan(&searcher);
+        let (scan, _, reply) = exchange_messages(searcher.segment(), |request| {
+            reader.begin_scan(
+                digest_keyword(query.s_term),
+                &query.list_x_terms(),
+                Some(500),
+                request,
+            )
+        });
+        if reader.read_candidates(&scan, &mut &*reply).unwrap().is_some() {
+            assert!(reply == full_reply && reply.len() < 550, "{query:?}");
+        } else {
+            assert!(full_reply.len() > 500, "{query:?}");
+            let result = reader.read_candidates(&unlimited, &mut &*reply);
+            assert!(matches!(result, Err(SchemeError::MalformedReply(_))));
+            declined_count += 1;
+        }
+    }
+    assert!((30..270).contains(&declined_count), "{declined_count} scans were declined");
 }
 
 #[test]
@@ -241,34 +212,34 @@ fn concatenated_and_split_requests_equal_the_model() {
     let corpus = Corpus::generate(3, 3000, 200, 30);
     let searcher = corpus.open_searcher(1, 1);
     let (reader, segment) = (searcher.reader(), searcher.segment());
-    let queries: Vec<_> = (0..100)
-        .map(|index| PlainQuery::from_keywords([index * 3, index % 7, index % 3]))
-        .collect();
+    let keywords = Vec::from_iter((0..100).map(|index| [index * 3, index % 7, index % 3]));
+    let queries = Vec::from_iter(keywords.iter().copied().map(PlainQuery::from_keywords));
 
-    let (mut request, mut reply) = (Vec::new(), Vec::new());
-    let scans: Vec<_> =
-        queries.iter().map(|query| reader.begin_scan(&query.to_query(), &mut request)).collect();
-    segment.evaluate(&request, &mut reply).unwrap();
-    request.clear();
+    let (scans, _, reply) = exchange_messages(segment, |request| {
+        Vec::from_iter(queries.iter().map(|query| query.begin_scan(reader, request)))
+    });
     let (mut input, mut probes) = (reply.as_slice(), Vec::new());
-    for (index, scan) in scans.into_iter().enumerate() {
-        let mut candidates = reader.read_candidates(scan, &mut input).unwrap();
-        while !candidates.ordinals().is_empty() {
-            let part = candidates.split_off(100);
-            probes.push((index, reader.begin_probe(part, 0..3000, &mut request)));
+    let ((), _, reply) = exchange_messages(segment, |request| {
+        for (index, scan) in scans.iter().enumerate() {
+            let candidates = reader.read_candidates(scan, &mut input).unwrap().unwrap();
+            for part in candidates.ordinals().chunks(100).chain([&[][..]]) {
+                let probe = reader.begin_probe(part, &keywords[index].map(digest_keyword), request);
+                probes.push((index, part.to_vec(), probe));
+            }
         }
-    }
+    });
     assert!(input.is_empty());
 
-    reply.clear();
-    segment.evaluate(&request, &mut reply).unwrap();
-    let (mut input, mut ids) = (reply.as_slice(), vec![Vec::new(); queries.len()]);
-    for (index, probe) in probes {
-        reader.read_matches(probe, &mut input, |_, id| ids[index].push(id.to_vec())).unwrap();
+    let (mut input, mut matches) = (reply.as_slice(), vec![Vec::new(); queries.len()]);
+    for (index, part, probe) in probes {
+        let outcomes = reader.read_outcomes(&probe, &mut input).unwrap();
+        let outcomes = part.into_iter().zip(outcomes.as_slice());
+        matches[index]
+            .extend(outcomes.filter_map(|(ordinal, is_match)| is_match.then_some(ordinal)));
     }
     assert!(input.is_empty());
-    for (query, mut ids) in queries.iter().zip(ids) {
-        ids.sort();
-        assert_eq!(ids, corpus.get_sorted_ids(&corpus.find_matches(query)), "{query:?}");
+    for (query, mut ordinals) in queries.iter().zip(matches) {
+        ordinals.sort_unstable();
+        assert_eq!(ordinals, corpus.find_matches(query), "{query:?}");
     }
 }

@@ -3,26 +3,23 @@
 use std::collections::HashSet;
 use std::ops::Range;
 
-use fixedbitset::FixedBitSet;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use sealdex_scheme::keys::Purpose;
 use sealdex_scheme::segment::SegmentReader;
 use sealdex_segment::format::cipher::{BlockCipher, PublicHash};
-use sealdex_segment::format::list::{NO_COLUMN, mask_selector};
+use sealdex_segment::format::matrix::{NO_COLUMN, mask_selector};
 use sealdex_segment::format::wire::PairTerm;
 
-use crate::corpus::{
-    Corpus, PlainQuery, create_keys, exchange_messages, format_keyword, search_ids,
-};
+use crate::corpus::{Corpus, PlainQuery, create_keys, digest_keyword, exchange_messages};
 
-const X_TERMS: Range<u32> = 0..256;
+pub const X_TERMS: Range<u32> = 0..256;
 const OTHER_TERMS: Range<u32> = 1000..1300;
-const S_TERMS: Range<u32> = 256..296;
+pub const S_TERMS: Range<u32> = 256..296;
 /// The first three get folded columns. The others are around the sizes of a word and an AES block.
 const S_TERM_COUNTS: [usize; 9] = [9, 24, 40, 63, 64, 65, 127, 128, 129];
-pub const BUDGET: u8 = 28;
+pub const BUDGET: u8 = 70;
 
 /// Each of `X_TERMS` is in 256 documents.
 pub fn create_corpus() -> Corpus {
@@ -45,15 +42,15 @@ fn record_term(reader: &SegmentReader, s_term: u32, x_term: u32) -> Option<PairT
 
 fn record_first_term(reader: &SegmentReader, query: &PlainQuery) -> Option<PairTerm> {
     let mut request = Vec::new();
-    reader.begin_scan(&query.to_query(), &mut request);
-    request[18..].first_chunk().map(PairTerm::decode)
+    query.begin_scan(reader, &mut request);
+    request[19..].first_chunk().map(PairTerm::decode)
 }
 
 /// Returns the selector that a server unmasks with the salt in the list of `s_term`.
 fn unmask_selector(term: PairTerm, s_term: u32) -> u16 {
     let (keys, segment_id) = (create_keys(), 1_u128.to_le_bytes());
     let token_key = keys.derive_key(Purpose::ListToken, &segment_id);
-    let digest = u128::from_le_bytes(keys.digest_keyword(format_keyword(s_term).as_bytes()).0);
+    let digest = u128::from_le_bytes(digest_keyword(s_term).0);
     let salt =
         BlockCipher::new(token_key.as_bytes().first_chunk().unwrap()).encrypt_block(digest ^ 1);
     let mut mask = [0];
@@ -97,9 +94,9 @@ fn selector_of_a_pair_is_the_same_in_every_query() {
     let searcher = create_corpus().open_searcher(1, BUDGET);
     for (s_term, x_term) in S_TERMS.zip(X_TERMS) {
         let expected = record_term(searcher.reader(), s_term, x_term).unwrap();
-        let groups = vec![vec![s_term], vec![x_term, OTHER_TERMS.start]];
-        let exclusion = PlainQuery { groups: vec![vec![s_term]], excluded: vec![x_term] };
-        for query in [PlainQuery { groups, excluded: vec![] }, exclusion] {
+        let groups = vec![vec![x_term, OTHER_TERMS.start]];
+        let exclusion = PlainQuery { s_term, groups: vec![], excluded: vec![x_term] };
+        for query in [PlainQuery { s_term, groups, excluded: vec![] }, exclusion] {
             let term = record_first_term(searcher.reader(), &query).unwrap();
             assert_eq!(term.token, expected.token, "{query:?}");
             assert_eq!(term.selector, expected.selector, "{query:?}");
@@ -116,20 +113,18 @@ fn columns_filter_conjunctions_alternatives_and_exclusions() {
     for ((s_term, count), x_term) in s_terms.cycle().zip(X_TERMS) {
         record_column(searcher.reader(), s_term, x_term);
         let conjunction = PlainQuery::from_keywords([s_term, x_term]);
-        let candidates =
-            searcher.find_candidates(&conjunction.to_query(), &FixedBitSet::new()).unwrap();
+        let candidates = conjunction.find_candidates(&mut searcher);
         if count > S_TERM_COUNTS[2] {
             assert!(candidates.is_exact(), "{conjunction:?}");
         } else if !candidates.is_exact() {
             folded_postings += count;
             folded_candidates += candidates.ordinals().len();
         }
-        let groups = vec![vec![s_term], vec![x_term, x_term ^ 1]];
-        let with_exclusion = PlainQuery { groups, excluded: vec![x_term ^ 2] };
-        let groups = vec![vec![s_term, s_term ^ 1], vec![x_term]];
-        for query in [conjunction, with_exclusion, PlainQuery { groups, excluded: vec![] }] {
-            let expected = corpus.get_sorted_ids(&corpus.find_matches(&query));
-            assert_eq!(search_ids(&mut searcher, &query), Ok(expected), "{query:?}");
+        let groups = vec![vec![x_term, x_term ^ 1]];
+        let with_exclusion = PlainQuery { s_term, groups, excluded: vec![x_term ^ 2] };
+        for query in [conjunction, with_exclusion] {
+            let expected = corpus.find_matches(&query);
+            assert_eq!(query.find_matches(&mut searcher), Ok(expected), "{query:?}");
         }
     }
     assert!(folded_candidates < folded_postings / 2, "{folded_candidates} of {folded_postings}");
@@ -142,12 +137,12 @@ fn replies_to_scans_do_not_depend_on_the_size_of_their_batch() {
     let s_terms = S_TERMS.flat_map(|s_term| [s_term, s_term - 100, s_term + 10_000]);
     let queries = s_terms
         .zip(X_TERMS)
-        .map(|(s_term, x_term)| PlainQuery::from_keywords([s_term, x_term, x_term + 1]).to_query());
+        .map(|(s_term, x_term)| PlainQuery::from_keywords([s_term, x_term, x_term + 1]));
     let queries = Vec::from_iter(queries);
     let collect_replies = |batch_size| {
         Vec::from_iter(queries.chunks(batch_size).flat_map(|batch| {
             let write_scans = |request: &mut Vec<u8>| {
-                batch.iter().for_each(|query| _ = searcher.reader().begin_scan(query, request));
+                batch.iter().for_each(|query| _ = query.begin_scan(searcher.reader(), request));
             };
             exchange_messages(searcher.segment(), write_scans).2
         }))

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use sealdex_segment::Segment;
 use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES};
 use sealdex_segment::format::layout::{Header, Layout};
-use sealdex_segment::format::table::encode_bucket;
+use sealdex_segment::format::table::{BUCKET_BYTES, encode_bucket};
 
 use crate::corpus::{Corpus, contains_plaintext, create_keys, format_keyword};
 use crate::pair_matrices;
@@ -37,30 +37,33 @@ fn create_corpora() -> [Corpus; 5] {
 
 /// Returns the first way in which `payload` differs from random data in the layout of `header`.
 fn find_structure(header: &Header, payload: &[u8]) -> Option<&'static str> {
-    let Layout { summary, dictionary, heap, cross_tags, ids, lookups, .. } = Layout::new(header);
-    for table in [&dictionary, &cross_tags] {
-        let buckets = payload[table.buckets.clone()].chunks(PAYLOAD_BYTES);
-        let mut buckets =
-            buckets.map(|bucket| bucket[..PAYLOAD_BYTES - 4].split_last_chunk::<8>().unwrap());
-        if !is_uniform(&buckets.clone().map(|(_, &[.., count])| count.into()).collect::<Vec<_>>()) {
-            return Some("uneven buckets");
-        } else if !buckets.all(|(low_bytes, group_ends)| {
-            let get_group = |index| group_ends.iter().position(|&end| index < end);
-            (0..).map_while(get_group).zip(low_bytes).is_sorted()
-        }) {
-            return Some("insertion order");
-        }
+    let Layout { summary, dictionary, heap, page_tags, cross_tags, .. } = Layout::new(header);
+    let tagged_buckets = payload[dictionary.buckets].chunks(PAYLOAD_BYTES);
+    let mut buckets = tagged_buckets
+        .clone()
+        .map(|bucket| bucket[..BUCKET_BYTES - 4].split_last_chunk::<8>().unwrap());
+    if !is_uniform(&buckets.clone().map(|(_, &[.., count])| count.into()).collect::<Vec<_>>()) {
+        return Some("uneven buckets");
+    } else if !buckets.all(|(low_bytes, group_ends)| {
+        let get_group = |index| group_ends.iter().position(|&end| index < end);
+        (0..).map_while(get_group).zip(low_bytes).is_sorted()
+    }) {
+        return Some("insertion order");
     }
+    let bucket_tags =
+        Vec::from_iter(tagged_buckets.flat_map(|bucket| &bucket[BUCKET_BYTES..]).copied());
+    let regions =
+        [summary, dictionary.cells, heap, page_tags, cross_tags.cells].map(|range| &payload[range]);
     let mut words = HashSet::new();
-    for region in [summary, dictionary.cells, heap, cross_tags.cells, ids.range, lookups.range] {
-        for window in payload[region.clone()].chunks_exact(2048) {
+    for region in regions.into_iter().chain([&bucket_tags[..]]) {
+        for window in region.chunks_exact(2048) {
             let mut counts = [0; 256];
             window.iter().for_each(|&byte| counts[usize::from(byte)] += 1);
             if !is_uniform(&counts) {
                 return Some("biased bytes");
             }
         }
-        if !payload[region].windows(7).all(|word| words.insert(word)) {
+        if !region.windows(7).all(|word| words.insert(word)) {
             return Some("repeated bytes");
         }
     }
@@ -119,18 +122,20 @@ fn planted_structure_is_detected() {
         Some("uneven buckets")
     );
     let unsorted = encode_bucket(0, (0..36).rev());
-    assert_eq!(plant_leak(cross_tags.buckets.start, &unsorted), Some("insertion order"));
+    assert_eq!(plant_leak(dictionary.buckets.start, &unsorted), Some("insertion order"));
+    // Unused cross-tag cells without filler.
+    assert_eq!(plant_leak(cross_tags.cells.start, &[0; 15]), Some("repeated bytes"));
 }
 
 #[test]
-fn file_holds_no_keyword_id_or_keyed_hash() {
+fn file_holds_no_keyword_or_digest() {
     let corpus = Corpus::generate(1, 300, 100, 20);
     let (_, payload) = build_payload(&corpus, 1);
     assert!(!contains_plaintext(&corpus, &payload));
 
     let keyword = format_keyword(2).into_bytes();
-    let (digest, document) = (create_keys().digest_keyword(&keyword), &corpus.0[7]);
-    for leak in [&keyword[..], &digest.0, &document.id, &document.hash.0.to_le_bytes()] {
+    let digest = create_keys().digest_keyword(&keyword);
+    for leak in [&keyword[..], &digest.0] {
         assert!(contains_plaintext(&corpus, &[&payload, leak].concat()));
     }
 }

@@ -82,22 +82,6 @@ fn append_group(output: &mut Vec<u8>, width: u32, group: &[u32; GROUP_LENGTH], c
     output.truncate(start + get_packed_length(count, width));
 }
 
-/// Fills `values` with the integers of `width` bits that `bytes` starts with. Bits past the end of
-/// `bytes` are zero.
-pub fn unpack_values(mut bytes: &[u8], width: u32, values: &mut [u32]) {
-    for group in values.chunks_mut(GROUP_LENGTH) {
-        let length = get_packed_length(GROUP_LENGTH, width);
-        if group.len() == GROUP_LENGTH && bytes.len() >= length {
-            BitPacker1x::new().decompress(bytes, group, width as u8);
-        } else {
-            for (index, value) in group.iter_mut().enumerate() {
-                *value = read_bits(bytes, index * width as usize, width) as u32;
-            }
-        }
-        bytes = bytes.get(length..).unwrap_or_default();
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -108,13 +92,12 @@ mod tests {
         for (width, count) in
             (0..=32).flat_map(|width| [0, 1, 31, 32, 33, 70].map(|count| (width, count)))
         {
-            let (mut bytes, mut unpacked) = (Vec::new(), vec![1; count]);
+            let mut bytes = Vec::new();
             append_packed(&mut bytes, width, &values[..count], |value| value);
             assert_eq!(bytes.len(), get_packed_length(count, width));
-            unpack_values(&bytes, width, &mut unpacked);
-            for (index, &value) in unpacked.iter().enumerate() {
-                assert_eq!(u64::from(value), truncate_bits(values[index].into(), width));
-                assert_eq!(u64::from(value), read_bits(&bytes, index * width as usize, width));
+            for (index, &value) in values[..count].iter().enumerate() {
+                let unpacked = read_bits(&bytes, index * width as usize, width);
+                assert_eq!(unpacked, truncate_bits(value.into(), width));
             }
         }
     }

@@ -58,14 +58,8 @@ impl PublicHash {
     /// Sets `outputs` to the hashes of `inputs`.
     #[inline]
     pub fn hash_inputs(&self, inputs: &[u128], outputs: &mut Vec<u128>) {
-        outputs.resize(inputs.len(), 0);
-        self.hash_slice(inputs, outputs);
-    }
-
-    /// Like [`Self::hash_inputs`], for `outputs` of the same length as `inputs`.
-    #[inline]
-    pub fn hash_slice(&self, inputs: &[u128], outputs: &mut [u128]) {
-        outputs.copy_from_slice(inputs);
+        outputs.clear();
+        outputs.extend_from_slice(inputs);
         self.0.encrypt_blocks(outputs);
         outputs
             .iter_mut()
@@ -82,8 +76,7 @@ pub fn xor_blocks(left: u128, right: u128) -> u128 {
 
 /// XORs the start of `keystream` into `bytes`.
 #[inline]
-pub fn xor_keystream(bytes: &mut [u8], keystream: &[u128]) {
-    let keystream: &[u8] = bytemuck::cast_slice(keystream);
+pub fn xor_keystream(bytes: &mut [u8], keystream: &[u8]) {
     bytes.iter_mut().zip(keystream).for_each(|(byte, mask)| *byte ^= mask);
 }
 

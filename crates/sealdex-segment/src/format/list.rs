@@ -8,54 +8,55 @@
 //! | 1 | the mask of the list header: 8 zero bytes, then the varint `4 * entry_count + matrix kind` |
 //! | 2.. | the mask of a pair list's positions (postings are encrypted under a client-only key) |
 //!
-//! A short posting list can end in a *pair matrix*, whose columns are pair lists in bitmap form. A
-//! column needs no header and no dictionary entry, because the client sends its index. Such a list
-//! has a salt before its postings, without which a server cannot unmask that index.
+//! After its header, a pair list has its positions and a tag. A posting list has *units* of two
+//! encrypted postings, each followed by a tag, and may have a [pair matrix](super::matrix).
 
-use super::bits::get_packed_length;
 use super::cipher::{BATCH_BLOCKS, PublicHash, xor_keystream};
+use super::loops::compact_values;
+use super::matrix::MatrixKind;
+use super::modular::TAG_BYTES;
 use super::wire::{take_varint, write_varint};
 
 /// The first byte of a dictionary entry that its cell stores. It follows the fingerprint.
 pub const DICTIONARY_CELL_START: usize = 2;
 /// The size of a dictionary cell: a masked `u32` offset.
 pub const DICTIONARY_CELL_BYTES: usize = 4;
-/// The number of pair lists in a pair matrix.
-pub const MATRIX_COLUMNS: usize = 1 << u8::BITS;
-/// The size of the salt of a list with a pair matrix.
-pub const MATRIX_SALT_BYTES: usize = size_of::<u128>();
-/// The selector of an x-term without a column. Lower selectors are column indexes.
-pub const NO_COLUMN: u16 = MATRIX_COLUMNS as u16;
+/// The number of postings that share a tag.
+pub const UNIT_POSTINGS: u32 = 2;
+/// The size of the largest unit of postings, without its tag.
+pub const MAX_UNIT_BYTES: usize = 6;
 
 /// With the fingerprint, a token opens a wrong list with probability below 2^-66.
 const CHECK_BYTES: usize = 8;
 pub(crate) const MAX_HEADER_BYTES: usize = CHECK_BYTES + 4;
 
-/// In a folded column, a bit covers this many positions, or fewer.
-pub(crate) const FOLD_COUNT: usize = 3;
-
-/// The form of a list's pair matrix. The discriminants are part of the stored format.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum MatrixKind {
-    /// The list has no matrix.
-    Absent = 0,
-    /// A column has a bit for each position.
-    Exact = 1,
-    /// Positions that are equal modulo a column's length in bits share a bit, which is set if any of
-    /// them holds the x-term. Such a column removes most candidates, but settles none.
-    Folded = 2,
+/// Returns the number of units in a list of `list_length` postings.
+#[inline]
+pub fn count_units(list_length: u32) -> usize {
+    list_length.div_ceil(UNIT_POSTINGS) as usize
 }
 
-impl MatrixKind {
-    /// Returns the size of a column for a list of `list_length` postings.
-    #[inline]
-    pub fn count_column_bytes(self, list_length: u32) -> usize {
-        match self {
-            Self::Absent => 0,
-            Self::Exact => get_packed_length(list_length as usize, 1),
-            Self::Folded => (list_length as usize).div_ceil(8 * FOLD_COUNT),
-        }
-    }
+/// Returns the size of the units of a list of `list_length` postings, with their tags.
+#[inline]
+pub fn count_posting_bytes(list_length: u32, unit_bytes: usize) -> usize {
+    count_units(list_length) * (unit_bytes + TAG_BYTES)
+}
+
+/// Overwrites the start of the ascending `positions` with the distinct units that hold them, and
+/// returns the number of units.
+#[inline]
+pub fn convert_to_units(positions: &mut [u32]) -> usize {
+    positions.iter_mut().for_each(|position| *position /= UNIT_POSTINGS);
+    let mut previous = u32::MAX;
+    compact_values(positions, |unit| std::mem::replace(&mut previous, unit) != unit)
+}
+
+/// Returns the label and the header mask of `token`.
+#[inline]
+pub fn expand_token(hash: &PublicHash, token: u128) -> [u128; 2] {
+    let mut masks = [0; 2];
+    hash.hash_blocks(&mut masks, |index| token ^ index as u128);
+    masks
 }
 
 /// Sets `masks` to the label and the header mask of each of `token_count` tokens.
@@ -94,7 +95,7 @@ pub fn write_header(mask: u128, entry_count: u32, matrix: MatrixKind, output: &m
     let start = output.len();
     output.extend_from_slice(&[0; CHECK_BYTES]);
     write_varint(entry_count << 2 | matrix as u32, output);
-    xor_keystream(&mut output[start..], &[mask]);
+    xor_keystream(&mut output[start..], &mask.to_le_bytes());
 }
 
 /// Returns the entry count and the kind of pair matrix, if `masked` starts with a header under `mask`.
@@ -104,18 +105,6 @@ pub(crate) fn decode_header(masked: u128, mask: u128) -> Option<(u32, MatrixKind
     let code = take_varint(&mut header.strip_prefix(&[0; CHECK_BYTES])?).ok()?;
     let kinds = [MatrixKind::Absent, MatrixKind::Exact, MatrixKind::Folded];
     Some((code >> 2, *kinds.get(code as usize % 4)?))
-}
-
-/// Returns the hash input for the mask of the column selector that accompanies `pair_token`.
-#[inline]
-pub fn get_selector_input(pair_token: u128, salt: u128) -> u128 {
-    pair_token ^ salt
-}
-
-/// Masks or unmasks a column `selector`, given the hash of [`get_selector_input`].
-#[inline]
-pub fn mask_selector(selector: u16, mask: u128) -> u16 {
-    (selector ^ mask as u16) % (2 * NO_COLUMN)
 }
 
 /// Returns the hash input for block `block_index` of the mask of a pair list's positions.
@@ -137,6 +126,6 @@ pub fn mask_positions(
         let keystream = &mut keystream[..chunk.len().div_ceil(16)];
         let first_block = chunk_index * BATCH_BLOCKS;
         hash.hash_blocks(keystream, |index| get_mask_input(token, first_block + index));
-        xor_keystream(chunk, keystream);
+        xor_keystream(chunk, bytemuck::cast_slice(keystream));
     }
 }

@@ -1,12 +1,18 @@
-//! The encodings of a segment file and of its requests and replies.
+//! The encodings of a segment file and of its requests and replies, and the steps of a search that
+//! a client repeats to verify a reply.
 
+pub mod absence;
 pub mod bits;
 pub mod blocks;
 pub mod cipher;
 mod crc;
+pub mod cross_tags;
+pub mod filter;
 pub mod layout;
 pub mod list;
 pub mod loops;
+pub mod matrix;
+pub mod modular;
 pub mod positions;
 pub mod table;
 pub mod wire;

@@ -1,6 +1,6 @@
 //! The encoding of a set of positions in a posting list: Elias-Fano, or a bitmap when dense.
 
-use bytemuck::{cast_slice, cast_slice_mut};
+use bytemuck::cast_slice_mut;
 
 use super::bits::{MAX_WIDTH, append_packed, read_bits};
 
@@ -26,6 +26,30 @@ enum Encoding {
     },
 }
 
+/// The encoding of a pair list.
+#[derive(Debug, Clone, Copy)]
+pub struct PairListCodec {
+    /// The codec of the stored positions.
+    pub positions: PositionCodec,
+    /// Whether those are the positions that lack the x-term.
+    pub is_complement: bool,
+}
+
+impl PairListCodec {
+    /// Like [`PositionCodec::new`], but selects the complement where that is sparse enough for
+    /// Elias-Fano.
+    #[inline]
+    pub fn new(position_count: u32, list_length: u32) -> Option<Self> {
+        let missing_count = list_length.checked_sub(position_count)?;
+        let mut positions = PositionCodec::new(position_count.min(missing_count), list_length)?;
+        if let Encoding::Bitmap = positions.encoding {
+            positions.position_count = position_count as usize;
+            return Some(Self { positions, is_complement: false });
+        }
+        Some(Self { positions, is_complement: missing_count < position_count })
+    }
+}
+
 impl PositionCodec {
     /// Returns the codec for `position_count` positions below `list_length`, or `None` if
     /// `position_count` exceeds `list_length`.
@@ -45,26 +69,6 @@ impl PositionCodec {
         };
         let (position_count, list_length) = (position_count as usize, list_length as usize);
         Some(Self { position_count, list_length, encoding })
-    }
-
-    /// Returns the codec of a pair list of `position_count` positions, and whether it encodes their
-    /// complement. It does where that is sparse enough for Elias-Fano.
-    #[inline]
-    pub fn for_pair_list(position_count: u32, list_length: u32) -> Option<(Self, bool)> {
-        let missing_count = list_length.checked_sub(position_count)?;
-        let smaller = Self::new(position_count.min(missing_count), list_length)?;
-        Some(match smaller.encoding {
-            Encoding::Bitmap => {
-                (Self { position_count: position_count as usize, ..smaller }, false)
-            }
-            _ => (smaller, missing_count < position_count),
-        })
-    }
-
-    /// Returns the codec with which `add_to_bitmap` reads an unfolded column of a pair matrix.
-    #[inline]
-    pub(crate) fn for_column(list_length: u32) -> Self {
-        Self { position_count: 0, list_length: list_length as usize, encoding: Encoding::Bitmap }
     }
 
     /// Returns the size of the encoded set in bytes.
@@ -137,12 +141,13 @@ impl PositionCodec {
     /// set bits past the end of the list. Returns whether the encoding is valid.
     #[inline]
     #[must_use]
-    pub(crate) fn add_to_bitmap(&self, encoded: &[u128], bitmap: &mut [u128]) -> bool {
+    pub(crate) fn add_to_bitmap(&self, encoded: &[u8], bitmap: &mut [u128]) -> bool {
         if let Encoding::Bitmap = self.encoding {
-            bitmap.iter_mut().zip(encoded).for_each(|(word, bits)| *word |= bits);
+            let bytes: &mut [u8] = cast_slice_mut(bitmap);
+            bytes.iter_mut().zip(encoded).for_each(|(byte, bits)| *byte |= bits);
             return true;
         }
-        self.decode_to_bitmap(cast_slice(encoded), cast_slice_mut(bitmap))
+        self.decode_to_bitmap(encoded, cast_slice_mut(bitmap))
     }
 
     /// A function of its own keeps the state of the loop in registers.

@@ -3,22 +3,14 @@
 //! Each request starts with an [`opcode`]. Requests and replies are self-delimiting, so any number
 //! of them can be concatenated. Their version is that of the segment that they address.
 
-use super::bits::{append_packed, count_bits};
-use super::layout::{CELL_TAG_BYTES, CROSS_TAG_CELL_BYTES, CROSS_TAG_CELL_START};
-use super::table::FINGERPRINT_BITS;
-
 /// The first byte of a request.
 pub mod opcode {
     /// Returns the encrypted summary.
     pub const SUMMARY: u8 = 1;
     /// Filters a posting list through pair lists.
     pub const SCAN: u8 = 2;
-    /// Tests cross-tags, and returns the encrypted IDs of the candidates that have them all.
+    /// Adds up cells of the cross-tag table.
     pub const PROBE: u8 = 3;
-    /// Returns cells of the ID table.
-    pub const READ_IDS: u8 = 4;
-    /// Returns cells of the lookup table.
-    pub const READ_LOOKUPS: u8 = 5;
 }
 
 /// An x-term of a scan.
@@ -64,81 +56,12 @@ impl PairTerm {
     }
 }
 
-/// The bits of the flag byte of a probe.
-pub mod probe_flag {
-    /// Each candidate ends with a masked slot.
-    pub const HAS_SLOTS: u8 = 1;
-    /// An 8-byte nonce follows the counts. Without it the nonce is 0.
-    pub const HAS_NONCE: u8 = 2;
-}
-
 /// The most clauses in one scan: its reply reports the applied clauses in a `u32` mask.
 pub const MAX_SCAN_CLAUSES: usize = 32;
-/// The reply to a cell request has the texts of this many cells, the sum of their tags, and so on.
-pub const BATCH_CELLS: usize = 64;
-/// The size of the sum of [`BATCH_CELLS`] tags. It never wraps, so repeated cells cannot cancel.
-pub const TAG_SUM_BYTES: usize = CELL_TAG_BYTES + 1;
-
-/// The fields of one candidate of a probe: the address of each cross-tag, then any masked slot. An
-/// *address* is a tag's bucket above a *prefix*, its lowest bits. Each field fills whole bytes.
-#[derive(Clone, Copy)]
-pub struct CandidateFormat {
-    /// The width of a prefix: from 11 to 16 bits.
-    pub prefix_bits: u32,
-    /// The size of an address: 4 or 5 bytes.
-    pub address_bytes: usize,
-    /// The offset of the masked slot.
-    pub slot_offset: usize,
-    /// The width of the masked slot, or 0 if the client asks for no IDs.
-    pub slot_bits: u32,
-    /// The size of all fields.
-    pub candidate_bytes: usize,
-}
-
-impl CandidateFormat {
-    /// Returns the format for `term_count` cross-tags of a table of `bucket_count` buckets.
-    #[inline]
-    pub fn new(bucket_count: u32, term_count: usize, slot_bits: u32) -> Self {
-        // With many terms, ambiguous prefixes multiply the combinations that the server must try.
-        let min_prefix_bits = if term_count <= 4 { FINGERPRINT_BITS } else { u16::BITS };
-        let bucket_bits = count_bits(bucket_count);
-        let address_bytes = (bucket_bits + min_prefix_bits).div_ceil(8).max(4);
-        let slot_offset = term_count * address_bytes as usize;
-        Self {
-            prefix_bits: (8 * address_bytes - bucket_bits).min(u16::BITS),
-            address_bytes: address_bytes as usize,
-            slot_offset,
-            slot_bits,
-            candidate_bytes: slot_offset + slot_bits.div_ceil(8) as usize,
-        }
-    }
-}
-
-/// Adds the stored bits of `tag`, its fingerprint and its cell, to the `sum` of a candidate's tags.
-#[inline]
-pub fn add_cross_tag(sum: u128, tag: u128) -> u128 {
-    sum + tag % (1 << (8 * (CROSS_TAG_CELL_START + CROSS_TAG_CELL_BYTES)))
-}
-
-/// Appends a request for the cell at `get_index` of each of `items`, in a table of `cell_count` cells.
-#[inline]
-pub fn write_cell_request(
-    opcode: u8,
-    cell_count: u32,
-    items: &[u32],
-    get_index: impl Fn(u32) -> u32,
-    request: &mut Vec<u8>,
-) {
-    request.push(opcode);
-    write_varint(items.len() as u32, request);
-    append_packed(request, count_bits(cell_count), items, get_index);
-}
-
-/// Splits the hash of a candidate's cross-tags into the confirmation and the mask of its slot.
-#[inline]
-pub fn split_probe_hash(hash: u128) -> (u64, u64) {
-    (hash as u64, (hash >> 64) as u64)
-}
+/// Replaces the list length in the reply to a scan that exceeds its limit, and ends that reply.
+pub const REPLY_TOO_LARGE: u32 = u32::MAX;
+/// The most addresses that a probe adds up for one candidate.
+pub const MAX_PROBE_TERMS: usize = 1 << 16;
 
 /// A request or reply that violates the grammar. The payload names the violation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use sealdex_protocol::SegmentId;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{FileKey, NewFile};
+use sealdex_segment::format::blocks::BLOCK_BYTES;
+use sealdex_segment::format::layout::FORMAT_VERSION;
 use sealdex_segment::{IndexError, Segment};
 
 use super::convert_io_error;
@@ -108,7 +110,7 @@ pub fn finish(directory: &Directory, file: &NewFile) -> Result<(), ServerError> 
     verify(directory, file.key)?;
     directory.rename_file(file.key, file.session, file.session)?;
     directory.sync_file(&directory.open_file(file.key, false)?)?;
-    state.lock_mapping(directory, file.key)
+    if is_obsolete(directory, file.key) { Ok(()) } else { state.lock_mapping(directory, file.key) }
 }
 
 /// Reads `range` without checking it. The recipient verifies its complete copy.
@@ -119,10 +121,20 @@ pub fn read(directory: &Directory, key: FileKey, range: Range<u64>) -> Result<By
     Ok(data.into())
 }
 
-/// Checks the whole file.
+/// Checks the whole file, unless it is obsolete.
 pub fn verify(directory: &Directory, key: FileKey) -> Result<(), ServerError> {
+    if is_obsolete(directory, key) {
+        return Ok(());
+    }
     let segment = map_segment(&directory.open_file(key, false)?, key, Advice::Sequential)?;
     segment.verify().map_err(convert_index_error)
+}
+
+/// Returns whether the file of `key` has an earlier format. It is stored and copied like any other,
+/// but never evaluated, until a gateway has rebuilt its run from the records.
+fn is_obsolete(directory: &Directory, key: FileKey) -> bool {
+    let result = read(directory, key, 0..BLOCK_BYTES as u64).map(Segment::open);
+    matches!(result, Ok(Err(IndexError::UnsupportedVersion(..FORMAT_VERSION))))
 }
 
 /// Classifies an error of `sealdex-segment`.

@@ -219,12 +219,11 @@ pub fn generate_bytes(length: usize) -> Bytes {
 pub fn create_segment(id: SegmentId, heap_bytes: u32) -> Bytes {
     let header = Header {
         segment_id: id.0,
-        slot_count: 16,
+        unit_bytes: 1,
         pair_count: 16,
         heap_bytes,
-        id_cell_bytes: 16,
-        lookup_cell_count: 16,
-        lookup_cell_bytes: 16,
+        cell_count: 48,
+        window_bits: 4,
         summary_bytes: 1000,
     };
     let mut data = Vec::from(generate_bytes(Layout::new(&header).get_file_length()));

@@ -1,4 +1,4 @@
-//! Writes a hash table in place, by a parallel two-level radix sort.
+//! Writes the dictionary in place, by a parallel two-level radix sort.
 //!
 //! Entries are generated twice, to count and to scatter them, because that is cheaper than storing
 //! them. The final order depends on the entries' pseudorandom bits only, never on the order in
@@ -9,7 +9,10 @@ use std::ops::Range;
 use rayon::prelude::*;
 use sealdex_segment::format::bits::decode_integer;
 use sealdex_segment::format::blocks::PAYLOAD_BYTES;
-use sealdex_segment::format::table::{FINGERPRINT_BITS, HashTable, encode_bucket, select_bucket};
+use sealdex_segment::format::list::{DICTIONARY_CELL_BYTES, DICTIONARY_CELL_START};
+use sealdex_segment::format::table::{
+    BUCKET_BYTES, FINGERPRINT_BITS, HashTable, encode_bucket, select_bucket,
+};
 
 use super::mapped_array::MappedArray;
 use super::partition::{count_tasks, divide_range, split_slice};
@@ -31,7 +34,6 @@ pub(super) struct TableEntries<'a, F> {
     pub count: usize,
     /// Fills a non-empty slice with consecutive entries, given the index of the first.
     pub generate: F,
-    pub filler: Domain,
 }
 
 impl<F: Fn(usize, &mut [u128])> TableEntries<'_, F> {
@@ -45,7 +47,7 @@ impl<F: Fn(usize, &mut [u128])> TableEntries<'_, F> {
                 (self.generate)(start, real);
             }
             for (counter, entry) in (0..).zip(&mut *filler) {
-                *entry = get_stream_input(self.filler, start, counter);
+                *entry = get_stream_input(Domain::DictionaryFiller, start, counter);
             }
             self.ciphers.randomness.encrypt_blocks(filler);
             batch.iter().copied().for_each(&mut visit);
@@ -53,8 +55,8 @@ impl<F: Fn(usize, &mut [u128])> TableEntries<'_, F> {
     }
 }
 
-/// A cell stores `CELL_BYTES` bytes of its entry, from the byte at `CELL_START`.
-pub(super) fn write_hash_table<const CELL_START: usize, const CELL_BYTES: usize>(
+/// Writes `table` to `payload`, without the tags of its buckets.
+pub(super) fn write_hash_table(
     entries: TableEntries<impl Fn(usize, &mut [u128]) + Sync>,
     table: &HashTable,
     payload: &mut [u8],
@@ -63,7 +65,7 @@ pub(super) fn write_hash_table<const CELL_START: usize, const CELL_BYTES: usize>
         .get_disjoint_mut([table.buckets.clone(), table.cells.clone()])
         .expect("regions do not overlap");
     let buckets = buckets.as_chunks_mut::<PAYLOAD_BYTES>().0;
-    let cells = cells.as_chunks_mut::<CELL_BYTES>().0;
+    let cells = cells.as_chunks_mut::<DICTIONARY_CELL_BYTES>().0;
     let local_bits = buckets.len().ilog2().saturating_sub(4).min(MAX_LOCAL_BITS);
     let partition_count = buckets.len().div_ceil(1 << local_bits);
     let get_bucket = |entry| select_bucket(entry, table.bucket_count);
@@ -89,14 +91,14 @@ pub(super) fn write_hash_table<const CELL_START: usize, const CELL_BYTES: usize>
         entries.visit_entries(indexes, |entry| {
             let output = &mut outputs[get_bucket(entry) >> local_bits];
             let (cell, sort_key) = output.next().expect("each entry was counted");
-            cell.copy_from_slice(&entry.to_le_bytes()[CELL_START..][..CELL_BYTES]);
+            cell.copy_from_slice(
+                &entry.to_le_bytes()[DICTIONARY_CELL_START..][..DICTIONARY_CELL_BYTES],
+            );
             let local_bucket = get_bucket(entry) % (1 << local_bits);
             let key = (local_bucket << FINGERPRINT_BITS) + entry as usize % (1 << FINGERPRINT_BITS);
             *sort_key = [key as u8, (key >> 8) as u8, (key >> 16) as u8];
         });
     });
-    // This frees the generator's input before the buckets take memory.
-    drop(entries);
 
     let lengths = (0..partition_count).map(|partition| list_counts(partition).sum());
     let mut end = 0;
@@ -121,11 +123,11 @@ struct PartitionSorter {
 }
 
 impl PartitionSorter {
-    fn sort_partition<const CELL_BYTES: usize>(
+    fn sort_partition(
         &mut self,
         first_cell: u32,
         sort_keys: &[SortKey],
-        cells: &mut [[u8; CELL_BYTES]],
+        cells: &mut [[u8; DICTIONARY_CELL_BYTES]],
         buckets: &mut [[u8; PAYLOAD_BYTES]],
     ) {
         let Self { cursors, entries } = self;
@@ -153,13 +155,15 @@ impl PartitionSorter {
             }
         }
         for (cell, entry) in cells.iter_mut().zip(&*entries) {
-            cell.copy_from_slice(&entry.to_le_bytes()[..CELL_BYTES]);
+            cell.copy_from_slice(&entry.to_le_bytes()[..DICTIONARY_CELL_BYTES]);
         }
         let mut start = 0;
         for (index, bucket) in buckets.iter_mut().enumerate() {
             let end = cursors[((index + 1) << RADIX_FINGERPRINT_BITS) - 1];
             let entries = entries[start as usize..end as usize].iter();
-            *bucket = encode_bucket(first_cell + start, entries.map(|entry| (entry >> 96) as u16));
+            let fingerprints = entries.map(|entry| (entry >> 96) as u16);
+            bucket[..BUCKET_BYTES]
+                .copy_from_slice(&encode_bucket(first_cell + start, fingerprints));
             start = end;
         }
     }

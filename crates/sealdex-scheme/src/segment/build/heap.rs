@@ -3,32 +3,36 @@
 use std::cmp::Reverse;
 
 use rayon::prelude::*;
-use sealdex_segment::format::blocks::prefetch_value;
+use sealdex_segment::format::blocks::{PAYLOAD_BYTES, prefetch_value};
 use sealdex_segment::format::layout::Layout;
-use sealdex_segment::format::list::{
-    DICTIONARY_CELL_BYTES, DICTIONARY_CELL_START, encode_dictionary_entry,
-};
+use sealdex_segment::format::list::{DICTIONARY_CELL_BYTES, encode_dictionary_entry};
+use sealdex_segment::format::modular::TAG_BYTES;
 
 use super::hash_table::{TableEntries, write_hash_table};
 use super::lists::{EncodedList, EncodedLists};
 use super::mapped_array::MappedArray;
 use crate::segment::ciphers::SegmentCiphers;
+use crate::segment::pair_rule::PairRule;
 use crate::segment::random::{Domain, RandomStream, fill_bytes};
+use crate::segment::tags::TagSum;
 
 const TASK_LISTS: usize = 8192;
+const TASK_TAGS: usize = 4096;
 /// The number of lists that are prefetched ahead of the one being copied.
 const PREFETCH_DISTANCE: usize = 16;
 
-/// Writes the heap and the dictionary, with as many lists as fit `budget_bytes`.
+/// Writes the heap and the dictionary, with as many lists as fit `budget_bytes`. Narrows
+/// `pair_rule` to lists that it has written.
 pub(super) fn write_lists(
     ciphers: &SegmentCiphers,
     EncodedLists { buffers, mut lists }: EncodedLists,
     budget_bytes: usize,
+    pair_rule: &mut PairRule,
     layout: &Layout,
     payload: &mut [u8],
 ) {
     let max_lists = layout.dictionary.cells.len() / DICTIONARY_CELL_BYTES;
-    let (lists, used_bytes) = enforce_budget(&mut lists, budget_bytes, max_lists);
+    let (lists, used_bytes) = enforce_budget(&mut lists, budget_bytes, max_lists, pair_rule);
     let heap = &mut payload[layout.heap.clone()];
     assign_offsets(ciphers, lists, buffers.len(), heap.len() - used_bytes);
     let (mut remaining_lists, mut start) = (&*lists, 0);
@@ -46,22 +50,41 @@ pub(super) fn write_lists(
             *entry = encode_dictionary_entry(list.get_label(), list.sort_key);
         }
     };
-    let count = lists.len();
-    let entries = TableEntries { ciphers, count, generate, filler: Domain::DictionaryFiller };
-    write_hash_table::<DICTIONARY_CELL_START, DICTIONARY_CELL_BYTES>(
-        entries,
+    write_hash_table(
+        TableEntries { ciphers, count: lists.len(), generate },
         &layout.dictionary,
         payload,
     );
+    write_absence_tags(ciphers, layout, payload);
+}
+
+/// Writes the tags of the dictionary's buckets and of the pages.
+fn write_absence_tags(ciphers: &SegmentCiphers, layout: &Layout, payload: &mut [u8]) {
+    let regions = [&layout.dictionary.buckets, &layout.pages, &layout.page_tags].map(Clone::clone);
+    let [buckets, pages, page_tags] =
+        payload.get_disjoint_mut(regions).expect("regions do not overlap");
+    let create_sum = || TagSum::new(&ciphers.tag);
+    let buckets = buckets.par_chunks_mut(PAYLOAD_BYTES).with_min_len(TASK_TAGS).enumerate();
+    buckets.for_each_init(create_sum, |tags, (index, tagged)| {
+        let (bucket, tag) = tagged.split_first_chunk_mut().expect("a bucket fits a block");
+        tag.copy_from_slice(&tags.compute_bucket_tag(index, bucket).to_le_bytes());
+    });
+    let page_tags = page_tags.par_chunks_mut(TAG_BYTES).with_min_len(TASK_TAGS).enumerate();
+    page_tags.for_each_init(create_sum, |tags, (index, tag)| {
+        tag.copy_from_slice(
+            &tags.compute_page_tag(index, &pages.as_chunks().0[index]).to_le_bytes(),
+        );
+    });
 }
 
 /// Drops the pair lists of lowest priority where the sampled size estimate was too low, or where
 /// the dictionary is full. Returns the remaining lists and their size.
-fn enforce_budget(
-    mut lists: &mut [EncodedList],
+fn enforce_budget<'a>(
+    mut lists: &'a mut [EncodedList],
     budget_bytes: usize,
     max_lists: usize,
-) -> (&mut [EncodedList], usize) {
+    pair_rule: &mut PairRule,
+) -> (&'a mut [EncodedList], usize) {
     let mut used_bytes: usize = lists.iter().map(|list| list.length as usize).sum();
     while used_bytes > budget_bytes || lists.len() > max_lists {
         let kept_count = lists.len() - lists.len().div_ceil(32);
@@ -69,7 +92,9 @@ fn enforce_budget(
         lists[kept_count..].sort_unstable_by_key(|list| Reverse(list.sort_key));
         // Posting lists sort first and fit by themselves, so none is ever dropped.
         while lists.len() > kept_count && (used_bytes > budget_bytes || lists.len() > max_lists) {
-            used_bytes -= lists.split_off_last_mut().map_or(0, |list| list.length as usize);
+            let list = lists.split_off_last_mut().expect("more than kept_count lists remain");
+            used_bytes -= list.length as usize;
+            pair_rule.exclude_score(f32::from_bits(list.sort_key));
         }
     }
     (lists, used_bytes)

@@ -3,8 +3,8 @@
 use rayon::prelude::*;
 use sealdex_segment::format::blocks::prefetch_value;
 
-use super::SegmentSource;
 use super::partition::{Rows, split_slice};
+use super::source::SegmentSource;
 use super::vocabulary::rank_keywords;
 use crate::keys::Keys;
 use crate::segment::ciphers::{Keyword, SegmentCiphers};

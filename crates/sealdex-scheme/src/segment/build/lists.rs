@@ -1,21 +1,24 @@
-//! Encodes and encrypts the posting lists and the pair lists.
+//! Encodes, encrypts and tags the posting lists and the pair lists.
 
 use bytemuck::{Pod, Zeroable};
 use rayon::prelude::*;
-use sealdex_segment::format::bits::{append_packed, decode_integer, get_packed_length};
+use sealdex_segment::format::bits::{decode_integer, truncate_bits};
 use sealdex_segment::format::list::{
-    MatrixKind, expand_tokens, get_header_length, mask_positions, write_header,
+    UNIT_POSTINGS, count_posting_bytes, count_units, expand_token, expand_tokens,
+    get_header_length, mask_positions, write_header,
 };
-use sealdex_segment::format::positions::PositionCodec;
+use sealdex_segment::format::matrix::{Matrix, MatrixKind};
+use sealdex_segment::format::modular::TAG_BYTES;
+use sealdex_segment::format::positions::PairListCodec;
 
 use super::inverted_index::InvertedIndex;
 use super::mapped_array::MappedArray;
 use super::matrix::append_matrix;
 use super::partition::{MAX_TASKS, split_slice};
-use super::threshold::Estimates;
-use crate::segment::ciphers::{PADS_PER_BLOCK, SegmentCiphers};
+use crate::segment::ciphers::{Keyword, SegmentCiphers};
 use crate::segment::pair_rule::{PairRule, compute_score};
 use crate::segment::random::{Domain, RandomStream};
+use crate::segment::tags::{TagSum, encode_unit_statement};
 
 /// Lists are buffered by *stripe*, a random consecutive part of the heap. A stripe's buffers are
 /// freed once it is written, so only one stripe is in memory twice.
@@ -57,23 +60,23 @@ impl EncodedList {
     }
 }
 
-pub(super) fn count_posting_list_bytes(index: &InvertedIndex, posting_bits: u32) -> usize {
+pub(super) fn count_posting_list_bytes(index: &InvertedIndex, unit_bytes: usize) -> usize {
     let get_length =
-        |&count: &u32| get_header_length(count) + get_packed_length(count as usize, posting_bits);
+        |&count: &u32| get_header_length(count) + count_posting_bytes(count, unit_bytes);
     index.counts.iter().map(get_length).sum()
 }
 
 pub(super) fn encode_lists(
     ciphers: &SegmentCiphers,
     index: &InvertedIndex,
-    posting_bits: u32,
-    estimates: &Estimates,
+    unit_bytes: usize,
+    x_counts: &[u32],
     pair_rule: &PairRule,
 ) -> EncodedLists {
     let pair_list_counts: Vec<usize> = (0..index.counts.len())
         .into_par_iter()
         .with_min_len(1 << 16)
-        .map(|rank| estimates.count_pair_lists(rank, pair_rule))
+        .map(|rank| pair_rule.count_separate_lists(index.counts[rank], x_counts))
         .collect();
     let count_lists = |counts: &[usize]| counts.len() + counts.iter().sum::<usize>();
     let tasks = index.postings.divide_rows(TASKS_PER_THREAD);
@@ -98,8 +101,8 @@ pub(super) fn encode_lists(
             positions: Vec::new(),
         };
         for rank in ranks {
-            let matrix = pair_rule.get_matrix_kind(estimates.by_rank[rank].count);
-            encoder.encode_posting_list(rank, posting_bits, matrix);
+            let matrix = pair_rule.get_matrix_kind(index.counts[rank]);
+            encoder.encode_posting_list(rank, unit_bytes, matrix);
             if pair_list_counts[rank] > 0 {
                 encoder.collect_positions(rank, pair_list_counts[rank]);
                 encoder.encode_pair_lists(rank, pair_list_counts[rank]);
@@ -134,7 +137,7 @@ impl ListOutput<'_> {
             label: *label.first_chunk().expect("a label has 16 bytes"),
             buffer_id: (stripe * MAX_TASKS + self.buffer_index)
                 .try_into()
-                .expect("a segment has at most 33 stripes"),
+                .expect("a segment has at most 17 stripes"),
             start: start as u32,
             length: (buffer.len() - start) as u32,
             // The bit patterns of positive floating-point numbers have the order of their values.
@@ -155,32 +158,25 @@ struct ListEncoder<'a> {
 }
 
 impl ListEncoder<'_> {
-    fn encode_posting_list(&mut self, rank: usize, posting_bits: u32, matrix: MatrixKind) {
-        let (keyword, ordinals) = (self.index.keywords[rank], self.index.postings.get_row(rank));
-        let token = self.ciphers.token.encrypt_block(keyword.get_list_input());
-        let positions = (0..=ordinals.len() as u32).step_by(PADS_PER_BLOCK as usize);
-        self.blocks.clear();
-        self.blocks.extend(positions.map(|position| keyword.get_pad_input(position)));
-        self.ciphers.posting.encrypt_blocks(&mut self.blocks);
-        expand_tokens(&self.ciphers.public_hash, 1, |_| token, &mut self.masks);
-        let [label, header_mask] = self.masks[0];
+    fn encode_posting_list(&mut self, rank: usize, unit_bytes: usize, kind: MatrixKind) {
+        let Self { ciphers, index, blocks, keystream, .. } = self;
+        let (keyword, ordinals) = (index.keywords[rank], index.postings.get_row(rank));
+        let token = ciphers.token.encrypt_block(keyword.get_list_input());
+        let [label, header_mask] = expand_token(&ciphers.public_hash, token);
+        let matrix = Matrix::new(kind, index.counts[rank]);
+        encrypt_units(ciphers, keyword, ordinals, unit_bytes, blocks, keystream);
         self.output.append_list(label, f32::INFINITY, |buffer| {
-            write_header(header_mask, ordinals.len() as u32, matrix, buffer);
-            if matrix != MatrixKind::Absent {
-                buffer.extend(
-                    self.ciphers.token.encrypt_block(keyword.get_salt_input()).to_le_bytes(),
-                );
+            write_header(header_mask, index.counts[rank], kind, buffer);
+            if matrix.is_some() {
+                buffer.extend(ciphers.token.encrypt_block(keyword.get_salt_input()).to_le_bytes());
             }
-            let postings =
-                &mut bytemuck::cast_slice_mut::<_, u32>(&mut self.blocks)[..=ordinals.len()];
-            postings.iter_mut().zip(ordinals).for_each(|(pad, ordinal)| *pad ^= ordinal);
-            append_packed(buffer, posting_bits, &postings[..ordinals.len()], |posting| posting);
-            // Zeros in the rest of the last byte would reveal the number of lists.
-            let used_bits = (ordinals.len() as u32 * posting_bits - 1) % 8 + 1;
-            *buffer.last_mut().expect("a list has a posting") |=
-                (postings[ordinals.len()] << used_bits) as u8;
-            if matrix != MatrixKind::Absent {
-                append_matrix(self.ciphers, self.index, rank, matrix, &mut self.keystream, buffer);
+            for (unit, tag) in blocks.iter().zip(&*keystream) {
+                let end = buffer.len() + unit_bytes + TAG_BYTES;
+                buffer.extend_from_slice(&(unit | tag << (8 * unit_bytes)).to_le_bytes());
+                buffer.truncate(end);
+            }
+            if let Some(matrix) = matrix {
+                append_matrix(ciphers, index, rank, matrix, keystream, buffer);
             }
         });
     }
@@ -201,11 +197,12 @@ impl ListEncoder<'_> {
         tokens.extend(x_terms.map(|&x_term| keywords[rank].get_pair_input(x_term)));
         self.ciphers.token.encrypt_blocks(tokens);
         expand_tokens(hash, list_count, |index| tokens[index], &mut self.masks);
+        let mut tags = TagSum::new(&self.ciphers.tag);
         for (x_term, positions) in self.positions[..list_count].iter_mut().enumerate() {
             let position_count = positions.len() as u32;
-            let (codec, is_complement) = PositionCodec::for_pair_list(position_count, counts[rank])
+            let codec = PairListCodec::new(position_count, counts[rank])
                 .expect("a document holds a keyword at most once");
-            if is_complement {
+            if codec.is_complement {
                 *positions = list_missing_positions(positions, counts[rank]);
             }
             let priority = compute_score(counts[rank], counts[x_term]);
@@ -213,11 +210,44 @@ impl ListEncoder<'_> {
             self.output.append_list(label, priority, |buffer| {
                 write_header(header_mask, position_count, MatrixKind::Absent, buffer);
                 let start = buffer.len();
-                codec.encode_positions(positions, buffer);
+                codec.positions.encode_positions(positions, buffer);
+                let pair = (keywords[rank], keywords[x_term]);
+                tags.add_pair_list(pair, counts[rank], position_count, &buffer[start..]);
                 mask_positions(hash, tokens[x_term], &mut buffer[start..], &mut self.keystream);
+                buffer.extend(tags.take_tag().to_le_bytes());
             });
         }
     }
+}
+
+/// Sets `units` to the encrypted units of the posting list `ordinals`, and `tags` to blocks that start
+/// with their tags.
+fn encrypt_units(
+    ciphers: &SegmentCiphers,
+    keyword: Keyword,
+    ordinals: &[u32],
+    unit_bytes: usize,
+    units: &mut Vec<u128>,
+    tags: &mut Vec<u128>,
+) {
+    let list_length = ordinals.len() as u32;
+    let unit_bits = 8 * unit_bytes as u32;
+    units.clear();
+    units.extend((0..count_units(list_length) as u32).map(|index| keyword.get_pad_input(index)));
+    ciphers.posting.encrypt_blocks(units);
+    for (unit, ordinals) in units.iter_mut().zip(ordinals.chunks(UNIT_POSTINGS as usize)) {
+        let postings = ordinals
+            .iter()
+            .rfold(0, |later, &ordinal| later << (unit_bits / UNIT_POSTINGS) | u64::from(ordinal));
+        *unit = truncate_bits(*unit as u64 ^ postings, unit_bits).into();
+    }
+    tags.clear();
+    tags.extend(
+        (0..)
+            .zip(&*units)
+            .map(|(index, &unit)| encode_unit_statement(keyword, list_length, index, unit as u64)),
+    );
+    ciphers.tag.encrypt_blocks(tags);
 }
 
 /// Returns the positions below `list_length` that the ascending `positions` lack.

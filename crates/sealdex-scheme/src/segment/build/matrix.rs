@@ -1,17 +1,19 @@
-//! Encodes and masks pair matrices.
+//! Encodes, masks and tags pair matrices.
 
-use sealdex_segment::format::list::{MATRIX_COLUMNS, MatrixKind, get_mask_input};
+use sealdex_segment::format::list::get_mask_input;
+use sealdex_segment::format::matrix::{MATRIX_COLUMNS, Matrix};
 
 use super::inverted_index::InvertedIndex;
 use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::column_order::ColumnOrder;
+use crate::segment::tags::TagSum;
 
 /// Appends the pair matrix of the s-term `rank` to `output`. `blocks` is scratch space.
 pub(super) fn append_matrix(
     ciphers: &SegmentCiphers,
     index: &InvertedIndex,
     rank: usize,
-    kind: MatrixKind,
+    matrix: Matrix,
     blocks: &mut Vec<u128>,
     output: &mut Vec<u8>,
 ) {
@@ -21,7 +23,7 @@ pub(super) fn append_matrix(
     ciphers.token.encrypt_blocks(&mut tokens);
 
     // Row `block_index` has that block of each x-term's bitmap, by rank.
-    let column_bytes = kind.count_column_bytes(index.counts[rank]);
+    let column_bytes = matrix.column_bytes;
     blocks.clear();
     blocks.resize(column_bytes.div_ceil(16) * MATRIX_COLUMNS, 0);
     let rows = blocks.as_chunks_mut::<MATRIX_COLUMNS>().0;
@@ -37,11 +39,18 @@ pub(super) fn append_matrix(
         row.iter_mut().zip(&*masks).for_each(|(block, mask)| *block ^= mask);
     }
 
-    for x_rank in ColumnOrder::new(&ciphers.column_order, s_term).list_ranks() {
+    let mut tags = TagSum::new(&ciphers.tag);
+    let ranks = ColumnOrder::new(&ciphers.column_order, s_term).list_ranks();
+    for (column, x_rank) in (0..=u8::MAX).zip(ranks) {
         let end = output.len() + column_bytes;
         for row in &*rows {
             output.extend_from_slice(&row[usize::from(x_rank)].to_le_bytes());
         }
         output.truncate(end);
+        let (chunk_index, range) = matrix.locate_column(column);
+        if range.end == matrix.count_chunk_bytes() {
+            tags.add_chunk(s_term, index.counts[rank], chunk_index, &output[end - range.end..]);
+            output.extend(tags.take_tag().to_le_bytes());
+        }
     }
 }

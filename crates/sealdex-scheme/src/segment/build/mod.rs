@@ -1,5 +1,7 @@
 //! Builds a segment file from plaintext documents.
 
+mod cross_tag_table;
+mod fuse;
 mod hash_table;
 mod heap;
 mod inverted_index;
@@ -7,65 +9,42 @@ mod lists;
 mod mapped_array;
 mod matrix;
 mod partition;
+mod source;
 mod threshold;
 mod vocabulary;
 
 use rayon::prelude::*;
-use sealdex_segment::format::bits::{count_bits, get_packed_length};
+use sealdex_segment::format::bits::count_bits;
 use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES, insert_checksums};
-use sealdex_segment::format::layout::{
-    CELL_TAG_BYTES, CROSS_TAG_CELL_BYTES, CROSS_TAG_CELL_START, Header, Layout,
-};
-use sealdex_segment::format::list::get_header_length;
+use sealdex_segment::format::layout::{Layout, PAGE_BYTES};
+use sealdex_segment::format::list::{UNIT_POSTINGS, count_posting_bytes, get_header_length};
 
-use self::hash_table::{TableEntries, write_hash_table};
+use self::cross_tag_table::write_cross_tags;
 use self::inverted_index::InvertedIndex;
-use self::partition::Rows;
-use self::threshold::Estimates;
-use super::ciphers::{Keyword, SegmentCiphers};
+pub use self::source::{MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource};
+use super::ciphers::SegmentCiphers;
 use super::counts::KeywordCounts;
-use super::lookup_table::{LOOKUP_CELL_BYTES, LookupPlacement, count_lookup_cells};
-use super::random::{Domain, generate_slots};
-use super::summary::{Summary, get_count_allowance, get_long_id_allowance};
-use super::{FENCE_INTERVAL, RecordLocation, id_table};
-use crate::keys::{DocumentHash, Keys};
-
-/// The most documents in a segment.
-pub const MAX_DOCUMENT_COUNT: u32 = 1 << 23;
-/// The most keyword-document pairs in a segment.
-pub const MAX_PAIR_COUNT: usize = 1 << 28;
+use super::cross_tags::TableShape;
+use super::summary::{Dimensions, Summary};
+use crate::keys::Keys;
 
 /// The budget for pair lists grows by one byte for every so many keywords of the mean document.
 const KEYWORDS_PER_EXTRA_BYTE: u32 = 128;
 /// The budget does not grow past this total, so that the largest builds need no more memory.
 const MAX_ENLARGED_BUDGET_BYTES: u32 = 768 << 20;
 
-/// The documents of a segment, addressed by ordinal.
-pub trait SegmentSource: Sync {
-    /// Returns the number of documents.
-    fn document_count(&self) -> u32;
-    /// Returns the keyed hash of a document's ID. Hashes ascend strictly with the ordinal.
-    fn get_hash(&self, ordinal: u32) -> DocumentHash;
-    /// Returns a document's ID.
-    fn get_id(&self, ordinal: u32) -> &[u8];
-    /// Returns the location of a document's record.
-    fn get_location(&self, ordinal: u32) -> RecordLocation;
-    /// Returns a document's keywords, of which there may be none.
-    fn get_keywords(&self, ordinal: u32) -> impl Iterator<Item = &[u8]>;
-}
-
 /// Settings of [`build_segment`]. A reader needs none of them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BuildOptions {
     /// The budget for pair lists, in bytes for each keyword-document pair. 0 disables them. Values
-    /// above 9 enlarge the file, and long documents get up to 3/8 more. `journal/pair-list-budget.md`
+    /// above 15 enlarge the file, and long documents get up to 1/6 more. `journal/pair-list-budget.md`
     /// has the trade-off.
     pub pair_list_bytes_per_pair: u8,
 }
 
 impl Default for BuildOptions {
     fn default() -> Self {
-        Self { pair_list_bytes_per_pair: 17 }
+        Self { pair_list_bytes_per_pair: 19 }
     }
 }
 
@@ -74,9 +53,9 @@ impl BuildOptions {
     ///
     /// The pairs of a document's keywords grow with the square of their number, so a fixed budget
     /// covers few of them in long documents.
-    fn choose_budget(&self, pair_count: u32, slot_count: u32) -> usize {
+    fn choose_budget(&self, pair_count: u32, document_count: u32) -> usize {
         let base = u32::from(self.pair_list_bytes_per_pair);
-        let enlarged = base + (pair_count / slot_count / KEYWORDS_PER_EXTRA_BYTE).min(base * 3 / 8);
+        let enlarged = base + (pair_count / document_count / KEYWORDS_PER_EXTRA_BYTE).min(base / 6);
         enlarged.min(MAX_ENLARGED_BUDGET_BYTES / pair_count).max(base) as usize
     }
 }
@@ -96,66 +75,40 @@ pub fn build_segment(
     let document_count = source.document_count();
     assert!(document_count <= MAX_DOCUMENT_COUNT, "{document_count} documents exceed a segment");
     let ciphers = &SegmentCiphers::new(keys, &segment_id);
-    let slot_count = pad_count(document_count, 16);
-    let lookup_cell_count = count_lookup_cells(slot_count);
-    let (index, placement) = rayon::join(
-        || InvertedIndex::new(keys, ciphers, source),
-        || LookupPlacement::new(ciphers, source, lookup_cell_count),
-    );
+    let index = InvertedIndex::new(keys, ciphers, source);
 
+    let padded_document_count = pad_count(document_count, 16);
     let pair_count = pad_count(index.count_pairs() as u32, 256);
-    let slot_bits = count_bits(slot_count);
-    let budget = options.choose_budget(pair_count, slot_count);
-    let heap_bytes = count_heap_bytes(pair_count as usize, slot_bits, budget);
-    let posting_bytes = lists::count_posting_list_bytes(&index, slot_bits);
-    let pair_list_bytes = (pair_count as usize * budget).min(heap_bytes - posting_bytes);
+    let unit_bytes = (UNIT_POSTINGS * count_bits(padded_document_count - 1)).div_ceil(8);
+    let budget_bytes =
+        pair_count as usize * options.choose_budget(pair_count, padded_document_count);
+    let heap_bytes = count_heap_bytes(pair_count, unit_bytes as usize, budget_bytes);
+    let dimensions =
+        Dimensions { pair_count, heap_bytes, unit_bytes, table: TableShape::new(pair_count) };
+    let header = dimensions.create_header(segment_id);
+    let layout = Layout::new(&header);
+    let posting_bytes = lists::count_posting_list_bytes(&index, layout.unit_bytes);
+    let pair_list_bytes = budget_bytes.min(heap_bytes as usize - posting_bytes);
 
-    let (id_text_bytes, long_ids) =
-        id_table::choose_text_size(source, get_long_id_allowance(pair_count));
-    let count_allowance = get_count_allowance(pair_count, &long_ids);
+    let count_allowance = dimensions.get_count_allowance();
     let counts =
         KeywordCounts::new(&index.keywords, &index.counts, document_count, count_allowance);
-    let estimates = Estimates::new(&index, &counts);
-    let pair_rule = threshold::choose_pair_rule(&index, &estimates, pair_list_bytes);
-    let lists = lists::encode_lists(ciphers, &index, slot_bits, &estimates, &pair_rule);
+    let x_counts = &index.counts[..counts.count_x_terms()];
+    let mut pair_rule = threshold::choose_pair_rule(&index, x_counts, pair_list_bytes);
+    let lists = lists::encode_lists(ciphers, &index, layout.unit_bytes, x_counts, &pair_rule);
     let InvertedIndex { keywords, postings, documents, .. } = index;
-    drop((documents, estimates));
-
-    let fence_ordinals = (0..document_count).step_by(FENCE_INTERVAL as usize);
-    let summary = Summary {
-        document_count,
-        slot_count,
-        pair_count,
-        id_text_bytes,
-        lookup_seed: placement.seed,
-        pair_rule,
-        fences: fence_ordinals.map(|ordinal| (source.get_hash(ordinal).0 >> 64) as u64).collect(),
-        long_ids,
-        counts,
-    };
-    let summary = summary.encrypt(keys, &segment_id);
-    let header = Header {
-        segment_id,
-        slot_count,
-        pair_count,
-        heap_bytes: heap_bytes as u32,
-        id_cell_bytes: (id_text_bytes + CELL_TAG_BYTES) as u32,
-        lookup_cell_count,
-        lookup_cell_bytes: LOOKUP_CELL_BYTES as u32,
-        summary_bytes: summary.len() as u32,
-    };
+    drop(documents);
 
     // The pages of `file` take memory only once written. The regions that need the most temporary
     // memory come first, which keeps the peak near the size of the file.
-    let layout = Layout::new(&header);
     let mut file = vec![0; layout.get_file_length()];
+    let list_bytes = posting_bytes + pair_list_bytes;
+    heap::write_lists(ciphers, lists, list_bytes, &mut pair_rule, &layout, &mut file);
+    let table = &mut file[layout.cross_tags.cells];
+    let salts = write_cross_tags(ciphers, &keywords, postings, dimensions.table, table);
+    let summary = Summary { document_count, dimensions, pair_rule, salts, counts };
     file[..layout.summary.start].copy_from_slice(&header.encode());
-    file[layout.summary.clone()].copy_from_slice(&summary);
-    heap::write_lists(ciphers, lists, posting_bytes + pair_list_bytes, &layout, &mut file);
-    write_cross_tags(ciphers, &keywords, postings, &layout, &mut file);
-    let slots = generate_slots(&ciphers.randomness, slot_count);
-    id_table::write_id_table(ciphers, source, &slots, id_text_bytes, &mut file[layout.ids.range]);
-    placement.write_table(ciphers, source, &mut file[layout.lookups.range]);
+    file[layout.summary].copy_from_slice(&summary.encrypt(keys, &segment_id));
     convert_to_blocks(&mut file);
     file
 }
@@ -165,36 +118,13 @@ fn pad_count(count: u32, min_step: u32) -> u32 {
     count.max(1).next_multiple_of((count.next_power_of_two() / 32).max(min_step))
 }
 
-/// Returns the size of a heap for the postings and `budget` more bytes a pair. It also holds the
-/// worst case, where each posting has a list header of its own.
-fn count_heap_bytes(pair_count: usize, posting_bits: u32, budget: usize) -> usize {
-    let worst_case = pair_count * (get_header_length(1) + get_packed_length(1, posting_bits));
-    let budgeted = get_packed_length(pair_count, posting_bits) + pair_count * budget;
-    budgeted.max(worst_case).min(u32::MAX as usize)
-}
-
-fn write_cross_tags(
-    ciphers: &SegmentCiphers,
-    keywords: &[Keyword],
-    postings: Rows,
-    layout: &Layout,
-    payload: &mut [u8],
-) {
-    let count = postings.values.len();
-    let generate = move |start: usize, tags: &mut [u128]| {
-        let mut rank = postings.find_row(start);
-        for (pair, tag) in (start..).zip(&mut *tags) {
-            rank += usize::from(pair == postings.offsets[rank + 1] as usize);
-            *tag = keywords[rank].get_cross_tag_input(postings.values[pair]);
-        }
-        ciphers.cross_tag.encrypt_blocks(tags);
-    };
-    let entries = TableEntries { ciphers, count, generate, filler: Domain::CrossTagFiller };
-    write_hash_table::<CROSS_TAG_CELL_START, CROSS_TAG_CELL_BYTES>(
-        entries,
-        &layout.cross_tags,
-        payload,
-    );
+/// Returns the size of a heap for the postings and `budget_bytes` more. It also holds the worst
+/// case, where each posting has a list of its own.
+fn count_heap_bytes(pair_count: u32, unit_bytes: usize, budget_bytes: usize) -> u32 {
+    let worst_case =
+        pair_count as usize * (get_header_length(1) + count_posting_bytes(1, unit_bytes));
+    let budgeted = count_posting_bytes(pair_count, unit_bytes) + budget_bytes;
+    budgeted.max(worst_case).min(u32::MAX as usize - PAGE_BYTES) as u32
 }
 
 /// Spreads the payload at the start of `file` over checksummed blocks, in place.

@@ -3,60 +3,35 @@
 //! Keywords are correlated, so counts alone do not give the size of the lists. Instead each sampled
 //! posting is charged for its share of its keyword's pair lists.
 
-use rayon::prelude::*;
-use sealdex_segment::format::list::{
-    MATRIX_COLUMNS, MATRIX_SALT_BYTES, MatrixKind, get_header_length,
-};
+use sealdex_segment::format::list::get_header_length;
+use sealdex_segment::format::matrix::{MATRIX_LENGTH_LIMIT, MATRIX_SALT_BYTES, Matrix};
+use sealdex_segment::format::modular::TAG_BYTES;
 use sealdex_segment::format::positions::{LONG_LIST_LENGTH, is_bitmap_preferred};
 
 use super::inverted_index::InvertedIndex;
-use crate::segment::counts::{Estimate, KeywordCounts, get_min_x_count};
-use crate::segment::pair_rule::{MATRIX_COUNT_LIMIT, PairRule, compute_score};
+use crate::segment::counts::get_min_x_count;
+use crate::segment::pair_rule::{PairRule, compute_score};
 
 const MAX_SAMPLES: usize = 8192;
 const SEARCH_STEPS: usize = 10;
 
-/// What a reader will estimate for each rank.
-pub(super) struct Estimates {
-    pub by_rank: Vec<Estimate>,
-    x_term_count: usize,
-}
-
-impl Estimates {
-    pub fn new(index: &InvertedIndex, counts: &KeywordCounts) -> Self {
-        let keywords = index.keywords.par_iter().with_min_len(1 << 16);
-        let by_rank = keywords.map(|&keyword| counts.estimate_count(keyword)).collect();
-        Self { by_rank, x_term_count: counts.count_x_terms() }
-    }
-
-    /// Returns the number of pair lists of the s-term `rank` that need a dictionary entry. Their
-    /// x-terms are the lowest ranks.
-    pub fn count_pair_lists(&self, rank: usize, rule: &PairRule) -> usize {
-        let s_term = self.by_rank[rank];
-        let x_terms = &self.by_rank[..if rule.has_matrix(s_term) { 0 } else { self.x_term_count }];
-        x_terms.partition_point(|&x_term| rule.has_list(s_term, x_term))
-    }
-}
-
-/// The total size of the s-terms' pair matrices, by estimated count and then by `MatrixKind`.
-struct MatrixSizes([[usize; 3]; MATRIX_COUNT_LIMIT as usize]);
+/// The number of posting lists of each length that can have a pair matrix.
+struct MatrixSizes([usize; MATRIX_LENGTH_LIMIT as usize]);
 
 impl MatrixSizes {
-    fn new(index: &InvertedIndex, estimates: &Estimates) -> Self {
-        let mut sizes = Self([[0; _]; _]);
-        for (estimate, &count) in estimates.by_rank.iter().zip(&index.counts) {
-            let Some(by_kind) = sizes.0.get_mut(estimate.count as usize) else { continue };
-            for kind in [MatrixKind::Exact, MatrixKind::Folded] {
-                by_kind[kind as usize] +=
-                    MATRIX_SALT_BYTES + MATRIX_COLUMNS * kind.count_column_bytes(count);
-            }
-        }
+    fn new(index: &InvertedIndex) -> Self {
+        let mut sizes = Self([0; _]);
+        let short_counts = index.counts.iter().filter(|&&count| count < MATRIX_LENGTH_LIMIT);
+        short_counts.for_each(|&count| sizes.0[count as usize] += 1);
         sizes
     }
 
     fn sum_bytes(&self, rule: &PairRule) -> usize {
-        let get_bytes = |count| self.0[count as usize][rule.get_matrix_kind(count) as usize];
-        rule.matrix_counts.clone().map(get_bytes).sum()
+        let get_bytes = |count| {
+            let matrix = Matrix::new(rule.get_matrix_kind(count), count)?;
+            Some(self.0[count as usize] * (MATRIX_SALT_BYTES + matrix.count_stored_bytes()))
+        };
+        rule.matrix_counts.clone().filter_map(get_bytes).sum()
     }
 }
 
@@ -73,7 +48,7 @@ struct XTermCost {
 /// alone are certain to fit.
 pub(super) fn choose_pair_rule(
     index: &InvertedIndex,
-    estimates: &Estimates,
+    x_counts: &[u32],
     budget_bytes: usize,
 ) -> PairRule {
     let pair_count = index.count_pairs();
@@ -81,8 +56,7 @@ pub(super) fn choose_pair_rule(
         return PairRule::NO_PAIRS;
     }
     let document_count = index.documents.offsets.len() as u32 - 1;
-    let matrix_sizes = MatrixSizes::new(index, estimates);
-    let x_counts = &index.counts[..estimates.x_term_count];
+    let matrix_sizes = MatrixSizes::new(index);
     // A golden-ratio sequence is even, and cannot align with a fixed document length.
     let samples: Vec<_> = (1..=MAX_SAMPLES.min(256 + pair_count / 256) as u64)
         .map(|sample| {
@@ -105,7 +79,7 @@ pub(super) fn choose_pair_rule(
     let fits_budget = |rule: PairRule| {
         let bits = samples.iter().map(|&(rank, document)| {
             let costs = &costs[usize::from(index.counts[rank] >= LONG_LIST_LENGTH)];
-            let list_count = estimates.count_pair_lists(rank, &rule);
+            let list_count = rule.count_separate_lists(index.counts[rank], x_counts);
             f64::from(estimate_posting_bits(&costs[..list_count], index.counts[rank], document))
         });
         let list_bytes = bits.sum::<f64>() / 8.0 / samples.len() as f64 * pair_count as f64;
@@ -161,7 +135,7 @@ fn compute_costs(densities: &[f64], list_length: u32) -> Vec<XTermCost> {
 fn estimate_posting_bits(costs: &[XTermCost], list_length: u32, document: &[u32]) -> f32 {
     let Some(last) = costs.last() else { return 0.0 };
     // A list also wastes half a byte on average, by rounding up to whole bytes.
-    let header_bits = costs.len() * (8 * get_header_length(0) + 4);
+    let header_bits = costs.len() * (8 * (get_header_length(0) + TAG_BYTES) + 4);
     let matches = document.iter().map_while(|&rank| costs.get(rank as usize));
     header_bits as f32 / list_length as f32
         + last.cumulative_bits_per_posting

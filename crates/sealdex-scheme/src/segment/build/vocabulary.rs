@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use sealdex_segment::format::bits::{decode_integer, read_word};
 
 use super::partition::{Rows, divide_range, split_slice};
-use super::{MAX_PAIR_COUNT, SegmentSource};
+use super::source::{MAX_PAIR_COUNT, SegmentSource};
 use crate::keys::Keys;
 use crate::segment::ciphers::Keyword;
 

@@ -1,0 +1,263 @@
+//! A server that lies in any reply causes an error, never a wrong answer.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use sealdex_scheme::segment::SchemeError;
+use sealdex_segment::format::absence::{ProofSource, is_list_absent};
+use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES};
+use sealdex_segment::format::cipher::PublicHash;
+use sealdex_segment::format::cross_tags::{CELL_BYTES, decode_cell, encode_cell};
+use sealdex_segment::format::layout::{Layout, PAGE_BYTES};
+use sealdex_segment::format::modular::{CELL_PRIME, TAG_BYTES};
+use sealdex_segment::format::table::BUCKET_BYTES;
+use sealdex_segment::format::wire::PairTerm;
+
+use crate::corpus::{Corpus, PlainQuery, Searcher, digest_keyword, exchange_messages};
+use crate::pair_matrices::{self, S_TERMS, X_TERMS};
+
+/// The offset of the first x-term in a scan request without a reply limit.
+const TERMS_OFFSET: usize = 19;
+const QUERIES_PER_SEGMENT: usize = 1500;
+/// The number of random changes of each kind to one reply.
+const MUTATION_COUNT: usize = 40;
+
+/// False replies to one request, each with the name of its kind.
+type Lies = Vec<(&'static str, Vec<u8>)>;
+
+/// Knows a segment's file and each request, but no key.
+struct LyingServer {
+    searcher: Searcher,
+    /// The same documents under another segment ID.
+    twin: Searcher,
+    payload: Vec<u8>,
+    earlier_replies: Vec<Vec<u8>>,
+    rng: StdRng,
+}
+
+impl LyingServer {
+    fn new(corpus: &Corpus, budget: u8) -> Self {
+        let [searcher, twin] = [1, 2].map(|number| corpus.open_searcher(number, budget));
+        let blocks = searcher.segment().as_bytes().chunks(BLOCK_BYTES);
+        let payload = blocks.flat_map(|block| &block[..PAYLOAD_BYTES]).copied().collect();
+        Self { searcher, twin, payload, earlier_replies: Vec::new(), rng: StdRng::seed_from_u64(1) }
+    }
+
+    /// Returns an empty reply to an invalid `request`.
+    fn evaluate_request(&self, request: &[u8]) -> Vec<u8> {
+        let mut reply = Vec::new();
+        _ = self.searcher.segment().evaluate(request, &mut reply);
+        reply
+    }
+
+    /// Returns the lies that need no knowledge of the grammar of `reply`.
+    fn mutate_reply(&mut self, reply: &[u8]) -> Lies {
+        let Self { rng, earlier_replies, .. } = self;
+        earlier_replies.push(reply.to_vec());
+        let mut lies = Lies::new();
+        for _ in 0..MUTATION_COUNT {
+            // The counts are near the start.
+            let end = if rng.random() { reply.len().min(8) } else { reply.len() };
+            let index = rng.random_range(0..end);
+            let mut altered = reply.to_vec();
+            altered[index] ^= 1 << rng.random_range(0..8);
+            lies.push(("altered", altered));
+            let start = rng.random_range(0..reply.len());
+            lies.push(("truncated", reply[..start].to_vec()));
+            let end = reply.len().min(start + 2 * rng.random_range(1..=CELL_BYTES));
+            // In a message, the replies to later requests follow.
+            lies.push(("omitted", [&reply[..start], &reply[end..], reply].concat()));
+            let mut reordered = reply.to_vec();
+            reordered[start..end].rotate_left((end - start) / 2);
+            lies.push(("reordered", reordered));
+            lies.push(("replayed", earlier_replies.choose(rng).unwrap().clone()));
+        }
+        lies
+    }
+
+    fn forge_scan_replies(&mut self, query: &PlainQuery, request: &[u8], reply: &[u8]) -> Lies {
+        let mut lies = self.mutate_reply(reply);
+        lies.push(("other segment", query.exchange_scan(&self.twin).2));
+        let other_s_term = PlainQuery { s_term: query.s_term + 9, ..query.clone() };
+        lies.push(("other query", other_s_term.exchange_scan(&self.searcher).2));
+        let (prefix, terms) = request.split_at(TERMS_OFFSET);
+        let terms = Vec::from_iter(terms.as_chunks().0.iter().map(PairTerm::decode));
+        for (index, &term) in terms.iter().enumerate() {
+            let PairTerm { token, selector, .. } = terms[(index + 1) % terms.len()];
+            for (kind, replacement) in [
+                (
+                    "withheld pair list",
+                    PairTerm { token: 0, selector: term.selector ^ 256, ..term },
+                ),
+                ("withheld column", PairTerm { selector: term.selector ^ 256, ..term }),
+                ("other column", PairTerm { selector: term.selector ^ 128, ..term }),
+                ("other pair list", PairTerm { token, selector, ..term }),
+                ("inverted clause", PairTerm { is_excluded: !term.is_excluded, ..term }),
+            ] {
+                let mut encoded = Vec::from_iter(terms.iter().map(|term| term.encode()));
+                encoded[index] = replacement.encode();
+                lies.push((
+                    kind,
+                    self.evaluate_request(&[prefix, encoded.as_flattened()].concat()),
+                ));
+            }
+        }
+        let token = u128::from_le_bytes(*request[1..].first_chunk().unwrap());
+        for forged_step in 0..4 {
+            for forgery in [Forgery::None, Forgery::Erased, Forgery::Neighbor] {
+                lies.push(("false absence", self.forge_absence(token, forged_step, forgery)));
+            }
+        }
+        lies
+    }
+
+    /// Returns the proof that a lookup of `token` gives with one forged bucket or page.
+    fn forge_absence(&self, token: u128, forged_step: usize, forgery: Forgery) -> Vec<u8> {
+        let header = self.searcher.segment().header();
+        let layout = &Layout::new(header);
+        let mut forgeries = vec![Forgery::None; forged_step];
+        forgeries.insert(0, forgery);
+        let mut forger = ProofForger { layout, payload: &self.payload, forgeries, reply: vec![0] };
+        _ = is_list_absent(layout, &PublicHash::new(&header.segment_id), token, &mut forger);
+        forger.reply
+    }
+
+    fn forge_probe_replies(&mut self, request: &[u8], reply: &[u8]) -> Lies {
+        let mut lies = self.mutate_reply(reply);
+        let twin_reply = exchange_messages(self.twin.segment(), |copy| copy.extend(request)).2;
+        lies.push(("other segment", twin_reply));
+        let mut other_request = request.to_vec();
+        other_request[request.len() - 7] ^= 1;
+        lies.push(("other cells", self.evaluate_request(&other_request)));
+        let (value, mac) = decode_cell(reply.first_chunk().unwrap());
+        let doubled = encode_cell(2 * value % CELL_PRIME, 2 * mac % CELL_PRIME);
+        lies.push(("scaled sum", [&doubled, &reply[CELL_BYTES..]].concat()));
+        lies
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Forgery {
+    None,
+    /// Zeros under the stored tag.
+    Erased,
+    /// The adjacent unit with its valid tag.
+    Neighbor,
+}
+
+struct ProofForger<'a> {
+    layout: &'a Layout,
+    payload: &'a [u8],
+    /// The last applies to the next unit.
+    forgeries: Vec<Forgery>,
+    reply: Vec<u8>,
+}
+
+impl ProofForger<'_> {
+    /// Appends the unit at `index` and its tag, whose offsets `locate_unit` returns.
+    fn append_unit(
+        &mut self,
+        index: usize,
+        length: usize,
+        locate_unit: impl Fn(usize) -> (usize, usize),
+    ) -> &[u8] {
+        let forgery = self.forgeries.pop().unwrap_or(Forgery::None);
+        let (offset, tag_offset) = locate_unit(index ^ usize::from(forgery == Forgery::Neighbor));
+        let start = self.reply.len();
+        self.reply.extend(&self.payload[offset..][..length]);
+        if forgery == Forgery::Erased {
+            self.reply[start..].fill(0);
+        }
+        self.reply.extend(&self.payload[tag_offset..][..TAG_BYTES]);
+        &self.reply[start..]
+    }
+}
+
+impl ProofSource for ProofForger<'_> {
+    type Error = ();
+
+    fn read_bucket(&mut self, index: usize) -> Result<[u8; PAYLOAD_BYTES], ()> {
+        let start = self.layout.dictionary.buckets.start;
+        let locate_unit =
+            |index| (start + index * PAYLOAD_BYTES, start + index * PAYLOAD_BYTES + BUCKET_BYTES);
+        Ok(*self.append_unit(index, BUCKET_BYTES, locate_unit).first_chunk().unwrap())
+    }
+
+    fn read_page(&mut self, index: usize) -> Result<[u8; PAGE_BYTES], ()> {
+        let Layout { pages, page_tags, .. } = self.layout;
+        let locate_unit =
+            |index| (pages.start + index * PAGE_BYTES, page_tags.start + index * TAG_BYTES);
+        Ok(*self.append_unit(index, PAGE_BYTES, locate_unit).first_chunk().unwrap())
+    }
+}
+
+/// The number of rejected lies of each kind.
+#[derive(Debug, Default)]
+struct Rejections(BTreeMap<&'static str, usize>);
+
+impl Rejections {
+    /// Checks that `read_reply` accepts `reply`, and none of `lies` that differs from it.
+    fn check_lies<T: Debug>(
+        &mut self,
+        reply: &[u8],
+        lies: Lies,
+        read_reply: impl Fn(&mut &[u8]) -> Result<T, SchemeError>,
+    ) {
+        let expected = read_reply(&mut &*reply).unwrap();
+        for (kind, lie) in lies.into_iter().filter(|(_, lie)| !lie.starts_with(reply)) {
+            let result = read_reply(&mut &*lie);
+            assert!(result.is_err(), "the lie '{kind}' gave {result:?} for {expected:?}");
+            *self.0.entry(kind).or_default() += 1;
+        }
+    }
+
+    fn check_search(&mut self, server: &mut LyingServer, query: &PlainQuery) {
+        let (scan, request, reply) = query.exchange_scan(&server.searcher);
+        let lies = server.forge_scan_replies(query, &request, &reply);
+        self.check_lies(&reply, lies, |reply| {
+            server.searcher.reader().read_candidates(&scan, reply)
+        });
+
+        let mut ordinals = query.find_candidates(&mut server.searcher).into_ordinals();
+        ordinals.truncate(20);
+        let keywords = Vec::from_iter(query.groups.iter().map(|group| digest_keyword(group[0])));
+        if ordinals.is_empty() || keywords.is_empty() {
+            return;
+        }
+        let (probe, request, reply) = exchange_messages(server.searcher.segment(), |request| {
+            server.searcher.reader().begin_probe(&ordinals, &keywords, request)
+        });
+        let lies = server.forge_probe_replies(&request, &reply);
+        self.check_lies(&reply, lies, |reply| {
+            server.searcher.reader().read_outcomes(&probe, reply)
+        });
+    }
+}
+
+#[test]
+fn a_million_false_replies_of_every_kind_are_rejected() {
+    let mut rejections = Rejections::default();
+    let rng = &mut StdRng::seed_from_u64(2);
+    let corpus = Corpus::generate(1, 600, 2000, 30);
+    for budget in [1, 20] {
+        let mut server = LyingServer::new(&corpus, budget);
+        for _ in 0..QUERIES_PER_SEGMENT {
+            let s_term = PlainQuery::generate(rng, 4000).s_term;
+            rejections
+                .check_search(&mut server, &PlainQuery { s_term, ..PlainQuery::generate(rng, 30) });
+        }
+    }
+    let mut server = LyingServer::new(&pair_matrices::create_corpus(), pair_matrices::BUDGET);
+    for s_term in S_TERMS.cycle().take(QUERIES_PER_SEGMENT) {
+        rejections.check_search(
+            &mut server,
+            &PlainQuery { s_term, ..PlainQuery::generate(rng, X_TERMS.end) },
+        );
+    }
+    println!("{rejections:?}");
+    assert!(rejections.0.values().sum::<usize>() > 1_000_000);
+    assert_eq!(rejections.0.values().filter(|&&count| count > 1000).count(), 15);
+}
