@@ -65,7 +65,7 @@ pub use read::StoredDocument;
 pub use record::build_source_query;
 pub use restriction::Restriction;
 pub use sealdex_scheme::keys::MasterKey;
-pub use search::{IdBatch, SearchRequest, SearchResults, TraceMessage};
+pub use search::{IdBatch, SearchRequest, SearchResults, SortOrder, TraceMessage};
 pub use settings::Setting;
 pub use status::{ClusterStatus, PendingRepairs, ServerSummary};
 pub use update::{Condition, LabelChange, MatchChange, QueryUpdate, Relabeled, VersionSet};

@@ -267,7 +267,8 @@ impl Client {
         let mut records = Vec::from_iter(records.into_iter().map(|(_, record)| record));
         let live = catalog.find_live_documents(cluster, sealed).await?;
         let resolution = Resolution::new(&catalog, &live);
-        let reads = live.into_values().map(|(run, ordinal)| run.read_record(cluster, ordinal));
+        let reads =
+            live.into_values().map(|(run, ordinal)| run.read_record(cluster, ordinal, Lane::Bulk));
         records.extend(run_concurrently(64, reads.collect()).await?);
         Ok(CurrentRecords { index, records, resolution })
     }

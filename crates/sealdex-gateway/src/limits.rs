@@ -80,6 +80,6 @@ pub const MAX_API_KEYS: usize = 10_000;
 /// Bytes of an API key's name.
 pub const MAX_API_KEY_NAME_BYTES: usize = 128;
 /// Keywords in `require` and `deny` of one API key together.
-pub const MAX_RULE_KEYWORDS: usize = 32;
+pub const MAX_RULE_KEYWORDS: usize = 4096;
 /// Bytes of audit records that wait for the disk.
 pub const MAX_AUDIT_BUFFER_BYTES: usize = 64 << 20;

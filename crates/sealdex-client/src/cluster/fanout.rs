@@ -8,6 +8,7 @@ use futures::{FutureExt, StreamExt};
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::{Request, Response, SegmentRequest, ServerError, Witness};
+use sealdex_scheme::segment::SchemeError;
 use sealdex_transport::{CallError, Lane};
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
@@ -16,8 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::{Assignment, Cluster, OPERATION_TIMEOUT};
 use crate::{Error, Result};
 
-/// A segment's reply. It is empty if the request was.
-#[derive(Clone, Default)]
+/// A segment's reply, before its check.
 pub(crate) struct SegmentReply {
     pub server_number: u16,
     pub body: Bytes,
@@ -30,7 +30,7 @@ pub(crate) struct Fanout<'a> {
     /// The number of the server to ask first, for the segments that it holds.
     pub preferred_server: Option<u16>,
     /// Receives the witnesses in the replies, for a barrier that runs beside the round.
-    pub witnesses: Option<mpsc::Sender<Witness>>,
+    pub witnesses: Option<&'a mpsc::Sender<Witness>>,
     items: Vec<Item<'a>>,
 }
 
@@ -39,7 +39,7 @@ struct Item<'a> {
     request: Bytes,
     /// The numbers of the servers that have been asked.
     tried: SmallVec<[u16; 4]>,
-    reply: Option<SegmentReply>,
+    is_answered: bool,
 }
 
 impl<'a> Fanout<'a> {
@@ -48,12 +48,16 @@ impl<'a> Fanout<'a> {
     }
 
     pub fn add_request(&mut self, segment: &'a SegmentLayout, request: Bytes) {
-        let reply = request.is_empty().then(SegmentReply::default);
-        self.items.push(Item { segment, request, tried: SmallVec::new(), reply });
+        self.items.push(Item { segment, request, tried: SmallVec::new(), is_answered: false });
     }
 
-    /// Returns one reply for each request, in order.
-    pub async fn collect_replies(mut self) -> Result<Vec<SegmentReply>> {
+    /// Returns for each request, in order, what `check_reply` makes of its index and a reply. A server
+    /// whose reply fails the check is quarantined, and another replica is asked.
+    pub async fn collect_replies<T>(
+        mut self,
+        mut check_reply: impl FnMut(usize, &SegmentReply) -> Result<T, SchemeError>,
+    ) -> Result<Vec<T>> {
+        let mut checked = Vec::from_iter(self.items.iter().map(|_| None));
         let (cluster, lane, membership) = (self.cluster, self.lane, self.cluster.get_membership());
         let mut assignment = Assignment::new(cluster, &membership, lane);
         assignment.preferred_server = self.preferred_server;
@@ -61,8 +65,8 @@ impl<'a> Fanout<'a> {
         let mut hedge_delay = cluster.health.get_hedge_delay(lane);
         let mut hedge_timer = std::pin::pin!(sleep(hedge_delay));
         let mut calls = FuturesUnordered::new();
-        let mut last_error = None;
-        while let Some(unanswered) = self.items.iter().find(|item| item.reply.is_none()) {
+        let mut last_error: Option<String> = None;
+        while let Some(unanswered) = self.items.iter().find(|item| !item.is_answered) {
             for (member, indexes) in assignment.take_messages() {
                 let requests = indexes.iter().map(|&index| &self.items[index]).map(|item| {
                     SegmentRequest { segment: item.segment.id, body: item.request.clone() }
@@ -75,24 +79,33 @@ impl<'a> Fanout<'a> {
                 return Err(Error::Unavailable(format!(
                     "no replica of segment {} answered: {}",
                     unanswered.segment.id,
-                    last_error
-                        .map_or("it is being rebuilt".into(), |error: CallError| error.to_string())
+                    last_error.as_deref().unwrap_or("it is being rebuilt")
                 )));
             }
             tokio::select! {
                 biased;
                 Some((server_number, indexes, result)) = calls.next() => {
                     let (witness, replies) = result.unwrap_or_else(|error| {
-                        last_error = Some(error);
+                        last_error = Some(error.to_string());
                         (None, Vec::new())
                     });
-                    if let Some((sender, witness)) = self.witnesses.as_ref().zip(witness) {
+                    if let Some((sender, witness)) = self.witnesses.zip(witness) {
                         _ = sender.try_send(witness);
                     }
                     for (&index, reply) in indexes.iter().zip(replies) {
-                        match reply {
-                            Ok(body) => self.items[index].reply = Some(SegmentReply { server_number, body }),
-                            Err(error) => last_error = Some(CallError::Server(error)),
+                        if self.items[index].is_answered {
+                            continue;
+                        }
+                        match reply.map(|body| check_reply(index, &SegmentReply { server_number, body })) {
+                            Ok(Ok(value)) => {
+                                checked[index] = Some(value);
+                                self.items[index].is_answered = true;
+                            }
+                            Ok(Err(error)) => {
+                                cluster.quarantine_server(server_number, error);
+                                last_error = Some(format!("server {server_number} failed a check: {error}"));
+                            }
+                            Err(error) => last_error = Some(error.to_string()),
                         }
                     }
                     self.assign_replicas(indexes, &mut assignment);
@@ -104,7 +117,7 @@ impl<'a> Fanout<'a> {
                 }
             }
         }
-        Ok(self.items.into_iter().map(|item| item.reply.expect("all are answered")).collect())
+        Ok(checked.into_iter().map(|value| value.expect("all are answered")).collect())
     }
 
     /// Gives each unanswered item among `indexes` an untried replica, if it has one.
@@ -115,7 +128,7 @@ impl<'a> Fanout<'a> {
     ) {
         for index in indexes {
             let item = &mut self.items[index];
-            if item.reply.is_none() {
+            if !item.is_answered {
                 item.tried.extend(assignment.add_segment(index, item.segment, &item.tried));
             }
         }
@@ -136,7 +149,9 @@ impl Cluster {
         let response = self.connections.call(&member.address, lane, &request, timeout).await;
         call.succeeded = Some(matches!(response, Ok(Response::Evaluated { witness: Some(_), .. })));
         match response? {
-            Response::Evaluated { witness, replies } => Ok((witness, replies)),
+            Response::Evaluated { witness, replies } => {
+                Ok((witness.filter(|witness| witness.server.number == member.id.number), replies))
+            }
             _ => Err(CallError::Server(ServerError::Internal("unexpected response".into()))),
         }
     }

@@ -140,7 +140,6 @@ impl Cluster {
 
     /// Records that a reply of server `number` failed a check. It is then asked only when no other
     /// server is left. `reason` is logged, so it must hold no keyword, token or document ID.
-    #[allow(dead_code)]
     pub fn quarantine_server(&self, number: u16, reason: impl std::fmt::Display) {
         self.health.quarantine.add_server(number, reason);
     }

@@ -130,10 +130,6 @@ impl Cluster {
         })
     }
 
-    pub async fn read_extents(&self, extents: &Extents) -> Result<Bytes> {
-        self.read_extents_with(extents, &Layouts::default(), Lane::Bulk).await
-    }
-
     /// Reads the plaintext of `object` with its padding.
     pub async fn read_whole_object(&self, object: ObjectId) -> Result<Vec<u8>> {
         let layouts = self.get_layouts(std::iter::once(object));

@@ -41,7 +41,7 @@ impl ImportHoldCheck {
             }
             let run = catalog.get_run(*run_id).expect("deletions are computed from the catalog");
             let check_ordinal = |ordinal| async move {
-                let old = run.read_record(cluster, ordinal).await?;
+                let old = run.read_record(cluster, ordinal, sealdex_transport::Lane::Bulk).await?;
                 let hash = cluster.keys.hash_document_id(old.get_header().id);
                 let index = records.binary_search_by_key(&hash, |new| new.hash);
                 holds.check_replacement(&old, index.ok().map(|index| &records[index].record))

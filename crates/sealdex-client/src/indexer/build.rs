@@ -6,8 +6,10 @@ use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::command::Upload;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
+use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{BuildOptions, SegmentSource, build_segment};
+use sealdex_text::Vocabulary;
 
 use super::contents::{Repacking, RunRecords, pack_contents};
 use super::{Indexer, policy};
@@ -18,6 +20,10 @@ use crate::snapshot::{
 };
 
 const MAX_CONCURRENT_RUNS: usize = 10;
+/// Below the root, runs stay without a segment only up to this many times `min_segment_pairs` in all.
+const MAX_MEMORY_INDEX_FACTOR: u64 = 8;
+/// Every client reads the records of a run without a segment, so this many bytes count as a pair.
+const RECORD_BYTES_PER_PAIR: usize = 64;
 
 /// A run whose files are stored, but which is not in the catalog yet.
 pub(super) struct BuiltRun {
@@ -41,18 +47,6 @@ impl SegmentSource for LocatedRecords {
         self.0.len() as u32
     }
 
-    fn get_hash(&self, ordinal: u32) -> DocumentHash {
-        self.0[ordinal as usize].0.hash
-    }
-
-    fn get_id(&self, ordinal: u32) -> &[u8] {
-        self.0[ordinal as usize].0.record.get_header().id
-    }
-
-    fn get_location(&self, ordinal: u32) -> RecordLocation {
-        self.0[ordinal as usize].1
-    }
-
     fn get_keywords(&self, ordinal: u32) -> impl Iterator<Item = &[u8]> {
         self.0[ordinal as usize].0.record.get_header().iter_keywords()
     }
@@ -67,31 +61,51 @@ impl Indexer {
     pub(super) async fn build_runs(
         &self,
         session: SessionId,
-        records: Vec<HashedRecord>,
+        mut records: Vec<HashedRecord>,
         depth: u8,
         repacking: Repacking,
         purged: PurgePoint,
     ) -> Result<Vec<BuiltRun>> {
         let get_shard = move |record: &HashedRecord| Shard::from_hash(record.hash.0, depth);
         let runs = run_blocking(records.len() * 64, move || {
+            records.iter_mut().for_each(|hashed| hashed.record = hashed.record.upgrade());
+            let record_bytes: usize = records.iter().map(|hashed| hashed.record.0.len()).sum();
+            let size = count_pairs(&records)
+                .max((records.len() + record_bytes / RECORD_BYTES_PER_PAIR) as u64);
             let shards = records.chunk_by(|left, right| get_shard(left) == get_shard(right));
-            Vec::from_iter(shards.map(|records| RunRecords {
+            let runs = shards.map(|records| RunRecords {
                 records: records.to_vec(),
                 uploads: Vec::new(),
                 has_foreign_content: false,
-            }))
+            });
+            (Vec::from_iter(runs), size)
         });
-        let mut runs = pack_contents(&self.cluster, session, runs.await?, repacking).await?;
+        let (runs, size) = runs.await?;
+        let needs_segments = self.needs_segments(size, depth).await?;
+        let mut runs = pack_contents(&self.cluster, session, runs, repacking).await?;
         // In shard order, concurrent imports would all upload to the same servers at once.
         runs.shuffle(&mut rand::rng());
-        let builds = runs
-            .into_iter()
-            .map(|run| self.build_run(session, get_shard(&run.records[0]), run, purged));
+        let builds = runs.into_iter().map(|run| {
+            self.build_run(session, get_shard(&run.records[0]), run, purged, needs_segments)
+        });
         // Unordered, so that one slow replica group does not hold up the builds behind it.
         futures::stream::iter(Vec::from_iter(builds))
             .buffer_unordered(MAX_CONCURRENT_RUNS)
             .try_collect()
             .await
+    }
+
+    /// Whether new runs at `depth` with `pair_count` pairs in all get segments. A small segment
+    /// would cost every search its tokens, and show which keywords its few documents have.
+    async fn needs_segments(&self, pair_count: u64, depth: u8) -> Result<bool> {
+        let min_pair_count = self.config.min_segment_pairs;
+        if pair_count >= min_pair_count || depth == 0 {
+            return Ok(pair_count >= min_pair_count);
+        }
+        let catalog = self.snapshots.load_catalog().await?;
+        let in_memory = catalog.runs.iter().filter(|run| !run.run.has_segment());
+        let memory_pair_count: u64 = in_memory.map(|run| run.descriptor.pair_count).sum();
+        Ok(memory_pair_count + pair_count > min_pair_count.saturating_mul(MAX_MEMORY_INDEX_FACTOR))
     }
 
     async fn build_run(
@@ -100,6 +114,7 @@ impl Indexer {
         shard: Shard,
         run: RunRecords,
         purged: PurgePoint,
+        needs_segment: bool,
     ) -> Result<BuiltRun> {
         let RunRecords { records, mut uploads, has_foreign_content } = run;
         let (id, document_count) = (RunId::generate(), records.len() as u32);
@@ -122,10 +137,13 @@ impl Indexer {
             let mut writer = ObjectWriter::new(&self.cluster, session);
             Ok((writer.append_bytes(&data).await?, writer.finish_uploads().await?))
         };
-        let ((data, data_uploads), segment) = tokio::try_join!(
-            write_data,
-            self.write_segment(session, id, shard, located, pair_count)
-        )?;
+        let write_segment = async move {
+            match needs_segment {
+                true => self.write_segment(session, id, shard, located, pair_count).await,
+                false => Ok(SegmentLayout::ABSENT),
+            }
+        };
+        let ((data, data_uploads), segment) = tokio::try_join!(write_data, write_segment)?;
         objects.extend(data.iter_objects());
         uploads.extend(data_uploads);
         let descriptor =
@@ -146,10 +164,8 @@ impl Indexer {
         let _memory = self.workers.reserve_memory(weight).await?;
         let (id, keys) = (SegmentId::generate(), self.cluster.keys.derive_run_keys(run.0));
         let build = move || build_segment(&keys, id.0, &records, &BuildOptions::default());
-        let bytes = self
-            .workers
-            .run_build(weight, self.snapshots.search_activity.is_recent(), build)
-            .await?;
+        let bytes =
+            self.workers.run_build(weight, self.snapshots.has_recent_search(), build).await?;
         let _upload = self.workers.reserve_upload(weight).await?;
         let (length, membership) = (bytes.len() as u64, self.cluster.get_membership());
         let connections = &self.cluster.connections;
@@ -179,14 +195,23 @@ fn serialize_records(records: Vec<HashedRecord>) -> (Bytes, RunFormat, LocatedRe
         offset += u64::from(location.length);
     }
     let mut data = RunTable::encode(&located);
-    let table_bytes = data.len();
-    data.reserve_exact(offset as usize);
+    let iter_records = || located.iter().map(|(hashed, _)| &hashed.record);
+    let vocabulary = Vocabulary::build(iter_records().flat_map(|record| record.iter_vocabulary()));
+    let format = RunFormat::WithTable {
+        table_bytes: data.len() as u64,
+        vocabulary_bytes: vocabulary.len() as u64,
+        outdated_record_count: iter_records().filter(|record| record.is_outdated()).count() as u32,
+    };
+    let records_start = data.len() + pad_length(vocabulary.len());
+    data.reserve_exact(records_start - data.len() + offset as usize);
+    data.extend(vocabulary);
+    data.resize(records_start, 0);
     order.iter().for_each(|&ordinal| data.extend_from_slice(&located[ordinal].0.record.0));
     // This frees the input buffers of a merge, so that a build holds each record only once.
     let data = Bytes::from(data);
     for (HashedRecord { record, .. }, location) in &mut located {
-        let start = table_bytes + location.offset as usize;
+        let start = records_start + location.offset as usize;
         record.0 = data.slice(start..start + record.0.len());
     }
-    (data, RunFormat::WithTable { table_bytes: table_bytes as u64 }, LocatedRecords(located))
+    (data, format, LocatedRecords(located))
 }

@@ -40,11 +40,19 @@ pub struct IndexerConfig {
     pub purge_deadline_seconds: u64,
     /// An import spools up to this many bytes to the disk before it builds and publishes them.
     pub import_chunk_bytes: u64,
+    /// A seal, merge or import of fewer keyword-document pairs builds no segment. Every client
+    /// indexes its documents in memory instead.
+    pub min_segment_pairs: u64,
 }
 
 impl Default for IndexerConfig {
     fn default() -> Self {
-        Self { enabled: true, purge_deadline_seconds: 24 * 3600, import_chunk_bytes: 64 << 30 }
+        Self {
+            enabled: true,
+            purge_deadline_seconds: 24 * 3600,
+            import_chunk_bytes: 64 << 30,
+            min_segment_pairs: 1_000_000,
+        }
     }
 }
 

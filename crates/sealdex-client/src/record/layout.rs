@@ -127,7 +127,6 @@ impl Record {
     }
 
     /// Returns the terms that prefixes are expanded from.
-    #[allow(dead_code)]
     pub fn iter_vocabulary(&self) -> impl Iterator<Item = &[u8]> {
         let word_count = self.get_details().map(|details| details.word_count);
         word_count.into_iter().flat_map(|word_count| {
@@ -140,7 +139,6 @@ impl Record {
     }
 
     /// Returns the date by which the document is sorted.
-    #[allow(dead_code)]
     pub fn get_date(&self) -> Option<DocumentDate> {
         self.get_details()?.dates.first().copied()
     }

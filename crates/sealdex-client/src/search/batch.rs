@@ -1,178 +1,248 @@
-//! Runs a batch of searches against one snapshot.
+//! Runs the scans and probes of some searches on every run of one snapshot.
 
 use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use futures::future::Either;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use sealdex_protocol::limits::MAX_POSTINGS_IN_FLIGHT;
 use sealdex_protocol::message::Witness;
 use sealdex_transport::Lane;
-use tokio::sync::{SetOnce, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::deferred::settle_candidates;
-use super::group::{RunGroup, find_segment};
-use super::matches::{Matches, collect_by_search, collect_paged_ids};
+use super::list_cache::ListCache;
+use super::matches::Matches;
+use super::plan::Plan;
+use super::probe::{BranchMatches, probe_candidates};
 use super::request::PreparedSearch;
-use super::rounds::{Rounds, RunCandidates};
-use super::{SearchResults, TraceMessage};
-use crate::Result;
-use crate::snapshot::{CatalogView, Snapshots, load_readers};
+use super::round::Route;
+use super::scan::scan_runs;
+use super::tail::find_tail_matches;
+use super::trace::TraceMessage;
+use crate::cluster::{Assignment, SegmentIndexes};
+use crate::snapshot::{CatalogView, Snapshots};
+use crate::{Error, Result};
 
 /// With fewer scans in a batch, waking other threads costs more than it saves.
 const MIN_PARALLEL_SCANS: usize = 256;
 
-/// What the tasks of a batch share.
-pub(super) struct Batch {
+/// What all searches of a client share.
+pub(super) struct SearchContext {
     pub snapshots: Arc<Snapshots>,
-    pub searches: Arc<[PreparedSearch]>,
-    pub lane: Lane,
-    /// Set after the read barrier.
-    pub snapshot: SetOnce<BatchSnapshot>,
+    lists: ListCache,
+    posting_permits: Semaphore,
+}
+
+struct Batch {
+    context: Arc<SearchContext>,
+    plans: Arc<[Plan]>,
+    lane: Lane,
     trace: Option<Mutex<Vec<TraceMessage>>>,
 }
 
-/// The runs of one snapshot, with loaded readers, and their hidden ordinals.
-pub(super) struct BatchSnapshot {
-    pub catalog: Arc<CatalogView>,
-    pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
+/// Runs that go through both rounds together, without waiting for the other servers.
+struct RunGroup {
+    /// The number of a server that holds all their segments.
+    server: Option<u16>,
+    run_indexes: SegmentIndexes,
 }
 
-type DeferredReceiver = oneshot::Receiver<Vec<RunCandidates>>;
+/// What some searches keep of a snapshot.
+struct SnapshotView {
+    catalog: Arc<CatalogView>,
+    hidden: Arc<Vec<Arc<FixedBitSet>>>,
+    /// For each search, initially the matches in the tail.
+    matches: Vec<Matches>,
+}
 
-/// Returns the results of each search. All searches must have started before the call.
-pub(super) async fn run_batch(
-    snapshots: &Arc<Snapshots>,
-    searches: &Arc<[PreparedSearch]>,
-    lane: Lane,
-) -> Result<Vec<SearchResults>> {
-    let cluster = &snapshots.cluster;
-    let batch = Arc::new(Batch {
-        snapshots: snapshots.clone(),
-        searches: searches.clone(),
-        lane,
-        snapshot: SetOnce::new(),
-        trace: searches[0].is_traced.then(Mutex::default),
-    });
-
-    // Round 1 runs beside the barrier, on the runs that the snapshot will probably have.
-    let expected = snapshots.get_cached_catalog();
-    let has_reader = |&index: &usize| expected.runs[index].get_reader().is_some();
-    let guessed = Vec::from_iter((0..expected.runs.len()).filter(has_reader));
-    let groups = RunGroup::partition_runs(&batch, &expected, &guessed);
-    let contacted = Vec::from_iter(groups.iter().filter_map(|group| group.server));
-    let (witness_sender, witnesses) = mpsc::channel(2 * contacted.len() + 1);
-    let (early_groups, early_deferred) =
-        batch.start_groups(groups, guessed.len(), Some(witness_sender));
-
-    let remainder = async {
-        cluster.run_barrier_beside(&contacted, witnesses).await?;
-        let tail_matches = batch.take_snapshot().await?;
-        let catalog = &batch.snapshot.wait().await.catalog;
-        // Each run of the snapshot belongs to exactly one group.
-        let mut covered = FixedBitSet::with_capacity(catalog.runs.len());
-        covered.extend(
-            guessed.iter().filter_map(|&index| find_segment(catalog, &expected.runs[index])),
-        );
-        let missing = Vec::from_iter(covered.zeroes());
-        let groups = RunGroup::partition_runs(&batch, catalog, &missing);
-        let (late_groups, late_deferred) = batch.start_groups(groups, missing.len(), None);
-        let deferred = receive_deferred(early_deferred.into_iter().chain(late_deferred));
-        let settling = async { settle_candidates(&batch, catalog, deferred.await).await };
-        let (mut matches, (deferred_matches, streams)) = tokio::try_join!(late_groups, settling)?;
-        matches.extend([tail_matches, deferred_matches]);
-        Ok((matches, streams))
-    };
-    let (mut matches, (other_matches, mut streams)) =
-        tokio::try_join!(biased; early_groups, remainder)?;
-    matches.extend(other_matches);
-
-    let found = searches.iter().zip(collect_by_search(&matches, searches)?).enumerate();
-    let mut paged_ids = collect_paged_ids(&matches, searches);
-    let mut results = Vec::with_capacity(searches.len());
-    for (search_index, (search, (count, ids))) in found {
-        let (ids, cursor) = match search.page {
-            Some(page) => page
-                .select_ids(&cluster.keys, &paged_ids.remove(&search_index).unwrap_or_default())?,
-            None => (ids, None),
-        };
-        let trace = batch.trace.as_ref().map(|trace| trace.lock().split_off(0)).unwrap_or_default();
-        let remaining_ids = streams.remove(&search_index);
-        results.push(SearchResults { count, cursor, trace, first_ids: Some(ids), remaining_ids });
+impl SearchContext {
+    pub fn new(snapshots: Arc<Snapshots>) -> Self {
+        Self {
+            snapshots,
+            lists: ListCache::new(),
+            posting_permits: Semaphore::new(MAX_POSTINGS_IN_FLIGHT),
+        }
     }
-    Ok(results)
+
+    /// Returns the matches of each plan, or `None` if it is too large for a batch. All searches must
+    /// have started before the call.
+    pub async fn run_batch(self: &Arc<Self>, plans: &Arc<[Plan]>) -> Result<Vec<Option<Matches>>> {
+        let cluster = &self.snapshots.cluster;
+        let batch = Arc::new(Batch {
+            context: self.clone(),
+            plans: plans.clone(),
+            lane: Lane::Interactive,
+            trace: None,
+        });
+
+        // Both rounds run beside the barrier, on the runs that the snapshot will probably have.
+        let expected = self.snapshots.get_cached_catalog();
+        let run_count = if expected.is_loaded() { expected.runs.len() } else { 0 };
+        let groups = batch.partition_runs(&expected, 0..run_count);
+        let contacted = Vec::from_iter(groups.iter().filter_map(|group| group.server));
+        let (witness_sender, witnesses) = mpsc::channel(2 * contacted.len() + 1);
+        let early =
+            batch.search_groups(&expected, groups, Some(witness_sender)).collect::<Vec<_>>();
+        let take_snapshot = async {
+            cluster.run_barrier_beside(&contacted, witnesses).await?;
+            self.read_snapshot(Vec::from_iter(plans.iter().map(|plan| &*plan.search))).await
+        };
+        let (early, mut snapshot) = tokio::try_join!(biased; early.map(Ok), take_snapshot)?;
+
+        // A group that failed is repeated here, as its segments may have been merged or moved.
+        let catalog = snapshot.catalog.clone();
+        let mut answered = FixedBitSet::with_capacity(catalog.runs.len());
+        for (run_indexes, found) in early.into_iter().flatten() {
+            let ids = run_indexes.into_iter().map(|index| expected.runs[index].run.id);
+            answered.extend(ids.filter_map(|id| catalog.get_run_index(id)));
+            snapshot.add_matches(found);
+        }
+        batch.search_remaining_runs(&mut snapshot, answered.zeroes().collect()).await?;
+        let outcomes = plans.iter().zip(snapshot.matches);
+        Ok(outcomes.map(|(plan, matches)| (!plan.is_too_large()).then_some(matches)).collect())
+    }
+
+    /// Returns the matches of one search of any size. A barrier must have run since it started.
+    pub async fn run_alone(self: &Arc<Self>, search: &Arc<PreparedSearch>) -> Result<Matches> {
+        let cluster = &self.snapshots.cluster;
+        let (context, shared) = (self.clone(), search.clone());
+        let reading = async move { context.read_snapshot(vec![&shared]).await };
+        let mut snapshot = cluster.run_in_foreground(reading).await?;
+        snapshot.catalog.load_runs(cluster).await?;
+        let mut expanded = None;
+        if search.query.has_prefix() {
+            let vocabularies = snapshot.catalog.load_vocabularies(cluster).await?;
+            let query = search.query.expand_prefixes(&vocabularies);
+            expanded = Some(query.map_err(|error| Error::from_input("query", error.to_string()))?);
+        }
+        let query = expanded.as_ref().unwrap_or(&search.query);
+        let plans = Arc::from([Plan::new(&cluster.keys, search, query, &snapshot.catalog)]);
+        let trace = search.is_traced.then(Mutex::default);
+        let batch = Arc::new(Batch { context: self.clone(), plans, lane: Lane::Large, trace });
+        let run_indexes = Vec::from_iter(0..snapshot.catalog.runs.len());
+        batch.search_remaining_runs(&mut snapshot, run_indexes).await?;
+        assert!(!batch.plans[0].is_too_large(), "the large lane has no size limit");
+        let mut trace =
+            batch.trace.as_ref().map(|trace| trace.lock().split_off(0)).unwrap_or_default();
+        trace.sort_by_key(|message| message.round);
+        Ok(Matches { trace, ..snapshot.matches.remove(0) })
+    }
+
+    async fn read_snapshot(&self, searches: Vec<&PreparedSearch>) -> Result<SnapshotView> {
+        let snapshot = self.snapshots.lock_snapshot().await?;
+        let matches = searches.into_iter().map(|search| {
+            let tail = find_tail_matches(&snapshot, search);
+            Matches { catalog: snapshot.catalog.clone(), runs: Vec::new(), tail, trace: Vec::new() }
+        });
+        let matches = matches.collect();
+        Ok(SnapshotView {
+            catalog: snapshot.catalog.clone(),
+            hidden: snapshot.hidden.clone(),
+            matches,
+        })
+    }
+}
+
+impl SnapshotView {
+    /// Adds those of `found` whose runs are in the snapshot.
+    fn add_matches(&mut self, found: Vec<BranchMatches>) {
+        for branch in found {
+            if let Some(run_index) = self.catalog.get_run_index(branch.run) {
+                self.matches[branch.plan_index].add_branch(
+                    run_index,
+                    branch,
+                    &self.hidden[run_index],
+                );
+            }
+        }
+    }
 }
 
 impl Batch {
-    pub fn begin_rounds(&self) -> Rounds<'_> {
-        let mut rounds = Rounds::new(&self.snapshots.cluster, self.lane);
-        rounds.trace = self.trace.as_ref();
-        rounds
+    async fn search_remaining_runs(
+        self: &Arc<Self>,
+        snapshot: &mut SnapshotView,
+        run_indexes: Vec<usize>,
+    ) -> Result<()> {
+        if run_indexes.is_empty() {
+            return Ok(());
+        }
+        let catalog = snapshot.catalog.clone();
+        Box::pin(catalog.load_runs(&self.context.snapshots.cluster)).await?;
+        let mut groups =
+            self.search_groups(&catalog, self.partition_runs(&catalog, run_indexes), None);
+        while let Some((_, found)) = groups.try_next().await? {
+            snapshot.add_matches(found);
+        }
+        Ok(())
     }
 
-    /// Returns the future of the matches of `groups`, and the receivers of what they defer.
-    fn start_groups(
+    /// Divides the runs at `run_indexes` among few servers. Those without a replica form one group.
+    fn partition_runs(
+        &self,
+        catalog: &CatalogView,
+        run_indexes: impl IntoIterator<Item = usize>,
+    ) -> Vec<RunGroup> {
+        let cluster = &self.context.snapshots.cluster;
+        let membership = cluster.get_membership();
+        let mut assignment = Assignment::new(cluster, &membership, self.lane);
+        let mut unassigned = SegmentIndexes::from_iter(run_indexes);
+        unassigned.retain(|&mut index| {
+            assignment.add_segment(index, &catalog.runs[index].run.segment, &[]).is_none()
+        });
+        let assigned =
+            assignment.take_messages().map(|(member, indexes)| (Some(member.id.number), indexes));
+        let groups = assigned.chain((!unassigned.is_empty()).then_some((None, unassigned)));
+        groups.map(|(server, run_indexes)| RunGroup { server, run_indexes }).collect()
+    }
+
+    /// Returns the run indexes and the matches of each of `groups`, whose runs must be loaded.
+    fn search_groups(
         self: &Arc<Self>,
+        catalog: &Arc<CatalogView>,
         groups: Vec<RunGroup>,
-        run_count: usize,
         witnesses: Option<mpsc::Sender<Witness>>,
-    ) -> (impl Future<Output = Result<Vec<Matches>>>, Vec<DeferredReceiver>) {
-        let is_parallel =
-            self.lane != Lane::Interactive || run_count * self.searches.len() >= MIN_PARALLEL_SCANS;
-        let start_group = |group: RunGroup| {
-            let (sender, receiver) = oneshot::channel();
-            let search = Box::pin(group.search_runs(self.clone(), witnesses.clone(), sender));
-            let matches = match is_parallel {
+    ) -> FuturesUnordered<impl Future<Output = Result<(SegmentIndexes, Vec<BranchMatches>)>> + use<>>
+    {
+        let scan_count = catalog.runs.len() * self.plans.len();
+        let is_parallel = self.lane != Lane::Interactive || scan_count >= MIN_PARALLEL_SCANS;
+        let searches = groups.into_iter().map(|group| {
+            let search =
+                Box::pin(self.clone().search_group(catalog.clone(), group, witnesses.clone()));
+            match is_parallel {
                 true => {
                     Either::Left(AbortOnDropHandle::new(tokio::spawn(search)).map(|task| task?))
                 }
                 false => Either::Right(search),
-            };
-            (matches, receiver)
+            }
+        });
+        searches.collect()
+    }
+
+    async fn search_group(
+        self: Arc<Self>,
+        catalog: Arc<CatalogView>,
+        group: RunGroup,
+        witnesses: Option<mpsc::Sender<Witness>>,
+    ) -> Result<(SegmentIndexes, Vec<BranchMatches>)> {
+        let SearchContext { snapshots, lists, posting_permits } = &*self.context;
+        let mut route = Route {
+            cluster: &snapshots.cluster,
+            lane: self.lane,
+            posting_permits,
+            preferred_server: group.server,
+            witnesses,
+            trace: self.trace.as_ref(),
         };
-        let (matches, receivers): (FuturesUnordered<_>, _) =
-            groups.into_iter().map(start_group).unzip();
-        (matches.try_collect(), receivers)
+        // A trace shows all that a search can send, whatever earlier searches have cached.
+        let empty_cache = self.trace.as_ref().map(|_| ListCache::new());
+        let lists = empty_cache.as_ref().unwrap_or(lists);
+        let runs = Vec::from_iter(group.run_indexes.iter().map(|&index| &catalog.runs[index]));
+        let candidates = scan_runs(&route, lists, &runs, &self.plans).await?;
+        route.witnesses = None;
+        Ok((group.run_indexes, probe_candidates(&route, lists, &self.plans, candidates).await?))
     }
-
-    /// Sets [`Self::snapshot`], and returns the matches in its tail.
-    async fn take_snapshot(self: &Arc<Self>) -> Result<Matches> {
-        let (cluster, reading) = (&self.snapshots.cluster, self.clone().read_snapshot());
-        let (snapshot, matches) = match self.lane {
-            Lane::Interactive => reading.await?,
-            _ => cluster.run_in_foreground(reading).await?,
-        };
-        load_readers(cluster, &Vec::from_iter(&snapshot.catalog.runs)).await?;
-        _ = self.snapshot.set(snapshot);
-        Ok(matches)
-    }
-
-    async fn read_snapshot(self: Arc<Self>) -> Result<(BatchSnapshot, Matches)> {
-        let snapshot = self.snapshots.lock_snapshot().await?;
-        let mut matches = Matches::default();
-        for (search_index, search) in self.searches.iter().enumerate() {
-            let mut count = 0;
-            snapshot.tail.find_matches(search.list_groups(), &search.exclude, |id| {
-                matches.add_id(0, id.into());
-                count += 1;
-            });
-            matches.finish_span(search_index, count);
-        }
-        let (catalog, hidden) = (snapshot.catalog.clone(), snapshot.hidden.clone());
-        Ok((BatchSnapshot { catalog, hidden }, matches))
-    }
-}
-
-/// Collects what every group defers. It never returns if a group fails, which fails the batch.
-async fn receive_deferred(receivers: impl Iterator<Item = DeferredReceiver>) -> Vec<RunCandidates> {
-    let mut items = Vec::new();
-    for receiver in receivers {
-        match receiver.await {
-            Ok(deferred) => items.extend(deferred),
-            Err(_) => std::future::pending().await,
-        }
-    }
-    items
 }

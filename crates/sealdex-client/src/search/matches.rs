@@ -1,141 +1,165 @@
-//! The matches that one round found for the searches of a batch, in shared buffers.
+//! Stage 5: the matches of a search in one snapshot, and their checks against the records.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::sync::Arc;
 
-use sealdex_scheme::segment::PaddedId;
+use fixedbitset::FixedBitSet;
+use itertools::Either;
+use rand::seq::SliceRandom;
+use sealdex_text::query::Query;
+use sealdex_transport::Lane;
 
-use super::IdBatch;
-use super::hash_order::RunIds;
-use super::request::PreparedSearch;
+use super::probe::BranchMatches;
+use super::trace::TraceMessage;
 use crate::Result;
+use crate::cluster::{Cluster, run_concurrently};
+use crate::snapshot::{CatalogView, HashedRecord, OrdinalSet, RunView};
 
-/// Predicts the number of IDs in a reply, to reserve memory for them.
-const EXPECTED_REPLY_BYTES_PER_ID: usize = 16;
+const MAX_CONCURRENT_CHECKS: usize = 64;
 
-#[derive(Default)]
 pub(super) struct Matches {
-    id_bytes: Vec<u8>,
-    /// The end offset of each ID in `id_bytes`.
-    id_ends: Vec<usize>,
-    /// The ordinal of each ID in its run, or 0 in the tail.
-    ordinals: Vec<u32>,
-    spans: Vec<Span>,
+    /// Its runs are loaded.
+    pub catalog: Arc<CatalogView>,
+    pub runs: Vec<RunMatches>,
+    /// The matches in the tail, which need no check.
+    pub tail: Vec<HashedRecord>,
+    pub trace: Vec<TraceMessage>,
 }
 
-/// The matches of one search in one run or in the tail.
-struct Span {
-    search_index: usize,
-    /// Includes the matches whose IDs were not requested.
-    match_count: u64,
-    bytes: Range<usize>,
-    ids: Range<usize>,
+pub(super) struct RunMatches {
+    run_index: usize,
+    pub possible: OrdinalSet,
+    /// Those of `possible` that need no check, or `None` for all.
+    certain: Option<OrdinalSet>,
 }
 
-/// The sums over the spans of one search.
-#[derive(Clone, Default)]
-struct SearchTotal {
-    match_count: u64,
-    byte_count: usize,
-    id_count: usize,
+/// A possible match.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Candidate {
+    /// An index of [`Matches::runs`], or their number for the tail.
+    pub source: usize,
+    /// For the tail, an index of [`Matches::tail`].
+    pub ordinal: u32,
+}
+
+impl RunMatches {
+    pub fn count_unchecked(&self) -> usize {
+        let certain = self.certain.as_ref();
+        certain.map_or(0, |certain| self.possible.count_ordinals() - certain.count_ordinals())
+    }
 }
 
 impl Matches {
-    pub fn with_capacity(span_count: usize, reply_bytes: usize) -> Self {
-        let id_count = reply_bytes / EXPECTED_REPLY_BYTES_PER_ID;
-        Self {
-            id_bytes: Vec::with_capacity(reply_bytes),
-            id_ends: Vec::with_capacity(id_count),
-            ordinals: Vec::with_capacity(id_count),
-            spans: Vec::with_capacity(span_count),
+    /// Adds the matches of a branch that are not `hidden`. Those of one run must be consecutive.
+    pub fn add_branch(&mut self, run_index: usize, found: BranchMatches, hidden: &FixedBitSet) {
+        let BranchMatches { mut possible, mut certain, .. } = found;
+        possible.remove_bits(hidden);
+        certain.iter_mut().for_each(|certain| certain.remove_bits(hidden));
+        if let Some(earlier) = self.runs.pop_if(|earlier| earlier.run_index == run_index) {
+            let document_count = hidden.len() as u32;
+            possible = OrdinalSet::from_union([possible, earlier.possible], document_count);
+            certain = certain
+                .zip(earlier.certain)
+                .map(|(left, right)| OrdinalSet::from_union([left, right], document_count));
+        }
+        if !possible.is_empty() {
+            self.runs.push(RunMatches { run_index, possible, certain });
         }
     }
 
-    #[inline(always)]
-    pub fn add_id(&mut self, ordinal: u32, id: PaddedId) {
-        self.ordinals.push(ordinal);
-        let end = self.id_bytes.len() + id.len();
-        self.id_bytes.extend_from_slice(id.get_padded_bytes());
-        self.id_bytes.truncate(end);
-        self.id_ends.push(end);
+    pub fn count_candidates(&self) -> usize {
+        self.tail.len() + self.runs.iter().map(|run| run.possible.count_ordinals()).sum::<usize>()
     }
 
-    /// Returns the IDs of all searches.
-    pub fn into_ids(self) -> Result<IdBatch> {
-        IdBatch::from_parts(self.id_bytes, self.id_ends)
+    pub fn count_unchecked(&self) -> usize {
+        self.runs.iter().map(RunMatches::count_unchecked).sum()
     }
 
-    /// Gives `match_count` matches, and the IDs that were added since the last call, to a search.
-    pub fn finish_span(&mut self, search_index: usize, match_count: u64) {
-        if match_count > 0 {
-            let (byte_start, id_start) =
-                self.spans.last().map_or((0, 0), |span| (span.bytes.end, span.ids.end));
-            let (bytes, ids) = (byte_start..self.id_bytes.len(), id_start..self.id_ends.len());
-            self.spans.push(Span { search_index, match_count, bytes, ids });
+    /// Returns the run of a [`Candidate::source`], or `None` for the tail.
+    pub fn get_run(&self, source: usize) -> Option<&RunView> {
+        self.runs.get(source).map(|run| &self.catalog.runs[run.run_index])
+    }
+
+    pub fn iter_ordinals(&self, source: usize, start: u32) -> impl Iterator<Item = u32> {
+        match self.runs.get(source) {
+            Some(run) => Either::Left(run.possible.iter_from(start)),
+            None => Either::Right(start..self.tail.len() as u32),
         }
     }
 
-    fn list_ids(&self, span: &Span) -> RunIds<'_> {
-        let mut start = span.bytes.start;
-        let get_id = |index: usize| {
-            let end = self.id_ends[index];
-            (self.ordinals[index], &self.id_bytes[std::mem::replace(&mut start, end)..end])
-        };
-        span.ids.clone().map(get_id).collect()
+    /// Returns up to `max_count` candidates from `start`, by source and then by ordinal.
+    pub fn list_candidates(&self, start: Candidate, max_count: usize) -> Vec<Candidate> {
+        let mut candidates = Vec::with_capacity(max_count);
+        for source in start.source..=self.runs.len() {
+            let first_ordinal = if source == start.source { start.ordinal } else { 0 };
+            let ordinals =
+                self.iter_ordinals(source, first_ordinal).take(max_count - candidates.len());
+            ordinals.for_each(|ordinal| candidates.push(Candidate { source, ordinal }));
+        }
+        candidates
     }
-}
 
-/// Returns the IDs of each of `searches` that has a page, by search index and then by run.
-pub(super) fn collect_paged_ids<'a>(
-    parts: &'a [Matches],
-    searches: &[PreparedSearch],
-) -> BTreeMap<usize, Vec<RunIds<'a>>> {
-    let mut by_search = BTreeMap::<_, Vec<_>>::new();
-    for (part, span) in list_spans(parts) {
-        if searches[span.search_index].page.is_some() && !span.ids.is_empty() {
-            by_search.entry(span.search_index).or_default().push(part.list_ids(span));
+    #[inline]
+    pub fn get_id(&self, Candidate { source, ordinal }: Candidate) -> &[u8] {
+        match self.get_run(source) {
+            Some(run) => run.get_table().get_id(ordinal),
+            None => self.tail[ordinal as usize].record.get_header().id,
         }
     }
-    by_search
-}
 
-fn list_spans(parts: &[Matches]) -> impl Iterator<Item = (&Matches, &Span)> {
-    parts.iter().flat_map(|part| part.spans.iter().map(move |span| (part, span)))
-}
+    /// Reads the records of those `candidates` that need a check, and returns in ascending order
+    /// those that do not match `query`.
+    async fn find_mismatches(
+        &self,
+        cluster: &Arc<Cluster>,
+        query: &Query,
+        candidates: &[Candidate],
+    ) -> Result<Vec<Candidate>> {
+        let mut unchecked = Vec::from_iter(candidates.iter().copied().filter(|candidate| {
+            let certain = self.runs.get(candidate.source).and_then(|run| run.certain.as_ref());
+            certain.is_some_and(|certain| !certain.contains(candidate.ordinal))
+        }));
+        // Reads in the order of a page would show the servers the order of hashes or dates.
+        unchecked.shuffle(&mut rand::rng());
+        let checks = unchecked.into_iter().map(|candidate| async move {
+            let run = &self.catalog.runs[self.runs[candidate.source].run_index];
+            let record = run.read_record(cluster, candidate.ordinal, Lane::Large).await?;
+            Ok((!record.matches(query)).then_some(candidate))
+        });
+        let outcomes = run_concurrently(MAX_CONCURRENT_CHECKS, checks.collect()).await?;
+        let mut mismatches = Vec::from_iter(outcomes.into_iter().flatten());
+        mismatches.sort_unstable();
+        Ok(mismatches)
+    }
 
-/// Returns the number of matches of each of `searches`, and its IDs unless it has a page.
-pub(super) fn collect_by_search(
-    parts: &[Matches],
-    searches: &[PreparedSearch],
-) -> Result<impl Iterator<Item = (u64, IdBatch)> + use<>> {
-    let needs_ids = |span: &Span| searches[span.search_index].page.is_none();
-    let mut totals = vec![SearchTotal::default(); searches.len()];
-    for (_, span) in list_spans(parts) {
-        let total = &mut totals[span.search_index];
-        total.match_count += span.match_count;
-        if needs_ids(span) {
-            total.byte_count += span.bytes.len();
-            total.id_count += span.ids.len();
+    /// Removes those of `candidates` that fail their check.
+    pub async fn retain_matches(
+        &self,
+        cluster: &Arc<Cluster>,
+        query: &Query,
+        candidates: &mut Vec<Candidate>,
+    ) -> Result<()> {
+        if self.runs.iter().any(|run| run.certain.is_some()) {
+            let mismatches = Box::pin(self.find_mismatches(cluster, query, candidates)).await?;
+            candidates.retain(|candidate| mismatches.binary_search(candidate).is_err());
         }
+        Ok(())
     }
-    let (mut byte_count, mut id_count) = (0, 0);
-    let mut offsets = Vec::with_capacity(searches.len());
-    for total in &totals {
-        offsets.push((byte_count, id_count));
-        byte_count += total.byte_count;
-        id_count += total.id_count;
-    }
-    let (mut bytes, mut ends) = (vec![0; byte_count], vec![0; id_count]);
-    for (part, span) in list_spans(parts).filter(|(_, span)| needs_ids(span)) {
-        let (byte_offset, id_offset) = &mut offsets[span.search_index];
-        bytes[*byte_offset..][..span.bytes.len()]
-            .copy_from_slice(&part.id_bytes[span.bytes.clone()]);
-        for (end, part_end) in ends[*id_offset..].iter_mut().zip(&part.id_ends[span.ids.clone()]) {
-            *end = part_end - span.bytes.start + *byte_offset;
+
+    /// Runs every check, after which each candidate is a match.
+    pub async fn check_all(&mut self, cluster: &Arc<Cluster>, query: &Query) -> Result<()> {
+        let mut candidates = Vec::new();
+        for (source, run) in self.runs.iter().enumerate() {
+            let Some(certain) = &run.certain else { continue };
+            let mut unchecked = run.possible.clone();
+            unchecked.remove_set(certain);
+            candidates.extend(unchecked.iter_from(0).map(|ordinal| Candidate { source, ordinal }));
         }
-        *byte_offset += span.bytes.len();
-        *id_offset += span.ids.len();
+        let mismatches = self.find_mismatches(cluster, query, &candidates).await?;
+        for mismatches in mismatches.chunk_by(|left, right| left.source == right.source) {
+            let ordinals = mismatches.iter().map(|candidate| candidate.ordinal).collect();
+            self.runs[mismatches[0].source].possible.remove_set(&OrdinalSet::Sparse(ordinals));
+        }
+        self.runs.iter_mut().for_each(|run| run.certain = None);
+        Ok(())
     }
-    let mut ids = IdBatch::from_parts(bytes, ends)?;
-    Ok(totals.into_iter().map(move |total| (total.match_count, ids.take_ids(total.id_count))))
 }

@@ -1,21 +1,21 @@
-//! Validates a search and turns it into a query.
+//! Stage 1: validates a search and combines its fields into one query.
 
-use compact_str::CompactString;
+use std::sync::Arc;
+
 use sealdex_protocol::limits::{MAX_PAGE_IDS, MAX_SEARCH_KEYWORDS};
-use sealdex_scheme::keys::{Keys, KeywordDigest};
-use sealdex_scheme::segment::{FENCE_INTERVAL, Query};
-use smallvec::SmallVec;
+use sealdex_scheme::keys::Keys;
+use sealdex_text::query::Query;
+use tokio::sync::Semaphore;
 
-use super::paging::Page;
+use super::cursor::{Position, SortOrder};
+use crate::Restriction;
 use crate::document::validate_keyword;
 use crate::error::{Error, Result, check_limit};
-use crate::snapshot::CatalogView;
 
-/// A search whose estimated cost in nanoseconds is higher, for each server in the cluster, runs by
-/// itself on its own connections. The messages that this adds grow with the cluster.
-const MAX_BATCHED_COST_PER_SERVER: u64 = 200_000;
+/// A query with more terms does not join a batch.
+const MAX_BATCHED_TERMS: usize = 64;
 
-/// A search. It needs at least one of `keywords` or one group in `any_of`.
+/// A search. A match satisfies all of its fields, of which one must select documents.
 #[derive(Clone, Debug, Default)]
 pub struct SearchRequest {
     /// A match has all of these.
@@ -24,132 +24,109 @@ pub struct SearchRequest {
     pub any_of: Vec<Vec<String>>,
     /// A match has none of these.
     pub exclude: Vec<String>,
-    /// The size of a page. Without it, every ID is returned, in no particular order.
+    /// A match satisfies this query.
+    pub query: Option<Query>,
+    /// The documents that the caller may access. Unlike `exclude`, its denied keywords cost almost
+    /// nothing after their first use.
+    pub restriction: Restriction,
+    /// The size of a page. Without it, every ID is returned.
     pub limit: Option<usize>,
     /// Where the previous page ended.
     pub cursor: Option<String>,
+    /// The order of the IDs.
+    pub sort: SortOrder,
+    /// Whether [`SearchResults::count`](crate::SearchResults::count) covers only the returned IDs.
+    /// A page of a phrase then reads only the records that it needs.
+    pub skip_count: bool,
     /// Whether to record what the servers receive, for [`SearchResults::trace`](crate::SearchResults).
     pub trace: bool,
+    /// An expensive search holds one of these while it runs, which limits those of one user.
+    pub caller_permits: Option<Arc<Semaphore>>,
 }
 
-type Keywords = SmallVec<[CompactString; 4]>;
-
-/// A typical search owns no heap memory, so the thread of its batch reads and frees none.
 pub(super) struct PreparedSearch {
-    /// Normalized keywords, for the tail.
-    keywords: Keywords,
-    any_of: Vec<Keywords>,
-    pub exclude: Vec<CompactString>,
-    /// Their digests, for the segments.
+    /// Includes the required keywords of the caller's restriction.
     pub query: Query,
+    pub restriction: Restriction,
+    /// `None` for all IDs, in any order.
     pub page: Option<Page>,
+    /// Whether some candidates may need a check against their records.
+    pub needs_checks: bool,
+    /// Whether the shape of the search, which servers see anyway, keeps it out of batches.
+    pub runs_alone: bool,
     pub is_traced: bool,
+    pub caller_permits: Option<Arc<Semaphore>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Page {
+    pub limit: usize,
+    pub order: SortOrder,
+    /// The last match of the previous page.
+    pub after: Option<Position>,
+    pub skip_count: bool,
 }
 
 impl PreparedSearch {
     pub fn new(keys: &Keys, request: SearchRequest) -> Result<Self> {
-        let alternative_count: usize = request.any_of.iter().map(Vec::len).sum();
-        let keyword_count = request.keywords.len() + alternative_count + request.exclude.len();
-        check_limit("keywords", keyword_count, MAX_SEARCH_KEYWORDS)?;
-        check_limit("limit", request.limit.unwrap_or(0), MAX_PAGE_IDS)?;
-        let keywords = normalize_keywords("keywords", &request.keywords)?;
-        let digests = digest_keywords(keys, &keywords);
-        let mut any_of = Vec::with_capacity(request.any_of.len());
-        for group in &request.any_of {
+        let SearchRequest { keywords, any_of, exclude, restriction, limit, sort, .. } = request;
+        let alternative_count: usize = any_of.iter().map(Vec::len).sum();
+        check_limit(
+            "keywords",
+            keywords.len() + alternative_count + exclude.len(),
+            MAX_SEARCH_KEYWORDS,
+        )?;
+        check_limit("limit", limit.unwrap_or(0), MAX_PAGE_IDS)?;
+        let mut parts = convert_keywords("keywords", &keywords)?;
+        for group in &any_of {
             if group.is_empty() {
                 return Err(Error::from_input("any_of", "must not contain an empty group"));
             }
-            any_of.push(normalize_keywords("any_of", group)?);
+            parts.push(Query::any(convert_keywords("any_of", group)?));
         }
-        let alternatives = Vec::from_iter(any_of.iter().map(|group| digest_keywords(keys, group)));
-        let mut groups: SmallVec<[_; 8]> =
-            digests.chunks(1).chain(alternatives.iter().map(SmallVec::as_slice)).collect();
-        if groups.is_empty() {
+        parts.extend(convert_keywords("exclude", &exclude)?.into_iter().map(|part| !part));
+        parts.extend(request.query);
+        let mut query = Query::all(parts);
+        if !query.is_bounded() {
             return Err(Error::from_input(
                 "keywords",
                 "must contain at least one keyword to match",
             ));
         }
-        groups.sort_unstable();
-        let exclude = normalize_keywords("exclude", &request.exclude)?;
-        let query = Query::new(&groups, &digest_keywords(keys, &exclude));
-        let page = Page::parse(keys, request.limit, request.cursor.as_deref())?;
+        if !restriction.get_required().is_empty() {
+            query = Query::all(restriction.get_required().iter().cloned().chain([query]));
+        }
+        let mut leaf_count = 0;
+        let mut needs_checks = false;
+        query.visit_leaves(&mut |leaf| {
+            leaf_count += 1;
+            needs_checks |= matches!(leaf, Query::Check(_));
+        });
+
+        let after =
+            request.cursor.map(|cursor| Position::parse_cursor(keys, sort, &cursor)).transpose()?;
+        let is_paged = limit.is_some() || after.is_some() || sort != SortOrder::Hash;
+        let limit = limit.unwrap_or(usize::MAX);
         Ok(Self {
-            keywords,
-            any_of,
-            exclude: exclude.into_vec(),
-            query,
-            page,
+            restriction,
+            page: is_paged.then_some(Page {
+                limit,
+                order: sort,
+                after,
+                skip_count: request.skip_count,
+            }),
+            needs_checks,
+            runs_alone: leaf_count > MAX_BATCHED_TERMS || query.has_prefix() || request.trace,
             is_traced: request.trace,
+            caller_permits: request.caller_permits,
+            query,
         })
     }
-
-    /// Returns the groups of which a match has at least one keyword each.
-    pub fn list_groups(&self) -> impl Iterator<Item = &[CompactString]> + Clone {
-        self.keywords.chunks(1).chain(self.any_of.iter().map(SmallVec::as_slice))
-    }
-
-    /// Returns the estimated cost, or `None` if the search must run by itself.
-    pub fn estimate_batched_cost(&self, catalog: &CatalogView, server_count: u32) -> Option<u64> {
-        let max_cost = MAX_BATCHED_COST_PER_SERVER * u64::from(server_count);
-        Some(self.estimate_cost(catalog)).filter(|&cost| cost <= max_cost && !self.is_traced)
-    }
-
-    /// Estimates the search's CPU time in nanoseconds. Shards are random samples of the documents,
-    /// so the largest run stands for all.
-    fn estimate_cost(&self, catalog: &CatalogView) -> u64 {
-        let Some(largest) = catalog.runs.get(catalog.largest_run_index) else { return 0 };
-        let Some(reader) = largest.get_reader() else { return 0 };
-        reader.prefetch_counts(&self.query);
-        let scale =
-            catalog.stored_document_count as f64 / f64::from(largest.descriptor.document_count);
-        // The window of a page is rounded to fences at both ends.
-        let max_id_count = self.page.map_or(u32::MAX, |page| {
-            ((page.limit as f64 / scale) as u32).saturating_add(2 * FENCE_INTERVAL)
-        });
-        (reader.estimate_cost(&self.query, max_id_count) as f64 * scale) as u64
-    }
 }
 
-fn normalize_keywords(field: &str, keywords: &[String]) -> Result<Keywords> {
-    keywords.iter().map(|keyword| Ok(validate_keyword(field, keyword)?.into())).collect()
-}
-
-/// Returns the distinct digests of the normalized `keywords`.
-fn digest_keywords(keys: &Keys, keywords: &Keywords) -> SmallVec<[KeywordDigest; 4]> {
-    let mut digests: SmallVec<_> =
-        keywords.iter().map(|keyword| keys.digest_keyword(keyword.as_bytes())).collect();
-    // Servers see the order of the tokens, so it must not depend on the plaintext.
-    digests.sort_unstable();
-    digests.dedup();
-    digests
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn query_is_ordered_by_digest_and_not_by_keyword() {
-        let list_years = |years: std::ops::Range<u32>| years.map(|year| year.to_string()).collect();
-        let request = SearchRequest {
-            keywords: list_years(1990..2000),
-            any_of: vec![list_years(2000..2010)],
-            exclude: list_years(2010..2020),
-            ..SearchRequest::default()
-        };
-        let keys = Keys::new(&crate::MasterKey::from_bytes([1; 32]), [0; 16]);
-        let sort_digests = |keywords: &[String]| {
-            let mut digests = Vec::from_iter(
-                keywords.iter().map(|keyword| keys.digest_keyword(keyword.as_bytes())),
-            );
-            digests.sort();
-            digests
-        };
-        let mut groups = Vec::from_iter(request.keywords.chunks(1).map(sort_digests));
-        groups.push(sort_digests(&request.any_of[0]));
-        groups.sort();
-        let expected = Query::new(&groups, &sort_digests(&request.exclude));
-        assert_eq!(PreparedSearch::new(&keys, request).unwrap().query, expected);
-    }
+fn convert_keywords(field: &str, keywords: &[String]) -> Result<Vec<Query>> {
+    keywords
+        .iter()
+        .map(|keyword| Ok(Query::from_keyword(&validate_keyword(field, keyword)?)))
+        .collect()
 }

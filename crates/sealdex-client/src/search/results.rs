@@ -1,26 +1,22 @@
-//! The results of a search, which are in memory or are streamed from the servers.
+//! Stage 7: turns matches into IDs, all at once or as the caller reads them.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::OwnedSemaphorePermit;
 
-use super::TraceMessage;
+use super::matches::{Candidate, Matches};
+use super::request::PreparedSearch;
+use super::trace::TraceMessage;
+use crate::cluster::Cluster;
 use crate::{Error, Result};
+
+/// A larger result without a page is streamed in batches of this many candidates.
+const MAX_BATCH_IDS: usize = 8192;
 
 /// Some of the matching IDs.
 #[derive(Clone, Default)]
 pub struct IdBatch {
-    /// The searches of a batch share one buffer, which saves two allocations for each.
-    buffer: Arc<IdBuffer>,
-    /// Indexes of `IdBuffer::ends`.
-    indexes: Range<usize>,
-}
-
-#[derive(Default)]
-struct IdBuffer {
     text: String,
     /// The end offset of each ID in `text`.
     ends: Vec<usize>,
@@ -29,46 +25,36 @@ struct IdBuffer {
 impl IdBatch {
     /// Iterates over the IDs.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &str> {
-        let IdBuffer { text, ends } = &*self.buffer;
-        let mut start = ends[..self.indexes.start].last().copied().unwrap_or(0);
-        let ends = ends[self.indexes.clone()].iter();
-        ends.map(move |&end| &text[std::mem::replace(&mut start, end)..end])
+        let mut start = 0;
+        self.ends.iter().map(move |&end| &self.text[std::mem::replace(&mut start, end)..end])
     }
 
     /// Returns the number of IDs.
     pub fn len(&self) -> usize {
-        self.indexes.len()
+        self.ends.len()
     }
 
     /// Whether there are no IDs.
     pub fn is_empty(&self) -> bool {
-        self.indexes.is_empty()
+        self.ends.is_empty()
     }
 
-    pub(super) fn from_parts(bytes: Vec<u8>, ends: Vec<usize>) -> Result<Self> {
-        let text = String::from_utf8(bytes);
-        let text = text.map_err(|_| Error::Corrupt("a document ID is not UTF-8".into()))?;
-        Ok(Self { indexes: 0..ends.len(), buffer: Arc::new(IdBuffer { text, ends }) })
-    }
-
-    pub(super) fn from_ids<'a>(ids: impl Iterator<Item = &'a [u8]> + Clone) -> Result<Self> {
-        let mut bytes = Vec::with_capacity(ids.clone().map(<[u8]>::len).sum());
-        let ends = Vec::from_iter(ids.map(|id| {
+    fn new(matches: &Matches, candidates: &[Candidate]) -> Result<Self> {
+        // Locating all IDs before copying any lets the cache misses of each pass overlap.
+        let ids = Vec::from_iter(candidates.iter().map(|&candidate| matches.get_id(candidate)));
+        let mut bytes = Vec::with_capacity(ids.iter().map(|id| id.len()).sum());
+        let ends = Vec::from_iter(ids.into_iter().map(|id| {
             bytes.extend_from_slice(id);
             bytes.len()
         }));
-        Self::from_parts(bytes, ends)
-    }
-
-    /// Removes the first `id_count` IDs and returns them.
-    pub(super) fn take_ids(&mut self, id_count: usize) -> Self {
-        let indexes = self.indexes.start..self.indexes.start + id_count;
-        self.indexes.start = indexes.end;
-        Self { buffer: self.buffer.clone(), indexes }
+        let text = String::from_utf8(bytes);
+        Ok(Self {
+            text: text.map_err(|_| Error::Corrupt("a document ID is not UTF-8".into()))?,
+            ends,
+        })
     }
 }
 
-/// Omits the IDs of the other searches in the buffer.
 impl std::fmt::Debug for IdBatch {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_list().entries(self.iter()).finish()
@@ -77,11 +63,11 @@ impl std::fmt::Debug for IdBatch {
 
 /// The matches of one snapshot.
 pub struct SearchResults {
-    pub(super) count: u64,
-    pub(super) cursor: Option<String>,
-    pub(super) trace: Vec<TraceMessage>,
-    pub(super) first_ids: Option<IdBatch>,
-    pub(super) remaining_ids: Option<BoxStream<'static, Result<IdBatch>>>,
+    count: u64,
+    cursor: Option<String>,
+    trace: Vec<TraceMessage>,
+    first_ids: Option<IdBatch>,
+    remaining_ids: Option<BoxStream<'static, Result<IdBatch>>>,
 }
 
 impl SearchResults {
@@ -95,7 +81,7 @@ impl SearchResults {
         match &next {
             Ok(Some(ids)) => self.count += ids.len() as u64,
             Ok(None) => self.remaining_ids = None,
-            Err(error) => *stream = futures::stream::repeat(Err(error.clone())).boxed(),
+            Err(error) => *stream = stream::repeat(Err(error.clone())).boxed(),
         }
         next
     }
@@ -109,12 +95,13 @@ impl SearchResults {
         Ok(all)
     }
 
-    /// Whether nothing remains to be fetched from the servers.
+    /// Whether at most one batch of IDs remains.
     pub fn is_complete(&self) -> bool {
         self.remaining_ids.is_none()
     }
 
-    /// Returns the number of matches on all pages. It is final once [`Self::is_complete`].
+    /// Returns the number of matches on all pages, or on this page if the search skips the count.
+    /// It is final once [`Self::is_complete`].
     pub fn count(&self) -> u64 {
         self.count
     }
@@ -124,15 +111,55 @@ impl SearchResults {
         self.cursor.as_deref()
     }
 
-    /// Returns the messages of a traced search, except the later rounds of a very large one.
+    /// Returns the messages that a traced search sent to segments.
     pub fn trace(&self) -> &[TraceMessage] {
         &self.trace
     }
 
-    /// Keeps `permit` for as long as IDs are streamed.
-    pub(super) fn hold_permit(mut self, permit: OwnedSemaphorePermit) -> Self {
-        self.remaining_ids =
-            self.remaining_ids.map(|ids| ids.inspect(move |_| _ = &permit).boxed());
-        self
+    pub(super) fn from_page(
+        matches: Matches,
+        page: &[Candidate],
+        count: usize,
+        cursor: Option<String>,
+    ) -> Result<Self> {
+        let first_ids = Some(IdBatch::new(&matches, page)?);
+        Ok(Self {
+            count: count as u64,
+            cursor,
+            trace: matches.trace,
+            first_ids,
+            remaining_ids: None,
+        })
+    }
+
+    /// Returns every match.
+    pub(super) async fn from_matches(
+        cluster: &Arc<Cluster>,
+        search: &Arc<PreparedSearch>,
+        mut matches: Matches,
+    ) -> Result<Self> {
+        let candidate_count = matches.count_candidates();
+        if candidate_count <= MAX_BATCH_IDS {
+            let mut all = matches.list_candidates(Candidate::default(), candidate_count);
+            matches.retain_matches(cluster, &search.query, &mut all).await?;
+            return Self::from_page(matches, &all, all.len(), None);
+        }
+        let trace = std::mem::take(&mut matches.trace);
+        let state = (cluster.clone(), search.clone(), matches, Candidate::default());
+        let batches = stream::try_unfold(state, |(cluster, search, matches, start)| async move {
+            let mut batch = matches.list_candidates(start, MAX_BATCH_IDS);
+            let Some(&last) = batch.last() else { return Ok(None) };
+            matches.retain_matches(&cluster, &search.query, &mut batch).await?;
+            tokio::task::yield_now().await;
+            let next = Candidate { ordinal: last.ordinal + 1, ..last };
+            Ok(Some((IdBatch::new(&matches, &batch)?, (cluster, search, matches, next))))
+        });
+        Ok(Self {
+            count: 0,
+            cursor: None,
+            trace,
+            first_ids: None,
+            remaining_ids: Some(batches.boxed()),
+        })
     }
 }

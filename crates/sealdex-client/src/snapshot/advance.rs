@@ -1,15 +1,45 @@
-//! Applies updates and a change of the catalog to a snapshot.
+//! A snapshot, and how updates and a change of the catalog apply to it.
 
 use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use sealdex_protocol::RunId;
+use sealdex_protocol::state::ClusterState;
 
-use super::{CatalogView, LoggedOperation, LoggedUpdate, Snapshot};
+use super::refusals::get_refusals;
+use super::tail::Tail;
+use super::{CatalogView, LoggedOperation, LoggedUpdate};
 use super::{clear_refused_updates, find_ordinals};
 use crate::Result;
 use crate::cluster::Cluster;
 
+/// All documents at `index`: those of the tail, and those of each run that are not hidden.
+#[derive(Default)]
+pub(crate) struct Snapshot {
+    pub index: u64,
+    /// May precede the last seals and merges, see [`transition`].
+    pub catalog: Arc<CatalogView>,
+    /// For each run, its deletion set and the ordinals that the tail supersedes.
+    pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
+    pub tail: Tail,
+}
+
 impl Snapshot {
+    /// Whether the update at `index`, which this snapshot includes, was refused.
+    pub fn is_update_refused(&self, cluster: &Cluster, index: u64) -> Result<bool> {
+        match self.tail.updates.binary_search_by_key(&index, |(index, _)| *index) {
+            Ok(offset) => Ok(self.tail.updates[offset].1.operations.is_empty()),
+            Err(_) => Ok(get_refusals(cluster)?.1.contains(&index)),
+        }
+    }
+
+    /// Whether this snapshot can reach the index of `state` without a change of its catalog.
+    pub(super) fn can_keep_catalog(&self, state: &ClusterState) -> bool {
+        let version = self.catalog.source.version;
+        (state.catalog.import_version..state.catalog.version).contains(&version)
+            && self.index >= state.catalog.sealed_index
+    }
+
     /// Moves to `index`. All I/O precedes the first change, so an error leaves `self` as it was.
     pub(super) async fn advance_to(
         &mut self,

@@ -1,18 +1,20 @@
 //! The decrypted catalog: every run with its deletion set.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::HashMap;
+use futures::future::try_join;
 use sealdex_protocol::RunId;
 use sealdex_protocol::catalog::Catalog;
 use sealdex_scheme::keys::Purpose;
-use sealdex_scheme::segment::SegmentReader;
+use sealdex_text::Vocabulary;
 use sealdex_transport::Lane;
 
 use super::deletions::DeletionDelta;
 use super::run::{MAX_CONCURRENT_LOADS, RunView};
-use crate::Result;
 use crate::cluster::{Cluster, run_blocking, run_concurrently};
+use crate::{Error, Result};
 
 #[derive(Default)]
 pub(crate) struct CatalogView {
@@ -20,7 +22,7 @@ pub(crate) struct CatalogView {
     pub runs: Vec<RunView>,
     /// The documents of all runs, deleted ones included.
     pub stored_document_count: u64,
-    pub largest_run_index: usize,
+    is_loaded: AtomicBool,
     run_indexes: HashMap<RunId, usize>,
 }
 
@@ -43,10 +45,10 @@ impl CatalogView {
             });
         let deltas: Vec<DeletionDelta> = run_concurrently(16, loads.collect()).await?;
         let run_indexes = source.runs.iter().map(|run| run.id).zip(0..).collect();
-        let sizes = Vec::from_iter(runs.iter().map(|run| u64::from(run.descriptor.document_count)));
-        let stored_document_count = sizes.iter().sum();
-        let largest_run_index = (0..runs.len()).max_by_key(|&index| sizes[index]).unwrap_or(0);
-        let mut view = Self { source, runs, stored_document_count, largest_run_index, run_indexes };
+        let stored_document_count =
+            runs.iter().map(|run| u64::from(run.descriptor.document_count)).sum();
+        let is_loaded = runs.iter().all(RunView::is_loaded).into();
+        let mut view = Self { source, runs, stored_document_count, is_loaded, run_indexes };
         let bitmap_bytes = if deltas.is_empty() { 0 } else { stored_document_count / 8 };
         run_blocking(bitmap_bytes as usize, move || {
             for run in &mut view.runs {
@@ -69,22 +71,32 @@ impl CatalogView {
         self.get_run_index(run).map(|index| &self.runs[index])
     }
 
-    /// Loads what searches and updates need of each run.
-    pub async fn load_runs(&self, cluster: &Arc<Cluster>) -> Result<()> {
-        load_readers(cluster, &Vec::from_iter(&self.runs)).await?;
-        let runs = self.runs.iter().filter(|run| !run.is_outdated());
-        let loads = runs.map(|run| run.load_table(cluster));
-        run_concurrently(MAX_CONCURRENT_LOADS, loads.collect()).await.map(drop)
+    /// Whether every run can be searched. The view that precedes the first snapshot is not loaded.
+    pub fn is_loaded(&self) -> bool {
+        self.is_loaded.load(Ordering::Acquire)
     }
-}
 
-/// Returns the segment reader of each of `runs`.
-pub(crate) async fn load_readers<'a>(
-    cluster: &'a Cluster,
-    runs: &[&'a RunView],
-) -> Result<Vec<&'a SegmentReader>> {
-    if let Some(readers) = runs.iter().map(|run| run.get_reader()).collect() {
-        return Ok(readers);
+    /// Loads the table and the index of each run.
+    pub async fn load_runs(&self, cluster: &Arc<Cluster>) -> Result<()> {
+        let runs = self.runs.iter().filter(|run| !run.is_loaded() && !run.is_outdated());
+        let loads = runs.map(|run| try_join(run.load_table(cluster), run.load_index(cluster)));
+        run_concurrently(MAX_CONCURRENT_LOADS, loads.collect()).await?;
+        let outdated_count = self.runs.iter().filter(|run| run.is_outdated()).count();
+        if outdated_count > 0 {
+            return Err(Error::Unavailable(format!(
+                "the index is being rebuilt after an upgrade, and {outdated_count} of {} segments remain",
+                self.runs.len()
+            )));
+        }
+        self.is_loaded.store(true, Ordering::Release);
+        Ok(())
     }
-    run_concurrently(32, runs.iter().map(|run| run.load_reader(cluster)).collect()).await
+
+    pub async fn load_vocabularies<'a>(
+        &'a self,
+        cluster: &'a Cluster,
+    ) -> Result<Vec<&'a Vocabulary>> {
+        let loads = self.runs.iter().map(|run| run.load_vocabulary(cluster));
+        run_concurrently(MAX_CONCURRENT_LOADS, loads.collect()).await
+    }
 }

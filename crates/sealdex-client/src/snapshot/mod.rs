@@ -4,6 +4,8 @@ mod advance;
 mod catalog;
 mod deletions;
 mod lookup;
+mod memory_index;
+mod ordinal_set;
 mod own_updates;
 mod refusals;
 mod run;
@@ -15,28 +17,34 @@ mod updates;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
-pub(crate) use catalog::{CatalogView, load_readers};
+pub(crate) use advance::Snapshot;
+pub(crate) use catalog::CatalogView;
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
-use fixedbitset::FixedBitSet;
 pub(crate) use lookup::{Resolution, find_ordinals};
+pub(crate) use ordinal_set::{OrdinalSet, OrdinalUnion};
 pub(crate) use own_updates::OwnUpdates;
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
-pub(crate) use run::{PurgePoint, RunDescriptor, RunFormat, RunView, encode_run_identity};
-pub(crate) use run_table::{HashedRecord, RecordLocation, RunTable};
+pub(crate) use run::{
+    PurgePoint, RunDescriptor, RunFormat, RunIndex, RunView, encode_run_identity,
+};
+pub(crate) use run_table::{HashedRecord, RecordLocation, RunTable, get_hash_prefix};
 use sealdex_transport::Lane;
-use tail::Tail;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedUpdate, load_updates};
 
 use crate::Result;
 use crate::cluster::{Cluster, POLL_INTERVAL};
-use crate::search::SearchActivity;
+
+/// For this long after a batch of searches, large builds use fewer threads.
+const SEARCH_ACTIVITY_PERIOD: Duration = Duration::from_millis(50);
 
 /// Derives snapshots from the log's replica.
 pub(crate) struct Snapshots {
     pub cluster: Arc<Cluster>,
-    pub search_activity: SearchActivity,
+    /// When a batch last succeeded. Failed searches do not count, because they may need a rebuild.
+    last_search: parking_lot::Mutex<Option<Instant>>,
     pub own_updates: OwnUpdates,
     /// Held while a transition to a new catalog runs.
     pub transition: Arc<Mutex<()>>,
@@ -51,22 +59,11 @@ pub(crate) struct Snapshots {
     current: RwLock<Snapshot>,
 }
 
-/// All documents at `index`: those of the tail, and those of each run that are not hidden.
-#[derive(Default)]
-pub(crate) struct Snapshot {
-    pub index: u64,
-    /// May precede the last seals and merges, see [`transition`].
-    pub catalog: Arc<CatalogView>,
-    /// For each run, its deletion set and the ordinals that the tail supersedes.
-    pub hidden: Arc<Vec<Arc<FixedBitSet>>>,
-    pub tail: Tail,
-}
-
 impl Snapshots {
     pub fn new(cluster: Arc<Cluster>) -> Self {
         Self {
             cluster,
-            search_activity: SearchActivity::default(),
+            last_search: parking_lot::Mutex::default(),
             own_updates: OwnUpdates::default(),
             transition: Arc::default(),
             prefetch: Arc::default(),
@@ -94,6 +91,28 @@ impl Snapshots {
     /// Returns the catalog of the last snapshot, which may be out of date.
     pub fn get_cached_catalog(&self) -> Arc<CatalogView> {
         self.cached_catalog.lock().clone()
+    }
+
+    /// Returns a recent catalog whose runs are loaded.
+    pub async fn get_searchable_catalog(self: &Arc<Self>) -> Result<Arc<CatalogView>> {
+        let catalog = self.get_cached_catalog();
+        if catalog.is_loaded() {
+            return Ok(catalog);
+        }
+        Box::pin(self.retry_read(|| async {
+            self.cluster.run_barrier().await?;
+            let catalog = self.lock_snapshot().await?.catalog.clone();
+            catalog.load_runs(&self.cluster).await.map(|()| catalog)
+        }))
+        .await
+    }
+
+    pub fn record_search(&self) {
+        *self.last_search.lock() = Some(Instant::now());
+    }
+
+    pub fn has_recent_search(&self) -> bool {
+        self.last_search.lock().is_some_and(|time| time.elapsed() < SEARCH_ACTIVITY_PERIOD)
     }
 
     /// Returns the view of the replica's catalog.

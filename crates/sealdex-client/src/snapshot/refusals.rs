@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use sealdex_protocol::codec;
 use sealdex_protocol::limits::DEDUPLICATION_WINDOW;
 
-use super::{LatestVersions, LoggedUpdate, Snapshot};
+use super::{LatestVersions, LoggedUpdate};
 use crate::Result;
 use crate::cluster::Cluster;
 use crate::settings::{get_setting, put_setting};
@@ -58,17 +58,7 @@ pub(crate) async fn record_refusals(
     }
 }
 
-impl Snapshot {
-    /// Whether the update at `index`, which this snapshot includes, was refused.
-    pub fn is_update_refused(&self, cluster: &Cluster, index: u64) -> Result<bool> {
-        match self.tail.updates.binary_search_by_key(&index, |(index, _)| *index) {
-            Ok(offset) => Ok(self.tail.updates[offset].1.operations.is_empty()),
-            Err(_) => Ok(get_refusals(cluster)?.1.contains(&index)),
-        }
-    }
-}
-
-fn get_refusals(cluster: &Cluster) -> Result<(u64, BTreeSet<u64>)> {
+pub(super) fn get_refusals(cluster: &Cluster) -> Result<(u64, BTreeSet<u64>)> {
     let Some(setting) = get_setting(cluster, REFUSALS_SETTING)? else {
         return Ok(Default::default());
     };

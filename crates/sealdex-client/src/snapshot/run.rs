@@ -1,4 +1,4 @@
-//! A run as a client sees it: its descriptor, its records, its table and its segment's reader.
+//! A run as a client sees it: its descriptor, its records, its table and its index.
 
 use std::sync::Arc;
 
@@ -6,18 +6,21 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::{RunId, Shard, codec};
+use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 use sealdex_scheme::segment::SegmentReader;
+use sealdex_text::Vocabulary;
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::memory_index::MemoryIndex;
 use super::run_table::{HashedRecord, RecordLocation, RunTable};
-use crate::Result;
 use crate::cluster::{Cluster, Extents, Fanout, Layouts, run_blocking};
 use crate::record::Record;
+use crate::{Error, Result};
 
 /// The number of runs that one caller loads at once.
 pub(super) const MAX_CONCURRENT_LOADS: usize = 8;
@@ -42,8 +45,20 @@ pub(crate) enum RunFormat {
     /// Written by version 0.1: the data starts with the document hashes, and the segment cannot be
     /// verified. A merge rewrites the run, and searches fail until then.
     Outdated,
-    /// The data starts with the run's table.
-    WithTable { table_bytes: u64 },
+    /// The data starts with the run's table and its vocabulary, which are padded.
+    WithTable {
+        table_bytes: u64,
+        /// Without the padding.
+        vocabulary_bytes: u64,
+        /// The number of records that an older analyzer indexed.
+        outdated_record_count: u32,
+    },
+}
+
+/// What answers the searches of a run.
+pub(crate) enum RunIndex {
+    Segment(Box<SegmentReader>),
+    Memory(MemoryIndex),
 }
 
 /// An outdated descriptor ends before this field. A descriptor is authenticated, so no other
@@ -68,7 +83,8 @@ pub(crate) struct RunView {
     pub deleted: Arc<FixedBitSet>,
     pub deleted_count: u32,
     table: Arc<OnceCell<Arc<RunTable>>>,
-    reader: Arc<OnceCell<SegmentReader>>,
+    index: Arc<OnceCell<RunIndex>>,
+    vocabulary: Arc<OnceCell<Vocabulary>>,
 }
 
 /// Returns the associated data that binds a descriptor to the unencrypted fields of its run.
@@ -81,8 +97,8 @@ impl RunView {
     pub(super) fn open(cluster: &Cluster, run: &Arc<Run>, earlier: Option<&Self>) -> Result<Self> {
         if let Some(earlier) = earlier {
             let is_rebuilt = earlier.run.segment.id != run.segment.id;
-            let reader = if is_rebuilt { Arc::default() } else { earlier.reader.clone() };
-            return Ok(Self { run: run.clone(), reader, ..earlier.clone() });
+            let index = if is_rebuilt { Arc::default() } else { earlier.index.clone() };
+            return Ok(Self { run: run.clone(), index, ..earlier.clone() });
         }
         let identity = encode_run_identity(run.id, run.shard, run.version);
         let descriptor: Arc<RunDescriptor> =
@@ -94,7 +110,8 @@ impl RunView {
             deleted,
             deleted_count: 0,
             table: Arc::default(),
-            reader: Arc::default(),
+            index: Arc::default(),
+            vocabulary: Arc::default(),
         })
     }
 
@@ -102,24 +119,64 @@ impl RunView {
         self.descriptor.format == RunFormat::Outdated
     }
 
-    /// Returns the segment's reader if its summary has been fetched.
-    pub fn get_reader(&self) -> Option<&SegmentReader> {
-        self.reader.get()
+    pub(super) fn is_loaded(&self) -> bool {
+        self.table.initialized() && self.index.initialized()
     }
 
-    /// Returns the segment's reader, and fetches its summary on first use.
-    pub async fn load_reader(&self, cluster: &Cluster) -> Result<&SegmentReader> {
-        let fetch_summary = || async {
-            let mut request = Vec::new();
-            SegmentReader::write_summary_request(&mut request);
-            let mut fanout = Fanout::new(cluster, Lane::Large);
-            fanout.add_request(&self.run.segment, request.into());
-            let summary = fanout.collect_replies().await?.remove(0).body;
-            let (keys, id) = (cluster.keys.derive_run_keys(self.run.id.0), self.run.segment.id.0);
-            Ok(run_blocking(summary.len(), move || SegmentReader::open(&keys, id, &summary))
-                .await??)
+    #[inline]
+    pub fn get_table(&self) -> &RunTable {
+        self.table.get().expect("a run is loaded before it is searched")
+    }
+
+    #[inline]
+    pub fn get_index(&self) -> &RunIndex {
+        self.index.get().expect("a run is loaded before it is searched")
+    }
+
+    /// Returns the reader of the segment, if the run has one.
+    #[inline]
+    pub fn get_reader(&self) -> Option<&SegmentReader> {
+        if let RunIndex::Segment(reader) = self.get_index() { Some(reader) } else { None }
+    }
+
+    pub(super) async fn load_index(&self, cluster: &Arc<Cluster>) -> Result<&RunIndex> {
+        let read_index = || run_on_large_runtime(self.clone().read_index(cluster.clone()));
+        self.index.get_or_try_init(read_index).await
+    }
+
+    async fn read_index(self, cluster: Arc<Cluster>) -> Result<RunIndex> {
+        if !self.run.has_segment() {
+            let records = self.read_records_on(&cluster, Lane::Large).await?;
+            let build_index = move || RunIndex::Memory(MemoryIndex::build(&cluster.keys, &records));
+            return run_blocking(usize::MAX, build_index).await;
+        }
+        let mut request = Vec::new();
+        SegmentReader::write_summary_request(&mut request);
+        let mut fanout = Fanout::new(&cluster, Lane::Large);
+        fanout.add_request(&self.run.segment, request.into());
+        let keys = cluster.keys.derive_run_keys(self.run.id.0);
+        let readers = fanout.collect_replies(|_, reply| {
+            SegmentReader::open(&keys, self.run.segment.id.0, &reply.body)
+        });
+        Ok(RunIndex::Segment(Box::new(readers.await?.remove(0))))
+    }
+
+    pub(super) async fn load_vocabulary(&self, cluster: &Cluster) -> Result<&Vocabulary> {
+        let read_vocabulary = || async {
+            let mut bytes = Bytes::new();
+            if let RunFormat::WithTable { table_bytes, vocabulary_bytes, .. } =
+                self.descriptor.format
+            {
+                let padded_bytes = self.get_records_start() - table_bytes;
+                bytes = self.read_data(cluster, table_bytes, padded_bytes, Lane::Large).await?;
+                bytes.truncate(vocabulary_bytes as usize);
+            }
+            let vocabulary = Vocabulary::open(bytes.into());
+            vocabulary.ok_or_else(|| {
+                Error::Corrupt(format!("the vocabulary of run {} is malformed", self.run.id))
+            })
         };
-        self.reader.get_or_try_init(fetch_summary).await
+        self.vocabulary.get_or_try_init(read_vocabulary).await
     }
 
     /// Returns the table, and reads all of it on first use. A read of single blocks would show the
@@ -131,7 +188,7 @@ impl RunView {
 
     async fn read_table(self, cluster: Arc<Cluster>) -> Result<Arc<RunTable>> {
         let bytes = match self.descriptor.format {
-            RunFormat::WithTable { table_bytes } => {
+            RunFormat::WithTable { table_bytes, .. } => {
                 self.read_data(&cluster, 0, table_bytes, Lane::Large).await?
             }
             RunFormat::Outdated => {
@@ -147,11 +204,17 @@ impl RunView {
         &self,
         cluster: &Cluster,
     ) -> Result<Vec<(HashedRecord, RecordLocation)>> {
+        self.read_records_on(cluster, Lane::Bulk).await
+    }
+
+    async fn read_records_on(
+        &self,
+        cluster: &Cluster,
+        lane: Lane,
+    ) -> Result<Vec<(HashedRecord, RecordLocation)>> {
         // A read that skipped the hashes of an outdated run would reveal its document count.
-        let mut bytes = cluster
-            .read_extents(&self.descriptor.data)
-            .await?
-            .slice(self.get_records_start() as usize..);
+        let data = self.read_data(cluster, 0, u64::MAX, lane).await?;
+        let mut bytes = data.slice(self.get_records_start() as usize..);
         let mut offset = 0;
         let keys = cluster.keys.clone();
         let mut records = Vec::with_capacity(self.descriptor.document_count as usize);
@@ -169,10 +232,15 @@ impl RunView {
         .await?
     }
 
-    pub async fn read_record(&self, cluster: &Arc<Cluster>, ordinal: u32) -> Result<Record> {
+    pub async fn read_record(
+        &self,
+        cluster: &Arc<Cluster>,
+        ordinal: u32,
+        lane: Lane,
+    ) -> Result<Record> {
         let location = self.load_table(cluster).await?.get_location(ordinal);
         let offset = self.get_records_start() + location.offset;
-        self.read_data(cluster, offset, location.length.into(), Lane::Bulk).await.map(Record)
+        self.read_data(cluster, offset, location.length.into(), lane).await.map(Record)
     }
 
     /// Returns the offset in the data from which record locations count.
@@ -181,7 +249,9 @@ impl RunView {
             RunFormat::Outdated => {
                 u64::from(self.descriptor.document_count) * size_of::<DocumentHash>() as u64
             }
-            RunFormat::WithTable { table_bytes } => table_bytes,
+            RunFormat::WithTable { table_bytes, vocabulary_bytes, .. } => {
+                table_bytes + pad_length(vocabulary_bytes as usize) as u64
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! A run's table: the ID, hash prefix, date and record location of each ordinal, and the vocabulary.
+//! A run's table: the ID, hash prefix, date and record location of each ordinal.
 //!
 //! The stored form is also the form in memory. Each integer column has the width of its largest
 //! value, so a document takes about 14 bytes besides its ID (`journal/ids-on-the-gateway.md`).
@@ -7,6 +7,7 @@ use bytes::Bytes;
 use sealdex_protocol::codec;
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Keys};
+use sealdex_text::DocumentDate;
 
 use crate::Result;
 use crate::record::Record;
@@ -18,7 +19,12 @@ pub(crate) struct HashedRecord {
     pub record: Record,
 }
 
-pub(crate) use sealdex_scheme::segment::RecordLocation;
+/// Where a record is among the records of its run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct RecordLocation {
+    pub offset: u64,
+    pub length: u32,
+}
 
 pub(crate) struct RunTable {
     /// Four bytes for each ordinal. The rest of a hash is computed from the ID.
@@ -28,6 +34,8 @@ pub(crate) struct RunTable {
     ids: Bytes,
     record_offsets: Column,
     record_lengths: Column,
+    /// The bits of each date with the highest inverted, which leaves 0 for no date.
+    dates: Column,
 }
 
 /// Little-endian integers of `width` bytes each, followed by 8 bytes of padding.
@@ -47,10 +55,12 @@ impl RunTable {
         let mut hash_prefixes = Vec::with_capacity(4 * records.len());
         let mut ids = Vec::new();
         let mut id_offsets = vec![0];
+        let mut dates = Vec::with_capacity(records.len());
         for (HashedRecord { hash, record }, _) in records {
             hash_prefixes.extend(get_hash_prefix(*hash).to_le_bytes());
             ids.extend_from_slice(record.get_header().id);
             id_offsets.push(ids.len() as u64);
+            dates.push(record.get_date().map_or(0, |date| (date.to_bits() ^ i64::MIN) as u64));
         }
         let sections = [
             hash_prefixes,
@@ -58,6 +68,7 @@ impl RunTable {
             ids,
             Column::encode(records.iter().map(|(_, location)| location.offset)),
             Column::encode(records.iter().map(|(_, location)| location.length.into())),
+            Column::encode(dates.iter().copied()),
         ];
         let mut bytes = codec::encode(&sections.map(Bytes::from));
         bytes.resize(pad_length(bytes.len()), 0);
@@ -67,7 +78,7 @@ impl RunTable {
     /// Opens the authenticated output of [`Self::encode`] without copying it.
     pub fn open(bytes: &Bytes) -> Result<Self> {
         let sections: [&[u8]; _] = codec::decode(bytes)?;
-        let [hash_prefixes, id_offsets, ids, record_offsets, record_lengths] =
+        let [hash_prefixes, id_offsets, ids, record_offsets, record_lengths, dates] =
             sections.map(|section| bytes.slice_ref(section));
         Ok(Self {
             hash_prefixes,
@@ -75,6 +86,7 @@ impl RunTable {
             ids,
             record_offsets: Column::open(record_offsets),
             record_lengths: Column::open(record_lengths),
+            dates: Column::open(dates),
         })
     }
 
@@ -82,6 +94,21 @@ impl RunTable {
     pub fn get_id(&self, ordinal: u32) -> &[u8] {
         let start = self.id_offsets.get_value(ordinal) as usize;
         &self.ids[start..self.id_offsets.get_value(ordinal + 1) as usize]
+    }
+
+    #[inline]
+    pub fn get_hash_prefix(&self, ordinal: u32) -> u32 {
+        u32::from_le_bytes(self.hash_prefixes.as_chunks().0[ordinal as usize])
+    }
+
+    #[inline]
+    pub fn get_date(&self, ordinal: u32) -> Option<DocumentDate> {
+        let value = self.dates.get_value(ordinal);
+        (value != 0).then(|| DocumentDate::from_bits(value as i64 ^ i64::MIN))
+    }
+
+    pub fn count_documents(&self) -> u32 {
+        self.hash_prefixes.len() as u32 / 4
     }
 
     pub fn get_location(&self, ordinal: u32) -> RecordLocation {

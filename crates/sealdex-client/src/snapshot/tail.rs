@@ -70,18 +70,6 @@ impl Tail {
         tokio::task::spawn_blocking(move || drop((sealed_updates, removed)));
     }
 
-    /// Calls `on_id` for each document with a keyword of every group and none of `excluded`.
-    pub fn find_matches<'a>(
-        &self,
-        groups: impl Iterator<Item = &'a [compact_str::CompactString]>,
-        excluded: &'a [compact_str::CompactString],
-        mut on_id: impl FnMut(&[u8]),
-    ) {
-        let find_any = |group: &[_]| Query::any(group.iter().cloned().map(Query::Term));
-        let query = Query::all(groups.map(find_any).chain([!find_any(excluded)]));
-        self.visit_matches(&query, |_, record| on_id(record.get_header().id));
-    }
-
     /// Calls `on_match` with the hash and the upgraded record of each document that matches `query`.
     pub fn visit_matches(&self, query: &Query, mut on_match: impl FnMut(DocumentHash, &Record)) {
         for index in &self.indexes {

@@ -10,11 +10,10 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 
-use sealdex_protocol::state::ClusterState;
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio::time::{sleep, sleep_until, timeout};
 
-use super::{Snapshot, Snapshots};
+use super::Snapshots;
 use crate::Result;
 use crate::cluster::{POLL_INTERVAL, retry_operation};
 
@@ -23,15 +22,6 @@ use crate::cluster::{POLL_INTERVAL, retry_operation};
 const MIN_TRANSITION_TIME: Duration = Duration::from_millis(100);
 /// After this long, reads wait for whatever is still missing.
 const MAX_TRANSITION_TIME: Duration = Duration::from_secs(1);
-
-impl Snapshot {
-    /// Whether this snapshot can reach the index of `state` without a change of its catalog.
-    pub(super) fn can_keep_catalog(&self, state: &ClusterState) -> bool {
-        let version = self.catalog.source.version;
-        (state.catalog.import_version..state.catalog.version).contains(&version)
-            && self.index >= state.catalog.sealed_index
-    }
-}
 
 impl Snapshots {
     /// Makes later snapshots use the replica's catalog or a newer one.

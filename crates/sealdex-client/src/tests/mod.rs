@@ -8,10 +8,12 @@ mod imports;
 mod lost_replies;
 mod model;
 mod purges;
+mod queries;
 mod races;
 mod retries;
 mod searches;
 mod transitions;
+mod walls;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -29,7 +31,7 @@ fn create_config(servers: &InProcessCluster) -> ClientConfig {
         tls: servers.gateway_identity(),
         memory_budget_bytes: None,
         master_key: MasterKey::from_bytes([1; 32]),
-        indexer: IndexerConfig { enabled: false, ..IndexerConfig::default() },
+        indexer: IndexerConfig { enabled: false, min_segment_pairs: 0, ..IndexerConfig::default() },
     }
 }
 

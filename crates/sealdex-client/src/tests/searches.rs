@@ -21,30 +21,6 @@ async fn large_results_stream_and_page_exactly() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn many_exclusions_are_filtered_exactly_in_chunks() {
-    let (_servers, client) = start_cluster(5).await;
-    let documents =
-        (0..20_000).map(|n| create_document(&format!("d{n}"), &format!("all part{}", n % 100)));
-    import_documents(&client, documents.collect()).await;
-    client.delete_document("d99").await.unwrap();
-    let numbers = (0..20_000).filter(|&n| n % 100 >= 60 && n != 99);
-    let expected = BTreeSet::from_iter(numbers.map(|n| format!("d{n}")));
-
-    let exclude = Vec::from_iter((0..60).map(|n| format!("part{n}")));
-    let search = SearchRequest { exclude, ..create_search("all") };
-    assert!(!client.search(search.clone()).await.unwrap().is_complete());
-    assert_eq!(collect_matches(&client, search.clone()).await, expected);
-    let paged = SearchRequest { limit: Some(3000), ..search };
-    assert_eq!(collect_matches(&client, paged.clone()).await, expected);
-
-    // A trace omits chunks, and a count needs no last round.
-    let results =
-        client.search(SearchRequest { trace: true, limit: Some(0), ..paged }).await.unwrap();
-    assert_eq!(results.count(), expected.len() as u64);
-    assert_eq!(results.trace().iter().map(|message| message.round).max(), Some(1));
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn invalid_input_names_its_field_and_changes_nothing() {
     let (_servers, client) = start_cluster(1).await;
     let batch = [create_document("valid", "a"), create_document("long", &"k".repeat(257))];

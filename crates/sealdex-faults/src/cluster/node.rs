@@ -86,8 +86,11 @@ impl Node {
             if let Some(timeout) = options.liveness_timeout_millis {
                 settings["log"]["liveness_timeout_milliseconds"] = timeout.into();
             }
-            fs::write(settings_file, settings.to_string())?;
+        } else {
+            // The workloads are too small to get a segment by default.
+            settings["indexer"]["min_segment_pairs"] = 0.into();
         }
+        fs::write(settings_file, settings.to_string())?;
         let identity = serde_json::from_value(settings["tls"].take())?;
         Ok(Self { bundle_directory, disk, identity, id, command, child: None, _port: port })
     }

@@ -2,10 +2,10 @@
 
 use std::sync::OnceLock;
 
-use sealdex_client::{Restriction, SearchRequest};
+use sealdex_client::Restriction;
 use sealdex_protocol::limits::MAX_KEYWORD_BYTES;
 use sealdex_text::normalize_keyword;
-use sealdex_text::query::{Query, parse_required_keyword};
+use sealdex_text::query::parse_required_keyword;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ApiError, ErrorCode};
@@ -52,18 +52,6 @@ impl AccessRule {
 
     pub fn is_restricted(&self) -> bool {
         !self.require.is_empty() || !self.deny.is_empty()
-    }
-
-    /// Adds the rule to the query, so that counts and pages cover permitted documents only.
-    pub fn restrict_search(&self, search: &mut SearchRequest) -> Result<(), ApiError> {
-        search.keywords.extend_from_slice(&self.require);
-        for denied in self.to_restriction()?.get_denied() {
-            let label = if let Query::Any(parts) = denied { &parts[0] } else { denied };
-            if let Query::Term(term) = label {
-                search.exclude.push(term.to_string());
-            }
-        }
-        Ok(())
     }
 
     /// Returns the form in which the client checks documents against the rule.

@@ -84,6 +84,8 @@ impl SearchBody {
             limit: self.limit,
             cursor: self.cursor,
             trace: self.trace.unwrap_or_default(),
+            restriction: api_key.rule.to_restriction()?,
+            ..SearchRequest::default()
         };
         if let Some(query) = self.query {
             let parsed = sealdex_text::flat_query::parse_query(&query)
@@ -100,7 +102,6 @@ impl SearchBody {
         if search.trace {
             api_key.check_unrestricted("trace")?;
         }
-        api_key.rule.restrict_search(&mut search)?;
         Ok(search)
     }
 }

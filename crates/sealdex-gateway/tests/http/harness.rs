@@ -42,7 +42,10 @@ impl TestSystem {
                 tls: self.cluster.gateway_identity(),
                 memory_budget_bytes: None,
                 master_key: self.master_key.clone(),
-                indexer: Default::default(),
+                indexer: sealdex_client::IndexerConfig {
+                    min_segment_pairs: 0,
+                    ..Default::default()
+                },
             },
             listen_address: "127.0.0.1:0".to_owned(),
             public_address: None,

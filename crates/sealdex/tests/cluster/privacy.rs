@@ -13,8 +13,8 @@ use sealdex_protocol::command::Command;
 use sealdex_protocol::message::{Request, SegmentRequest};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{SegmentId, codec};
-use sealdex_scheme::keys::{DocumentHash, Keys, MasterKey};
-use sealdex_scheme::segment::{BuildOptions, RecordLocation, SegmentSource, build_segment};
+use sealdex_scheme::keys::{Keys, MasterKey};
+use sealdex_scheme::segment::{BuildOptions, SegmentSource, build_segment};
 use sealdex_segment::Segment;
 use sealdex_segment::format::wire::opcode;
 use serde_json::{Value, json};
@@ -133,18 +133,6 @@ impl SegmentSource for LaterDocument {
         1
     }
 
-    fn get_hash(&self, _: u32) -> DocumentHash {
-        DocumentHash(0)
-    }
-
-    fn get_id(&self, _: u32) -> &[u8] {
-        b"later"
-    }
-
-    fn get_location(&self, _: u32) -> RecordLocation {
-        RecordLocation::default()
-    }
-
     fn get_keywords(&self, _: u32) -> impl Iterator<Item = &[u8]> {
         KEYWORDS.into_iter().map(str::as_bytes)
     }
@@ -185,7 +173,7 @@ fn count_hits(scans: &[SegmentRequest], segment_file: &[u8]) -> Result<usize> {
     scans.iter().try_fold(0, |hit_count, scan| {
         let mut reply = Vec::new();
         segment.evaluate(&scan.body, &mut reply)?;
-        Ok(hit_count + usize::from(reply != [0]))
+        Ok(hit_count + usize::from(reply[0] != 0))
     })
 }
 

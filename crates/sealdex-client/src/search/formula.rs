@@ -1,0 +1,154 @@
+//! A query over keyword digests, and its evaluation on the ordinals of one run.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use itertools::{Either, Itertools};
+use rand::seq::SliceRandom;
+use sealdex_scheme::keys::{Keys, KeywordDigest};
+use sealdex_text::query::Query;
+use smallvec::SmallVec;
+
+use crate::snapshot::{OrdinalSet, RunTable};
+
+/// Servers see the order of tokens and probes, so all parts and digests are shuffled.
+pub(super) enum Formula {
+    Terms(Terms),
+    Days(RangeInclusive<i32>),
+    /// Only the document's record can tell.
+    Unknown,
+    Not(Box<Formula>),
+    All(Vec<Arc<Formula>>),
+    Any(Vec<Arc<Formula>>),
+}
+
+/// Matches a document that has any of `digests`.
+#[derive(Clone)]
+pub(super) struct Terms {
+    pub digests: SmallVec<[KeywordDigest; 1]>,
+    /// Identifies the union of their lists. For one digest, it is that digest.
+    pub key: KeywordDigest,
+    /// Whether they are denied to the caller, and so recur in each of the caller's searches.
+    pub is_wall: bool,
+}
+
+/// For each digest or [`Terms::key`], a set that agrees with its list on the candidates.
+pub(super) type KnownLists = HashMap<KeywordDigest, Arc<OrdinalSet>>;
+
+/// What a formula is evaluated against.
+#[derive(Clone, Copy)]
+pub(super) struct Facts<'a> {
+    pub lists: &'a KnownLists,
+    pub table: &'a RunTable,
+    /// With `true` an evaluation selects the possible matches, and with `false` the certain ones.
+    pub unknown_value: bool,
+}
+
+impl Terms {
+    fn new(digests: impl IntoIterator<Item = KeywordDigest>, is_wall: bool) -> Self {
+        let mut digests = SmallVec::from_iter(digests);
+        digests.sort_unstable();
+        digests.dedup();
+        digests.shuffle(&mut rand::rng());
+        // Digests are secret and pseudorandom, so no caller can find two sets with one sum.
+        let values = digests.iter().map(|digest: &KeywordDigest| u128::from_le_bytes(digest.0));
+        let key = KeywordDigest(values.fold(0, u128::wrapping_add).to_le_bytes());
+        Self { digests, key, is_wall }
+    }
+}
+
+impl Formula {
+    /// Converts `query`, whose prefixes must be expanded.
+    pub fn new(keys: &Keys, query: &Query, is_wall: bool) -> Self {
+        match query {
+            Query::Term(term) => {
+                Self::Terms(Terms::new([keys.digest_keyword(term.as_bytes())], is_wall))
+            }
+            Query::Prefix(_) => unreachable!("the query has an unexpanded prefix"),
+            Query::Date(days) => Self::Days(days.clone()),
+            Query::Check(_) => Self::Unknown,
+            Query::Not(part) => Self::Not(Box::new(Self::new(keys, part, is_wall))),
+            Query::All(parts) => Self::All(Self::convert_parts(keys, parts, is_wall)),
+            Query::Any(parts) => Self::from_alternatives(keys, parts, is_wall),
+        }
+    }
+
+    pub fn from_alternatives(keys: &Keys, parts: &[Query], is_wall: bool) -> Self {
+        let (digests, others): (Vec<_>, Vec<_>) = parts.iter().partition_map(|part| match part {
+            Query::Term(term) => Either::Left(keys.digest_keyword(term.as_bytes())),
+            _ => Either::Right(part),
+        });
+        let terms = Self::Terms(Terms::new(digests, is_wall));
+        if others.is_empty() {
+            return terms;
+        }
+        let mut parts = Self::convert_parts(keys, others, is_wall);
+        parts.push(Arc::new(terms));
+        Self::Any(parts)
+    }
+
+    fn convert_parts<'a>(
+        keys: &Keys,
+        parts: impl IntoIterator<Item = &'a Query>,
+        is_wall: bool,
+    ) -> Vec<Arc<Self>> {
+        let mut parts =
+            Vec::from_iter(parts.into_iter().map(|part| Arc::new(Self::new(keys, part, is_wall))));
+        parts.shuffle(&mut rand::rng());
+        parts
+    }
+
+    /// Returns the digest if the formula is one term.
+    pub fn get_single_term(&self) -> Option<KeywordDigest> {
+        match self {
+            Self::Terms(terms) if terms.digests.len() == 1 => Some(terms.key),
+            _ => None,
+        }
+    }
+
+    pub fn visit_terms<'a>(&'a self, visit: &mut impl FnMut(&'a Terms)) {
+        match self {
+            Self::Terms(terms) => visit(terms),
+            Self::Days(_) | Self::Unknown => {}
+            Self::Not(part) => part.visit_terms(visit),
+            Self::All(parts) | Self::Any(parts) => {
+                parts.iter().for_each(|part| part.visit_terms(visit))
+            }
+        }
+    }
+
+    /// Returns those of `candidates` that match.
+    pub fn select_matches(&self, candidates: &OrdinalSet, facts: Facts) -> OrdinalSet {
+        let Facts { lists, table, unknown_value } = facts;
+        match self {
+            _ if candidates.is_empty() => OrdinalSet::default(),
+            Self::Terms(terms) => match lists.get(&terms.key) {
+                Some(list) => candidates.intersect_set(list),
+                None => {
+                    let parts =
+                        terms.digests.iter().map(|digest| candidates.intersect_set(&lists[digest]));
+                    OrdinalSet::from_union(parts, table.count_documents())
+                }
+            },
+            Self::Days(days) => candidates.select_ordinals(|ordinal| {
+                table.get_date(ordinal).is_some_and(|date| days.contains(&date.get_day()))
+            }),
+            Self::Unknown if unknown_value => candidates.clone(),
+            Self::Unknown => OrdinalSet::default(),
+            Self::Not(part) => {
+                let facts = Facts { unknown_value: !unknown_value, ..facts };
+                let mut matches = candidates.clone();
+                matches.remove_set(&part.select_matches(candidates, facts));
+                matches
+            }
+            Self::All(parts) => parts
+                .iter()
+                .fold(candidates.clone(), |rest, part| part.select_matches(&rest, facts)),
+            Self::Any(parts) => {
+                let parts = parts.iter().map(|part| part.select_matches(candidates, facts));
+                OrdinalSet::from_union(parts, table.count_documents())
+            }
+        }
+    }
+}

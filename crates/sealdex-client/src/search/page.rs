@@ -1,0 +1,160 @@
+//! Stage 6: merges the matches of all runs in page order, and checks only those that a page needs.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use itertools::{Either, Itertools};
+use sealdex_protocol::limits::{MAX_CHECKS_FOR_COUNT, MAX_MISMATCHES_FOR_PAGE, MAX_PAGE_IDS};
+use sealdex_scheme::keys::Keys;
+use sealdex_text::DocumentDate;
+use sealdex_text::query::Query;
+
+use super::cursor::{Position, SortOrder};
+use super::matches::{Candidate, Matches};
+use super::request::Page;
+use super::results::SearchResults;
+use crate::cluster::Cluster;
+use crate::snapshot::get_hash_prefix;
+use crate::{Error, Result};
+
+/// A candidate with the part of its [`Position`] that needs no hashing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    key: (Reverse<Option<DocumentDate>>, u32),
+    candidate: Candidate,
+}
+
+pub(super) async fn select_page(
+    cluster: &Arc<Cluster>,
+    query: &Query,
+    page: Page,
+    mut matches: Matches,
+) -> Result<SearchResults> {
+    let unchecked_count = if page.skip_count { 0 } else { matches.count_unchecked() };
+    if unchecked_count > MAX_CHECKS_FOR_COUNT {
+        let reason = format!(
+            "needs a check of {unchecked_count} documents, above the limit of \
+             {MAX_CHECKS_FOR_COUNT}: set count to false, or add a keyword to the query"
+        );
+        return Err(Error::from_input("count", reason));
+    } else if unchecked_count > 0 {
+        Box::pin(matches.check_all(cluster, query)).await?;
+    }
+    let candidate_count = matches.count_candidates();
+    if page.limit.min(candidate_count) > MAX_PAGE_IDS && page.order == SortOrder::Date {
+        return Err(Error::from_input(
+            "limit",
+            format!("is required to sort over {MAX_PAGE_IDS} matches"),
+        ));
+    }
+
+    matches.tail.sort_unstable_by_key(|hashed| hashed.hash);
+    let mut selected = collect_matches(cluster, query, page, &matches).await?;
+    let has_next_page = selected.len() > page.limit;
+    selected.truncate(page.limit);
+    let cursor = selected.last().filter(|_| has_next_page).map(|&last| {
+        let date = get_entry(&matches, page.order, last).key.0;
+        let hash = cluster.keys.hash_document_id(matches.get_id(last));
+        Position { date, hash }.format_cursor(&cluster.keys, page.order)
+    });
+    let count = if page.skip_count { selected.len() } else { candidate_count };
+    SearchResults::from_page(matches, &selected, count, cursor)
+}
+
+/// Returns the matches of `page` in order, and then at least one more if there is one.
+async fn collect_matches(
+    cluster: &Arc<Cluster>,
+    query: &Query,
+    page: Page,
+    matches: &Matches,
+) -> Result<Vec<Candidate>> {
+    if page.limit == 0 {
+        return Ok(Vec::new());
+    }
+    let mut ordered = merge_sources(&cluster.keys, page, matches);
+    let mut selected = Vec::new();
+    let mut mismatch_count = 0;
+    while selected.len() <= page.limit {
+        if mismatch_count >= MAX_MISMATCHES_FOR_PAGE {
+            let reason = format!(
+                "has words that {mismatch_count} documents contain in other positions, before a \
+                 page is full: add a keyword"
+            );
+            return Err(Error::from_input("query", reason));
+        }
+        // The step grows with the mismatches, so that a rare phrase needs few round trips.
+        let extra_count = (mismatch_count / 2).min(MAX_MISMATCHES_FOR_PAGE - mismatch_count);
+        let step_count = (page.limit - selected.len()).saturating_add(1 + extra_count);
+        let mut step = Vec::from_iter(ordered.by_ref().take(step_count));
+        let taken_count = step.len();
+        matches.retain_matches(cluster, query, &mut step).await?;
+        mismatch_count += taken_count - step.len();
+        selected.append(&mut step);
+        if taken_count < step_count {
+            break;
+        }
+    }
+    Ok(selected)
+}
+
+/// Iterates over the candidates after the cursor, in the order of `page`.
+fn merge_sources<'a>(
+    keys: &'a Keys,
+    page: Page,
+    matches: &'a Matches,
+) -> Box<dyn Iterator<Item = Candidate> + Send + 'a> {
+    let get_hash = |entry: &Entry| keys.hash_document_id(matches.get_id(entry.candidate));
+    let precedes = move |left: &Entry, right: &Entry| {
+        left.key.cmp(&right.key).then_with(|| get_hash(left).cmp(&get_hash(right))).is_lt()
+    };
+    let sources = (0..=matches.runs.len()).map(|source| sort_source(keys, page, matches, source));
+    Box::new(sources.kmerge_by(precedes).map(|entry| entry.candidate))
+}
+
+/// Iterates over the candidates of one source after the cursor. Its ordinals ascend with the hash.
+fn sort_source<'a>(
+    keys: &Keys,
+    page: Page,
+    matches: &'a Matches,
+    source: usize,
+) -> impl Iterator<Item = Entry> + use<'a> {
+    let first_later_hash = page.after.map_or(0, |after| match matches.get_run(source) {
+        Some(run) => {
+            run.get_table().find_ordinal(keys, after.hash).map_or_else(|next| next, |last| last + 1)
+        }
+        None => matches.tail.partition_point(|hashed| hashed.hash <= after.hash) as u32,
+    });
+    let start = if page.order == SortOrder::Hash { first_later_hash } else { 0 };
+    let ordinals = matches.iter_ordinals(source, start);
+    let entries =
+        ordinals.map(move |ordinal| get_entry(matches, page.order, Candidate { source, ordinal }));
+    if page.order == SortOrder::Hash {
+        return Either::Left(entries);
+    }
+    let lower_bound = page.after.map(|after| (after.date, first_later_hash));
+    let entries =
+        entries.filter(|entry| Some((entry.key.0, entry.candidate.ordinal)) >= lower_bound);
+    // `collect_matches` takes no more than this from all sources together.
+    let unchecked_count = matches.runs.get(source).map_or(0, |run| run.count_unchecked());
+    let max_count = page.limit.min(MAX_PAGE_IDS) + 1 + unchecked_count.min(MAX_MISMATCHES_FOR_PAGE);
+    Either::Right(entries.k_smallest(max_count))
+}
+
+#[inline]
+fn get_entry(matches: &Matches, order: SortOrder, candidate: Candidate) -> Entry {
+    let has_date = order == SortOrder::Date;
+    let (date, hash_prefix) = match matches.get_run(candidate.source) {
+        Some(run) => {
+            let table = run.get_table();
+            (
+                has_date.then(|| table.get_date(candidate.ordinal)),
+                table.get_hash_prefix(candidate.ordinal),
+            )
+        }
+        None => {
+            let hashed = &matches.tail[candidate.ordinal as usize];
+            (has_date.then(|| hashed.record.get_date()), get_hash_prefix(hashed.hash))
+        }
+    };
+    Entry { key: (Reverse(date.flatten()), hash_prefix), candidate }
+}

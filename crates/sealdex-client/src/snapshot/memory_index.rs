@@ -1,0 +1,34 @@
+//! The posting lists of a run that is too small for a segment. Each client builds them from the
+//! run's records, so servers see no search of the run.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use sealdex_scheme::keys::{Keys, KeywordDigest};
+use sealdex_scheme::segment::Ordinals;
+
+use super::ordinal_set::OrdinalSet;
+use super::run_table::{HashedRecord, RecordLocation};
+
+pub(crate) struct MemoryIndex(HashMap<KeywordDigest, Arc<OrdinalSet>>);
+
+impl MemoryIndex {
+    pub fn build(keys: &Keys, records: &[(HashedRecord, RecordLocation)]) -> Self {
+        let mut lists = HashMap::<&[u8], Ordinals>::default();
+        for (ordinal, (hashed, _)) in (0..).zip(records) {
+            for keyword in hashed.record.get_header().iter_keywords() {
+                lists.entry(keyword).or_default().push(ordinal);
+            }
+        }
+        let lists = lists.into_iter().map(|(keyword, ordinals)| {
+            let list = OrdinalSet::from_ordinals(&ordinals, records.len() as u32);
+            (keys.digest_keyword(keyword), Arc::new(list))
+        });
+        Self(lists.collect())
+    }
+
+    /// Returns the documents that have `keyword`, unless there are none.
+    pub fn get_list(&self, keyword: KeywordDigest) -> Option<&Arc<OrdinalSet>> {
+        self.0.get(&keyword)
+    }
+}

@@ -1,0 +1,234 @@
+//! Sets of the ordinals of one run. A typical search has a few in each run, and allocates nothing.
+
+use fixedbitset::{Block, FixedBitSet};
+use itertools::Either;
+use sealdex_scheme::segment::Ordinals;
+
+/// From one document in this many, filling a bitmap takes less time than sorting the ordinals.
+const MAX_DOCUMENTS_PER_DENSE_ORDINAL: usize = 128;
+const MIN_DENSE_ORDINALS: usize = 32;
+
+#[derive(Clone, Debug)]
+pub(crate) enum OrdinalSet {
+    /// Strictly ascending.
+    Sparse(Ordinals),
+    /// One bit for each document of the run.
+    Dense(FixedBitSet),
+}
+
+/// Collects ordinals in any order, with repeats.
+pub(crate) struct OrdinalUnion {
+    document_count: u32,
+    /// If it is sparse, it is not sorted yet.
+    set: OrdinalSet,
+}
+
+impl Default for OrdinalSet {
+    fn default() -> Self {
+        Self::Sparse(Ordinals::new())
+    }
+}
+
+impl OrdinalSet {
+    pub fn from_ordinals(ordinals: &[u32], document_count: u32) -> Self {
+        let mut union = OrdinalUnion::new(document_count);
+        union.add_ordinals(ordinals);
+        union.into_set()
+    }
+
+    pub fn from_union<S: std::borrow::Borrow<Self>>(
+        sets: impl IntoIterator<Item = S>,
+        document_count: u32,
+    ) -> Self {
+        let mut union = OrdinalUnion::new(document_count);
+        sets.into_iter().for_each(|set| union.add_set(set.borrow()));
+        union.into_set()
+    }
+
+    pub fn from_all_documents(document_count: u32) -> Self {
+        let mut bits = FixedBitSet::with_capacity(document_count as usize);
+        bits.insert_range(..);
+        Self::Dense(bits)
+    }
+
+    pub fn count_ordinals(&self) -> usize {
+        match self {
+            Self::Sparse(ordinals) => ordinals.len(),
+            Self::Dense(bits) => bits.count_ones(..),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        match self {
+            Self::Sparse(ordinals) => ordinals.is_empty(),
+            Self::Dense(bits) => bits.is_clear(),
+        }
+    }
+
+    pub fn count_heap_bytes(&self) -> usize {
+        match self {
+            Self::Sparse(ordinals) => usize::from(ordinals.spilled()) * ordinals.capacity() * 4,
+            Self::Dense(bits) => bits.len() / 8,
+        }
+    }
+
+    #[inline]
+    pub fn contains(&self, ordinal: u32) -> bool {
+        match self {
+            Self::Sparse(ordinals) => ordinals.binary_search(&ordinal).is_ok(),
+            Self::Dense(bits) => bits.contains(ordinal as usize),
+        }
+    }
+
+    /// Iterates over the ordinals from `start`, in ascending order.
+    pub fn iter_from(&self, start: u32) -> impl Iterator<Item = u32> {
+        match self {
+            Self::Sparse(ordinals) => {
+                let skipped_count = ordinals.partition_point(|&ordinal| ordinal < start);
+                Either::Left(ordinals[skipped_count..].iter().copied())
+            }
+            Self::Dense(bits) => {
+                let blocks = bits.as_slice();
+                let mut index = (start / Block::BITS) as usize;
+                let mut block =
+                    blocks.get(index).unwrap_or(&0) & Block::MAX << (start % Block::BITS);
+                Either::Right(std::iter::from_fn(move || {
+                    while block == 0 {
+                        index += 1;
+                        block = *blocks.get(index)?;
+                    }
+                    let bit = block.trailing_zeros();
+                    block &= block - 1;
+                    Some(index as u32 * Block::BITS + bit)
+                }))
+            }
+        }
+    }
+
+    pub fn select_ordinals(&self, mut is_selected: impl FnMut(u32) -> bool) -> Self {
+        let selected = self.iter_from(0).filter(|&ordinal| is_selected(ordinal));
+        match self {
+            Self::Sparse(_) => Self::Sparse(selected.collect()),
+            Self::Dense(bits) => {
+                let mut bits = FixedBitSet::with_capacity(bits.len());
+                bits.extend(selected.map(|ordinal| ordinal as usize));
+                Self::Dense(bits)
+            }
+        }
+    }
+
+    pub fn intersect_set(&self, other: &Self) -> Self {
+        let (smaller, larger) = match (self, other) {
+            (Self::Dense(left), Self::Dense(right)) => return Self::Dense(left & right),
+            (Self::Sparse(left), Self::Sparse(right)) if right.len() < left.len() => (other, self),
+            (Self::Dense(_), _) => (other, self),
+            _ => (self, other),
+        };
+        smaller.select_ordinals(|ordinal| larger.contains(ordinal))
+    }
+
+    pub fn remove_set(&mut self, other: &Self) {
+        match (self, other) {
+            (set, Self::Dense(bits)) => set.remove_bits(bits),
+            (Self::Sparse(ordinals), _) => ordinals.retain(|ordinal| !other.contains(*ordinal)),
+            (Self::Dense(bits), Self::Sparse(ordinals)) => {
+                ordinals.iter().for_each(|&ordinal| bits.remove(ordinal as usize));
+            }
+        }
+    }
+
+    pub fn remove_bits(&mut self, removed: &FixedBitSet) {
+        match self {
+            Self::Sparse(ordinals) => {
+                ordinals.retain(|ordinal| !removed.contains(*ordinal as usize))
+            }
+            Self::Dense(bits) => bits.difference_with(removed),
+        }
+    }
+}
+
+impl OrdinalUnion {
+    pub fn new(document_count: u32) -> Self {
+        Self { document_count, set: OrdinalSet::default() }
+    }
+
+    pub fn add_ordinals(&mut self, added: &[u32]) {
+        let min_dense_count = self.document_count as usize / MAX_DOCUMENTS_PER_DENSE_ORDINAL;
+        if let OrdinalSet::Sparse(ordinals) = &mut self.set
+            && ordinals.len() + added.len() < min_dense_count.max(MIN_DENSE_ORDINALS)
+        {
+            return ordinals.extend_from_slice(added);
+        }
+        let bits = self.make_dense();
+        added.iter().for_each(|&ordinal| bits.insert(ordinal as usize));
+    }
+
+    pub fn add_set(&mut self, added: &OrdinalSet) {
+        match added {
+            OrdinalSet::Sparse(ordinals) => self.add_ordinals(ordinals),
+            OrdinalSet::Dense(bits) => self.make_dense().union_with(bits),
+        }
+    }
+
+    pub fn into_set(mut self) -> OrdinalSet {
+        if let OrdinalSet::Sparse(ordinals) = &mut self.set {
+            ordinals.sort_unstable();
+            ordinals.dedup();
+        }
+        self.set
+    }
+
+    fn make_dense(&mut self) -> &mut FixedBitSet {
+        if let OrdinalSet::Sparse(ordinals) = &self.set {
+            let mut bits = FixedBitSet::with_capacity(self.document_count as usize);
+            bits.extend(ordinals.iter().map(|&ordinal| ordinal as usize));
+            self.set = OrdinalSet::Dense(bits);
+        }
+        let OrdinalSet::Dense(bits) = &mut self.set else { unreachable!("the set was converted") };
+        bits
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn operations_on_sparse_and_dense_sets_equal_the_model() {
+        const DOCUMENT_COUNT: u32 = 333;
+        let rng = &mut StdRng::seed_from_u64(1);
+        for _ in 0..500 {
+            let [(left, left_model), (right, right_model)] = [(); 2].map(|()| {
+                let count = rng.random_range(0..2 * MIN_DENSE_ORDINALS);
+                let ordinals =
+                    Vec::from_iter((0..count).map(|_| rng.random_range(0..DOCUMENT_COUNT)));
+                (
+                    OrdinalSet::from_ordinals(&ordinals, DOCUMENT_COUNT),
+                    BTreeSet::from_iter(ordinals),
+                )
+            });
+            let mut difference = left.clone();
+            difference.remove_set(&right);
+            let start = rng.random_range(0..DOCUMENT_COUNT + 100);
+            for (actual, expected) in [
+                (difference, &left_model - &right_model),
+                (left.intersect_set(&right), &left_model & &right_model),
+                (
+                    OrdinalSet::from_union([&left, &right], DOCUMENT_COUNT),
+                    &left_model | &right_model,
+                ),
+                (OrdinalSet::from_all_documents(DOCUMENT_COUNT), (0..DOCUMENT_COUNT).collect()),
+            ] {
+                assert_eq!(actual.count_ordinals(), expected.len());
+                assert_eq!(actual.is_empty(), expected.is_empty());
+                assert!(actual.iter_from(0).eq(expected.iter().copied()));
+                assert!(actual.iter_from(start).eq(expected.range(start..).copied()));
+            }
+        }
+    }
+}

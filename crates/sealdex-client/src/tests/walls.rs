@@ -1,0 +1,89 @@
+//! Walls, exclusions and common keywords are exact, and are read from the servers only once.
+
+use super::*;
+
+const DOCUMENT_COUNT: usize = 30_000;
+
+/// Starts a cluster whose documents have `all` and one of 2,000 parts each. `d1999` is deleted.
+async fn start_parted_cluster() -> (InProcessCluster, Client) {
+    let (servers, client) = start_cluster(5).await;
+    let create = |n| create_document(&format!("d{n}"), &format!("all part{}", n % 2000));
+    import_documents(&client, (0..DOCUMENT_COUNT).map(create).collect()).await;
+    client.delete_document("d1999").await.unwrap();
+    (servers, client)
+}
+
+fn list_parts(count: usize) -> Vec<String> {
+    (0..count).map(|n| format!("part{n}")).collect()
+}
+
+/// Asserts that `search` finds the documents outside the first `part_count` parts, whole and in
+/// pages, and that the pages do not read its lists again.
+async fn assert_exact_and_cached(client: &Client, search: SearchRequest, part_count: usize) {
+    let numbers = (0..DOCUMENT_COUNT).filter(|&n| n % 2000 >= part_count && n != 1999);
+    let expected = BTreeSet::from_iter(numbers.map(|n| format!("d{n}")));
+    assert!(!client.search(search.clone()).await.unwrap().is_complete());
+    assert_eq!(collect_matches(client, search.clone()).await, expected);
+    let reply_bytes = sum_reply_bytes(client).await;
+    let paged = SearchRequest { limit: Some(3000), ..search };
+    assert_eq!(collect_matches(client, paged).await, expected);
+    // A hedged request of the first search may be answered late, but ten pages would read ten times as much.
+    assert!(sum_reply_bytes(client).await < 3 * reply_bytes);
+}
+
+async fn sum_reply_bytes(client: &Client) -> u64 {
+    client.get_status().await.unwrap().servers.iter().map(|server| server.search_reply_bytes).sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_exclusions_of_a_common_keyword_are_exact_and_cached() {
+    let (_servers, client) = start_parted_cluster().await;
+    let search = SearchRequest { exclude: list_parts(60), ..create_search("all") };
+    assert_exact_and_cached(&client, search, 60).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn overlapping_walls_of_a_thousand_labels_are_exact_and_cached() {
+    let (_servers, client) = start_parted_cluster().await;
+    for part_count in [1200, 5, 1199] {
+        let restriction = Restriction::new(&[], &list_parts(part_count)).unwrap();
+        let search = SearchRequest { restriction, ..create_search("all") };
+        assert_exact_and_cached(&client, search, part_count).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_lists_follow_updates_seals_and_merges() {
+    let (_servers, client) = start_parted_cluster().await;
+    let restriction = Restriction::new(&[], &list_parts(1999)).unwrap();
+    let search = SearchRequest { restriction, ..create_search("all") };
+    let mut expected = collect_matches(&client, search.clone()).await;
+    assert_eq!(expected.len(), 14);
+
+    client.put_document(create_document("d0", "all")).await.unwrap();
+    client.put_document(create_document("d3999", "all part0")).await.unwrap();
+    assert!(expected.insert("d0".into()) && expected.remove("d3999"));
+    assert_eq!(collect_matches(&client, search.clone()).await, expected);
+    client.seal().await.unwrap();
+    client.0.snapshots.wait_for_transition().await.unwrap();
+    assert_eq!(collect_matches(&client, search.clone()).await, expected);
+    client.compact().await.unwrap();
+    assert_eq!(collect_matches(&client, search).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleting_a_candidate_does_not_change_the_size_of_any_message() {
+    let (_servers, client) = start_parted_cluster().await;
+    let search = SearchRequest { exclude: list_parts(1), trace: true, ..create_search("part7") };
+    let measure_messages = async || {
+        let results = client.search(search.clone()).await.unwrap();
+        let sizes = results.trace().iter().map(|message| {
+            (message.round, message.segment.clone(), message.request_bytes, message.reply_bytes)
+        });
+        (results.count(), BTreeSet::from_iter(sizes))
+    };
+    let (count, sizes) = measure_messages().await;
+    assert!(sizes.iter().any(|&(round, ..)| round == 2));
+    client.delete_document("d7").await.unwrap();
+    assert_eq!(measure_messages().await, (count - 1, sizes));
+}
