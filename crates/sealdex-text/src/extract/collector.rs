@@ -1,85 +1,174 @@
-//! Accumulates the words and warnings of one file.
+//! Accumulates the text, fields and warnings of one file, within their limits.
 
+use std::hash::BuildHasher;
+
+use foldhash::HashSet;
+use foldhash::quality::RandomState;
 use indexmap::IndexSet;
 
-use super::{ExtractError, Extraction, Field, TextSink};
-use crate::extract_words;
+use super::event::{Event, Field};
+use super::format::OfficeFormat;
+use super::limits::{
+    MAX_FIELD_BYTES, MAX_FIELD_VALUES, MAX_OVERFLOW_BYTES, MAX_WARNING_BYTES, MAX_WARNINGS,
+};
+use crate::{FileFields, PART_SEPARATOR};
 
-const MAX_WARNINGS: usize = 20;
-const MAX_WARNING_BYTES: usize = 500;
-
-/// Total size of a file's words. It keeps the document's record within one update.
-const MAX_TOTAL_WORD_BYTES: usize = 12 << 20;
+/// What was found in a file.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Extraction {
+    /// The media type, judged by content and then by file name.
+    pub media_type: String,
+    /// The text in reading order, with [`PART_SEPARATOR`] between parts.
+    pub text: String,
+    /// The length of the prefix of `text` that is for display. Alternative readings follow it.
+    pub readable_bytes: usize,
+    /// Senders, recipients and dates.
+    pub fields: FileFields,
+    /// Why `text` is empty or incomplete. It may quote the file, so do not log it.
+    pub warning: Option<String>,
+}
 
 #[derive(Default)]
-pub(super) struct WordCollector {
-    words: IndexSet<String, foldhash::fast::RandomState>,
+pub(super) struct Collector {
+    max_text_bytes: usize,
     text: String,
+    alternatives: String,
+    /// The distinct words that followed `max_text_bytes`, each as a part.
+    overflow: String,
+    overflow_hashes: HashSet<u64>,
+    hasher: RandomState,
     fields: IndexSet<Field>,
-    word_bytes: usize,
-    max_words: usize,
-    warnings: Vec<String>,
+    format: Option<OfficeFormat>,
+    warnings: IndexSet<String>,
     omitted_warning_count: usize,
 }
 
-impl WordCollector {
-    pub(super) fn new(max_words: usize) -> Self {
-        Self { max_words, ..Self::default() }
+impl Collector {
+    pub(super) fn new(max_text_bytes: usize) -> Self {
+        Self { max_text_bytes, ..Self::default() }
     }
 
-    /// `error` is what ended the extraction early, if anything did.
-    pub(super) fn into_extraction(
-        self,
-        media_type: &str,
-        error: Option<ExtractError>,
-    ) -> Extraction {
-        let mut warnings = self.warnings;
+    pub(super) fn add_event(&mut self, event: Event) {
+        match event {
+            Event::Text(text) => {
+                let text = self.limit_text(&text);
+                append_text(&mut self.text, text);
+            }
+            Event::Alternative(text) => {
+                let text = self.limit_text(&text);
+                append_text(&mut self.alternatives, &format!("{PART_SEPARATOR}{text}"));
+            }
+            Event::Field(_) if self.fields.len() >= MAX_FIELD_VALUES => self.add_warning(format!(
+                "only the first {MAX_FIELD_VALUES} senders, recipients and dates are indexed as fields"
+            )),
+            Event::Field(mut field) => {
+                if let Field::From(mailbox) | Field::To(mailbox) = &mut field {
+                    mailbox.truncate(mailbox.floor_char_boundary(MAX_FIELD_BYTES));
+                }
+                self.fields.insert(field);
+            }
+            Event::Warning(warning) => self.add_warning(warning),
+            Event::Format(format) => self.format = Some(format),
+            Event::Image(image) => self.add_warning(image.location + "the image was not read by OCR"),
+        }
+    }
+
+    /// Returns the prefix of `text` that is within the limit, and keeps the new words of the rest.
+    fn limit_text<'a>(&mut self, text: &'a str) -> &'a str {
+        let available =
+            self.max_text_bytes.saturating_sub(self.text.len() + self.alternatives.len());
+        if text.len() <= available && self.overflow.is_empty() {
+            return text;
+        }
+        let is_separator =
+            |character: char| character.is_whitespace() || character == PART_SEPARATOR;
+        let end = text[..text.floor_char_boundary(available)].rfind(is_separator);
+        let (kept, remainder) =
+            text.split_at(end.filter(|_| self.overflow.is_empty()).unwrap_or(0));
+        for word in remainder.split(is_separator).filter(|word| !word.is_empty()) {
+            if self.overflow.len() + word.len() > MAX_OVERFLOW_BYTES {
+                self.add_warning(
+                    "the end of the text exceeds the limit on distinct words and is not indexed"
+                        .to_owned(),
+                );
+                break;
+            }
+            if self.overflow_hashes.insert(self.hasher.hash_one(word)) {
+                self.overflow.push(PART_SEPARATOR);
+                self.overflow.push_str(word);
+            }
+        }
+        kept
+    }
+
+    fn add_warning(&mut self, mut warning: String) {
+        if warning.len() > MAX_WARNING_BYTES {
+            // The location is at the start, and the cause at the end.
+            let start = warning.floor_char_boundary(MAX_WARNING_BYTES / 2);
+            let end = warning.ceil_char_boundary(warning.len() - MAX_WARNING_BYTES / 2);
+            warning.replace_range(start..end, "…");
+        }
+        if self.warnings.len() < MAX_WARNINGS {
+            self.warnings.insert(warning);
+        } else if !self.warnings.contains(&warning) {
+            self.omitted_warning_count += 1;
+        }
+    }
+
+    /// `media_type` applies unless a parser identified the format more exactly.
+    pub(super) fn into_extraction(self, media_type: &str) -> Extraction {
+        let mut warnings = Vec::from_iter(self.warnings);
         if self.omitted_warning_count > 0 {
             warnings.push(format!("{} more warnings", self.omitted_warning_count));
         }
-        warnings.extend(error.map(|error| error.to_string()));
-        if self.words.is_empty() {
+        if !self.overflow.is_empty() {
+            let limit = self.max_text_bytes;
+            warnings.push(format!(
+                "phrases and proximity are searchable only in the first {limit} bytes of text"
+            ));
+        }
+        let mut text = self.text;
+        text.truncate(text.trim_end_matches(PART_SEPARATOR).len());
+        let readable_bytes = text.len();
+        if !self.alternatives.is_empty() {
+            text.push(PART_SEPARATOR);
+        }
+        text.extend([self.alternatives, self.overflow]);
+        if !text.contains(char::is_alphanumeric) {
             warnings.insert(0, "no text was found".to_owned());
         }
+        let mut fields = FileFields::default();
+        for field in self.fields {
+            match field {
+                Field::From(mailbox) => fields.from.push(mailbox),
+                Field::To(mailbox) => fields.to.push(mailbox),
+                Field::Date(date) => fields.dates.push(date),
+            }
+        }
         Extraction {
-            media_type: media_type.to_owned(),
-            readable_bytes: self.text.len(),
-            text: self.text,
-            fields: self.fields.into_iter().collect(),
-            words: self.words.into_iter().collect(),
+            media_type: self
+                .format
+                .and_then(OfficeFormat::get_media_type)
+                .unwrap_or(media_type)
+                .to_owned(),
+            text,
+            readable_bytes,
+            fields,
             warning: (!warnings.is_empty()).then(|| warnings.join("; ")),
         }
     }
 }
 
-impl TextSink for WordCollector {
-    fn add_text(&mut self, text: &str) -> Result<(), ExtractError> {
-        self.text.push_str(text);
-        for word in extract_words(text) {
-            if self.words.contains(&word) {
-                continue;
+/// Appends `text` without creating empty parts.
+fn append_text(destination: &mut String, text: &str) {
+    let is_at_part_start = |text: &str| text.is_empty() || text.ends_with(PART_SEPARATOR);
+    for (index, part) in text.split(PART_SEPARATOR).enumerate() {
+        if index > 0 {
+            destination.truncate(destination.trim_end().len());
+            if !is_at_part_start(destination) {
+                destination.push(PART_SEPARATOR);
             }
-            if self.words.len() >= self.max_words || self.word_bytes >= MAX_TOTAL_WORD_BYTES {
-                return Err(ExtractError::TooManyWords(self.words.len()));
-            }
-            self.word_bytes += word.len();
-            self.words.insert(word);
         }
-        Ok(())
-    }
-
-    fn add_field(&mut self, field: Field) -> Result<(), ExtractError> {
-        self.fields.insert(field);
-        Ok(())
-    }
-
-    fn add_warning(&mut self, mut warning: String) -> Result<(), ExtractError> {
-        if self.warnings.len() < MAX_WARNINGS {
-            warning.truncate(warning.floor_char_boundary(MAX_WARNING_BYTES));
-            self.warnings.push(warning);
-        } else {
-            self.omitted_warning_count += 1;
-        }
-        Ok(())
+        destination.push_str(if is_at_part_start(destination) { part.trim_start() } else { part });
     }
 }

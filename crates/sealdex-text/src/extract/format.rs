@@ -5,61 +5,192 @@ use serde::{Deserialize, Serialize};
 use super::plain_text::decode_file;
 
 /// Number of leading bytes that decide the format.
-pub(super) const HEAD_BYTES: usize = 4096;
+pub(super) const HEAD_BYTES: usize = 8192;
 
-const DOCX_MEDIA_TYPE: &str =
-    "application/vnd.openxmlformats-officedocument.wordprocessingml.document";
+pub(super) const COMPOUND_SIGNATURE: &[u8] = b"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1";
 
-/// Headers that begin a stored message, but not a typed memo.
-const EMAIL_PREFIXES: [&str; 5] =
-    ["received:", "return-path:", "delivered-to:", "message-id:", "mime-version:"];
+/// Headers that a stored message has, but a typed memo does not.
+const TRANSPORT_HEADERS: [&str; 7] = [
+    "received",
+    "return-path",
+    "delivered-to",
+    "message-id",
+    "mime-version",
+    "content-type",
+    "content-transfer-encoding",
+];
+
+/// Root elements of Word and OpenDocument files that are saved as one XML file.
+const OFFICE_XML_ROOTS: [&str; 3] = ["<w:worddocument", "<pkg:package", "<office:document"];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Format {
     Text,
     Html,
     Pdf,
-    Docx,
+    /// An archive, or an Office Open XML or OpenDocument package.
+    Zip,
+    Gzip,
+    /// An OLE compound file: DOC, XLS, PPT, MSG or an embedded object.
+    Compound,
+    Rtf,
+    OfficeXml,
+    /// Excel 2 to 4, which predates compound files.
+    EarlyExcel,
+    /// A MIME message: EML, EMLX or MHT.
     Email,
+    /// Text that begins like a message, but may be a typed memo.
+    TextWithHeaders,
+    Mbox,
+    /// iCalendar or vCard.
+    Calendar,
+    Image,
+    /// EMF or WMF.
+    Metafile,
     Unsupported,
+}
+
+/// What a ZIP or compound file holds. Only the worker process opens it to find out.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum OfficeFormat {
+    Doc,
+    Docx,
+    Xls,
+    Xlsx,
+    Ppt,
+    Pptx,
+    Odt,
+    Ods,
+    Odp,
+    Msg,
+}
+
+impl OfficeFormat {
+    /// The name is also the file extension.
+    pub(super) fn get_name(self) -> &'static str {
+        match self {
+            Self::Doc => "DOC",
+            Self::Docx => "DOCX",
+            Self::Xls => "XLS",
+            Self::Xlsx => "XLSX",
+            Self::Ppt => "PPT",
+            Self::Pptx => "PPTX",
+            Self::Odt => "ODT",
+            Self::Ods => "ODS",
+            Self::Odp => "ODP",
+            Self::Msg => "MSG",
+        }
+    }
+
+    pub(super) fn get_media_type(self) -> Option<&'static str> {
+        mime_guess::from_ext(self.get_name()).first_raw()
+    }
 }
 
 impl Format {
     /// Judges by signature first, because files are often misnamed, and then by extension.
     pub(super) fn detect(bytes: &[u8], file_name: &str) -> Self {
         let head = &bytes[..bytes.len().min(HEAD_BYTES)];
+        if let Some(format) = Self::match_binary_signature(head) {
+            return format;
+        }
         let extension = file_name.rsplit_once('.').unwrap_or_default().1.to_ascii_lowercase();
         let text = decode_file(head).unwrap_or_default().trim_start().to_ascii_lowercase();
-        let is_zip = head.starts_with(b"PK\x03\x04");
+        let is_markup = text.starts_with('<');
+        let (first_line, other_lines) = text.split_once('\n').unwrap_or_default();
         match extension.as_str() {
             _ if text.starts_with("%pdf-") => Self::Pdf,
-            _ if is_zip && text.contains("word/") => Self::Docx,
+            _ if text.starts_with("{\\rtf") => Self::Rtf,
+            _ if text.starts_with("from ") && has_mail_headers(other_lines, 2) => Self::Mbox,
+            // Apple Mail writes the length of the message on the first line.
+            _ if first_line.trim().parse::<u64>().is_ok() && has_mail_headers(other_lines, 3) => {
+                Self::Email
+            }
+            "eml" | "emlx" | "mht" | "mhtml" => Self::Email,
+            "txt" | "md" if has_mail_headers(&text, usize::MAX) => Self::TextWithHeaders,
+            _ if has_mail_headers(&text, usize::MAX) => Self::Email,
+            _ if text.starts_with("begin:vcalendar") || text.starts_with("begin:vcard") => {
+                Self::Calendar
+            }
+            _ if is_markup && OFFICE_XML_ROOTS.iter().any(|root| text.contains(root)) => {
+                Self::OfficeXml
+            }
             "pdf" => Self::Pdf,
-            "docx" | "docm" | "dotx" => Self::Docx,
-            "eml" | "mht" | "mhtml" => Self::Email,
-            _ if is_zip || text.starts_with("{\\rtf") || is_binary(&text) => Self::Unsupported,
-            "html" | "htm" | "xhtml" => Self::Html,
+            "docx" | "docm" | "dotx" | "xlsx" | "pptx" | "odt" | "ods" | "odp" | "zip" => Self::Zip,
+            "html" | "htm" if is_markup => Self::Html,
+            _ if is_binary(&text) || text.starts_with("%!ps") => Self::Unsupported,
+            "html" | "htm" | "xhtml" | "svg" => Self::Html,
             "txt" | "md" => Self::Text,
-            _ if text.starts_with("<!doctype html") || text.starts_with("<html") => Self::Html,
-            _ if EMAIL_PREFIXES.iter().any(|prefix| text.starts_with(prefix)) => Self::Email,
+            _ if is_markup
+                && ["<!doctype html", "<html", "<svg"].iter().any(|tag| text.contains(tag)) =>
+            {
+                Self::Html
+            }
+            _ if has_mail_headers(&text, 3) && text.contains('@') => Self::TextWithHeaders,
             _ => Self::Text,
         }
+    }
+
+    fn match_binary_signature(head: &[u8]) -> Option<Self> {
+        Some(match head {
+            [b'P', b'K', 3, 4, ..] | [b'P', b'K', 5, 6, ..] => Self::Zip,
+            [0x1f, 0x8b, 8, ..] => Self::Gzip,
+            _ if head.starts_with(COMPOUND_SIGNATURE) => Self::Compound,
+            [9, 0 | 2 | 4, 4 | 6, 0, ..] => Self::EarlyExcel,
+            [0x89, b'P', b'N', b'G', ..]
+            | [0xff, 0xd8, 0xff, ..]
+            | [b'I', b'I', 42 | 43, 0, ..]
+            | [b'M', b'M', 0, 42 | 43, ..]
+            | [b'G', b'I', b'F', b'8', b'7' | b'9', b'a', ..]
+            | [b'B', b'M', _, _, _, _, 0, 0, 0, 0, ..]
+            | [b'R', b'I', b'F', b'F', _, _, _, _, b'W', b'E', b'B', b'P', ..]
+            | [0, 0, 0, 12, b'j', b'P', ..] => Self::Image,
+            [0xd7, 0xcd, 0xc6, 0x9a, ..] | [1 | 2, 0, 9, 0, 0, 1 | 3, ..] => Self::Metafile,
+            [1, 0, 0, 0, ..] if head.get(40..44) == Some(b" EMF") => Self::Metafile,
+            _ => return None,
+        })
     }
 
     pub(super) fn get_media_type(self, file_name: &str) -> &'static str {
         let guess = mime_guess::from_path(file_name).first_raw();
         let is_text = |media_type: &&str| media_type.starts_with("text/");
         match self {
-            Self::Text => guess.filter(is_text).unwrap_or("text/plain"),
+            Self::Text | Self::TextWithHeaders | Self::Calendar => {
+                guess.filter(is_text).unwrap_or("text/plain")
+            }
             Self::Html => "text/html",
+            Self::OfficeXml => "text/xml",
             Self::Pdf => "application/pdf",
-            Self::Docx => DOCX_MEDIA_TYPE,
+            Self::Zip => "application/zip",
+            Self::Gzip => "application/gzip",
+            Self::Rtf => "application/rtf",
             Self::Email => "message/rfc822",
-            Self::Unsupported => {
+            Self::Mbox => "application/mbox",
+            Self::Compound
+            | Self::EarlyExcel
+            | Self::Image
+            | Self::Metafile
+            | Self::Unsupported => {
                 guess.filter(|guess| !is_text(guess)).unwrap_or("application/octet-stream")
             }
         }
     }
+}
+
+/// Whether `text` begins with header lines that include a transport header, or `min_count` of the
+/// headers that a person could also type.
+fn has_mail_headers(text: &str, min_count: usize) -> bool {
+    let lines = text.lines().flat_map(|line| line.split('\r'));
+    let names: Vec<&str> = (lines.filter(|line| !line.starts_with([' ', '\t'])))
+        .map_while(|line| Some(line.split_once(':')?.0))
+        .take_while(|name| {
+            name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.$".contains(&byte))
+        })
+        .collect();
+    let count_present =
+        |expected: &[&str]| expected.iter().filter(|name| names.contains(name)).count();
+    count_present(&TRANSPORT_HEADERS) > 0
+        || count_present(&["from", "to", "cc", "subject", "date"]) >= min_count
 }
 
 /// Compressed data has about 10% control characters. Text has at most a stray few.

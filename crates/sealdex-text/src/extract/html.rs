@@ -1,39 +1,117 @@
 //! The text of an HTML page, without markup, scripts and styles.
 
-use html5gum::{DefaultEmitter, Token, Tokenizer};
+use std::sync::LazyLock;
 
-use super::{ExtractError, TextSink};
+use html5gum::{DefaultEmitter, StartTag, Token, Tokenizer, naive_next_state};
+use mail_parser::decoders::base64::base64_decode;
+use regex::bytes::Regex;
+
+use super::error::Result;
+use super::output::Output;
+use super::plain_text::decode_labeled;
+use super::readings::{RunStyle, TextBuilder};
 
 /// Elements that can begin or end inside a word. Every other tag separates words.
-const INLINE_ELEMENTS: [&str; 17] = [
-    "a", "abbr", "b", "big", "cite", "code", "em", "font", "i", "ins", "mark", "small", "span",
-    "strong", "tt", "u", "wbr",
+const INLINE_ELEMENTS: [&str; 22] = [
+    "a", "abbr", "b", "big", "cite", "code", "em", "font", "i", "ins", "mark", "nobr", "rb",
+    "ruby", "small", "span", "strong", "time", "tspan", "tt", "u", "wbr",
 ];
 
-pub(super) fn extract_text(html: &str, sink: &mut dyn TextSink) -> Result<(), ExtractError> {
-    let mut emitter = DefaultEmitter::default();
-    emitter.naively_switch_states(true);
-    // Only CSS decides whether `<span>a</span><span>b</span>` is one word, so index both readings.
-    let (mut joined, mut separated) = (Vec::new(), Vec::new());
+static CHARSET_DECLARATION: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern =
+        r#"(?is-u)<!--.*?-->|<(?:meta\s[^>]*?charset|\?xml\s[^>]*?encoding)\s*=[\s"']*([\w-]+)"#;
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
+/// Decodes a page in the character set that it declares.
+pub(super) fn decode_page(bytes: &[u8]) -> Result<String> {
+    let label = CHARSET_DECLARATION.captures_iter(bytes).find_map(|captures| captures.get(1));
+    let label = label.and_then(|label| str::from_utf8(label.as_bytes()).ok());
+    // A declaration that is legible as ASCII is not in UTF-16, whatever it says.
+    let label = label.filter(|label| {
+        let label = label.to_ascii_lowercase();
+        !["utf-16", "unicode", "x-user-defined"].iter().any(|prefix| label.starts_with(prefix))
+    });
+    Ok(decode_labeled(bytes, label)?)
+}
+
+pub(super) fn extract_text(html: &str, output: &mut Output) {
+    let mut tokenizer = Tokenizer::new_with_emitter(html, DefaultEmitter::default());
+    let mut text = TextBuilder::default();
+    let mut style = RunStyle::default();
+    let mut embedding_tags = Vec::new();
     let mut is_hidden = false;
-    for Ok(token) in Tokenizer::new_with_emitter(html, emitter) {
-        let (name, is_start) = match token {
-            Token::StartTag(tag) => (tag.name, true),
+    while let Some(Ok(token)) = tokenizer.next() {
+        let (name, is_open) = match token {
+            Token::StartTag(tag) => {
+                // In XHTML, `<script/>` has no content and no end tag.
+                let has_raw_text =
+                    matches!(&tag.name[..], b"script" | b"style" | b"textarea" | b"xmp");
+                if let Some(state) =
+                    naive_next_state(&tag.name).filter(|_| has_raw_text && !tag.self_closing)
+                {
+                    tokenizer.set_state(state);
+                }
+                if let Some(value) = get_visible_value(&tag) {
+                    text.current.push_text(&format!(" {value}"));
+                }
+                let result = (tag.name.clone(), !tag.self_closing);
+                if matches!(&tag.name[..], b"img" | b"iframe") {
+                    embedding_tags.push(tag);
+                }
+                result
+            }
             Token::EndTag(tag) => (tag.name, false),
-            Token::String(text) if !is_hidden => {
-                joined.extend_from_slice(&text);
-                separated.extend_from_slice(&text);
+            Token::String(content) if !is_hidden => {
+                let content = String::from_utf8_lossy(&content).replace(['\r', '\n'], " ");
+                text.push_run(&content, style);
                 continue;
             }
             _ => continue,
         };
-        is_hidden = is_start && matches!(name.as_slice(), b"script" | b"style");
-        separated.push(b' ');
-        if !INLINE_ELEMENTS.iter().any(|inline| inline.as_bytes() == name.as_slice()) {
-            joined.push(b' ');
+        is_hidden = is_open && matches!(name.as_slice(), b"script" | b"style");
+        match str::from_utf8(&name).unwrap_or_default() {
+            "sup" | "sub" => style.is_script = is_open,
+            "rt" | "rp" | "ruby" if !is_open => text.end_aside(),
+            "rt" | "rp" => {
+                text.end_aside();
+                text.begin_aside();
+            }
+            // Only CSS decides whether `<span>a</span><span>b</span>` is one word.
+            name if INLINE_ELEMENTS.contains(&name) => text.current.push_choice("", " "),
+            "td" | "th" | "del" | "s" | "strike" | "img" => text.current.push_text(" "),
+            _ => text.current.push_text("\n"),
         }
     }
-    sink.add_text(&String::from_utf8_lossy(&joined))?;
-    sink.end_part()?;
-    sink.add_text(&String::from_utf8_lossy(&separated))
+    output.add_readings(&text.into_readings());
+    if is_hidden {
+        output
+            .add_warning("a script or style element is not closed, and hides the rest of the page");
+    }
+    embedding_tags.iter().for_each(|tag| extract_embedded_content(tag, output));
+}
+
+fn get_attribute<'a>(tag: &'a StartTag<()>, name: &str) -> Option<&'a str> {
+    str::from_utf8(tag.attributes.get(name.as_bytes())?).ok()
+}
+
+/// Returns the text in a form control.
+fn get_visible_value(tag: &StartTag<()>) -> Option<&str> {
+    let value = get_attribute(tag, "value").filter(|_| tag.name.as_slice() == b"input")?;
+    let kind = get_attribute(tag, "type").unwrap_or_default().to_ascii_lowercase();
+    (!["hidden", "password", "checkbox", "radio"].contains(&kind.as_str())).then_some(value)
+}
+
+fn extract_embedded_content(tag: &StartTag<()>, output: &mut Output) {
+    if let Some(page) = get_attribute(tag, "srcdoc") {
+        output.read_nested("frame", |output| {
+            extract_text(page, output);
+            Ok(())
+        });
+    } else if let Some(url) = get_attribute(tag, "src").filter(|url| url.starts_with("data:"))
+        && let Some((_, encoded)) = url.split_once(";base64,")
+        && let Some(bytes) = base64_decode(encoded.as_bytes())
+    {
+        output.add_picture(&bytes);
+    }
 }

@@ -4,15 +4,15 @@ use std::borrow::Cow;
 use std::io::{self, BufRead, BufReader, Read};
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::{UTF_16BE, UTF_16LE};
+use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
 use encoding_rs_io::DecodeReaderBytesBuilder;
-
-use super::{ExtractError, TextSink};
+use mail_parser::decoders::charsets::map::charset_decoder;
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const DETECTION_BYTES: usize = 16 << 10;
 
-pub(super) fn extract_text(input: impl Read, sink: &mut dyn TextSink) -> Result<(), ExtractError> {
+/// Passes the text of `input` to `consume` in chunks that split no word.
+pub(super) fn decode_stream(input: impl Read, mut consume: impl FnMut(&str)) -> io::Result<()> {
     let mut reader = transcode_utf16(input)?;
     let mut chunk = Vec::new();
     while reader.by_ref().take(CHUNK_BYTES).read_to_end(&mut chunk)? as u64 == CHUNK_BYTES {
@@ -20,10 +20,11 @@ pub(super) fn extract_text(input: impl Read, sink: &mut dyn TextSink) -> Result<
         let end = (chunk.iter().rposition(u8::is_ascii_whitespace))
             .or_else(|| chunk.iter().rposition(u8::is_ascii_punctuation))
             .map_or(chunk.len(), |index| index + 1);
-        sink.add_text(&decode_chunk(&chunk[..end]))?;
+        consume(&decode_chunk(&chunk[..end]));
         chunk.drain(..end);
     }
-    sink.add_text(&decode_chunk(&chunk))
+    consume(&decode_chunk(&chunk));
+    Ok(())
 }
 
 /// Decodes a file that is already in memory.
@@ -31,6 +32,26 @@ pub(super) fn decode_file(bytes: &[u8]) -> io::Result<String> {
     let mut transcoded = Vec::new();
     transcode_utf16(bytes)?.read_to_end(&mut transcoded)?;
     Ok(decode_chunk(&transcoded).into_owned())
+}
+
+/// Decodes `bytes` in the declared `charset`, unless they contradict the declaration.
+pub(super) fn decode_labeled(bytes: &[u8], charset: Option<&str>) -> io::Result<String> {
+    let label = charset.unwrap_or_default().to_ascii_lowercase();
+    let is_utf8 = !bytes.is_ascii() && str::from_utf8(bytes).is_ok();
+    if is_utf8 || label.contains("ascii") {
+        return decode_file(bytes);
+    }
+    let decoded = match Encoding::for_label_no_replacement(label.as_bytes()) {
+        Some(encoding) if encoding == UTF_8 => None,
+        Some(encoding) => Some(encoding.decode(bytes).0.into_owned()),
+        // UTF-7 and DOS code pages occur in mail, but not on the web.
+        None => charset_decoder(label.as_bytes()).map(|decode| decode(bytes)),
+    };
+    decoded.map_or_else(|| decode_file(bytes), Ok)
+}
+
+pub(super) fn decode_utf16(bytes: &[u8]) -> String {
+    UTF_16LE.decode_without_bom_handling(bytes).0.into_owned()
 }
 
 /// Converts UTF-16 to UTF-8 and drops a byte order mark. Other bytes pass unchanged.

@@ -1,37 +1,27 @@
-//! Text extraction. LibreOffice wrote the `lease` fixtures, and ReportLab and qpdf the others.
+//! Plain text, HTML, archives, damaged files and limits.
 
 use std::io::{Cursor, Write};
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use sealdex_text::{ExtractOptions, Extraction, extract_file, extract_words};
+use sealdex_text::{ExtractOptions, Extraction, extract_words};
 
-const LEASE_DOCX: &[u8] = include_bytes!("fixtures/lease.docx");
-const LEASE_PDF: &[u8] = include_bytes!("fixtures/lease.pdf");
+use crate::helpers::{
+    LEASE_DOCX, LEASE_PDF, assert_phrases, assert_warns, build_zip, contains_phrase, extract_bytes,
+    extract_with_options,
+};
+
 const LEASE_WORDS: &str =
     "privileged pinecrest zoe o'brien confidential at&t rent deposit landlord tenant";
-
-fn extract_with_options(name: &str, bytes: &[u8], options: &ExtractOptions) -> Extraction {
-    let mut file = tempfile::NamedTempFile::new().unwrap();
-    file.write_all(bytes).unwrap();
-    extract_file(file.path(), name, options)
-}
-
-fn extract_bytes(name: &str, bytes: impl AsRef<[u8]>) -> Extraction {
-    extract_with_options(name, bytes.as_ref(), &ExtractOptions::default())
-}
 
 #[track_caller]
 fn assert_has_words(extraction: &Extraction, expected: &str) {
     for word in expected.split(' ') {
-        assert!(extraction.words.iter().any(|actual| actual == word), "{word}: {extraction:?}");
+        assert!(
+            extract_words(&extraction.text).iter().any(|actual| actual == word),
+            "{word}: {extraction:?}"
+        );
     }
-}
-
-#[track_caller]
-fn assert_warns(extraction: &Extraction, expected: &str) {
-    let warning = extraction.warning.as_deref().unwrap_or_default();
-    assert!(warning.contains(expected), "{expected:?} is not in {warning:?}");
 }
 
 fn build_email(attachments: &[(&str, &[u8])]) -> String {
@@ -63,14 +53,17 @@ fn every_encoding_gives_the_same_words() {
     }
     for bytes in files {
         let extraction = extract_bytes("MEMO.TXT", &bytes);
-        assert_eq!((extraction.words, extraction.warning), (extract_words(text), None));
+        assert_eq!(
+            (extract_words(&extraction.text), extraction.warning),
+            (extract_words(text), None)
+        );
     }
 }
 
 #[test]
 fn no_word_is_split_between_chunks() {
     let extraction = extract_bytes("large.txt", "générale ".repeat(300_000) + "end");
-    assert_eq!(extraction.words, ["generale", "end"]);
+    assert_eq!(extract_words(&extraction.text), ["generale", "end"]);
 }
 
 #[test]
@@ -79,7 +72,7 @@ fn html_markup_is_not_indexed() {
         <script>if (a<b) run('<p>code')</script><!-- comment --><p class=x>caf&eacute;&nbsp;\
         <b>L</b>ease<td>one<td>two";
     assert_eq!(
-        extract_bytes("page", html).words,
+        extract_words(&extract_bytes("page", html).text),
         ["title", "cafe", "lease", "one", "two", "l", "ease"]
     );
 }
@@ -97,18 +90,18 @@ fn reads_docx_and_pdf_under_any_name() {
 
 #[test]
 fn reads_pdf_text_in_any_layout() {
-    let extraction = extract_bytes("a.pdf", include_bytes!("fixtures/layout.pdf"));
+    let extraction = extract_bytes("a.pdf", include_bytes!("../fixtures/layout.pdf"));
     // The `'` operator, a footnote mark, letter spacing, an OCR layer, rotation and a form field.
     assert_has_words(&extraction, "quoted damages spaced title invisible rotated cell filled");
 }
 
 #[test]
 fn reports_pdf_pages_without_readable_text() {
-    let extraction = extract_bytes("a.pdf", include_bytes!("fixtures/blank-page.pdf"));
+    let extraction = extract_bytes("a.pdf", include_bytes!("../fixtures/blank-page.pdf"));
     assert_has_words(&extraction, "cover letter");
     assert_warns(&extraction, "1 of 2 pages have no text layer");
-    assert_warns(&extract_bytes("a.pdf", include_bytes!("fixtures/password.pdf")), "password");
-    let extraction = extract_bytes("a.pdf", include_bytes!("fixtures/print-restricted.pdf"));
+    assert_warns(&extract_bytes("a.pdf", include_bytes!("../fixtures/password.pdf")), "password");
+    let extraction = extract_bytes("a.pdf", include_bytes!("../fixtures/print-restricted.pdf"));
     assert_has_words(&extraction, "cover letter");
 }
 
@@ -128,7 +121,8 @@ fn reports_damaged_empty_and_binary_files() {
     assert_warns(&extract_bytes("a.docx", &LEASE_DOCX[..3000]), "damaged DOCX");
     assert_warns(&extract_bytes("a.pdf", &LEASE_PDF[..3000]), "damaged PDF");
     assert_warns(&extract_bytes("a.txt", ""), "no text");
-    assert_warns(&extract_bytes("a.png", b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR"), "file type");
+    assert_warns(&extract_bytes("a.png", b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR"), "need OCR");
+    assert_warns(&extract_bytes("a.exe", [1; 99]), "file type");
 }
 
 #[test]
@@ -141,12 +135,14 @@ fn refuses_a_zip_bomb() {
 }
 
 #[test]
-fn limits_nesting_and_word_count() {
+fn limits_nesting_and_text_size() {
     let nested = "Subject: level\nContent-Type: message/rfc822\n\n".repeat(50) + "Subject: a\n\nb";
     assert_warns(&extract_bytes("a.eml", nested), "nested");
-    let options = ExtractOptions { max_words: 2, ..ExtractOptions::default() };
-    assert_eq!(extract_with_options("a.txt", b"a b a", &options).warning, None);
-    assert_warns(&extract_with_options("a.txt", b"a b c", &options), "first 2 distinct words");
+    let options = ExtractOptions { max_text_bytes: 8, ..ExtractOptions::default() };
+    assert_eq!(extract_with_options("a.txt", b"one two", &options).warning, None);
+    let extraction = extract_with_options("a.txt", b"one two three four three", &options);
+    assert_warns(&extraction, "only in the first 8 bytes");
+    assert_eq!(extraction.text, "one two\u{1e}three\u{1e}four");
 }
 
 #[test]
@@ -158,7 +154,7 @@ fn keeps_the_text_that_precedes_a_worker_timeout() {
         ..ExtractOptions::default()
     };
     let extraction = extract_with_options("a.pdf", LEASE_PDF, &options);
-    assert_eq!(extraction.words, ["first", "page"]);
+    assert_eq!(extract_words(&extraction.text), ["first", "page"]);
     assert_warns(&extraction, "timeout");
 }
 
@@ -169,4 +165,35 @@ fn returns_the_text_and_fields_of_a_message() {
     assert_eq!(extraction.fields.to, ["Bob <bob@firm.example>"]);
     let mut parts = extraction.text.split(sealdex_text::PART_SEPARATOR);
     assert!(parts.any(|part| part.trim() == "Arbitration résumé"));
+}
+
+#[test]
+fn html_is_decoded_as_it_declares() {
+    let page =
+        b"<!-- <meta charset=koi8-r> --><META content='text/html; charset=ISO-8859-2'><p>s\xb1d";
+    assert_phrases(&extract_bytes("a.htm", page), &["sąd"], &[]);
+    assert_phrases(&extract_bytes("a.htm", "<meta charset=windows-1252>sąd"), &["sąd"], &[]);
+}
+
+#[test]
+fn self_closed_xhtml_elements_hide_nothing() {
+    let page = "<?xml version='1.0'?><html><title/><style/><textarea/><script/><p>Writ of <i>mandamus</i></p></html>";
+    assert_phrases(&extract_bytes("page", page), &["writ of mandamus"], &["html"]);
+    assert_warns(&extract_bytes("a.html", "<p>a<script>b"), "not closed");
+}
+
+#[test]
+fn reads_nested_archives_past_an_unreadable_member() {
+    let inner = build_zip(&[
+        ("tool.exe", &[1; 99][..]),
+        ("lease.docx", LEASE_DOCX),
+        ("a.txt", b"first"),
+        ("b.txt", b"second"),
+    ]);
+    let extraction = extract_bytes("a.zip", build_zip(&[("exhibits/inner.zip", inner)]));
+    assert_has_words(&extraction, "exhibits landlord first second");
+    assert!(!contains_phrase(&extraction, "first b"));
+    assert_warns(&extraction, "member \"exhibits/inner.zip\": member \"tool.exe\": the file type");
+    let nested = (0..40).fold(b"innermost".to_vec(), |content, _| build_zip(&[("a", content)]));
+    assert_warns(&extract_bytes("a.zip", nested), "nested more than 32 levels");
 }

@@ -1,0 +1,62 @@
+//! The members of ZIP and gzip archives.
+
+use std::io::{Cursor, Read};
+
+use flate2::read::MultiGzDecoder;
+use zip::ZipArchive;
+
+use super::error::{ExtractError, Result};
+use super::office::package::{self, Archive, open_member};
+use super::output::{Output, format_label};
+use super::plain_text::decode_file;
+
+pub(super) fn extract_zip(bytes: &[u8], output: &mut Output) -> Result {
+    let mut archive = ZipArchive::new(Cursor::new(bytes)).map_err(|error| {
+        let is_docx = memchr::memmem::find(bytes, b"word/").is_some();
+        ExtractError::damaged(if is_docx { "DOCX" } else { "ZIP" }, error)
+    })?;
+    let names = list_members(&mut archive)?;
+    if let Some(format) = package::detect_format(&mut archive, &names) {
+        return package::extract_text(bytes, archive, &names, format, output);
+    }
+    for (index, name) in names.iter().enumerate().filter(|(_, name)| is_user_file(name)) {
+        output.add_part(name);
+        output.read_nested(&format_label("member", name), |output| {
+            extract_member(open_member(&mut archive, index)?, name, output)
+        });
+    }
+    Ok(())
+}
+
+pub(super) fn extract_gzip(bytes: &[u8], output: &mut Output) -> Result {
+    let decoder = MultiGzDecoder::new(bytes);
+    let name =
+        decode_file(decoder.header().and_then(|header| header.filename()).unwrap_or_default())?;
+    output.read_nested("", |output| extract_member(decoder, &name, output));
+    Ok(())
+}
+
+fn extract_member(decompressor: impl Read, name: &str, output: &mut Output) -> Result {
+    let mut bytes = Vec::new();
+    output.decompress_member(decompressor, &mut bytes)?;
+    output.parse_file(name, &bytes)
+}
+
+fn list_members(archive: &mut Archive) -> Result<Vec<String>> {
+    (0..archive.len())
+        .map(|index| {
+            let member =
+                archive.by_index_raw(index).map_err(|error| ExtractError::damaged("ZIP", error))?;
+            // Many programs write UTF-8 without setting its flag.
+            let name = str::from_utf8(member.name_raw()).map(str::to_owned);
+            Ok(name.unwrap_or_else(|_| member.name().unwrap_or_default().into_owned()))
+        })
+        .collect()
+}
+
+/// Excludes directories and the metadata that file managers add.
+fn is_user_file(name: &str) -> bool {
+    let base_name = name.rsplit('/').next().unwrap_or_default();
+    let is_resource_fork = name.starts_with("__MACOSX/") && base_name.starts_with("._");
+    !is_resource_fork && !["", ".DS_Store", "Thumbs.db"].contains(&base_name)
+}

@@ -1,0 +1,49 @@
+//! Calls the parser of each format.
+
+use std::io::Read;
+
+use super::error::{ExtractError, Result};
+use super::event::{Event, ImageRole};
+use super::format::Format;
+use super::limits::MAX_FILE_BYTES;
+use super::output::{Output, read_limited};
+use super::{archive, compound, html, mail, metafile, office, pdf, plain_text};
+
+/// Parses a whole file. Failures become warnings.
+pub(super) fn parse_stream(
+    input: impl Read,
+    format: Format,
+    has_ocr: bool,
+    sink: &mut dyn FnMut(Event),
+) {
+    Output::new(sink, parse_bytes, has_ocr).read_section("", |output| {
+        if format == Format::Text {
+            return Ok(plain_text::decode_stream(input, |text| output.add_text(text))?);
+        }
+        let mut bytes = Vec::new();
+        read_limited(input, MAX_FILE_BYTES, &mut bytes)?;
+        parse_bytes(&bytes, format, output)
+    });
+}
+
+fn parse_bytes(bytes: &[u8], format: Format, output: &mut Output) -> Result {
+    match format {
+        Format::Text => plain_text::decode_stream(bytes, |text| output.add_text(text))?,
+        Format::Html => html::extract_text(&html::decode_page(bytes)?, output),
+        Format::Pdf => pdf::extract_text(bytes, output)?,
+        Format::Zip => archive::extract_zip(bytes, output)?,
+        Format::Gzip => archive::extract_gzip(bytes, output)?,
+        Format::Compound => compound::extract_text(bytes, output)?,
+        Format::Rtf => office::rtf::extract_text(bytes, output)?,
+        Format::OfficeXml => office::xml::extract_flat_document(bytes, output)?,
+        Format::EarlyExcel => office::document::extract_early_excel(bytes, output)?,
+        Format::Email => mail::extract_message(bytes, output)?,
+        Format::TextWithHeaders => mail::extract_text_with_headers(bytes, output)?,
+        Format::Mbox => mail::extract_mbox(bytes, output),
+        Format::Calendar => mail::body::extract_calendar(bytes, None, output)?,
+        Format::Image => output.request_ocr(bytes.to_vec(), ImageRole::Scan)?,
+        Format::Metafile => metafile::extract_text(bytes, output)?,
+        Format::Unsupported => return Err(ExtractError::Unsupported),
+    }
+    Ok(())
+}

@@ -1,0 +1,55 @@
+//! What a parser reports, in reading order. Events cross the boundary of the worker process.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::format::OfficeFormat;
+use crate::FileDate;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Event {
+    /// Readable text. No word spans two events.
+    Text(String),
+    /// Another reading of a passage, which is indexed but not displayed.
+    Alternative(String),
+    Field(Field),
+    Warning(String),
+    /// The format that the outermost container turned out to hold.
+    Format(OfficeFormat),
+    Image(Image),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Field {
+    From(String),
+    To(String),
+    Date(FileDate),
+}
+
+/// An image that needs OCR.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Image {
+    /// The prefix of warnings about the image, such as `attachment "a.pdf": page 2: `.
+    pub location: String,
+    pub role: ImageRole,
+    #[serde(serialize_with = "serialize_base64", deserialize_with = "deserialize_base64")]
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum ImageRole {
+    /// A scanned page or an image file. Finding no text in it merits a warning.
+    Scan,
+    /// An illustration, which may hold no text.
+    Picture,
+    /// A page whose text layer is already extracted. Its OCR is an alternative reading.
+    PageWithText,
+}
+
+fn serialize_base64<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&BASE64_STANDARD.encode(bytes))
+}
+
+fn deserialize_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+}

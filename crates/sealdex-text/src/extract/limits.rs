@@ -1,0 +1,29 @@
+//! The bounds of one extraction. `docs/files.md` lists them.
+
+use std::time::Duration;
+
+/// Size of a file that a parser holds in memory. Plain text is streamed and has no limit.
+pub(super) const MAX_FILE_BYTES: u64 = 1 << 30;
+/// Decompressed size of one archive member, and size of one image.
+pub(super) const MAX_MEMBER_BYTES: u64 = 256 << 20;
+/// Decompressed size of all archive members, at every level.
+pub(super) const MAX_DECOMPRESSED_BYTES: u64 = 4 << 30;
+/// Levels of archives, attachments, embedded objects and MIME parts.
+pub(super) const MAX_NESTING_DEPTH: usize = 32;
+/// Memory of one parser or OCR process.
+pub(super) const MAX_MEMORY_BYTES: u64 = 4 << 30;
+/// Size of the new words that are kept after `ExtractOptions::max_text_bytes`.
+pub(super) const MAX_OVERFLOW_BYTES: usize = 16 << 20;
+/// Distinct senders, recipients and dates.
+pub(super) const MAX_FIELD_VALUES: usize = 30_000;
+pub(super) const MAX_FIELD_BYTES: usize = 1000;
+pub(super) const MAX_WARNINGS: usize = 20;
+pub(super) const MAX_WARNING_BYTES: usize = 500;
+/// A smaller picture in a document or a message body is taken for a logo and not read.
+pub(super) const MIN_PICTURE_PIXELS: u64 = 60_000;
+/// A smaller image is an icon, and is not read even as an attachment.
+pub(super) const MIN_IMAGE_PIXELS: u64 = 2500;
+/// Time for the OCR of all images in one file.
+pub(super) const OCR_TIMEOUT: Duration = Duration::from_secs(20 * 60);
+/// Concurrent OCR processes for one file.
+pub(super) const MAX_OCR_PROCESSES: usize = 4;

@@ -1,0 +1,250 @@
+//! Mail: headers, bodies and attachments of MIME messages, mailboxes and Outlook items.
+//!
+//! `mail-parser` parses the headers. Its MIME traversal is not used, because it accepts a boundary
+//! in the middle of a line, and decodes a part by its label before the content can be examined.
+
+pub(super) mod body;
+mod headers;
+pub(super) mod outlook;
+
+use std::borrow::Cow;
+use std::sync::LazyLock;
+
+use mail_parser::decoders::base64::base64_decode;
+use mail_parser::{Message, MessageParser, MimeHeaders};
+use regex::bytes::Regex;
+
+use super::error::{ExtractError, Result};
+use super::format::Format;
+use super::html;
+use super::output::{Output, format_label};
+use super::plain_text::{decode_file, decode_labeled};
+
+/// A `From ` line that a header follows. Not every program escapes such lines in a body.
+static MBOX_SEPARATOR: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?m-u)^From (?:.*\d:\d\d.*|\S*\s?)\n([!-9;-~]+:)").expect("the pattern is valid")
+});
+
+pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) {
+    let mut start = 0;
+    let mut messages = Vec::new();
+    for captures in MBOX_SEPARATOR.captures_iter(bytes) {
+        let separator = captures.get_match();
+        messages.push(&bytes[start..separator.start()]);
+        start = separator.end() - captures[1].len();
+    }
+    messages.push(&bytes[start..]);
+    messages.retain(|message| !message.trim_ascii().is_empty());
+    for (index, message) in messages.into_iter().enumerate() {
+        output.read_nested(&format!("message {}", index + 1), |output| {
+            extract_message(message, output)
+        });
+    }
+}
+
+pub(super) fn extract_message(bytes: &[u8], output: &mut Output) -> Result {
+    let mut bytes = Cow::Borrowed(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes));
+    if matches!(*bytes, [0xff, 0xfe, ..] | [0xfe, 0xff, ..] | [0, ..] | [_, 0, ..]) {
+        bytes = decode_file(&bytes)?.into_bytes().into();
+    }
+    if !bytes.contains(&b'\n') {
+        bytes = bytes.iter().map(|&byte| if byte == b'\r' { b'\n' } else { byte }).collect();
+    }
+    extract_entity(strip_emlx_framing(bytes.trim_ascii_start()), "text/plain", output)
+}
+
+/// Reads a message, and also indexes every word of its headers.
+pub(super) fn extract_text_with_headers(bytes: &[u8], output: &mut Output) -> Result {
+    extract_message(bytes, output)?;
+    let text = decode_file(bytes)?;
+    output.is_alternative = true;
+    output
+        .add_part(&String::from_utf8_lossy(headers::split_headers(text.trim_start().as_bytes()).0));
+    Ok(())
+}
+
+/// Apple Mail stores the length of the message, the message and a property list.
+fn strip_emlx_framing(bytes: &[u8]) -> &[u8] {
+    let (first_line, message) =
+        bytes.split_at(memchr::memchr(b'\n', bytes).map_or(0, |end| end + 1));
+    if String::from_utf8_lossy(first_line).trim().parse::<usize>().is_err() {
+        return bytes;
+    }
+    // The length is wrong once line ends were converted.
+    let has_property_list = message.trim_ascii_end().ends_with(b"</plist>");
+    let end = memchr::memmem::rfind(message, b"<?xml").filter(|_| has_property_list);
+    &message[..end.unwrap_or(message.len())]
+}
+
+/// Reads a message or a MIME part.
+fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Result {
+    let (header_bytes, body) = headers::split_headers(bytes);
+    let header_text = headers::decode_headers(header_bytes)?;
+    let Some(message) = MessageParser::default().parse_headers(&header_text) else {
+        return match default_type {
+            "message/rfc822" => extract_message(body, output),
+            _ => body::extract_plain_text(&decode_file(body)?, output),
+        };
+    };
+    headers::extract_headers(&message, output);
+    let media_type = match message.content_type() {
+        Some(value) => format!("{}/{}", value.ctype(), value.subtype().unwrap_or_default()),
+        None => default_type.to_owned(),
+    };
+    let name = message.attachment_name().unwrap_or_default();
+    if media_type.starts_with("multipart/") {
+        let content = decode_transfer_encoding(&message, body, output);
+        return extract_multipart(
+            &content,
+            &media_type,
+            get_parameter(&message, "boundary"),
+            output,
+        );
+    }
+    output.add_part(name);
+    let label = match name {
+        "" if media_type.starts_with("text/") || media_type.starts_with("message/") => {
+            String::new()
+        }
+        "" => format!("attachment of type {media_type}"),
+        _ => format_label("attachment", name),
+    };
+    output.read_nested(&label, |output| {
+        output.is_alternative &= name.is_empty();
+        let content = decode_transfer_encoding(&message, body, output);
+        extract_content(&message, &media_type, &content, output)
+    });
+    Ok(())
+}
+
+fn get_parameter<'a>(message: &'a Message, name: &str) -> Option<&'a str> {
+    message.content_type()?.attribute(name)
+}
+
+fn extract_multipart(
+    body: &[u8],
+    media_type: &str,
+    boundary: Option<&str>,
+    output: &mut Output,
+) -> Result {
+    let delimiter = format!("--{}", boundary.unwrap_or_default().trim_end());
+    let mut sections = Vec::new();
+    let mut start = 0;
+    let mut offset = 0;
+    let mut is_closed = false;
+    for line in body.split_inclusive(|&byte| byte == b'\n') {
+        if let Some(suffix @ (b"" | b"--")) = line.trim_ascii().strip_prefix(delimiter.as_bytes()) {
+            let section = &body[start..offset];
+            let section = section.strip_suffix(b"\n").unwrap_or(section);
+            sections.push(section.strip_suffix(b"\r").unwrap_or(section));
+            start = offset + line.len();
+            is_closed = !suffix.is_empty();
+        }
+        offset += line.len();
+    }
+    if sections.is_empty() {
+        body::extract_plain_text(&decode_file(body)?, output)?;
+        return Err(ExtractError::damaged("EML", "the MIME boundary does not occur in the body"));
+    }
+    // After the closing delimiter, this is the epilogue, to which relays append disclaimers.
+    sections.push(&body[start..]);
+    let default_type =
+        if media_type == "multipart/digest" { "message/rfc822" } else { "text/plain" };
+    for (index, part) in sections.iter().skip(1).enumerate() {
+        output.read_nested("", |output| {
+            output.is_alternative |= index > 0 && media_type == "multipart/alternative";
+            extract_entity(part, default_type, output)
+        });
+    }
+    if !is_closed && !body.ends_with(b"\n") {
+        output.add_warning("the message may be truncated: it ends inside a MIME part");
+    }
+    Ok(())
+}
+
+fn decode_transfer_encoding<'a>(
+    message: &Message,
+    body: &'a [u8],
+    output: &mut Output,
+) -> Cow<'a, [u8]> {
+    let encoding = message.content_transfer_encoding().unwrap_or_default().to_ascii_lowercase();
+    if encoding.contains("quoted-printable") {
+        return body::decode_quoted_printable(body).into();
+    }
+    if !encoding.contains("base64") {
+        return body.into();
+    }
+    let is_base64 = |byte: &u8| byte.is_ascii_alphanumeric() || b"+/=".contains(byte);
+    let lines = body.split_inclusive(|&byte| byte == b'\n');
+    let length = lines
+        .take_while(|line| line.trim_ascii().iter().all(is_base64))
+        .map(<[u8]>::len)
+        .sum::<usize>();
+    // Other text can follow the padding on the last line.
+    let padded_length = length + body[length..].iter().take_while(|byte| is_base64(byte)).count();
+    let is_padded = body[..padded_length].ends_with(b"=");
+    let (encoded, remainder) = body.split_at(if is_padded { padded_length } else { length });
+    if !remainder.is_empty() {
+        output.add_warning("a MIME part is truncated or wrongly encoded");
+        output.add_part(&decode_file(remainder).unwrap_or_default());
+    }
+    // The padding flushes an incomplete last group.
+    base64_decode(&[encoded, b"="].concat()).unwrap_or_default().into()
+}
+
+/// Chooses a parser by the content, because senders mislabel parts.
+fn extract_content(
+    message: &Message,
+    media_type: &str,
+    content: &[u8],
+    output: &mut Output,
+) -> Result {
+    let name = message.attachment_name().unwrap_or_default();
+    let charset = get_parameter(message, "charset");
+    let is_attachment = message.content_disposition().is_some_and(|value| value.is_attachment());
+    let is_resource =
+        !is_attachment && (message.content_id().or(message.content_location())).is_some();
+    let subtype = media_type.split_once('/').unwrap_or_default().1.trim_start_matches("x-");
+    match (Format::detect(content, name), subtype) {
+        (_, "pkcs7-signature" | "pgp-signature" | "applefile") => {}
+        (_, "pkcs7-mime" | "pgp-encrypted") => {
+            return Err(ExtractError::Encrypted { format: "message" });
+        }
+        (_, "css" | "javascript" | "woff" | "woff2" | "font-woff") if is_resource => {}
+        (Format::Image, _) if is_resource => output.add_picture(content),
+        (Format::Text | Format::TextWithHeaders | Format::Email, "html" | "xhtml+xml")
+        | (Format::Html, _) => {
+            let page = match charset {
+                Some(_) => decode_labeled(content, charset)?,
+                None => html::decode_page(content)?,
+            };
+            html::extract_text(&page, output);
+        }
+        (Format::Text | Format::Unsupported, "rfc822" | "global") => {
+            extract_message(content, output)?
+        }
+        (Format::Calendar, _) => body::extract_calendar(content, charset, output)?,
+        (format, _) if format == Format::Text || is_body_text(format, media_type, name) => {
+            let mut text = decode_labeled(content, charset)?;
+            if get_parameter(message, "delsp")
+                .is_some_and(|value| value.eq_ignore_ascii_case("yes"))
+            {
+                text = text.replace(" \r\n", "").replace(" \n", "");
+            }
+            body::extract_plain_text(&text, output)?;
+            if format == Format::Email {
+                output.is_alternative = true;
+                extract_message(content, output)?;
+            }
+        }
+        (format, _) => output.parse_bytes(content, format)?,
+    }
+    Ok(())
+}
+
+/// A body that begins with quoted headers is displayed as it is, and also decoded.
+fn is_body_text(format: Format, media_type: &str, name: &str) -> bool {
+    matches!(format, Format::Email | Format::TextWithHeaders)
+        && media_type == "text/plain"
+        && name.is_empty()
+}

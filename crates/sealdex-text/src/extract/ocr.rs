@@ -1,0 +1,186 @@
+//! Replaces the images among a parser's events by the text that tesseract recognizes in them.
+
+use std::collections::VecDeque;
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::OnceLock;
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use super::collector::Collector;
+use super::error::{ExtractError, Result};
+use super::event::{Event, Image, ImageRole};
+use super::limits::{MAX_MEMBER_BYTES, MAX_OCR_PROCESSES, OCR_TIMEOUT};
+use super::process::{Task, run_worker};
+use super::readings::KnownPhrases;
+
+/// Selects tesseract's languages, such as `eng+deu`.
+const LANGUAGES_VARIABLE: &str = "SEALDEX_OCR_LANGUAGES";
+/// Each language slows recognition. If more are installed, the default is English.
+const MAX_DEFAULT_LANGUAGES: usize = 4;
+/// On tesseract's scale of 0 to 100.
+const MIN_CONFIDENCE: f32 = 60.0;
+/// Events that wait for the recognition of an earlier image.
+const MAX_QUEUED_EVENTS: usize = 64;
+const LIBRARY_PATHS: [&str; 6] =
+    ["/lib", "/lib64", "/usr/lib", "/usr/lib64", "/usr/local/lib", "/etc/ld.so.cache"];
+
+enum Entry {
+    Ready(Event),
+    Running(JoinHandle<Vec<Event>>),
+}
+
+/// Recognizes several images at once, and passes all events on in their original order.
+pub(super) struct OcrQueue<'a> {
+    worker_program: &'a Path,
+    collector: &'a mut Collector,
+    deadline: Instant,
+    entries: VecDeque<Entry>,
+    running_count: usize,
+}
+
+impl<'a> OcrQueue<'a> {
+    pub(super) fn new(worker_program: &'a Path, collector: &'a mut Collector) -> Self {
+        let deadline = Instant::now() + OCR_TIMEOUT;
+        Self { worker_program, collector, deadline, entries: VecDeque::new(), running_count: 0 }
+    }
+
+    pub(super) fn push_event(&mut self, event: Event) {
+        let entry = match event {
+            Event::Image(image) => {
+                self.drain_entries(MAX_OCR_PROCESSES - 1);
+                self.running_count += 1;
+                let program = self.worker_program.to_owned();
+                let deadline = self.deadline;
+                Entry::Running(thread::spawn(move || recognize_image(&program, image, deadline)))
+            }
+            event => Entry::Ready(event),
+        };
+        self.entries.push_back(entry);
+        self.drain_entries(if self.entries.len() > MAX_QUEUED_EVENTS {
+            0
+        } else {
+            MAX_OCR_PROCESSES
+        });
+    }
+
+    /// Waits until at most `max_running` images are in progress.
+    pub(super) fn drain_entries(&mut self, max_running: usize) {
+        while self.running_count > max_running
+            || matches!(self.entries.front(), Some(Entry::Ready(_)))
+        {
+            match self.entries.pop_front().expect("a running image has an entry") {
+                Entry::Ready(event) => self.collector.add_event(event),
+                Entry::Running(thread) => {
+                    self.running_count -= 1;
+                    let events = thread.join().expect("recognition does not panic");
+                    events.into_iter().for_each(|event| self.collector.add_event(event));
+                }
+            }
+        }
+    }
+}
+
+fn recognize_image(worker_program: &Path, image: Image, deadline: Instant) -> Vec<Event> {
+    let mut recognition = Recognition::default();
+    let result = get_tesseract_task().ok_or(ExtractError::OcrUnavailable).and_then(|task| {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        run_worker(worker_program, task, timeout, &image.bytes[..], |row| recognition.add_row(row))
+    });
+    let Recognition { text, word_count, uncertain_count } = recognition;
+    let warning = match result {
+        Err(ExtractError::Timeout(_)) => {
+            Some(format!("OCR exceeded the timeout of {OCR_TIMEOUT:?}"))
+        }
+        Err(error) => Some(error.to_string()),
+        Ok(()) if word_count == 0 && image.role == ImageRole::Scan => {
+            Some("OCR found no text".to_owned())
+        }
+        Ok(()) => (uncertain_count * 100 > word_count)
+            .then(|| format!("OCR may have misread {uncertain_count} of {word_count} words")),
+    };
+    let mut known = KnownPhrases::default();
+    known.insert_text(&text);
+    let rejoined = known.find_new_passages(&text.replace("-\n", ""));
+    let create_event =
+        if image.role == ImageRole::PageWithText { Event::Alternative } else { Event::Text };
+    let mut events = vec![create_event(text + "\n")];
+    events.extend(rejoined.into_iter().map(Event::Alternative));
+    events.extend(warning.map(|warning| Event::Warning(image.location + &warning)));
+    events
+}
+
+#[derive(Default)]
+struct Recognition {
+    text: String,
+    word_count: usize,
+    uncertain_count: usize,
+}
+
+impl Recognition {
+    /// Reads a row of TSV output. Level 4 begins a line, and level 5 is a word.
+    fn add_row(&mut self, row: &[u8]) -> Result {
+        if (self.text.len() + row.len()) as u64 > MAX_MEMBER_BYTES {
+            return Err(ExtractError::TooLarge { limit_bytes: MAX_MEMBER_BYTES });
+        }
+        let row = String::from_utf8_lossy(row);
+        match row.splitn(12, '\t').map(str::trim).collect::<Vec<_>>()[..] {
+            ["4", ..] => self.text.push('\n'),
+            ["5", .., confidence, word] if !word.is_empty() => {
+                let separator = if self.text.ends_with('\n') { "" } else { " " };
+                self.text.extend([separator, word]);
+                if word.contains(char::is_alphanumeric) {
+                    self.word_count += 1;
+                    self.uncertain_count +=
+                        usize::from(confidence.parse().unwrap_or(0.0) < MIN_CONFIDENCE);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// Only success is cached, so that installing tesseract needs no restart.
+pub(super) fn get_tesseract_task() -> Option<Task> {
+    static TASK: OnceLock<Task> = OnceLock::new();
+    let task = TASK.get().cloned().or_else(find_tesseract)?;
+    Some(TASK.get_or_init(|| task).clone())
+}
+
+fn find_tesseract() -> Option<Task> {
+    let program = env::split_paths(&env::var_os("PATH")?)
+        .find_map(|directory| directory.join("tesseract").canonicalize().ok())?;
+    let mut command = Command::new(&program);
+    command
+        .arg("--list-langs")
+        .env_clear()
+        .envs(env::vars_os().filter(|(name, _)| name == "TESSDATA_PREFIX"));
+    let listing = String::from_utf8(command.output().ok()?.stdout).ok()?;
+    let model_directory = listing.split('"').nth(1)?;
+    let (orientation_models, mut languages): (Vec<&str>, Vec<&str>) =
+        listing.lines().skip(1).partition(|&name| name == "osd");
+    languages.sort_by_key(|&name| name != "eng");
+    if languages.len() > MAX_DEFAULT_LANGUAGES {
+        languages.truncate(1);
+    }
+    let languages = env::var(LANGUAGES_VARIABLE).unwrap_or_else(|_| languages.join("+"));
+    // Mode 1 also detects rotated pages.
+    let segmentation_mode = if orientation_models.is_empty() { "3" } else { "1" };
+    let arguments = [
+        ["stdin", "stdout"],
+        ["--tessdata-dir", model_directory],
+        ["-l", &languages],
+        ["--psm", segmentation_mode],
+        ["-c", "tessedit_create_tsv=1"],
+    ];
+    let arguments = arguments.as_flattened().iter().map(|&argument| argument.to_owned()).collect();
+    let mut readable_paths = Vec::from(LIBRARY_PATHS.map(PathBuf::from));
+    readable_paths.extend([
+        program.clone(),
+        model_directory.into(),
+        program.parent()?.with_file_name("lib"),
+    ]);
+    Some(Task::Execute { program, arguments, readable_paths })
+}

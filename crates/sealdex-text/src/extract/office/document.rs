@@ -1,0 +1,196 @@
+//! DOC, XLS, XLSX, PPT and PPTX, through `office_oxide`.
+
+use std::io::Cursor;
+use std::mem;
+
+use indexmap::IndexSet;
+use mail_parser::DateTime;
+use office_oxide::ir::{DocumentIR, Element, InlineContent, List, Section, VerticalAlign};
+use office_oxide::options::ParseOptions;
+use office_oxide::{Document, DocumentFormat};
+
+use super::spreadsheet;
+use crate::PART_SEPARATOR;
+use crate::extract::error::{ExtractError, Result};
+use crate::extract::format::OfficeFormat;
+use crate::extract::output::Output;
+
+pub(in crate::extract) fn extract_early_excel(bytes: &[u8], output: &mut Output) -> Result {
+    output.add_warning(
+        "numbers and dates in files of Excel 2 to 4 are indexed without their formats",
+    );
+    extract_text(bytes, OfficeFormat::Xls, &[], output)
+}
+
+/// `other_readings` come from the caller's own pass over the file. What the library omitted of
+/// them is indexed too.
+pub(in crate::extract) fn extract_text(
+    bytes: &[u8],
+    format: OfficeFormat,
+    other_readings: &[&str],
+    output: &mut Output,
+) -> Result {
+    let document = open_document(bytes, format, false)?;
+    for damage in document.damage().into_iter().filter(|damage| damage.is_loss()) {
+        output.add_warning(ExtractError::damaged(format.get_name(), damage));
+    }
+    if matches!(document.format(), DocumentFormat::Xls | DocumentFormat::Xlsx) {
+        spreadsheet::extract_workbook(bytes, &document, other_readings, output);
+        return Ok(());
+    }
+    let model = document.to_ir();
+    output.add_date(model.metadata.created.as_deref().and_then(DateTime::parse_rfc3339));
+    let joined_text = Parts::render_document(model.clone(), false).text;
+    let parts = Parts::render_document(model, true);
+    if format == OfficeFormat::Doc
+        && parts.numbered_item_count * 100 > parts.text.split_whitespace().count()
+    {
+        output.add_warning("the automatic numbers of list items in a DOC are not indexed");
+    }
+
+    let with_deletions = match format {
+        OfficeFormat::Doc => {
+            Parts::render_document(open_document(bytes, format, true)?.to_ir(), true).text
+        }
+        _ => String::new(),
+    };
+    let alternatives = [other_readings, &[&joined_text, &with_deletions]].concat();
+    output.add_text_with_alternatives(&parts.text, &alternatives);
+    // The pictures of a ZIP package are read as its members.
+    if matches!(format, OfficeFormat::Doc | OfficeFormat::Ppt) {
+        parts.pictures.iter().for_each(|picture| output.add_picture(picture));
+    }
+    Ok(())
+}
+
+fn open_document(bytes: &[u8], format: OfficeFormat, include_deletions: bool) -> Result<Document> {
+    let library_format =
+        DocumentFormat::from_extension(format.get_name()).ok_or(ExtractError::Unsupported)?;
+    let mut options = ParseOptions::default();
+    options.include_hidden_text = true;
+    options.include_deleted_text = include_deletions;
+    let input = Cursor::new(bytes.to_vec());
+    Document::from_reader_with(input, library_format, &options).map_err(|error| {
+        // Each format has its own error type, and some report encryption only in their message.
+        if error.to_string().contains("encrypted") {
+            ExtractError::Encrypted { format: format.get_name() }
+        } else {
+            ExtractError::damaged(format.get_name(), error)
+        }
+    })
+}
+
+/// Renders the running text, followed by each header, note and text box as a part of its own.
+#[derive(Default)]
+struct Parts {
+    text: String,
+    asides: Vec<Vec<Element>>,
+    pictures: IndexSet<Vec<u8>>,
+    numbered_item_count: usize,
+    /// Whether superscripts and subscripts become words of their own.
+    separates_scripts: bool,
+}
+
+impl Parts {
+    fn render_document(model: DocumentIR, separates_scripts: bool) -> Self {
+        let mut parts = Self { separates_scripts, ..Self::default() };
+        parts.render_sections(
+            model.sections,
+            matches!(model.metadata.format, DocumentFormat::Ppt | DocumentFormat::Pptx),
+        );
+        parts
+    }
+
+    fn render_sections(&mut self, sections: Vec<Section>, are_slides: bool) {
+        for section in sections {
+            let margins = [
+                section.header,
+                section.footer,
+                section.first_page_header,
+                section.first_page_footer,
+                section.even_page_header,
+                section.even_page_footer,
+            ];
+            self.asides.extend(margins.into_iter().flatten().map(|margin| margin.content));
+            self.render_elements(section.elements);
+            self.asides.extend(section.speaker_notes);
+            self.text.push('\n');
+            if are_slides {
+                self.render_asides();
+            }
+        }
+        self.render_asides();
+    }
+
+    fn render_asides(&mut self) {
+        let mut rendered = IndexSet::new();
+        while !self.asides.is_empty() {
+            for aside in mem::take(&mut self.asides) {
+                let start = self.text.len();
+                self.text.push(PART_SEPARATOR);
+                self.render_elements(aside);
+                // Each section repeats its headers and footers.
+                if !rendered.insert(self.text[start..].to_owned()) {
+                    self.text.truncate(start);
+                }
+            }
+        }
+        self.text.push(PART_SEPARATOR);
+    }
+
+    fn render_elements(&mut self, mut elements: Vec<Element>) {
+        self.detach_asides(&mut elements);
+        let sections = vec![Section { elements, ..Section::default() }];
+        self.text += &DocumentIR { metadata: Default::default(), sections }.plain_text();
+    }
+
+    fn detach_asides(&mut self, elements: &mut Vec<Element>) {
+        elements.retain_mut(|element| {
+            match element {
+                Element::Heading(heading) if self.separates_scripts => {
+                    separate_scripts(&mut heading.content)
+                }
+                Element::Paragraph(paragraph) if self.separates_scripts => {
+                    separate_scripts(&mut paragraph.content)
+                }
+                Element::Table(table) => {
+                    let cells = table.rows.iter_mut().flat_map(|row| &mut row.cells);
+                    cells.for_each(|cell| self.detach_asides(&mut cell.content));
+                }
+                Element::List(list) => self.detach_list_asides(list),
+                Element::TextBox(text_box) => self.asides.push(mem::take(&mut text_box.content)),
+                Element::Footnote(note) | Element::Endnote(note) => {
+                    self.asides.push(mem::take(&mut note.content));
+                    return false;
+                }
+                Element::Image(image) => {
+                    self.pictures.extend(image.data.take());
+                    return false;
+                }
+                _ => {}
+            }
+            true
+        });
+    }
+
+    fn detach_list_asides(&mut self, list: &mut List) {
+        self.numbered_item_count += if list.ordered { list.items.len() } else { 0 };
+        for item in &mut list.items {
+            self.detach_asides(&mut item.content);
+            item.nested.iter_mut().for_each(|nested| self.detach_list_asides(nested));
+        }
+    }
+}
+
+fn separate_scripts(content: &mut [InlineContent]) {
+    for inline in content {
+        if let InlineContent::Text(span) = inline
+            && matches!(
+                span.vertical_align,
+                Some(VerticalAlign::Superscript | VerticalAlign::Subscript)
+            )
+        {
+            span.text = format!(" {} ", span.text);
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! The text, pictures and embedded objects of an RTF document.
+
+use std::collections::HashMap;
+use std::mem;
+
+use encoding_rs::{Encoding, WINDOWS_1252};
+use mail_parser::DateTime;
+
+use super::object::extract_serialized_object;
+use super::rtf_lexer::{Lexer, Token};
+use crate::extract::error::{ExtractError, Result};
+use crate::extract::output::Output;
+use crate::extract::readings::{RunStyle, TextBuilder};
+
+/// Where the data of a group goes.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+enum Destination {
+    #[default]
+    Text,
+    FontTable,
+    /// Ignored, though a nested group may hold text.
+    Container,
+    CreationTime,
+    PropertyName,
+    Picture,
+    Object,
+    /// Ignored, with all nested groups.
+    Skipped,
+}
+
+#[derive(Default, Clone, Copy)]
+struct Group {
+    destination: Destination,
+    style: RunStyle,
+    font: Option<i32>,
+    /// Number of characters after `\u` that repeat it for old readers.
+    fallback_length: usize,
+    is_aside: bool,
+}
+
+#[derive(Default)]
+struct Parser {
+    group: Group,
+    outer_groups: Vec<Group>,
+    text: TextBuilder,
+    /// Undecoded text. A character can span several tokens.
+    pending_bytes: Vec<u8>,
+    pending_utf16: Vec<u16>,
+    remaining_fallback: usize,
+    /// Whether the previous token was `\*`, which marks a group that a reader may skip.
+    is_optional: bool,
+    is_at_group_start: bool,
+    default_encoding: Option<&'static Encoding>,
+    default_font: i32,
+    font_encodings: HashMap<i32, &'static Encoding>,
+    property_name: Vec<u8>,
+    creation_time: Option<DateTime>,
+    files: Vec<(Destination, Vec<u8>)>,
+    high_digit: Option<u8>,
+}
+
+pub(in crate::extract) fn extract_text(bytes: &[u8], output: &mut Output) -> Result {
+    let mut parser = Parser::default();
+    parser.group.fallback_length = 1;
+    let start = memchr::memchr(b'{', bytes).unwrap_or_default();
+    Lexer(&bytes[start..]).for_each(|token| parser.read_token(token));
+    parser.flush_text();
+    output.add_date(parser.creation_time);
+    output.add_readings(&parser.text.into_readings());
+    for (destination, content) in parser.files {
+        match destination {
+            Destination::Picture => output.add_picture(&content),
+            _ => extract_serialized_object(&content, output),
+        }
+    }
+    if !parser.outer_groups.is_empty() {
+        return Err(ExtractError::damaged("RTF", "the file is truncated"));
+    }
+    Ok(())
+}
+
+impl Parser {
+    fn read_token(&mut self, token: Token) {
+        if !matches!(token, Token::Byte(_) | Token::Control("u", _)) {
+            self.flush_text();
+            self.remaining_fallback = 0;
+        }
+        let is_first =
+            mem::replace(&mut self.is_at_group_start, matches!(token, Token::GroupStart));
+        match token {
+            Token::GroupStart => {
+                self.outer_groups.push(self.group);
+                self.group.is_aside = false;
+            }
+            Token::GroupEnd => {
+                if self.group.is_aside {
+                    self.text.end_aside();
+                }
+                self.group = self.outer_groups.pop().unwrap_or_default();
+            }
+            _ if self.group.destination == Destination::Skipped => {}
+            Token::Control("*", _) => self.is_optional = is_first,
+            Token::Control(name, parameter) => self.read_control(name, parameter),
+            Token::Byte(_) if self.remaining_fallback > 0 => self.remaining_fallback -= 1,
+            Token::Byte(byte) => self.read_byte(byte),
+            Token::Binary(bytes) => self.push_file_bytes(bytes),
+        }
+    }
+
+    fn read_byte(&mut self, byte: u8) {
+        match self.group.destination {
+            Destination::Text => self.pending_bytes.push(byte),
+            Destination::PropertyName => self.property_name.push(byte),
+            Destination::Picture | Destination::Object => {
+                let Some(digit) = char::from(byte).to_digit(16) else { return };
+                match self.high_digit.take() {
+                    Some(high) => self.push_file_bytes(&[high << 4 | digit as u8]),
+                    None => self.high_digit = Some(digit as u8),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn push_file_bytes(&mut self, bytes: &[u8]) {
+        if let Some((_, content)) = self.files.last_mut() {
+            content.extend_from_slice(bytes);
+        }
+    }
+
+    fn read_control(&mut self, name: &str, parameter: Option<i32>) {
+        let is_optional = mem::take(&mut self.is_optional);
+        let value = parameter.unwrap_or(1);
+        if let Some(text) = get_control_text(name) {
+            return self.push_text(text);
+        }
+        match name {
+            "u" => {
+                if !self.pending_bytes.is_empty() {
+                    self.flush_text();
+                }
+                self.pending_utf16.push(value as u16);
+                self.remaining_fallback = self.group.fallback_length;
+            }
+            "uc" => self.group.fallback_length = value.max(0) as usize,
+            "ansicpg" => self.default_encoding = codepage::to_encoding(value as u16),
+            "mac" => self.default_encoding = Some(encoding_rs::MACINTOSH),
+            "deff" => self.default_font = value,
+            "f" => self.group.font = Some(value),
+            "fcharset" => {
+                self.font_encodings.extend(self.group.font.zip(get_charset_encoding(value)))
+            }
+            "plain" => (self.group.style, self.group.font) = (RunStyle::default(), None),
+            "super" | "sub" | "up" | "dn" => self.group.style.is_script = value != 0,
+            "nosupersub" => self.group.style.is_script = false,
+            "revised" => self.group.style.is_inserted = value != 0,
+            "deleted" => self.group.style.is_deleted = value != 0,
+            _ if self.group.destination == Destination::CreationTime => {
+                self.set_time_field(name, value)
+            }
+            _ => self.select_destination(name, is_optional),
+        }
+    }
+
+    fn select_destination(&mut self, name: &str, is_optional: bool) {
+        self.group.destination = match name {
+            "fonttbl" => Destination::FontTable,
+            "info" | "shpinst" | "do" | "upr" | "shppict" => Destination::Container,
+            "creatim" => Destination::CreationTime,
+            "ud" if self
+                .outer_groups
+                .iter()
+                .rev()
+                .nth(1)
+                .is_some_and(|outer| outer.destination == Destination::Text) =>
+            {
+                Destination::Text
+            }
+            "sn" => {
+                self.property_name.clear();
+                Destination::PropertyName
+            }
+            // Of a shape's properties, only the text of WordArt and watermarks is visible.
+            "sv" if self.property_name != b"gtextUNICODE" => Destination::Skipped,
+            "header" | "headerl" | "headerr" | "headerf" | "footer" | "footerl" | "footerr"
+            | "footerf" | "footnote" | "annotation" | "shptxt" | "dptxbxtext" | "sv" => {
+                if !mem::replace(&mut self.group.is_aside, true) {
+                    self.text.begin_aside();
+                }
+                Destination::Text
+            }
+            "pict" | "objdata" => {
+                let destination =
+                    if name == "pict" { Destination::Picture } else { Destination::Object };
+                self.files.push((destination, Vec::new()));
+                self.high_digit = None;
+                destination
+            }
+            "colortbl" | "stylesheet" | "listtable" | "listoverridetable" | "revtbl"
+            | "fldinst" | "nonshppict" | "shprslt" | "nonesttables" | "xe" | "tc" => {
+                Destination::Skipped
+            }
+            _ if is_optional => Destination::Skipped,
+            _ => return,
+        };
+    }
+
+    fn set_time_field(&mut self, name: &str, value: i32) {
+        let time = self.creation_time.get_or_insert_with(|| DateTime::from_timestamp(0));
+        match name {
+            "yr" => time.year = value as u16,
+            "mo" => time.month = value as u8,
+            "dy" => time.day = value as u8,
+            "hr" => time.hour = value as u8,
+            "min" => time.minute = value as u8,
+            _ => {}
+        }
+    }
+
+    fn flush_text(&mut self) {
+        if self.pending_utf16.is_empty() && self.pending_bytes.is_empty() {
+            return;
+        }
+        let font_encoding = self.font_encodings.get(&self.group.font.unwrap_or(self.default_font));
+        let encoding = font_encoding.copied().or(self.default_encoding).unwrap_or(WINDOWS_1252);
+        let text = String::from_utf16_lossy(&self.pending_utf16)
+            + &*encoding.decode_without_bom_handling(&self.pending_bytes).0;
+        self.pending_utf16.clear();
+        self.pending_bytes.clear();
+        self.push_text(&text);
+    }
+
+    fn push_text(&mut self, text: &str) {
+        if self.group.destination == Destination::Text {
+            self.text.push_run(text, self.group.style);
+        }
+    }
+}
+
+fn get_control_text(name: &str) -> Option<&'static str> {
+    Some(match name {
+        "par" | "line" | "row" | "nestrow" | "sect" | "page" | "column" | "\n" | "\r" => "\n",
+        "tab" | "cell" | "nestcell" => "\t",
+        "~" | "emspace" | "enspace" | "qmspace" | "chftn" | "chpgn" => " ",
+        "_" => "-",
+        "emdash" => "—",
+        "endash" => "–",
+        "bullet" => "•",
+        "lquote" => "‘",
+        "rquote" => "’",
+        "ldblquote" => "“",
+        "rdblquote" => "”",
+        _ => return None,
+    })
+}
+
+/// Converts the parameter of `\fcharset`.
+fn get_charset_encoding(charset: i32) -> Option<&'static Encoding> {
+    codepage::to_encoding(match charset {
+        0 => 1252,
+        77 => 10000,
+        128 => 932,
+        129 => 949,
+        134 => 936,
+        136 => 950,
+        161 => 1253,
+        162 => 1254,
+        163 => 1258,
+        177 => 1255,
+        178 => 1256,
+        186 => 1257,
+        204 => 1251,
+        222 => 874,
+        238 => 1250,
+        _ => return None,
+    })
+}

@@ -1,0 +1,221 @@
+//! The interface through which parsers report text and descend into nested files.
+
+use std::io::Read;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use mail_parser::DateTime;
+
+use super::error::{ExtractError, Result};
+use super::event::{Event, Field, Image, ImageRole};
+use super::format::{Format, OfficeFormat};
+use super::limits::{
+    MAX_DECOMPRESSED_BYTES, MAX_MEMBER_BYTES, MAX_NESTING_DEPTH, MIN_IMAGE_PIXELS,
+    MIN_PICTURE_PIXELS,
+};
+use super::readings::{KnownPhrases, Readings};
+use crate::{FileDate, PART_SEPARATOR};
+
+/// Dispatches to the parser of a format. It is passed in, so that parsers do not import each other.
+type ParseFunction = fn(&[u8], Format, &mut Output) -> Result;
+
+pub(super) struct Output<'a> {
+    sink: &'a mut dyn FnMut(Event),
+    parse: ParseFunction,
+    /// For each level of nesting, what warnings call it. It may be empty.
+    labels: Vec<String>,
+    decompressed_bytes: u64,
+    /// While set, text is indexed but not displayed.
+    pub is_alternative: bool,
+    /// Whether the receiver of the events can recognize images.
+    pub has_ocr: bool,
+}
+
+impl<'a> Output<'a> {
+    pub(super) fn new(sink: &'a mut dyn FnMut(Event), parse: ParseFunction, has_ocr: bool) -> Self {
+        Self {
+            sink,
+            parse,
+            labels: Vec::new(),
+            decompressed_bytes: 0,
+            is_alternative: false,
+            has_ocr,
+        }
+    }
+
+    /// Continues the current part. No word spans two calls.
+    pub(super) fn add_text(&mut self, text: &str) {
+        let create_event = if self.is_alternative { Event::Alternative } else { Event::Text };
+        (self.sink)(create_event(text.to_owned()));
+    }
+
+    pub(super) fn add_part(&mut self, text: &str) {
+        if !text.trim().is_empty() {
+            self.add_text(&format!("{PART_SEPARATOR}{text}{PART_SEPARATOR}"));
+        }
+    }
+
+    pub(super) fn add_readings(&mut self, readings: &Readings) {
+        self.add_text_with_alternatives(&readings.primary, &[&readings.alternative]);
+    }
+
+    /// Adds `text`, and the passages of `alternatives` that differ from it.
+    pub(super) fn add_text_with_alternatives(&mut self, text: &str, alternatives: &[&str]) {
+        self.add_text(text);
+        let mut known = KnownPhrases::default();
+        let mut previous = text;
+        for &alternative in alternatives {
+            if alternative.is_empty() || alternative == text || alternative == previous {
+                continue;
+            }
+            known.insert_text(previous);
+            previous = alternative;
+            for part in alternative.split(PART_SEPARATOR) {
+                for passage in known.find_new_passages(part) {
+                    (self.sink)(Event::Alternative(passage));
+                }
+            }
+        }
+    }
+
+    /// Adds a name and an address as text, and as the value of a field if `create_field` is given.
+    pub(super) fn add_mailbox(
+        &mut self,
+        name: &str,
+        address: &str,
+        create_field: Option<fn(String) -> Field>,
+    ) {
+        let mailbox = match (name, address) {
+            ("", "") => return,
+            ("", only) | (only, "") => only.to_owned(),
+            _ => format!("{name} <{address}>"),
+        };
+        self.add_part(&mailbox);
+        if let Some(create_field) = create_field {
+            (self.sink)(Event::Field(create_field(mailbox)));
+        }
+    }
+
+    pub(super) fn add_date(&mut self, date: Option<DateTime>) {
+        if let Some(date) = date.filter(DateTime::is_valid) {
+            let unix_seconds = date.to_timestamp();
+            let utc_offset_seconds = (date.to_timestamp_local() - unix_seconds) as i32;
+            (self.sink)(Event::Field(Field::Date(FileDate { unix_seconds, utc_offset_seconds })));
+        }
+    }
+
+    pub(super) fn add_warning(&mut self, warning: impl ToString) {
+        let warning = self.describe_location() + &warning.to_string();
+        (self.sink)(Event::Warning(warning));
+    }
+
+    /// Has no effect inside a nested file.
+    pub(super) fn set_format(&mut self, format: OfficeFormat) {
+        if self.labels.len() == 1 {
+            (self.sink)(Event::Format(format));
+        }
+    }
+
+    pub(super) fn request_ocr(&mut self, bytes: Vec<u8>, role: ImageRole) -> Result {
+        if count_pixels(&bytes).is_some_and(|count| count < MIN_IMAGE_PIXELS) {
+            return Ok(());
+        }
+        if !self.has_ocr {
+            return Err(ExtractError::OcrUnavailable);
+        }
+        if bytes.len() as u64 > MAX_MEMBER_BYTES {
+            return Err(ExtractError::TooLarge { limit_bytes: MAX_MEMBER_BYTES });
+        }
+        let image = Image { location: self.describe_location(), role, bytes };
+        (self.sink)(Event::Image(image));
+        Ok(())
+    }
+
+    /// Reads an illustration in a document or a message body, unless it is as small as a logo.
+    pub(super) fn add_picture(&mut self, bytes: &[u8]) {
+        let format = Format::detect(bytes, "");
+        let is_small = count_pixels(bytes).is_some_and(|count| count < MIN_PICTURE_PIXELS);
+        self.read_nested("picture", |output| match format {
+            Format::Image if is_small => Ok(()),
+            Format::Image => output.request_ocr(bytes.to_vec(), ImageRole::Picture),
+            Format::Text => Ok(()),
+            _ => output.parse_bytes(bytes, format),
+        });
+    }
+
+    /// Reads a nested file and its `name`. `kind` is what warnings call it, such as `attachment`.
+    pub(super) fn add_file(&mut self, kind: &str, name: &str, bytes: &[u8]) {
+        self.add_part(name);
+        self.read_nested(&format_label(kind, name), |output| output.parse_file(name, bytes));
+    }
+
+    pub(super) fn parse_file(&mut self, name: &str, bytes: &[u8]) -> Result {
+        self.parse_bytes(bytes, Format::detect(bytes, name))
+    }
+
+    pub(super) fn parse_bytes(&mut self, bytes: &[u8], format: Format) -> Result {
+        (self.parse)(bytes, format, self)
+    }
+
+    /// Like [`Self::read_section`], for content that is a part of its own.
+    pub(super) fn read_nested(&mut self, label: &str, read: impl FnOnce(&mut Self) -> Result) {
+        self.end_part();
+        self.read_section(label, read);
+        self.end_part();
+    }
+
+    /// Calls `read` one level deeper, and turns its error or panic into a warning.
+    pub(super) fn read_section(&mut self, label: &str, read: impl FnOnce(&mut Self) -> Result) {
+        if self.labels.len() > MAX_NESTING_DEPTH {
+            // The location would fill the whole warning.
+            return (self.sink)(Event::Warning(ExtractError::TooDeep.to_string()));
+        }
+        self.labels.push(label.to_owned());
+        let was_alternative = self.is_alternative;
+        let result = catch_unwind(AssertUnwindSafe(|| read(self)))
+            .unwrap_or_else(|_| Err(ExtractError::ParserFailed("panic".into())));
+        if let Err(error) = result {
+            self.add_warning(error);
+        }
+        self.is_alternative = was_alternative;
+        self.labels.pop();
+    }
+
+    /// Appends the output of `decompressor` to `bytes`, within the limits on decompressed size.
+    pub(super) fn decompress_member(
+        &mut self,
+        decompressor: impl Read,
+        bytes: &mut Vec<u8>,
+    ) -> Result {
+        if self.decompressed_bytes > MAX_DECOMPRESSED_BYTES {
+            return Err(ExtractError::TooLarge { limit_bytes: MAX_DECOMPRESSED_BYTES });
+        }
+        let result = read_limited(decompressor, MAX_MEMBER_BYTES, bytes);
+        self.decompressed_bytes += bytes.len() as u64;
+        result
+    }
+
+    fn end_part(&mut self) {
+        self.add_text(PART_SEPARATOR.encode_utf8(&mut [0; 4]));
+    }
+
+    fn describe_location(&self) -> String {
+        let mut labels: Vec<_> = self.labels.iter().filter(|label| !label.is_empty()).collect();
+        labels.dedup();
+        labels.into_iter().flat_map(|label| [label, ": "]).collect()
+    }
+}
+
+pub(super) fn format_label(kind: &str, name: &str) -> String {
+    if name.is_empty() { kind.to_owned() } else { format!("{kind} {name:?}") }
+}
+
+pub(super) fn read_limited(input: impl Read, limit_bytes: u64, bytes: &mut Vec<u8>) -> Result {
+    if input.take(limit_bytes + 1).read_to_end(bytes)? as u64 > limit_bytes {
+        return Err(ExtractError::TooLarge { limit_bytes });
+    }
+    Ok(())
+}
+
+fn count_pixels(image: &[u8]) -> Option<u64> {
+    imagesize::blob_size(image).ok().map(|size| size.width.saturating_mul(size.height) as u64)
+}

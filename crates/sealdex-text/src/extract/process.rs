@@ -1,0 +1,113 @@
+//! Starts a worker process and reads its output lines, within a timeout.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use super::error::{ExtractError, Result};
+use super::format::Format;
+use super::limits::{MAX_MEMBER_BYTES, MAX_WARNING_BYTES};
+
+/// First argument of the worker process. The second is the request.
+pub const WORKER_SUBCOMMAND: &str = "extract-text";
+
+/// Detects a binary that was replaced while the gateway was running.
+pub(super) const PROTOCOL_VERSION: u8 = 2;
+
+/// The longest line holds an image in base64.
+const MAX_LINE_BYTES: u64 = MAX_MEMBER_BYTES * 3 / 2;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct WorkerRequest {
+    pub version: u8,
+    pub task: Task,
+    pub timeout: Duration,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Task {
+    /// Parse standard input, and write one event a line as JSON.
+    Parse { format: Format, has_ocr: bool },
+    /// Become `program`, with access to `readable_paths` only.
+    Execute { program: PathBuf, arguments: Vec<String>, readable_paths: Vec<PathBuf> },
+}
+
+/// Runs `task` on `input` in a new process of `program`. Time in `consume_line` is not counted.
+pub(super) fn run_worker(
+    program: &Path,
+    task: Task,
+    timeout: Duration,
+    mut input: impl Read + Send,
+    mut consume_line: impl FnMut(&[u8]) -> Result,
+) -> Result {
+    let request = WorkerRequest { version: PROTOCOL_VERSION, task, timeout };
+    let mut child = Command::new(program)
+        .arg(WORKER_SUBCOMMAND)
+        .arg(serde_json::to_string(&request).map_err(io::Error::from)?)
+        // The gateway's environment can hold the passphrase of the master key.
+        .env_clear()
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()?;
+    let mut stdin = child.stdin.take().expect("standard input is piped");
+    let mut stdout = BufReader::new(child.stdout.take().expect("standard output is piped"));
+    let mut stderr = child.stderr.take().expect("standard error is piped");
+    thread::scope(|scope| {
+        let (line_sender, line_receiver) = mpsc::sync_channel(1);
+        let writer =
+            scope.spawn(move || io::copy(&mut input, &mut stdin).and_then(|_| stdin.flush()));
+        // The channel stays connected until the process has closed both of its outputs.
+        let exit_sender = line_sender.clone();
+        let error_reader = scope.spawn(move || {
+            let mut message = Vec::new();
+            let _ = stderr.by_ref().take(MAX_WARNING_BYTES as u64).read_to_end(&mut message);
+            let _ = io::copy(&mut stderr, &mut io::sink());
+            drop(exit_sender);
+            message
+        });
+        scope.spawn(move || {
+            loop {
+                let mut line = Vec::new();
+                let length = stdout.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line);
+                if !matches!(length, Ok(1..)) || line_sender.send(line).is_err() {
+                    return;
+                }
+            }
+        });
+        let mut remaining = timeout;
+        let mut forward_lines = || loop {
+            let start = Instant::now();
+            let line = line_receiver.recv_timeout(remaining);
+            remaining = remaining.saturating_sub(start.elapsed());
+            match line {
+                Ok(line) => consume_line(&line)?,
+                Err(RecvTimeoutError::Timeout) => return Err(ExtractError::Timeout(timeout)),
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+        };
+        let result = forward_lines();
+        drop(line_receiver);
+        // The signal does not change the status of a process that is already exiting.
+        let status = child.kill().and_then(|()| child.wait())?;
+        result?;
+        check_status(status, &error_reader.join().expect("the reader does not panic"))?;
+        match writer.join().expect("the writer does not panic") {
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(()),
+        }
+    })
+}
+
+fn check_status(status: ExitStatus, stderr: &[u8]) -> Result {
+    if status.success() {
+        return Ok(());
+    }
+    let message = String::from_utf8_lossy(stderr).replace('\n', " ");
+    Err(ExtractError::ParserFailed(format!("{status} {message}").trim().to_owned()))
+}
