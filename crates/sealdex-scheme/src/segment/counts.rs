@@ -7,31 +7,16 @@ use sealdex_segment::format::blocks::prefetch_value;
 use serde::{Deserialize, Serialize};
 
 use super::ciphers::Keyword;
-use super::exact_counts::ExactCounts;
-use super::pair_rule::MIN_PAIRED_LIST_LENGTH;
+use super::exact_counts::{Estimate, ExactCounts};
 
+/// An s-term with a lower count has no pair lists.
+pub(super) const MIN_PAIRED_LIST_LENGTH: u32 = 8;
 /// Bounds the encoded size of an exact count with its keyword and its rank.
 const EXACT_COUNT_BYTES: usize = 19 + 4 + 3;
 /// Bounds the encoded size of `min_exact_count` and of the two lengths.
 const FIXED_BYTES: usize = 15;
 /// A keyword's counters are all in one row of the sketch, so an estimate costs one cache miss.
 const SKETCH_ROW_BYTES: usize = 32;
-
-/// What a reader knows about a keyword.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Estimate {
-    /// An upper bound.
-    pub count: u32,
-    /// 0 for the commonest keyword, and `u32::MAX` if `count` is not exact.
-    pub rank: u32,
-}
-
-impl Estimate {
-    #[inline]
-    pub fn is_exact(self) -> bool {
-        self.rank != u32::MAX
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct KeywordCounts {

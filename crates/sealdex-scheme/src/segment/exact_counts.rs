@@ -5,10 +5,25 @@ use sealdex_segment::format::blocks::prefetch_value;
 use serde::{Deserialize, Serialize};
 
 use super::ciphers::Keyword;
-use super::counts::Estimate;
 
 /// The count of an unused entry. A keyword in the table is in at least one document.
 const UNUSED_COUNT: u32 = 0;
+
+/// What a reader knows about a keyword.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Estimate {
+    /// An upper bound.
+    pub count: u32,
+    /// 0 for the commonest keyword, and `u32::MAX` if `count` is not exact.
+    pub rank: u32,
+}
+
+impl Estimate {
+    #[inline]
+    pub fn is_exact(self) -> bool {
+        self.rank != u32::MAX
+    }
+}
 
 /// Uses linear probing, and is at most half full. It is encoded as a sequence of its used entries.
 #[derive(Clone, Serialize, Deserialize)]

@@ -9,10 +9,9 @@ use std::ops::Range;
 use sealdex_segment::format::matrix::{MATRIX_COLUMNS, MATRIX_LENGTH_LIMIT, MatrixKind};
 use serde::{Deserialize, Serialize};
 
-use super::counts::Estimate;
+use super::counts::MIN_PAIRED_LIST_LENGTH;
+use super::exact_counts::Estimate;
 
-/// An s-term with a lower count has no pair lists.
-pub(super) const MIN_PAIRED_LIST_LENGTH: u32 = 8;
 /// The ratio of the highest to the lowest count of the s-terms with a pair matrix.
 const MATRIX_COUNT_RATIO: u32 = 32;
 /// The same ratio for the s-terms whose matrix is not folded.

@@ -8,12 +8,11 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use super::crc::Crc;
+pub use super::crc::PAYLOAD_BYTES;
 use crate::IndexError;
 
 /// The size of a block in the file: one cache line.
-pub const BLOCK_BYTES: usize = 64;
-/// The size of a block without its checksum.
-pub const PAYLOAD_BYTES: usize = BLOCK_BYTES - CHECKSUM_BYTES;
+pub const BLOCK_BYTES: usize = PAYLOAD_BYTES + CHECKSUM_BYTES;
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// The processor detects longer sequential reads by itself.

@@ -1,6 +1,7 @@
 //! The CRC-32C of blocks.
 
-use super::blocks::PAYLOAD_BYTES;
+/// The size of a block without its checksum.
+pub const PAYLOAD_BYTES: usize = 60;
 
 /// Selects the CRC implementation once. At the length of a block, the library's dispatch costs more
 /// than the CRC (`journal/search-kernels.md`).

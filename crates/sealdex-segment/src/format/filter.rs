@@ -79,11 +79,27 @@ impl PositionFilter {
     /// Appends the remaining positions to `positions`, ascending.
     #[inline(never)]
     pub fn append_survivors(&self, positions: &mut Vec<u32>) {
+        /// The number of set bits is unpredictable, so this many are extracted without a branch.
+        const GROUP_BITS: usize = 4;
+        const WORD_BITS: usize = u64::BITS as usize;
+        let mut buffer = [0; 2 * WORD_BITS];
+        let mut count = 0;
         for (index, mut word) in cast_slice::<_, u64>(&self.survivors).iter().copied().enumerate() {
-            while word != 0 {
-                positions.push(64 * index as u32 + word.trailing_zeros());
-                word &= word - 1;
+            loop {
+                for _ in 0..GROUP_BITS {
+                    buffer[count % (2 * WORD_BITS)] =
+                        (WORD_BITS * index) as u32 + (word | 1 << 63).trailing_zeros();
+                    count += usize::from(word != 0);
+                    word &= word.wrapping_sub(1);
+                }
+                if word == 0 {
+                    break;
+                }
+            }
+            if count >= WORD_BITS {
+                positions.extend_from_slice(&buffer[..std::mem::take(&mut count)]);
             }
         }
+        positions.extend_from_slice(&buffer[..count]);
     }
 }

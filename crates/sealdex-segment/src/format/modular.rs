@@ -12,11 +12,11 @@ pub const TAG_BYTES: usize = size_of::<u64>();
 /// Returns `value % PRIME`, without a division. `PRIME` is [`CELL_PRIME`] or [`TAG_PRIME`].
 #[inline(always)]
 pub fn reduce_value<const PRIME: u64>(value: u128) -> u64 {
-    let prime = u128::from(PRIME);
-    let power = prime.next_power_of_two();
-    let fold_value = |value: u128| value / power * (power - prime) + value % power;
-    let folded = fold_value(fold_value(value));
-    folded.checked_sub(prime).unwrap_or(folded) as u64
+    // This is 2^64 modulo `PRIME`, which is below 2^11.
+    let factor = PRIME.wrapping_neg() % PRIME;
+    let (low, high) = ((value >> 64) as u64).carrying_mul(factor, value as u64);
+    let (sum, has_carry) = low.overflowing_add(high * factor);
+    (sum + u64::from(has_carry) * factor) % PRIME
 }
 
 #[cfg(test)]

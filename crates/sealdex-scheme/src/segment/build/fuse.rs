@@ -4,6 +4,7 @@
 //! one equation can satisfy it whatever the other two hold, so that equation is removed, and is
 //! solved after those that remain.
 
+use sealdex_segment::format::blocks::prefetch_element;
 use sealdex_segment::format::cipher::BlockCipher;
 use sealdex_segment::format::cross_tags::locate_cells;
 use sealdex_segment::format::modular::{CELL_PRIME, reduce_value};
@@ -14,6 +15,8 @@ use crate::segment::cross_tags::{TableShape, convert_to_summand};
 
 /// The width of the number of equations that a cell is in. The mean number is below 3.
 const DEGREE_BITS: u32 = 8;
+/// The number of removals between two of the dependent loads for one removal.
+const PREFETCH_DISTANCE: usize = 16;
 
 /// The buffers are reused between partitions, and each has an element for every cell.
 pub(super) struct FuseSolver {
@@ -75,7 +78,15 @@ impl FuseSolver {
     #[inline(never)]
     pub fn solve_equations(&mut self) {
         let (equations, values) = (&self.equations[..], &mut self.values[..]);
-        for &removal in self.removals[..self.equation_count].iter().rev() {
+        let removals = &self.removals[..self.equation_count];
+        for (index, &removal) in removals.iter().enumerate().rev() {
+            let get_equation = |distance| removals[index.saturating_sub(distance)] as usize / 4;
+            prefetch_element(equations, get_equation(2 * PREFETCH_DISTANCE));
+            for cell in
+                locate_cells(equations[get_equation(PREFETCH_DISTANCE)][0], self.shape.window_bits)
+            {
+                prefetch_element(values, cell as usize);
+            }
             let [address, target] = equations[removal as usize / 4];
             let cells = locate_cells(address, self.shape.window_bits).map(|cell| cell as usize);
             let free_cell = cells[removal as usize % 4];
@@ -109,6 +120,13 @@ impl FuseSolver {
                 queue_end += usize::from(is_free(degree));
             }
             while queue_start < queue_end {
+                let get_cell =
+                    |distance| removals[(queue_end - 1).min(queue_start + distance)] as usize;
+                prefetch_element(degrees, get_cell(2 * PREFETCH_DISTANCE));
+                prefetch_element(
+                    equations,
+                    (degrees[get_cell(PREFETCH_DISTANCE)] >> DEGREE_BITS) as usize,
+                );
                 let free_cell = removals[queue_start];
                 queue_start += 1;
                 let entry = degrees[free_cell as usize];

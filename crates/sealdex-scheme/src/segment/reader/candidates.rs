@@ -69,6 +69,7 @@ struct Scratch {
     filter: PositionFilter,
     positions: Vec<u32>,
     units: Vec<u32>,
+    ordinals: Vec<u32>,
 }
 
 thread_local! {
@@ -122,14 +123,13 @@ impl ReplyVerifier<'_, '_> {
         scan: &Scan,
         scratch: &mut Scratch,
     ) -> Result<Candidates, SchemeError> {
-        let Scratch { filter, positions, units } = scratch;
+        let Scratch { filter, positions, units, ordinals } = scratch;
         let Self { reader, s_term, list_length, .. } = *self;
         let kind = reader.summary.pair_rule.get_matrix_kind(list_length);
         let applied_clauses = self.apply_clauses(&scan.terms, kind, filter)?;
         positions.clear();
         units.clear();
         if applied_clauses == 0 {
-            positions.extend(0..list_length);
             units.extend(0..count_units(list_length) as u32);
         } else {
             filter.append_survivors(positions);
@@ -147,11 +147,15 @@ impl ReplyVerifier<'_, '_> {
         }));
         check_tag(self.unread, self.tags.take_tag(), FailedCheck::ScanTag)?;
 
-        self.decrypt_postings(encrypted, positions);
+        self.decrypt_units(encrypted, units, ordinals);
+        let ordinals = match applied_clauses {
+            0 => &ordinals[..list_length as usize],
+            _ => select_ordinals(positions, ordinals),
+        };
         let settled_clauses = if kind == MatrixKind::Folded { 0 } else { applied_clauses };
         let is_exact =
-            positions.is_empty() || settled_clauses.count_ones() as usize == scan.clause_count;
-        Ok(Candidates { ordinals: Ordinals::from_slice(positions), settled_clauses, is_exact })
+            ordinals.is_empty() || settled_clauses.count_ones() as usize == scan.clause_count;
+        Ok(Candidates { ordinals: Ordinals::from_slice(ordinals), settled_clauses, is_exact })
     }
 
     /// Consumes the pair lists that the server applied, and applies them to `filter`. Returns the
@@ -230,31 +234,41 @@ impl ReplyVerifier<'_, '_> {
         filter.add_list(codec, encoded).then_some(()).ok_or(INVALID_PAIR_LIST)
     }
 
-    /// Replaces each of `positions` by its ordinal, given the `encrypted` units that hold them.
+    /// Writes all postings of `units` to the start of `ordinals`, given those units `encrypted`.
     #[inline(never)]
-    fn decrypt_postings(&self, encrypted: &[u8], positions: &mut [u32]) {
+    fn decrypt_units(&self, encrypted: &[u8], units: &[u32], ordinals: &mut Vec<u32>) {
         let unit_bytes = self.reader.layout.unit_bytes;
         let posting_bits = 8 * unit_bytes as u32 / UNIT_POSTINGS;
-        let mut offset = 0;
-        let mut previous_unit = positions.first().map_or(0, |position| position / UNIT_POSTINGS);
+        ordinals.resize(ordinals.len().max(units.len() * UNIT_POSTINGS as usize), 0);
+        let outputs = ordinals.as_chunks_mut::<{ UNIT_POSTINGS as usize }>().0;
+        let (s_term, mut offset) = (self.s_term, 0);
         with_scratch_blocks(BATCH_BLOCKS, |pads| {
-            for batch in positions.chunks_mut(BATCH_BLOCKS) {
-                let pads = &mut pads[..batch.len()];
-                for (pad, &position) in pads.iter_mut().zip(&*batch) {
-                    *pad = self.s_term.get_pad_input(position / UNIT_POSTINGS);
-                }
+            for (units, outputs) in units.chunks(BATCH_BLOCKS).zip(outputs.chunks_mut(BATCH_BLOCKS))
+            {
+                let pads = &mut pads[..units.len()];
+                pads.iter_mut()
+                    .zip(units)
+                    .for_each(|(pad, &unit)| *pad = s_term.get_pad_input(unit));
                 self.reader.ciphers.posting.encrypt_blocks(pads);
-                for (value, &pad) in batch.iter_mut().zip(&*pads) {
-                    let unit = *value / UNIT_POSTINGS;
-                    offset += usize::from(std::mem::replace(&mut previous_unit, unit) != unit)
-                        * unit_bytes;
+                for (output, &pad) in outputs.iter_mut().zip(&*pads) {
                     let postings = read_word(encrypted, offset) ^ pad as u64;
-                    *value = truncate_bits(
-                        postings >> (*value % UNIT_POSTINGS * posting_bits),
-                        posting_bits,
-                    ) as u32;
+                    *output = [postings, postings >> posting_bits]
+                        .map(|posting| truncate_bits(posting, posting_bits) as u32);
+                    offset += unit_bytes;
                 }
             }
         });
     }
+}
+
+/// Replaces each of `positions` by its ordinal, given the `ordinals` of the units that hold them.
+fn select_ordinals<'a>(positions: &'a mut [u32], ordinals: &[u32]) -> &'a [u32] {
+    let mut start = 0;
+    let mut previous_unit = positions.first().map_or(0, |position| position / UNIT_POSTINGS);
+    for value in &mut *positions {
+        let unit = *value / UNIT_POSTINGS;
+        start += u32::from(std::mem::replace(&mut previous_unit, unit) != unit) * UNIT_POSTINGS;
+        *value = ordinals[(start + *value % UNIT_POSTINGS) as usize];
+    }
+    positions
 }
