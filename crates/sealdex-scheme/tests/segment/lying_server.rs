@@ -14,7 +14,7 @@ use sealdex_segment::format::cross_tags::{CELL_BYTES, decode_cell, encode_cell};
 use sealdex_segment::format::layout::{Layout, PAGE_BYTES};
 use sealdex_segment::format::modular::{CELL_PRIME, TAG_BYTES};
 use sealdex_segment::format::table::BUCKET_BYTES;
-use sealdex_segment::format::wire::PairTerm;
+use sealdex_segment::format::wire::{PairTerm, take_varint, write_varint};
 
 use crate::corpus::{Corpus, PlainQuery, Searcher, digest_keyword, exchange_messages};
 use crate::pair_matrices::{self, S_TERMS, X_TERMS};
@@ -83,6 +83,13 @@ impl LyingServer {
         lies.push(("other segment", query.exchange_scan(&self.twin).2));
         let other_s_term = PlainQuery { s_term: query.s_term + 9, ..query.clone() };
         lies.push(("other query", other_s_term.exchange_scan(&self.searcher).2));
+        let mut rest = reply;
+        let list_length = take_varint(&mut rest).unwrap();
+        for claimed_length in [list_length.saturating_sub(1), list_length + 1] {
+            let mut lie = Vec::new();
+            write_varint(claimed_length, &mut lie);
+            lies.push(("other length", [&lie, rest].concat()));
+        }
         let (prefix, terms) = request.split_at(TERMS_OFFSET);
         let terms = Vec::from_iter(terms.as_chunks().0.iter().map(PairTerm::decode));
         for (index, &term) in terms.iter().enumerate() {
@@ -259,5 +266,5 @@ fn a_million_false_replies_of_every_kind_are_rejected() {
     }
     println!("{rejections:?}");
     assert!(rejections.0.values().sum::<usize>() > 1_000_000);
-    assert_eq!(rejections.0.values().filter(|&&count| count > 1000).count(), 15);
+    assert_eq!(rejections.0.values().filter(|&&count| count > 1000).count(), 16);
 }
