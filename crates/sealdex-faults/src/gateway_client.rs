@@ -25,6 +25,13 @@ pub struct RequestError {
     pub message: String,
 }
 
+impl RequestError {
+    /// Whether the gateway called the request invalid.
+    pub fn is_rejection(&self) -> bool {
+        matches!(self.status, Some(400..=407 | 409..=428))
+    }
+}
+
 impl From<reqwest::Error> for RequestError {
     fn from(error: reqwest::Error) -> Self {
         let outcome = if error.is_connect() { Outcome::Refused } else { Outcome::Unknown };

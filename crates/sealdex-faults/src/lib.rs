@@ -9,6 +9,7 @@ pub mod checker;
 pub mod cluster;
 pub mod faults;
 pub mod gateway_client;
+pub mod heavy;
 pub mod history;
 pub mod model;
 pub mod report;

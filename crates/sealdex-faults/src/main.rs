@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::{Args, Parser};
-use sealdex_faults::campaign::{CampaignOptions, run_campaign};
+use sealdex_faults::campaign::{CampaignOptions, run_campaign, run_heavy_campaign};
 use sealdex_faults::cluster::ClusterOptions;
 use sealdex_faults::gateway_client::GatewayClient;
+use sealdex_faults::heavy::HeavyOptions;
 use sealdex_faults::history::{read_history, write_history};
 use sealdex_faults::report::Report;
 use sealdex_faults::workload::{Workload, WorkloadOptions};
@@ -19,6 +20,13 @@ use tokio::signal::unix::{SignalKind, signal};
 enum Command {
     /// Start a cluster on loopback, inject faults under load, and check the history
     Run(RunArguments),
+    /// Like `run`, with large imports, files, results, backups and restores
+    Heavy {
+        #[command(flatten)]
+        arguments: RunArguments,
+        #[command(flatten)]
+        heavy: HeavyOptions,
+    },
     /// Run clients and the checker against running gateways; inject no faults
     Clients(ClientsArguments),
     /// Check a saved history
@@ -64,7 +72,10 @@ struct ClientsArguments {
     workload: WorkloadOptions,
 }
 
-async fn run_local_campaign(arguments: RunArguments) -> Result<Report> {
+async fn run_local_campaign(
+    arguments: RunArguments,
+    heavy: Option<HeavyOptions>,
+) -> Result<Report> {
     let RunArguments { binary, server_count, gateway_count, liveness_timeout_millis, campaign } =
         arguments;
     let binary = binary.unwrap_or(std::env::current_exe()?.with_file_name("sealdex"));
@@ -73,10 +84,16 @@ async fn run_local_campaign(arguments: RunArguments) -> Result<Report> {
         liveness_timeout_millis,
         ..ClusterOptions::new(binary, server_count)
     };
+    let run = async {
+        match &heavy {
+            Some(heavy) => run_heavy_campaign(options, &campaign, heavy).await,
+            None => run_campaign(options, &campaign).await,
+        }
+    };
     let mut terminations = signal(SignalKind::terminate())?;
     // Dropping the campaign kills its processes and unmounts their disks.
     tokio::select! {
-        report = run_campaign(options, &campaign) => report,
+        report = run => report,
         _ = tokio::signal::ctrl_c() => bail!("interrupted"),
         _ = terminations.recv() => bail!("terminated"),
     }
@@ -100,7 +117,8 @@ async fn run_clients(arguments: ClientsArguments) -> Result<Report> {
 #[tokio::main]
 async fn main() -> Result<ExitCode> {
     let report = match Command::parse() {
-        Command::Run(arguments) => run_local_campaign(arguments).await?,
+        Command::Run(arguments) => run_local_campaign(arguments, None).await?,
+        Command::Heavy { arguments, heavy } => run_local_campaign(arguments, Some(heavy)).await?,
         Command::Clients(arguments) => run_clients(arguments).await?,
         Command::Check { history_file } => Report::new(&read_history(&history_file)?, Ok(())),
     };

@@ -11,7 +11,7 @@ use crate::history::{Operation, Outcome, RequestKind, write_history};
 use crate::workload::Workload;
 
 const PRINTED_VIOLATION_COUNT: usize = 10;
-const PRINTED_ERROR_COUNT: usize = 12;
+const PRINTED_ERROR_COUNT: usize = 40;
 
 /// The result of checking one history.
 #[derive(Debug, Default)]
@@ -23,7 +23,7 @@ pub struct Report {
     /// Each fault that this machine cannot inject, with the reason.
     pub skipped_faults: Vec<String>,
     /// Successful, refused and unknown requests of each kind.
-    request_counts: BTreeMap<RequestKind, [usize; 3]>,
+    pub(crate) request_counts: BTreeMap<String, [usize; 3]>,
     /// Error messages without their digits, so that similar ones are counted together.
     error_counts: BTreeMap<String, usize>,
 }
@@ -39,19 +39,27 @@ impl Report {
         for operation in
             history.iter().filter(|operation| operation.kind != RequestKind::PageSequence)
         {
-            report.request_counts.entry(operation.kind).or_default()[operation.outcome as usize] +=
-                1;
+            report.request_counts.entry(format!("{:?}", operation.kind)).or_default()
+                [operation.outcome as usize] += 1;
             if let Some(error) = &operation.error {
-                let pattern = error
-                    .split_inclusive(|character: char| !character.is_alphanumeric())
-                    .enumerate();
-                let pattern =
-                    pattern.filter(|(index, word)| *index == 0 || !word.contains(char::is_numeric));
-                *report.error_counts.entry(pattern.map(|(_, word)| word).collect()).or_default() +=
-                    1;
+                report.count_error(error);
             }
         }
         report
+    }
+
+    pub(crate) fn count_error(&mut self, error: &str) {
+        let words =
+            error.split_inclusive(|character: char| !character.is_alphanumeric()).enumerate();
+        let pattern = words.filter(|(index, word)| *index == 0 || !word.contains(char::is_numeric));
+        *self.error_counts.entry(pattern.map(|(_, word)| word).collect()).or_default() += 1;
+    }
+
+    /// Adds the report of a workload with other kinds of request.
+    pub(crate) fn merge_report(&mut self, other: Self) {
+        self.violations.extend(other.violations);
+        self.request_counts.extend(other.request_counts);
+        self.error_counts.extend(other.error_counts);
     }
 
     /// Adds a violation of `kind` for each of `descriptions`.
@@ -94,11 +102,7 @@ impl fmt::Display for Report {
             "request", "succeeded", "refused", "unknown"
         )?;
         for (kind, [succeeded, refused, unknown]) in &self.request_counts {
-            writeln!(
-                formatter,
-                "{:<12}{succeeded:>10}{refused:>10}{unknown:>10}",
-                format!("{kind:?}")
-            )?;
+            writeln!(formatter, "{kind:<12}{succeeded:>10}{refused:>10}{unknown:>10}")?;
         }
         let mut errors =
             Vec::from_iter(self.error_counts.iter().map(|(message, count)| (count, message)));

@@ -14,14 +14,16 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use self::scenarios::SCENARIO_COUNT;
+use crate::checker::ViolationKind;
 use crate::cluster::{Cluster, ClusterOptions, NodeId};
 use crate::faults::{Fault, FaultKind};
+use crate::heavy::{HeavyOptions, HeavyWorkload};
 use crate::report::{Report, check_cluster};
 use crate::workload::{Workload, WorkloadOptions};
 
 /// Longer than the timeouts after which sessions expire and a server's files are re-replicated.
 const LONG_FAULT_MILLIS: u64 = 25_000;
+const SCENARIO_COUNT: usize = 3;
 
 /// Which faults to inject, and how many.
 #[derive(Clone, Debug, clap::Args)]
@@ -42,13 +44,41 @@ pub async fn run_campaign(
     cluster_options: ClusterOptions,
     options: &CampaignOptions,
 ) -> Result<Report> {
+    run_workloads(cluster_options, options, None).await
+}
+
+/// Like [`run_campaign`], with large data beside the ordinary workload, and more frequent faults.
+pub async fn run_heavy_campaign(
+    cluster_options: ClusterOptions,
+    options: &CampaignOptions,
+    heavy_options: &HeavyOptions,
+) -> Result<Report> {
+    // An import of a tenth of the documents then has several chunks.
+    let import_chunk_bytes = Some(u64::from(heavy_options.document_count) * 12);
+    let cluster_options = ClusterOptions { tmpfs_gib: 3, import_chunk_bytes, ..cluster_options };
+    run_workloads(cluster_options, options, Some(heavy_options)).await
+}
+
+async fn run_workloads(
+    cluster_options: ClusterOptions,
+    options: &CampaignOptions,
+    heavy_options: Option<&HeavyOptions>,
+) -> Result<Report> {
+    let binary = cluster_options.binary.clone();
     let founder_count = cluster_options.server_count.into();
     let mut cluster =
         Cluster::start(ClusterOptions { has_host_faults: true, ..cluster_options }).await?;
+    let mut heavy = None;
+    if let Some(heavy_options) = heavy_options {
+        let started =
+            HeavyWorkload::start(&cluster, binary, heavy_options, options.workload.seed).await;
+        heavy = Some(started.inspect_err(|_| cluster.keep_files())?);
+    }
     let workload = Workload::start(cluster.gateways.clone(), &options.workload).await?;
     let mut campaign = Campaign {
         cluster: &mut cluster,
         workload: &workload,
+        heavy: heavy.as_ref(),
         options,
         founder_count,
         scenario_count: 0,
@@ -57,7 +87,16 @@ pub async fn run_campaign(
     };
     let schedule_result = campaign.run_rounds().await;
     let fault_counts = campaign.fault_counts;
+    let mut heavy_report = Report::default();
+    if let Some(heavy) = heavy {
+        heavy_report = heavy.finish(schedule_result.is_ok()).await;
+        heavy_report.add_violations(ViolationKind::Liveness, cluster.find_stalled_tasks());
+    }
+    if !heavy_report.violations.is_empty() {
+        cluster.keep_files();
+    }
     let mut report = check_cluster(&mut cluster, workload, schedule_result).await?;
+    report.merge_report(heavy_report);
     report.fault_counts = fault_counts;
     for (kind, error) in [
         (FaultKind::FullDisk, &cluster.tmpfs_error),
@@ -71,6 +110,7 @@ pub async fn run_campaign(
 struct Campaign<'a> {
     cluster: &'a mut Cluster,
     workload: &'a Workload,
+    heavy: Option<&'a HeavyWorkload>,
     options: &'a CampaignOptions,
     founder_count: usize,
     scenario_count: usize,
@@ -80,7 +120,9 @@ struct Campaign<'a> {
 
 impl Campaign<'_> {
     async fn run_rounds(&mut self) -> Result<()> {
-        while self.fault_counts.values().sum::<usize>() < self.options.fault_count {
+        while self.fault_counts.values().sum::<usize>() < self.options.fault_count
+            && !self.heavy.is_some_and(HeavyWorkload::has_failed)
+        {
             let mut servers = self.list_servers_from_leader().await?;
             if self.generator.random() {
                 servers.shuffle(&mut self.generator);
@@ -95,6 +137,13 @@ impl Campaign<'_> {
             // These faults arrive while the previous ones are being repaired.
             while self.generator.random_bool(0.3) {
                 self.run_round(&servers).await?;
+            }
+            if self.heavy.is_some() {
+                // A repair of large data takes long, so each minority gets more faults.
+                self.pause_beyond_sessions(&servers).await?;
+                for _ in 0..3 {
+                    self.run_round(&servers).await?;
+                }
             }
             if self.draw_cluster_fault(0.15) {
                 self.disrupt_all_nodes().await?;
@@ -147,6 +196,10 @@ impl Campaign<'_> {
             self.disrupt_all_nodes().await?;
         }
         faults.shuffle(&mut self.generator);
+        self.heal_faults(faults).await
+    }
+
+    async fn heal_faults(&mut self, faults: impl IntoIterator<Item = Fault>) -> Result<()> {
         for fault in faults {
             self.check_no_exit(fault.target)?;
             self.print_event(&format!("heal {:?} {}", fault.kind, fault.target));

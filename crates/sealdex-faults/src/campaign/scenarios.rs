@@ -1,16 +1,17 @@
 //! Faults that involve the whole cluster. None damages more than one disk.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::Rng;
+use rand::seq::IndexedRandom;
+use sealdex_protocol::limits::SESSION_TIMEOUT;
 use tokio::time::sleep;
 
-use super::Campaign;
+use super::{Campaign, SCENARIO_COUNT};
 use crate::cluster::{Link, NodeId};
 use crate::faults::{Fault, FaultKind};
 
-pub(super) const SCENARIO_COUNT: usize = 3;
 /// Longer than a gateway's timeout for an operation, and than an election after a restart.
 const STALL_DURATION: Duration = Duration::from_secs(6);
 /// Long enough for every server to learn the others' write counts.
@@ -36,6 +37,26 @@ impl Campaign<'_> {
             self.cluster.network.unblock_links(&links);
         }
         Ok(())
+    }
+
+    /// Pauses a gateway until its sessions have expired, while `minority` has short faults.
+    pub(super) async fn pause_beyond_sessions(&mut self, minority: &[u16]) -> Result<()> {
+        let gateway =
+            NodeId::Gateway(self.generator.random_range(1..=self.cluster.gateways.len() as u16));
+        self.check_no_exit(gateway)?;
+        self.count_fault("PauseBeyondSessions", &gateway.to_string());
+        let pause = Fault::inject(self.cluster, FaultKind::Pause, gateway, &mut self.generator)?;
+        let end_time =
+            Instant::now() + SESSION_TIMEOUT.mul_f64(self.generator.random_range(1.2..2.5));
+        while Instant::now() < end_time {
+            let mut fault = None;
+            if let Some(&server) = minority.choose(&mut self.generator) {
+                fault = self.inject_fault(NodeId::Server(server))?;
+            }
+            self.sleep_up_to(2000).await;
+            self.heal_faults(fault).await?;
+        }
+        self.heal_faults([pause]).await
     }
 
     /// Runs a schedule that independent faults seldom produce. The cluster must be healthy.

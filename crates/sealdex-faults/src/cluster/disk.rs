@@ -10,9 +10,8 @@ use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::run_command;
+use super::command::run_command;
 
-const TMPFS_OPTIONS: &str = "size=1g";
 const FILLER_FILE: &str = "filler";
 
 /// A data directory, optionally on its own tmpfs.
@@ -27,10 +26,10 @@ impl Disk {
         Ok(Self { directory, is_tmpfs: false })
     }
 
-    pub(super) fn mount_tmpfs(&mut self) -> Result<()> {
+    pub(super) fn mount_tmpfs(&mut self, size_gib: u32) -> Result<()> {
         run_command(
             Command::new("mount")
-                .args(["-t", "tmpfs", "-o", TMPFS_OPTIONS, "tmpfs"])
+                .args(["-t", "tmpfs", "-o", &format!("size={size_gib}g"), "tmpfs"])
                 .arg(&self.directory),
         )?;
         self.is_tmpfs = true;

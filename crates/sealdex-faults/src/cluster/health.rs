@@ -66,6 +66,17 @@ impl Cluster {
         crashes
     }
 
+    /// Describes each task that a gateway had to cancel because it made no progress.
+    pub fn find_stalled_tasks(&self) -> Vec<String> {
+        let stalls = self.nodes.iter().filter_map(|(id, node)| {
+            let log = fs::read_to_string(node.get_log_file()).ok()?;
+            log.lines()
+                .find(|line| line.contains("cancelled a task that made no progress"))
+                .map(|line| format!("{id}: {line}"))
+        });
+        stalls.collect()
+    }
+
     async fn check_health(&self) -> Result<()> {
         for gateway in &self.gateways {
             let status = gateway.get_status().await?;

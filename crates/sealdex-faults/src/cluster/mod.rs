@@ -1,19 +1,21 @@
 //! A cluster of real `sealdex` processes on loopback, deployed with `init` and `bundle`.
 
+mod command;
 mod disk;
 mod health;
 mod network;
 mod node;
+mod options;
 mod secrets;
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use reqwest::Method;
 use sealdex_protocol::ServerAddress;
 use sealdex_transport::ReservedPort;
@@ -22,43 +24,14 @@ use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
+use self::command::run_command;
 pub use self::disk::{Disk, list_files};
 pub use self::network::{Link, Network};
 pub use self::node::{Node, NodeId};
+pub use self::options::ClusterOptions;
 use self::secrets::SecretScanner;
 use crate::gateway_client::{GatewayClient, send_request};
 use crate::retry::retry_until_success;
-
-/// The shape of a cluster.
-#[derive(Clone, Debug)]
-pub struct ClusterOptions {
-    /// The `sealdex` executable.
-    pub binary: PathBuf,
-    /// The number of founding servers.
-    pub server_count: u16,
-    /// The number of gateways.
-    pub gateway_count: u16,
-    /// How long a server is silent before its files are repaired elsewhere, if not the default.
-    pub liveness_timeout_millis: Option<u64>,
-    /// Whether the relays keep everything that servers receive.
-    pub is_recording: bool,
-    /// Whether to try tmpfs and libfaketime, which full disks and clock jumps need.
-    pub has_host_faults: bool,
-}
-
-impl ClusterOptions {
-    /// Returns options for `server_count` servers and two gateways.
-    pub fn new(binary: impl Into<PathBuf>, server_count: u16) -> Self {
-        Self {
-            binary: binary.into(),
-            server_count,
-            gateway_count: 2,
-            liveness_timeout_millis: None,
-            is_recording: false,
-            has_host_faults: false,
-        }
-    }
-}
 
 /// Running processes. Dropping the cluster kills them and deletes their files.
 pub struct Cluster {
@@ -92,9 +65,12 @@ impl Cluster {
         let gateway_port = ReservedPort::reserve_any()?;
         let arguments =
             ["--servers", &addresses.join(","), "--gateways", &gateway_port.address.to_string()];
-        run_command(
-            Command::new(&options.binary).arg("init").arg(directory.path()).args(arguments),
-        )?;
+        let mut init = Command::new(&options.binary);
+        init.arg("init").arg(directory.path()).args(arguments);
+        if let Some(file) = &options.master_key_file {
+            init.arg("--master-key").arg(file);
+        }
+        run_command(&mut init)?;
 
         let api_key = fs::read_to_string(directory.path().join("api.key"))?;
         let key_file: Value =
@@ -221,8 +197,10 @@ impl Cluster {
             if self.nodes.values().filter(|node| node.disk.is_tmpfs()).count() * 2
                 <= self.nodes.len()
             {
-                self.tmpfs_error =
-                    self.tmpfs_error.take().or_else(|| node.disk.mount_tmpfs().err());
+                self.tmpfs_error = self
+                    .tmpfs_error
+                    .take()
+                    .or_else(|| node.disk.mount_tmpfs(self.options.tmpfs_gib).err());
             }
         }
         self.network.register_caller(id, &node.identity)?;
@@ -243,15 +221,4 @@ async fn bind_relay() -> Result<(TcpListener, SocketAddr)> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let address = listener.local_addr()?;
     Ok((listener, address))
-}
-
-/// Runs `command` and returns its standard output.
-fn run_command(command: &mut Command) -> Result<String> {
-    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(
-        output.status.success(),
-        "{command:?} failed: {}",
-        String::from_utf8_lossy(&output.stderr).trim()
-    );
-    Ok(String::from_utf8(output.stdout)?)
 }

@@ -89,6 +89,9 @@ impl Node {
         } else {
             // The workloads are too small to get a segment by default.
             settings["indexer"]["min_segment_pairs"] = 0.into();
+            if let Some(bytes) = options.import_chunk_bytes {
+                settings["indexer"]["import_chunk_bytes"] = bytes.into();
+            }
         }
         fs::write(settings_file, settings.to_string())?;
         let identity = serde_json::from_value(settings["tls"].take())?;

@@ -86,7 +86,7 @@ impl Context {
         if let Err(error) = &result {
             operation.outcome = error.outcome;
             operation.error = Some(error.message.clone());
-            if matches!(error.status, Some(400..=407 | 409..=428)) {
+            if error.is_rejection() {
                 operation.defect = Some("a valid request was rejected as invalid".into());
             }
         }

@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use sealdex_faults::campaign::{CampaignOptions, run_campaign};
+use sealdex_faults::campaign::{CampaignOptions, run_campaign, run_heavy_campaign};
 use sealdex_faults::cluster::{Cluster, NodeId};
 use sealdex_faults::faults::{Fault, FaultKind};
+use sealdex_faults::heavy::HeavyOptions;
 use sealdex_faults::retry::{RECOVERY_TIMEOUT, retry_until_success};
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_storage::repair_plan::plan_replica;
@@ -176,6 +177,17 @@ async fn short_fault_campaign_breaks_no_promise() -> Result<()> {
             format!("SKIPPED {reason}\n").as_bytes(),
         )?;
     }
+    assert!(report.violations.is_empty(), "{report}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_round_of_a_small_heavy_campaign_keeps_every_promise() -> Result<()> {
+    let selected_kinds = vec![sealdex_faults::faults::FaultKind::Kill];
+    let options = CampaignOptions { fault_count: 1, selected_kinds, workload: WORKLOAD_OPTIONS };
+    let heavy =
+        HeavyOptions { document_count: 3000, max_content_bytes: 6 << 20, file_directory: None };
+    let report = run_heavy_campaign(build_options(3), &options, &heavy).await?;
     assert!(report.violations.is_empty(), "{report}");
     Ok(())
 }
