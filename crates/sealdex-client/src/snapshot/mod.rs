@@ -24,7 +24,7 @@ pub(crate) use catalog::CatalogView;
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 pub(crate) use lookup::{Resolution, find_ordinals};
 pub(crate) use ordinal_set::{OrdinalSet, OrdinalUnion};
-pub(crate) use own_updates::OwnUpdates;
+pub(crate) use own_updates::{OwnUpdates, load_updates};
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use run::{
     PurgePoint, RunDescriptor, RunFormat, RunIndex, RunView, encode_run_identity,
@@ -32,7 +32,7 @@ pub(crate) use run::{
 pub(crate) use run_table::{HashedRecord, RecordLocation, RunTable, get_hash_prefix};
 use sealdex_transport::Lane;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
-pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedUpdate, load_updates};
+pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedUpdate};
 
 use crate::Result;
 use crate::cluster::{Cluster, POLL_INTERVAL};

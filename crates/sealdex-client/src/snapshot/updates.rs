@@ -1,18 +1,12 @@
 //! The plaintext of an update in the log, and the document versions that a sequence of them leaves.
 
-use std::sync::Arc;
-
 use foldhash::HashMap;
 use sealdex_protocol::RunId;
-use sealdex_protocol::state::TailEntry;
-use sealdex_scheme::keys::{DocumentHash, Purpose};
-use sealdex_transport::Lane;
+use sealdex_scheme::keys::DocumentHash;
 use serde::{Deserialize, Serialize};
 
-use super::OwnUpdates;
-use crate::cluster::{Cluster, run_concurrently};
+use crate::Restriction;
 use crate::record::Record;
-use crate::{Restriction, Result};
 
 /// The operations of one batch.
 #[derive(Serialize, Deserialize)]
@@ -52,24 +46,6 @@ impl LoggedOperation {
     pub fn set_superseded(&mut self, run: RunId, ordinal: u32) {
         self.superseded = (run, ordinal.to_le_bytes());
     }
-}
-
-/// Returns the update of each of `entries` with its index. It takes those that are in `own_updates`.
-pub(crate) async fn load_updates(
-    cluster: &Cluster,
-    entries: &[Arc<TailEntry>],
-    own_updates: &OwnUpdates,
-    lane: Lane,
-) -> Result<Vec<(u64, LoggedUpdate)>> {
-    let loads = entries.iter().map(|entry| async {
-        tokio::task::coop::consume_budget().await;
-        let update = match own_updates.take_update(&entry.records) {
-            Some(update) => update,
-            None => cluster.load_payload(Purpose::Update, &[], &entry.records, lane).await?,
-        };
-        Ok((entry.index, update))
-    });
-    run_concurrently(32, loads.collect()).await
 }
 
 /// For each updated document, the index of its last update and its record unless it is deleted.

@@ -4,6 +4,7 @@ mod by_query;
 mod commit;
 mod condition;
 mod conditional;
+mod content;
 mod labels;
 mod prepare;
 mod uploader;

@@ -6,20 +6,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use sealdex_protocol::command::{Task, Upload};
-use sealdex_protocol::limits::MAX_CONTENT_BYTES;
-use sha2::{Digest, Sha256};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::cluster::{Cluster, Extents, ObjectWriter, Session};
-use crate::document::{Content, ContentSource};
-use crate::error::check_limit;
-use crate::{Client, Error, Result};
+use crate::{Error, Result};
 
 const MAX_QUEUED_UPLOADS: usize = 2048;
 const MAX_CONCURRENT_GROUPS: usize = 2;
 /// Uploads are grouped up to this size, and larger ones go by themselves.
-const MAX_GROUP_BYTES: usize = 4 << 20;
+pub(super) const MAX_GROUP_BYTES: usize = 4 << 20;
 /// A session keeps its objects in the catalog, so it is replaced after this long.
 const SESSION_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -59,37 +55,7 @@ impl Uploader {
     }
 }
 
-impl Client {
-    /// Encrypts and uploads a stream in bounded memory, for use in a [`Body::File`](crate::Body).
-    /// The servers discard it if the [`Content`] is dropped without a put.
-    pub async fn upload_content(
-        &self,
-        stream: impl Stream<Item = std::io::Result<Bytes>>,
-    ) -> Result<Content> {
-        let mut hasher = Sha256::new();
-        let mut length = 0;
-        let mut chunks = Box::pin(stream.fuse().map(|chunk| {
-            let chunk = chunk
-                .map_err(|error| Error::from_input("content", format!("is unreadable: {error}")))?;
-            hasher.update(&chunk);
-            length += chunk.len();
-            check_limit("content", length, MAX_CONTENT_BYTES as usize).map(|()| chunk)
-        }));
-        let mut prefix = Vec::new();
-        while prefix.len() <= MAX_GROUP_BYTES {
-            match chunks.next().await {
-                Some(chunk) => prefix.extend_from_slice(&chunk?),
-                None => return Ok(Bytes::from(prefix).into()),
-            }
-        }
-        let session = Arc::new(self.0.cluster.open_session(Task::Upload).await?);
-        let parts = futures::stream::iter([Ok(prefix.into())]).chain(chunks);
-        let uploaded = write_parts(&self.0.cluster, session, parts).await?;
-        Ok(Content(ContentSource::Uploaded { uploaded, hash: hasher.finalize().into() }))
-    }
-}
-
-async fn write_parts(
+pub(super) async fn write_parts(
     cluster: &Arc<Cluster>,
     session: Arc<Session>,
     mut parts: impl Stream<Item = Result<Bytes>> + Unpin,

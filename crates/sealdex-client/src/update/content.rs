@@ -1,0 +1,44 @@
+//! Streams a file's content to the servers before its put.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use sealdex_protocol::command::Task;
+use sealdex_protocol::limits::MAX_CONTENT_BYTES;
+use sha2::{Digest, Sha256};
+
+use super::uploader::{MAX_GROUP_BYTES, write_parts};
+use crate::document::{Content, ContentSource};
+use crate::error::check_limit;
+use crate::{Client, Error, Result};
+
+impl Client {
+    /// Encrypts and uploads a stream in bounded memory, for use in a [`Body::File`](crate::Body).
+    /// The servers discard it if the [`Content`] is dropped without a put.
+    pub async fn upload_content(
+        &self,
+        stream: impl Stream<Item = std::io::Result<Bytes>>,
+    ) -> Result<Content> {
+        let mut hasher = Sha256::new();
+        let mut length = 0;
+        let mut chunks = Box::pin(stream.fuse().map(|chunk| {
+            let chunk = chunk
+                .map_err(|error| Error::from_input("content", format!("is unreadable: {error}")))?;
+            hasher.update(&chunk);
+            length += chunk.len();
+            check_limit("content", length, MAX_CONTENT_BYTES as usize).map(|()| chunk)
+        }));
+        let mut prefix = Vec::new();
+        while prefix.len() <= MAX_GROUP_BYTES {
+            match chunks.next().await {
+                Some(chunk) => prefix.extend_from_slice(&chunk?),
+                None => return Ok(Bytes::from(prefix).into()),
+            }
+        }
+        let session = Arc::new(self.0.cluster.open_session(Task::Upload).await?);
+        let parts = futures::stream::iter([Ok(prefix.into())]).chain(chunks);
+        let uploaded = write_parts(&self.0.cluster, session, parts).await?;
+        Ok(Content(ContentSource::Uploaded { uploaded, hash: hasher.finalize().into() }))
+    }
+}
