@@ -97,6 +97,7 @@ impl Indexer {
             depth: run.shard.depth,
             weight: run.weight,
             is_purge: false,
+            is_paced: false,
         }));
         if rewrites.is_empty() {
             policy::plan_merges(&summaries, self.count_servers())
@@ -112,9 +113,11 @@ impl Indexer {
                 let (stored, deleted) =
                     (u64::from(descriptor.document_count), u64::from(*deleted_count));
                 let needs_compaction = descriptor.purged.version < compaction_version;
-                // Half of the deadline is left for the merge and for the servers' purge.
-                let is_overdue = now.abs_diff(descriptor.purged.unix_seconds)
-                    >= self.config.purge_deadline_seconds / 2;
+                // Half of the deadline is left for the merge and for the servers' purge. Later shards
+                // are due earlier, so that the runs of one import are not rewritten at once.
+                let fraction = 0.5 - policy::get_shard_position(run.shard) / 8.0;
+                let max_age = (self.config.purge_deadline_seconds as f64 * fraction) as u64;
+                let is_overdue = now.abs_diff(descriptor.purged.unix_seconds) >= max_age;
                 let has_garbage = deleted > 0 || descriptor.has_foreign_content;
                 RunSummary {
                     id: run.id,

@@ -9,8 +9,8 @@ use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-use super::Indexer;
 use super::workers::MAX_SMALL_WEIGHT;
+use super::{Indexer, policy};
 use crate::Result;
 use crate::cluster::POLL_INTERVAL;
 
@@ -76,6 +76,7 @@ impl Indexer {
             let is_busy =
                 !is_migrating && (is_rebuilding || is_degraded || state.has_task(&Task::Import));
             lost.retain(|run| !state.is_run_claimed(run.run.id));
+            policy::pace_merges(&mut plans, |run| state.is_run_claimed(run));
             plans.retain(|plan| {
                 let can_wait = plan.weight > MAX_SMALL_WEIGHT
                     && plan.inputs.len() < MIN_INPUTS_WHILE_BUSY

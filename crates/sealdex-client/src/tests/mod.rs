@@ -108,7 +108,7 @@ async fn read_bytes(client: &Client, document: &StoredDocument) -> Vec<u8> {
 async fn plan_full_merge(client: &Client, depth: u8) -> MergePlan {
     let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
     let inputs = catalog.runs.iter().map(|run| run.run.id).collect();
-    MergePlan { inputs, depth, weight: 0, is_purge: false }
+    MergePlan { inputs, depth, weight: 0, is_purge: false, is_paced: false }
 }
 
 async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {

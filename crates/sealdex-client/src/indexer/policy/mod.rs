@@ -22,6 +22,8 @@ const SPLIT_BITS: u8 = 3;
 /// A run merges with the smaller runs of its shard once it is at most this many times their sum.
 const INNER_MERGE_RATIO: u64 = 3;
 const LEAF_MERGE_RATIO: u64 = 16;
+/// From this weight a merge delays searches, so routine ones run one at a time in the cluster.
+const MIN_PACED_WEIGHT: u64 = MAX_LEAF_WEIGHT / 4;
 
 /// What the policy knows about a run.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +46,8 @@ pub(crate) struct MergePlan {
     pub weight: u64,
     /// Whether the outputs must not share content objects with deleted documents.
     pub is_purge: bool,
+    /// Whether it is a large merge or split that is barely due, and so can wait its turn.
+    pub is_paced: bool,
 }
 
 /// Returns a measure of the size of a segment.
@@ -66,6 +70,11 @@ pub(crate) fn get_leaf_depth(total_weight: u64, server_count: usize) -> u8 {
 pub(crate) fn choose_initial_depth(weight: u64, existing_weight: u64, server_count: usize) -> u8 {
     let trie = Trie::new(weight + existing_weight, server_count);
     trie.find_depth(0, weight)
+}
+
+/// Returns where `shard` starts among all hashes, from 0 to 1.
+pub(crate) fn get_shard_position(shard: Shard) -> f64 {
+    f64::from(shard.prefix) / f64::from(1_u32 << shard.depth)
 }
 
 struct Trie {
@@ -134,15 +143,31 @@ pub(crate) fn plan_merges(runs: &[RunSummary], server_count: usize) -> Vec<Merge
             inputs.truncate(last_due.map_or(0, |index| index + 1));
         }
         if !inputs.is_empty() {
+            let weight = sum_weights(&inputs);
+            let is_purge = inputs.iter().any(|run| run.needs_rewrite || run.needs_compaction);
+            let is_routine = match depth > shard.depth {
+                true => weight <= 2 * trie.split_weight,
+                false => inputs.iter().any(|run| run.weight * 5 >= weight * 4),
+            };
             plans.push(MergePlan {
                 depth,
-                weight: sum_weights(&inputs),
-                is_purge: inputs.iter().any(|run| run.needs_rewrite || run.needs_compaction),
+                weight,
+                is_purge,
+                is_paced: is_routine && !is_purge && weight >= MIN_PACED_WEIGHT,
                 inputs: inputs.iter().map(|run| run.id).collect(),
             });
         }
     }
     plans
+}
+
+/// Keeps only the heaviest paced merge, and none while one is running. All clients then compete for
+/// the same claim, and the leaves absorb one split before the next.
+pub(crate) fn pace_merges(plans: &mut Vec<MergePlan>, is_claimed: impl Fn(RunId) -> bool) {
+    let paced = Vec::from_iter(plans.extract_if(.., |plan| plan.is_paced));
+    if !paced.iter().flat_map(|plan| &plan.inputs).any(|&run| is_claimed(run)) {
+        plans.extend(paced.into_iter().max_by_key(|plan| plan.weight));
+    }
 }
 
 pub(crate) fn sum_weights(runs: &[RunSummary]) -> u64 {

@@ -71,13 +71,15 @@ impl Simulation {
             if plans.is_empty() {
                 return;
             }
-            for plan in plans {
-                let inputs = self.runs.extract_if(.., |run| plan.inputs.contains(&run.id));
-                let inputs = Vec::from_iter(inputs.map(|run| (run.shard, run.weight)));
-                self.write_runs(&inputs, plan.depth);
-            }
+            plans.into_iter().for_each(|plan| self.run_merge(plan));
         }
         panic!("the merges do not converge");
+    }
+
+    fn run_merge(&mut self, plan: MergePlan) {
+        let inputs = self.runs.extract_if(.., |run| plan.inputs.contains(&run.id));
+        let inputs = Vec::from_iter(inputs.map(|run| (run.shard, run.weight)));
+        self.write_runs(&inputs, plan.depth);
     }
 
     /// Returns the mean number of segments and the write amplification over `seal_count` seals.
@@ -128,4 +130,30 @@ fn runs_follow_the_server_count() {
         simulation.run_merges();
         assert_eq!(simulation.runs.len(), run_count);
     }
+}
+
+#[test]
+fn largest_merges_keep_up_one_by_one() {
+    let mut simulation = Simulation::new(50_000_000, 1, 40);
+    let total_weight = sum_weights(&simulation.runs);
+    let mut max_waiting_count = 0;
+    let mut segment_count = 0;
+    for seal_index in 0..8640 {
+        simulation
+            .runs
+            .iter_mut()
+            .for_each(|run| run.weight -= run.weight * SEAL_WEIGHT / total_weight);
+        simulation.add_documents(SEAL_WEIGHT);
+        let mut plans = plan_merges(&simulation.runs, 40);
+        max_waiting_count =
+            max_waiting_count.max(plans.iter().filter(|plan| plan.is_paced).count());
+        // A merge of a whole leaf takes four seal intervals.
+        pace_merges(&mut plans, |_| seal_index % 4 != 0);
+        assert!(plans.iter().filter(|plan| plan.weight > total_weight / 70).count() <= 1);
+        plans.into_iter().for_each(|plan| simulation.run_merge(plan));
+        segment_count += simulation.runs.len();
+    }
+    println!("{max_waiting_count} merges wait at most; {} segments", segment_count as f64 / 8640.0);
+    assert!((1..=24).contains(&max_waiting_count), "{max_waiting_count} merges wait at once");
+    assert!(segment_count < 80 * 8640);
 }
