@@ -52,7 +52,11 @@ impl Client {
             plans.shuffle(&mut rand::rng());
             let merges = plans.iter().map(|plan| async {
                 let _permit = indexer.get_merge_permits(plan.weight).acquire().await?;
-                retry_operation(|| indexer.merge_runs(plan)).await
+                // The first attempt of a large merge may outlast the whole retry period.
+                match indexer.merge_runs(plan).await {
+                    Err(_) => retry_operation(|| indexer.merge_runs(plan)).await,
+                    result => result,
+                }
             });
             if !run_concurrently(4, merges.collect()).await?.contains(&true) {
                 sleep(POLL_INTERVAL).await;
