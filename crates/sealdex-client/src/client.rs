@@ -18,7 +18,7 @@ use crate::memory::MemoryBudget;
 use crate::search::Searcher;
 use crate::snapshot::Snapshots;
 use crate::update::Uploader;
-use crate::{IndexerConfig, Result, settings};
+use crate::{IndexerConfig, Result};
 
 /// Everything that a client needs to use a cluster.
 #[derive(Clone)]
@@ -79,7 +79,7 @@ impl Client {
 
     async fn connect_with_head(config: ClientConfig, head_file: HeadFile) -> Result<Self> {
         let (cluster, shutdown) = Cluster::start(&config, head_file)?;
-        settings::check_master_key(&cluster).await?;
+        cluster.run_barrier().await?;
         let snapshots = Arc::new(Snapshots::new(cluster));
         snapshots.start_following();
         Self::assemble(snapshots, config.indexer, shutdown)

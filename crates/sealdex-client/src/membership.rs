@@ -1,6 +1,7 @@
 //! Changes to the cluster's servers and gateways.
 
 use sealdex_protocol::command::{Command, MembershipCommand};
+use sealdex_protocol::membership::MemberState;
 use sealdex_protocol::zone::Zone;
 use sealdex_protocol::{KeyFingerprint, ServerAddress};
 
@@ -40,8 +41,23 @@ impl Client {
     }
 
     /// Starts removing a server, which must keep running until the change is done.
+    ///
+    /// A leader is deposed first if it has failed a check, refuses its removal, or is leaving already.
     pub async fn remove_server(&self, number: u16) -> Result<()> {
-        self.change_membership(MembershipCommand::RemoveServer(number)).await
+        let cluster = &self.0.cluster;
+        let is_leader = || cluster.get_leader_number() == Some(number);
+        let membership = cluster.get_membership();
+        let member = membership.get_member_by_number(number);
+        let is_repeated = member.is_some_and(|member| member.state == MemberState::Leaving);
+        let remove = || self.change_membership(MembershipCommand::RemoveServer(number));
+        if !is_leader() || !(is_repeated || cluster.get_failed_checks(number).is_some()) {
+            match remove().await {
+                Err(_) if is_leader() && membership.members.len() > 1 => {}
+                result => return result,
+            }
+        }
+        cluster.depose_leader(number).await;
+        remove().await
     }
 
     async fn change_membership(&self, command: MembershipCommand) -> Result<()> {

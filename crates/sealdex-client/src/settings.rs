@@ -5,10 +5,7 @@ use sealdex_protocol::command::{Command, Rejection};
 use sealdex_scheme::keys::Purpose;
 
 use crate::cluster::Cluster;
-use crate::{Client, Error, Result};
-
-/// The first client writes this setting, and the others prove their master key by decrypting it.
-const KEY_CHECK_SETTING: &str = "master-key-check";
+use crate::{Client, Result};
 
 /// A shared value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,6 +28,17 @@ impl Client {
         self.0.cluster.read_state(|state| state.get_setting_version(name))
     }
 
+    /// Returns a number that increases with every write to any setting.
+    pub fn count_setting_writes(&self) -> u64 {
+        self.0.cluster.read_state(|state| state.setting_write_count)
+    }
+
+    /// Returns a keyed hash of `key`, for dividing a table among settings whose names servers see.
+    pub fn hash_setting_key(&self, key: &[u8]) -> u64 {
+        // No document ID starts with this byte, because it is not UTF-8.
+        self.0.cluster.keys.hash_document_id(&[&[0xff], key].concat()).0 as u64
+    }
+
     /// Writes a setting, and returns `false` instead if its version is not `expected_version`.
     /// Servers see `name`, but not `value`.
     pub async fn put_setting(
@@ -40,18 +48,6 @@ impl Client {
         value: &[u8],
     ) -> Result<bool> {
         put_setting(&self.0.cluster, name, expected_version, value).await
-    }
-}
-
-pub(crate) async fn check_master_key(cluster: &Cluster) -> Result<()> {
-    cluster.run_barrier().await?;
-    loop {
-        match get_setting(cluster, KEY_CHECK_SETTING) {
-            Ok(Some(_)) => return Ok(()),
-            Ok(None) => _ = put_setting(cluster, KEY_CHECK_SETTING, 0, &[]).await?,
-            Err(Error::Corrupt(_)) => return Err(Error::WrongMasterKey),
-            Err(error) => return Err(error),
-        }
     }
 }
 
@@ -77,7 +73,9 @@ pub(crate) async fn put_setting(
         Err(Rejection::Conflict) => false,
         result => result.map(|_| true)?,
     };
-    // The outcome is known even if the replica cannot be refreshed now.
-    _ = cluster.run_barrier().await;
+    if !is_written {
+        // The outcome is known even if the replica cannot be refreshed now.
+        _ = cluster.run_barrier().await;
+    }
     Ok(is_written)
 }

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Envelope, ObjectLayout, Run, SegmentLayout};
+use crate::chain::{ChainHead, Digest};
 use crate::ids::Role;
 pub use crate::membership::MembershipCommand;
 pub use crate::state::repair::RepairCommand;
@@ -33,6 +35,22 @@ pub enum Command {
     Repair(RepairCommand),
     /// Makes each server delete its earlier log entries, also a server that is down now.
     RequestPurge,
+    /// Vouches for an earlier state, which servers then send instead of the commands before it.
+    Checkpoint(Checkpoint),
+    /// Discards a chain that contains `invalid`, and continues from `log`, an encoded
+    /// [`CheckpointedLog`](crate::chain::CheckpointedLog). It is never part of a chain itself.
+    Restore { invalid: ChainHead, log: Bytes },
+}
+
+/// A gateway's statement about the state that it had verified at `index`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Must exceed the index of the previous checkpoint.
+    pub index: u64,
+    /// The result of [`LogState::compute_hash`](crate::chain::LogState::compute_hash).
+    pub state_hash: Digest,
+    /// Identifies the master key. Must equal that of the previous checkpoint.
+    pub key_id: Digest,
 }
 
 impl Command {
@@ -44,6 +62,8 @@ impl Command {
             | Self::Publish(_)
             | Self::ReplaceSegment { .. }
             | Self::RequestPurge
+            | Self::Checkpoint(_)
+            | Self::Restore { .. }
             | Self::PutSetting { .. } => is_gateway,
             Self::OpenSession(task) => is_gateway != (*task == Task::Repair),
             Self::RenewSession(_) | Self::CloseSession(_) => true,
@@ -147,6 +167,8 @@ pub enum Rejection {
     Expired,
     #[error("the request ID was used for different operations")]
     RequestIdReused,
+    #[error("the head that the command's author had seen is not among the recent ones")]
+    UnknownHead,
     #[error("{0}")]
     Invalid(String),
 }

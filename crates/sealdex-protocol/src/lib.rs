@@ -2,6 +2,7 @@
 //! and limits. This crate handles no key that protects documents.
 
 pub mod catalog;
+pub mod chain;
 pub mod codec;
 pub mod command;
 pub mod ids;

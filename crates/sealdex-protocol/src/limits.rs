@@ -47,6 +47,14 @@ pub const MAX_TAIL_BYTES: u64 = 96 << 20;
 pub const MAX_SESSIONS: usize = 4096;
 /// Number of commands for which a request ID is remembered.
 pub const DEDUPLICATION_WINDOW: u64 = 1 << 18;
+/// Number of commands by which the head in an authenticator may precede its command.
+pub const DIGEST_WINDOW: usize = 1 << 16;
+/// Gateways and other clients whose last commands the state remembers.
+pub const MAX_AUTHORS: usize = 1024;
+/// How long a server waits for an index whose digest a gateway requests.
+pub const DIGEST_WAIT: std::time::Duration = std::time::Duration::from_millis(500);
+/// How long servers ignore a leader that a gateway has deposed.
+pub const DEPOSITION_PERIOD: std::time::Duration = std::time::Duration::from_secs(3);
 /// Copies of a segment.
 pub const SEGMENT_REPLICAS: usize = 3;
 /// The leader closes a session that was not renewed for this long.

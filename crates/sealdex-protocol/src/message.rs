@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Command, Rejection};
+use crate::chain::{ChainHead, CheckpointedLog, Digest};
+use crate::command::Rejection;
 pub use crate::ids::Role;
 use crate::proposal::{Origin, Proposal};
-use crate::state::ClusterState;
 use crate::storage_message::{StorageRequest, StorageResponse};
 use crate::{EntryId, KeyFingerprint, SegmentId, ServerAddress, ServerId};
 
@@ -36,17 +36,31 @@ pub enum Request {
     /// States the last committed entry that the gateway has seen. The server then supports no
     /// leader whose log lacks it.
     ReportHead(EntryId),
+    /// Asks for the digest at `index`, for which the server waits up to
+    /// [`DIGEST_WAIT`](crate::limits::DIGEST_WAIT).
+    GetDigest { index: u64 },
+    /// Makes the server refuse the Raft calls of the server with this number for
+    /// [`DEPOSITION_PERIOD`](crate::limits::DEPOSITION_PERIOD).
+    DeposeLeader(u16),
 }
 
 impl Request {
     /// Whether a peer with `role` may send this request.
     pub fn is_allowed_for(&self, role: Role) -> bool {
         match self {
-            Self::Evaluate(_) | Self::Sync { .. } | Self::Purge { .. } | Self::ReportHead(_) => {
-                role == Role::Gateway
-            }
+            Self::Evaluate(_)
+            | Self::Sync { .. }
+            | Self::Purge { .. }
+            | Self::ReportHead(_)
+            | Self::GetDigest { .. }
+            | Self::DeposeLeader(_) => role == Role::Gateway,
             Self::Propose(proposal) => {
-                proposal.origin != Origin::Format5 && proposal.command.is_allowed_for(role)
+                let is_origin_allowed = match proposal.origin {
+                    Origin::Format5 => false,
+                    Origin::Unauthenticated => true,
+                    Origin::Gateway(_) => role == Role::Gateway,
+                };
+                is_origin_allowed && proposal.command.is_allowed_for(role)
             }
             Self::GetStatus | Self::Storage(_) => true,
             Self::Consensus(_) => role != Role::Gateway,
@@ -71,8 +85,7 @@ pub enum Response {
     /// Answers [`Request::Sync`].
     Synced(SyncReply),
     /// The command was applied at `index`, and every later `Sync` of this leader includes it.
-    /// `entry` is committed, and is the command's entry or a later one.
-    Committed { index: u64, entry: EntryId },
+    Committed { index: u64 },
     /// Answers [`Request::GetStatus`].
     Status(ServerStatus),
     /// Answers [`Request::Purge`].
@@ -84,30 +97,47 @@ pub enum Response {
     /// Answers [`Request::ReportHead`]. `peers` lets a starting gateway reach the servers that are
     /// not among its seeds.
     HeadRecorded { last_entry: EntryId, peers: Vec<ServerAddress> },
+    /// Answers [`Request::GetDigest`].
+    Digest(DigestReply),
+    /// Answers [`Request::DeposeLeader`].
+    LeaderDeposed,
 }
 
-/// A statement that `server` had voted in no term after `term` when it received the request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The state of a server when it received a request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
+    /// Counts only if its number is that of the sender's certificate.
     pub server: ServerId,
+    /// It had voted in no later term.
     pub term: u64,
+    /// The number of the leader of `term`, if the server knows it and can store its entries.
+    pub leader: Option<u16>,
+    /// The last applied entry.
+    pub entry: EntryId,
+    /// The end of its chain.
+    pub head: ChainHead,
+}
+
+/// A point of a server's chain.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DigestReply {
+    /// The state of the server after the wait.
+    pub witness: Witness,
+    /// `None` if the index is not applied yet, or too old.
+    pub digest: Option<Digest>,
+    /// The key ID of its last checkpoint.
+    pub key_id: Option<Digest>,
 }
 
 /// The applied state of a server that considers itself the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SyncReply {
-    /// The server, and the term in which it leads.
+    /// The server, the term in which it leads, and its head.
     pub leader: Witness,
     /// The voters of the last applied configuration: two sets during a change. If a majority
-    /// of each set witnesses no later term, `index` includes every acknowledged command.
+    /// of each set witnesses no later term, the head includes every acknowledged command.
     pub voter_sets: Arc<Vec<Vec<ServerId>>>,
-    /// The last applied entry.
-    pub entry: EntryId,
-    /// [`ClusterState::index`].
-    pub index: u64,
-    /// [`ClusterState::digest`].
-    pub digest: u64,
-    /// What brings the caller to `index`.
+    /// What brings the caller to the head of `leader`.
     pub changes: Changes,
 }
 
@@ -115,9 +145,10 @@ pub struct SyncReply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Changes {
     /// The accepted commands after `after_index`. Empty if the caller is not behind.
-    Commands(Vec<Arc<Command>>),
+    /// `previous` is the digest that precedes them.
+    Commands { previous: Digest, proposals: Vec<Proposal> },
     /// The whole state, when those commands are no longer kept.
-    State(Box<ClusterState>),
+    State(Box<CheckpointedLog>),
 }
 
 /// A server's counters.
@@ -125,7 +156,7 @@ pub enum Changes {
 pub struct ServerStatus {
     /// `None` while the server verifies its disk or rejoins.
     pub server: Option<ServerId>,
-    /// [`ClusterState::index`].
+    /// The number of commands that it has applied.
     pub applied_index: u64,
     /// Whether the files of its log would restore it after a restart.
     pub is_log_intact: bool,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::chain::{ChainHead, Digest};
 use crate::command::Command;
 use crate::ids::RequestId;
 
@@ -47,8 +48,21 @@ pub struct SettingVersion {
 pub enum Origin {
     /// A process that wrote log format 5.
     Format5,
-    /// Any current process.
+    /// A server. Gateways accept only changes to placement, liveness and sessions from those.
     Unauthenticated,
+    /// A holder of the master key.
+    Gateway(Authenticator),
+}
+
+/// Proves to gateways that one of them created a proposal, and for which chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Authenticator {
+    /// A random number that a gateway keeps as long as it remembers its head.
+    pub author: u64,
+    /// The author's head. The command is valid only in a chain that contains it.
+    pub seen: ChainHead,
+    /// A MAC of all other fields of the proposal.
+    pub tag: Digest,
 }
 
 impl Proposal {
@@ -67,6 +81,14 @@ impl Proposal {
         let command = Arc::new(command);
         let origin = Origin::Unauthenticated;
         Self { request_id, fingerprint, first_index, command, required_setting: None, origin }
+    }
+
+    /// Returns the authenticator of a gateway's proposal.
+    pub fn get_authenticator(&self) -> Option<&Authenticator> {
+        match &self.origin {
+            Origin::Gateway(authenticator) => Some(authenticator),
+            Origin::Format5 | Origin::Unauthenticated => None,
+        }
     }
 }
 

@@ -8,7 +8,9 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 use crate::keys::{Keys, Purpose, generate_random_bytes};
 
-const FORMAT_VERSION: u8 = 1;
+const OBJECT_VERSION: u8 = 1;
+/// Version 1 has the same layout. See [`precedes_authenticated_log`].
+const MESSAGE_VERSION: u8 = 2;
 const SALT_BYTES: usize = 16;
 const HEADER_BYTES: usize = 1 + SALT_BYTES;
 const TAG_BYTES: usize = 16;
@@ -42,7 +44,7 @@ pub fn encrypt_message(
     let length = u32::try_from(plaintext.len()).expect("a message is shorter than 4 GiB");
     let padded_end = get_message_length(plaintext.len()) - TAG_BYTES;
     let mut message = Vec::with_capacity(padded_end + TAG_BYTES);
-    message.push(FORMAT_VERSION);
+    message.push(MESSAGE_VERSION);
     message.extend(generate_random_bytes::<SALT_BYTES>());
     let cipher = Cipher::new(keys, purpose, &message);
     message.extend(length.to_le_bytes());
@@ -50,6 +52,12 @@ pub fn encrypt_message(
     message.resize(padded_end, 0);
     cipher.encrypt_suffix(0, associated, &mut message, HEADER_BYTES);
     message
+}
+
+/// Whether `message`, if it decrypts at all, was written before logs were authenticated. The
+/// version is an input of the message's key.
+pub fn precedes_authenticated_log(message: &[u8]) -> bool {
+    message.first() == Some(&1)
 }
 
 /// Reverses [`encrypt_message`].
@@ -74,7 +82,7 @@ pub struct ObjectCipher(Cipher);
 impl ObjectCipher {
     /// Derives the key of `object_id`. An ID must be used for one plaintext only.
     pub fn new(keys: &Keys, object_id: [u8; 16]) -> Self {
-        Self(Cipher::new(keys, Purpose::Object, &[&[FORMAT_VERSION], &object_id[..]].concat()))
+        Self(Cipher::new(keys, Purpose::Object, &[&[OBJECT_VERSION], &object_id[..]].concat()))
     }
 
     /// Pads and encrypts the whole object.

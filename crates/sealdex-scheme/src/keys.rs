@@ -77,6 +77,12 @@ pub enum Purpose {
     Backup = 11,
     /// Derives the keys of a run's segments.
     Run = 12,
+    /// Authenticates gateways' commands in the log.
+    Command = 28,
+    /// Is published in checkpoints, to identify the master key.
+    KeyId = 29,
+    /// Authenticates the heads that gateways exchange.
+    HeadExchange = 30,
     /// Derives the tokens of a segment's posting lists and pair lists.
     ListToken = 32,
     /// Encrypts a segment's postings.

@@ -12,4 +12,4 @@ mod storage;
 pub use config::{LogOptions, ServerConfig};
 pub use error::Error;
 pub use log::format_data_directory;
-pub use service::run_server;
+pub use service::{Service, run_server, run_wrapped_server};

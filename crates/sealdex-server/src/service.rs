@@ -26,6 +26,15 @@ const LOG_CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Runs a server until `shutdown` is cancelled. On return its port and its files are released.
 pub async fn run_server(config: ServerConfig, shutdown: CancellationToken) -> Result<(), Error> {
+    run_wrapped_server(config, shutdown, |service| service).await
+}
+
+/// Like [`run_server`], but requests go to the handler that `wrap` returns.
+pub async fn run_wrapped_server<H: Handler>(
+    config: ServerConfig,
+    shutdown: CancellationToken,
+    wrap: impl FnOnce(Arc<Service>) -> Arc<H>,
+) -> Result<(), Error> {
     let connections = Connections::new(&config.tls)?;
     let log = Log::new(config.clone(), connections.clone())?;
     let address = config.listen_address.clone();
@@ -42,7 +51,8 @@ pub async fn run_server(config: ServerConfig, shutdown: CancellationToken) -> Re
     let shutdown = shutdown.child_token();
     let serving = async {
         let _cancel_on_return = shutdown.drop_guard_ref();
-        sealdex_transport::serve(listener, &config.tls, service.clone(), shutdown.clone()).await
+        sealdex_transport::serve(listener, &config.tls, wrap(service.clone()), shutdown.clone())
+            .await
     };
     let incarnations = async {
         let _cancel_on_return = shutdown.drop_guard_ref();
@@ -57,7 +67,8 @@ pub async fn run_server(config: ServerConfig, shutdown: CancellationToken) -> Re
     result
 }
 
-struct Service {
+/// Answers the requests to one server.
+pub struct Service {
     log: Log,
     /// `None` until the log has verified the disk.
     storage: watch::Sender<Option<Arc<Storage>>>,
@@ -159,6 +170,13 @@ impl Handler for Service {
             }
             Request::ReportHead(head) => self.log.record_gateway_head(head)?,
             Request::GetStatus => Response::Status(Box::pin(self.get_status()).await),
+            Request::GetDigest { index } => {
+                Response::Digest(self.log.get_handle()?.wait_for_digest(index).await)
+            }
+            Request::DeposeLeader(number) => {
+                self.log.get_handle()?.depose_leader(number);
+                Response::LeaderDeposed
+            }
             Request::Purge { index } => {
                 self.log.get_handle()?.purge_history(index).await?;
                 self.get_storage()?.collect_garbage().await?;

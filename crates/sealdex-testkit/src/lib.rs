@@ -2,19 +2,25 @@
 //!
 //! The server at `index` has the number `index + 1`. Every function panics on failure.
 
+mod interception;
+
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use interception::InterceptedService;
+pub use interception::{Interceptor, ResultEditor};
 use sealdex_protocol::message::Request;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::StorageRequest;
 use sealdex_protocol::{ClusterId, ServerAddress};
 pub use sealdex_server::LogOptions;
-use sealdex_server::{ServerConfig, format_data_directory, run_server};
+use sealdex_server::{ServerConfig, format_data_directory, run_wrapped_server};
 use sealdex_transport::tls::{CertificateAuthority, TlsIdentity};
 use sealdex_transport::{Connections, Lane, ReservedPort};
 use tempfile::TempDir;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -33,6 +39,7 @@ pub struct InProcessCluster {
 struct Server {
     address: ServerAddress,
     identity: TlsIdentity,
+    interceptor: watch::Sender<Option<Interceptor>>,
     thread: Option<ServerThread>,
     _port: ReservedPort,
 }
@@ -44,14 +51,17 @@ struct ServerThread {
 }
 
 impl ServerThread {
-    fn spawn(config: ServerConfig) -> Self {
+    fn spawn(config: ServerConfig, interceptor: watch::Receiver<Option<Interceptor>>) -> Self {
         let shutdown = CancellationToken::new();
         let server_shutdown = shutdown.clone();
         let handle = std::thread::spawn(move || {
             let mut builder = tokio::runtime::Builder::new_multi_thread();
             let runtime =
                 builder.worker_threads(2).enable_all().build().expect("cannot build a runtime");
-            runtime.block_on(run_server(config, server_shutdown)).expect("the server failed");
+            let wrap = |service| Arc::new(InterceptedService { service, interceptor });
+            runtime
+                .block_on(run_wrapped_server(config, server_shutdown, wrap))
+                .expect("the server failed");
         });
         Self { shutdown, handle: Some(handle) }
     }
@@ -132,6 +142,11 @@ impl InProcessCluster {
         self.directory.path().join(format!("server-{}", self.servers[index].address.number))
     }
 
+    /// Makes the server at `index` lie to gateways, or with `None` stop lying.
+    pub fn set_interceptor(&self, index: usize, interceptor: Option<Interceptor>) {
+        self.servers[index].interceptor.send_replace(interceptor);
+    }
+
     /// Stops the server at `index`. On return it has released its port and its files.
     pub async fn stop_server(&mut self, index: usize) {
         let thread = self.servers[index].thread.take().expect("the server is not running");
@@ -142,7 +157,7 @@ impl InProcessCluster {
     pub async fn start_server(&mut self, index: usize) {
         assert!(self.servers[index].thread.is_none(), "the server at index {index} is running");
         let ServerAddress { number, address } = self.servers[index].address.clone();
-        let thread = ServerThread::spawn(ServerConfig {
+        let config = ServerConfig {
             cluster_id: self.cluster_id,
             number,
             listen_address: address.clone(),
@@ -150,7 +165,8 @@ impl InProcessCluster {
             tls: self.server_identity(index),
             data_directory: self.data_directory(index),
             log: self.log_options.clone(),
-        });
+        };
+        let thread = ServerThread::spawn(config, self.servers[index].interceptor.subscribe());
         while TcpStream::connect(&address).await.is_err() {
             assert!(!thread.is_finished(), "server {number} stopped before it listened");
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -191,7 +207,13 @@ impl InProcessCluster {
         let port = ReservedPort::reserve_any().expect("cannot find a free port");
         let address = ServerAddress { number, address: port.address.to_string() };
         let identity = self.authority.issue_server(number).expect("cannot issue a certificate");
-        self.servers.push(Server { address: address.clone(), identity, thread: None, _port: port });
+        self.servers.push(Server {
+            address: address.clone(),
+            identity,
+            interceptor: watch::Sender::default(),
+            thread: None,
+            _port: port,
+        });
         address
     }
 }

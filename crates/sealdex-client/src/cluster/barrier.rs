@@ -1,44 +1,39 @@
-//! The read barrier, which brings the log's replica up to date in one round trip.
+//! The read barrier, which brings the log's replica up to date, normally in one round trip.
 //!
-//! The leader of term T returns its applied commands. At the same time a majority of its voters
+//! The leader of term T returns its applied commands. At the same time a majority of the servers
 //! state that they have voted in no later term. So no later leader existed when the barrier began,
 //! and the reply contains every command acknowledged before then. No clock is involved.
+//!
+//! The same statements carry each server's head. New commands are applied only when a majority has
+//! them, so the leader alone can neither invent nor withhold one.
 
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sealdex_protocol::ServerId;
-use sealdex_protocol::membership::Member;
-use sealdex_protocol::message::{Changes, Request, Response, SyncReply, Witness};
-use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::membership::{Member, Membership};
+use sealdex_protocol::message::Witness;
+use sealdex_protocol::{EntryId, ServerId};
 use sealdex_transport::Lane;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::head_reports::REPORT_INTERVAL;
+use super::quorum::{Witnesses, supports_leader};
+use super::verified_sync::VerifiedSync;
 use super::{Cluster, OPERATION_TIMEOUT, POLL_INTERVAL};
 use crate::{Error, Result};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A barrier that takes longer requests an audit of the leader.
+const AUDIT_DELAY: Duration = Duration::from_millis(400);
 
-/// The lowest term that each server has reported since the barrier began.
-#[derive(Default)]
-struct Witnesses(HashMap<ServerId, u64>);
-
-impl Witnesses {
-    fn add_witness(&mut self, witness: Witness) {
-        let term = self.0.entry(witness.server).or_insert(witness.term);
-        *term = witness.term.min(*term);
-    }
-
-    fn confirm_term(&self, term: u64, voter_sets: &[Vec<ServerId>]) -> bool {
-        let confirms = |voter: &&ServerId| self.0.get(voter).is_some_and(|&seen| seen <= term);
-        !voter_sets.is_empty()
-            && voter_sets.iter().all(|set| set.iter().filter(confirms).count() > set.len() / 2)
-    }
+/// A reply of the leader that a quorum of `witnesses` supports.
+struct SupportedSync {
+    sync: VerifiedSync,
+    membership: Arc<Membership>,
+    witnesses: Witnesses,
 }
 
 impl Cluster {
@@ -51,69 +46,34 @@ impl Cluster {
     /// have been sent before the operation that needs the barrier began.
     pub async fn run_barrier_beside(
         &self,
-        contacted: &[u16],
+        mut contacted: &[u16],
         mut replies: mpsc::Receiver<Witness>,
     ) -> Result<()> {
-        let seen_index = self.get_index().max(self.head_file.get_head().index);
         let start_time = Instant::now();
-        let deadline = start_time + OPERATION_TIMEOUT;
-        let mut retry_delay = 2 * self.health.get_hedge_delay(Lane::Interactive);
-        let mut retry_timer = std::pin::pin!(sleep_until(Instant::now() + retry_delay));
-        let mut witnesses = Witnesses::default();
-        let mut latest: Option<SyncReply> = None;
-        let mut syncs = FuturesUnordered::from_iter([self.sync_state(deadline)]);
-        let mut probes = FuturesUnordered::new();
-        for member in self.choose_witnesses(contacted) {
-            probes.push(self.probe_term(member));
-        }
+        let peer_head = self.peers.get_head();
+        let seen_index = self.head_file.get_head().seen.index.max(peer_head.index);
         loop {
-            tokio::select! {
-                biased;
-                Some(reply) = syncs.next() => witnesses.add_witness(latest.insert(reply?).leader),
-                Some(witness) = replies.recv() => witnesses.add_witness(witness),
-                Some(probed) = probes.next() => {
-                    probed.into_iter().for_each(|witness| witnesses.add_witness(witness));
-                }
-                () = &mut retry_timer => {
-                    if Instant::now() >= deadline {
-                        return Err(Error::Unavailable(
-                            "a majority of the servers did not confirm the leader".into(),
-                        ));
-                    }
-                    if start_time.elapsed() >= REPORT_INTERVAL {
-                        self.report_requested.notify_one();
-                    }
-                    if syncs.is_empty() {
-                        self.leader.request_discovery();
-                        syncs.push(self.sync_state(deadline));
-                    }
-                    for member in &self.get_membership().members {
-                        if !witnesses.0.contains_key(&member.id) {
-                            probes.push(self.probe_term(member.clone()));
-                        }
-                    }
-                    retry_delay = (retry_delay * 2).min(2 * POLL_INTERVAL);
-                    retry_timer.as_mut().reset(Instant::now() + retry_delay);
-                }
-            }
-            if let Some(reply) = &latest
-                && witnesses.confirm_term(reply.leader.term, &reply.voter_sets)
+            let supported = self.find_supported_sync(contacted, &mut replies, start_time).await?;
+            let server_index = supported.sync.leader.head.index;
+            let mut result = match server_index < seen_index {
+                true => Err(self.describe_divergence(server_index)),
+                false => self.confirm_and_apply(supported).await,
+            };
+            if result.is_ok() && (self.peers.has_fork() || self.state.read().lacks_head(peer_head))
             {
-                if reply.index < seen_index {
-                    _ = self
-                        .divergence
-                        .set(Error::LogDiverged { seen_index, server_index: reply.index });
-                }
-                *self.voter_sets.lock() = reply.voter_sets.clone();
-                self.check_divergence()?;
-                self.record_head(reply.index, reply.entry);
-                return Ok(());
+                result = Err(self.describe_divergence(server_index));
             }
+            if result.is_ok() || start_time.elapsed() >= OPERATION_TIMEOUT {
+                return result;
+            }
+            self.audit.request_audit();
+            self.wait_for_discovery().await;
+            contacted = &[];
         }
     }
 
     /// Returns the voters that confirmed the last barrier: two sets during a change.
-    pub fn get_voter_sets(&self) -> std::sync::Arc<Vec<Vec<ServerId>>> {
+    pub fn get_voter_sets(&self) -> Arc<Vec<Vec<ServerId>>> {
         self.voter_sets.lock().clone()
     }
 
@@ -122,69 +82,192 @@ impl Cluster {
         self.leader.get_leader_number()
     }
 
-    pub(super) fn check_divergence(&self) -> Result<()> {
-        self.divergence.get().cloned().map_or(Ok(()), Err)
-    }
-
-    /// Applies the leader's new commands. They are committed even if it no longer leads.
-    async fn sync_state(&self, deadline: Instant) -> Result<SyncReply> {
+    async fn find_supported_sync(
+        &self,
+        contacted: &[u16],
+        replies: &mut mpsc::Receiver<Witness>,
+        start_time: Instant,
+    ) -> Result<SupportedSync> {
+        let deadline = start_time + OPERATION_TIMEOUT;
+        // The last attempt needs time to report its own failure.
+        let deadline = deadline.max(Instant::now() + AUDIT_DELAY);
+        let mut retry_delay = 2 * self.health.get_hedge_delay(Lane::Interactive);
+        let mut retry_timer = std::pin::pin!(sleep(retry_delay));
+        let mut witnesses = Witnesses::default();
+        let mut membership = self.get_membership();
+        let mut latest: Option<VerifiedSync> = None;
+        let mut may_repeat_early = true;
+        let mut syncs = FuturesUnordered::from_iter([self.fetch_changes(deadline)]);
+        let leader_number = self.get_leader_number();
+        let is_asked = |number| Some(number) == leader_number || contacted.contains(&number);
+        let chosen = self.choose_witnesses(&membership, is_asked, 0).into_iter();
+        let mut probes = FuturesUnordered::from_iter(chosen.map(|member| self.probe_term(member)));
         loop {
-            let after_index = self
-                .read_state(|state| (!state.membership.members.is_empty()).then_some(state.index));
-            match self.call_leader(&Request::Sync { after_index }, deadline).await {
-                Ok(Response::Synced(mut reply)) => {
-                    self.apply_changes(&mut reply)?;
-                    return Ok(reply);
-                }
-                Ok(_) => return Err(Error::Corrupt("unexpected response to a sync".into())),
-                Err(error) if Instant::now() >= deadline => {
-                    return Err(Error::Unavailable(format!(
-                        "no leader answered, which needs a majority of the servers: {error}"
-                    )));
-                }
-                Err(_) => self.wait_for_discovery().await,
+            let supports_latest = |witness: &Witness| {
+                latest.as_ref().is_some_and(|sync| supports_leader(witness, &sync.leader))
+            };
+            let is_supporter = |number| witnesses.get_witness(number).is_some_and(supports_latest);
+            let witness = tokio::select! {
+                            biased;
+                            Some(sync) = syncs.next() => {
+                                let sync = sync?;
+                                membership = sync.predict_membership(&self.state.read());
+                                witnesses.add_witness(sync.leader);
+                                if sync.has_whole_state() {
+                                    // The log can grow faster than a whole state is transferred. So that state
+                                    // needs only a confirmed head, and the next sync is the one to be supported.
+                                    self.confirm_whole_state(sync, membership.clone(), deadline).await?;
+                                    let members = membership.members.iter().cloned();
+                                    probes.extend(members.map(|member| self.probe_term(member)));
+                                    syncs.push(self.fetch_changes(deadline.max(Instant::now() + AUDIT_DELAY)));
+                                    retry_timer.as_mut().reset(Instant::now() + POLL_INTERVAL);
+                                } else {
+            latest = Some(sync);
+                                }
+                                None
+                            }
+                            Some(witness) = replies.recv() => {
+                                Some(witness).filter(|witness| !is_supporter(witness.server.number))
+                            }
+                            Some(witness) = probes.next() => {
+                                witness.filter(|witness| !is_supporter(witness.server.number))
+                            }
+                            () = &mut retry_timer => {
+                                if Instant::now() >= deadline {
+                                    return Err(describe_missing_quorum());
+                                }
+                                if start_time.elapsed() >= REPORT_INTERVAL {
+                                    self.report_requested.notify_one();
+                                }
+                                if start_time.elapsed() >= AUDIT_DELAY {
+                                    self.audit.request_audit();
+                                }
+                                if syncs.is_empty() {
+                                    self.leader.request_discovery();
+                                    syncs.push(self.fetch_changes(deadline));
+                                }
+                                for member in &membership.members {
+                                    let number = member.id.number;
+                                    let is_undecided = latest.is_none() && witnesses.get_witness(number).is_some();
+                                    if !is_undecided && !is_supporter(number) {
+                                        probes.push(self.probe_term(member.clone()));
+                                    }
+                                }
+                                may_repeat_early = true;
+                                retry_delay = (retry_delay * 2).min(POLL_INTERVAL);
+                                retry_timer.as_mut().reset(Instant::now() + retry_delay);
+                                None
+                            }
+                        };
+            witness.into_iter().for_each(|witness| witnesses.add_witness(witness));
+            let Some(VerifiedSync { leader, voter_sets, .. }) = &latest else { continue };
+            if !witnesses.has_quorum(voter_sets, &membership, |other| other.term <= leader.term) {
+                continue;
+            }
+            if witnesses.has_quorum(voter_sets, &membership, |other| supports_leader(other, leader))
+            {
+                let sync = latest.expect("it was just matched");
+                return Ok(SupportedSync { sync, membership, witnesses });
+            }
+            // A witness has applied a command that the leader committed after its reply.
+            if syncs.is_empty() && std::mem::take(&mut may_repeat_early) {
+                syncs.push(self.fetch_changes(deadline));
             }
         }
     }
 
-    fn apply_changes(&self, reply: &mut SyncReply) -> Result<()> {
-        let mut state = self.state.write();
-        self.check_divergence()?;
-        let seen_index = state.index;
-        let missing_count = reply.index.saturating_sub(seen_index) as usize;
-        let is_applied = match &mut reply.changes {
-            Changes::Commands(commands) => {
-                let mut missing =
-                    commands.iter().skip(commands.len().saturating_sub(missing_count));
-                missing.all(|command| state.apply(command).is_ok())
+    /// Applies the whole state of `sync` if it is confirmed. Fails only after `deadline`.
+    async fn confirm_whole_state(
+        &self,
+        sync: VerifiedSync,
+        membership: Arc<Membership>,
+        deadline: Instant,
+    ) -> Result<()> {
+        let mut witnesses = Witnesses::default();
+        witnesses.add_witness(sync.leader);
+        let supported = SupportedSync { sync, membership, witnesses };
+        if let Err(error) = Box::pin(self.confirm_and_apply(supported)).await {
+            self.report_requested.notify_one();
+            self.audit.request_audit();
+            self.leader.request_discovery();
+            if Instant::now() + AUDIT_DELAY >= deadline {
+                return Err(error);
             }
-            Changes::State(_) if missing_count == 0 && !state.membership.members.is_empty() => true,
-            Changes::State(newer) => {
-                let is_successor = newer.index == reply.index && may_follow(&state, newer);
-                if is_successor {
-                    std::mem::swap(&mut *state, newer);
-                }
-                is_successor
-            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn confirm_and_apply(&self, supported: SupportedSync) -> Result<()> {
+        let SupportedSync { sync, membership, mut witnesses } = supported;
+        let head = sync.leader.head;
+        let (is_applied, is_conflicting) = {
+            let state = self.state.read();
+            (state.contains_head(head), sync.conflicts_with(&state))
         };
-        self.member_count.store(state.membership.members.len() as u32, Ordering::Relaxed);
-        if !is_applied || (state.index <= reply.index && state.digest != reply.digest) {
-            _ = self.divergence.set(Error::LogDiverged { seen_index, server_index: reply.index });
+        if is_conflicting {
+            return Err(self.describe_divergence(head.index));
         }
-        self.check_divergence()
+        *self.voter_sets.lock() = sync.voter_sets.clone();
+        if is_applied {
+            return Ok(());
+        }
+        witnesses.retain_witnesses(|witness| witness.head == head);
+        let entry = self.confirm_head(&sync, &membership, witnesses).await;
+        // A gateway has had such a head confirmed before, which matters if disks have filled since.
+        let is_known = head == self.head_file.get_head().seen || head == self.peers.get_head();
+        let entry =
+            entry.or(is_known.then(EntryId::default)).ok_or_else(describe_missing_quorum)?;
+        self.apply_changes(sync, entry)
     }
 
-    /// Chooses the servers that complete a majority with the leader and `contacted`. A large
-    /// cluster gets a few more, so that its slowest servers do not delay the barrier.
-    fn choose_witnesses(&self, contacted: &[u16]) -> Vec<Member> {
-        let membership = self.get_membership();
-        let leader = self.get_leader_number();
-        let others = membership.members.iter().filter(|Member { id, .. }| {
-            Some(id.number) != leader && !contacted.contains(&id.number)
-        });
+    /// Waits until a quorum has applied the head of `sync`, as the servers in `confirming` have.
+    /// Returns an entry that all of them have applied.
+    async fn confirm_head(
+        &self,
+        sync: &VerifiedSync,
+        membership: &Membership,
+        mut confirming: Witnesses,
+    ) -> Option<EntryId> {
+        let head = sync.leader.head;
+        let mut asked = Vec::new();
+        let mut calls = FuturesUnordered::new();
+        let mut must_ask = true;
+        while !confirming.has_quorum(&sync.voter_sets, membership, |_| true) {
+            if must_ask || calls.is_empty() {
+                let spare_count = if asked.is_empty() { 1 } else { membership.members.len() };
+                let is_asked =
+                    |number| confirming.get_witness(number).is_some() || asked.contains(&number);
+                for member in self.choose_witnesses(membership, is_asked, spare_count) {
+                    asked.push(member.id.number);
+                    calls.push(
+                        async move { self.request_digest(&member.address, head.index).await },
+                    );
+                }
+            }
+            let hedge_delay = self.health.get_hedge_delay(Lane::Interactive);
+            let reply =
+                tokio::time::timeout(hedge_delay, calls.next()).await.unwrap_or(Some(None))?;
+            let reply = reply.filter(|reply| reply.digest == Some(head.digest));
+            must_ask = reply.is_none();
+            reply.into_iter().for_each(|reply| confirming.add_witness(reply.witness));
+        }
+        Some(confirming.get_common_entry())
+    }
+
+    /// Chooses the servers that complete a majority with those that satisfy `is_asked`, and
+    /// `spare_count` more. A large cluster gets a few more still, so that its slowest servers do not
+    /// delay the barrier.
+    fn choose_witnesses(
+        &self,
+        membership: &Membership,
+        is_asked: impl Fn(u16) -> bool,
+        spare_count: usize,
+    ) -> Vec<Member> {
+        let others = membership.members.iter().filter(|member| !is_asked(member.id.number));
         let mut others = self.health.rank_members(others, Lane::Interactive);
         let member_count = membership.members.len();
-        let required = member_count / 2 + 1 + member_count / 12;
+        let required = member_count / 2 + 1 + member_count / 12 + spare_count;
         others.sort_unstable_by_key(|&(rank, _)| rank);
         others.truncate(required.saturating_sub(member_count - others.len()));
         others.into_iter().map(|(_, member)| member.clone()).collect()
@@ -195,32 +278,6 @@ impl Cluster {
     }
 }
 
-/// Whether no version in `newer` is below that in `seen`. A whole state has no hash chain to check.
-fn may_follow(seen: &ClusterState, newer: &ClusterState) -> bool {
-    newer.catalog.version >= seen.catalog.version
-        && seen.settings.iter().all(|(name, old)| {
-            newer.settings.get(name).is_some_and(|new| new.version >= old.version)
-        })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn term_needs_a_majority_of_each_voter_set_with_no_later_term() {
-        let server = |number| ServerId { number, incarnation: 0 };
-        let old_set: Vec<_> = [0, 1, 2].map(server).into();
-        let joint = [old_set, [2, 3, 4].map(server).into()];
-        let mut witnesses = Witnesses::default();
-        witnesses.add_witness(Witness { server: server(0), term: 5 });
-        witnesses.add_witness(Witness { server: server(1), term: 6 });
-        witnesses.add_witness(Witness { server: ServerId { number: 2, incarnation: 1 }, term: 5 });
-        assert!(!witnesses.confirm_term(5, &joint[..1]));
-        witnesses.add_witness(Witness { server: server(2), term: 4 });
-        assert!(witnesses.confirm_term(5, &joint[..1]));
-        assert!(!witnesses.confirm_term(5, &joint));
-        witnesses.add_witness(Witness { server: server(4), term: 5 });
-        assert!(witnesses.confirm_term(5, &joint));
-    }
+fn describe_missing_quorum() -> Error {
+    Error::Unavailable("a majority of the servers did not confirm the leader".into())
 }

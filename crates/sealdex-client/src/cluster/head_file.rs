@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use sealdex_protocol::chain::ChainHead;
 use sealdex_protocol::{ClusterId, EntryId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -22,12 +23,23 @@ const SLOT_BYTES: usize = 4096;
 const WRITE_DELAY: Duration = Duration::from_millis(100);
 
 /// The latest point of the log that a gateway has seen.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StoredHead {
     /// The highest committed entry.
     pub entry: EntryId,
-    /// The highest index of a command that was applied or acknowledged.
-    pub index: u64,
+    /// The end of the verified chain.
+    pub seen: ChainHead,
+    /// Marks this gateway's commands in the chain.
+    pub author: u64,
+    /// The head after the last of those.
+    pub last_command: ChainHead,
+}
+
+impl Default for StoredHead {
+    fn default() -> Self {
+        let (entry, seen, last_command) = Default::default();
+        Self { entry, seen, author: rand::random(), last_command }
+    }
 }
 
 /// A head and the thread that writes it. The default keeps it in memory only.
@@ -201,10 +213,11 @@ mod tests {
     async fn torn_write_leaves_the_previous_head() {
         let directory = tempfile::TempDir::new().unwrap();
         let path = directory.path().join("data/head");
-        let read_index = |cluster_id| HeadFile::open(path.clone(), cluster_id).get_head().index;
+        let read_index =
+            |cluster_id| HeadFile::open(path.clone(), cluster_id).get_head().seen.index;
         for index in 1..=3 {
             let file = HeadFile::open(path.clone(), CLUSTER_ID);
-            file.update_head(|head| head.index = index);
+            file.update_head(|head| head.seen.index = index);
             file.flush().await;
             assert_eq!(read_index(CLUSTER_ID), index);
         }
@@ -222,8 +235,8 @@ mod tests {
     async fn unwritable_file_keeps_the_head_in_memory() {
         let directory = tempfile::TempDir::new().unwrap();
         let file = HeadFile::open(directory.path().into(), CLUSTER_ID);
-        file.update_head(|head| head.index = 7);
+        file.update_head(|head| head.seen.index = 7);
         file.flush().await;
-        assert_eq!(file.get_head().index, 7);
+        assert_eq!(file.get_head().seen.index, 7);
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use sealdex_protocol::chain::LogState;
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::{EntryId, ServerAddress};
 use sealdex_transport::{CallError, Lane};
@@ -21,10 +22,11 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_CONCURRENT_REPORTS: usize = 1024;
 
 impl Cluster {
-    /// Records that `entry` is committed, and with it the command at `index`.
-    pub(super) fn record_head(&self, index: u64, entry: EntryId) {
+    /// Records that `entry` is committed, and that the replica has reached `state`.
+    pub(super) fn record_head(&self, state: &LogState, entry: EntryId) {
         self.head_file.update_head(|head| {
-            head.index = head.index.max(index);
+            head.seen = state.get_head();
+            head.last_command = state.get_last_command(head.author).unwrap_or(head.last_command);
             head.entry = head.entry.max(entry);
         });
     }

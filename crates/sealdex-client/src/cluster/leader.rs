@@ -3,17 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use sealdex_protocol::ServerAddress;
-use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::{Request, Response, ServerError};
-use sealdex_protocol::proposal::Proposal;
 use sealdex_transport::{CallError, Lane};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Cluster, OPERATION_TIMEOUT};
-use crate::{Error, Result};
+use super::Cluster;
 
 /// While a request waits for the leader, other servers are asked for a newer one this often.
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(25);
@@ -24,11 +22,25 @@ pub(super) struct LeaderLocator {
     /// The term and address of the last server that answered as the leader.
     current: watch::Sender<Option<(u64, Arc<ServerAddress>)>>,
     discovery_requested: Notify,
+    /// The servers whose claims of leadership are ignored, and until when.
+    avoided: Mutex<foldhash::HashMap<u16, Instant>>,
 }
 
 impl LeaderLocator {
     pub fn request_discovery(&self) {
         self.discovery_requested.notify_one();
+    }
+
+    /// Stops treating server `number` as the leader for `period`.
+    pub fn avoid_server(&self, number: u16, period: Duration) {
+        self.avoided.lock().insert(number, Instant::now() + period);
+        self.current.send_if_modified(|leader| {
+            leader.take_if(|leader| leader.1.number == number).is_some()
+        });
+    }
+
+    fn is_avoided(&self, number: u16) -> bool {
+        self.avoided.lock().get(&number).is_some_and(|&end_time| Instant::now() < end_time)
     }
 
     pub fn get_leader_number(&self) -> Option<u16> {
@@ -37,74 +49,13 @@ impl LeaderLocator {
 }
 
 impl Cluster {
-    /// Proposes `command` with a random request ID. See [`Self::submit_proposal`].
-    pub async fn propose_command(&self, command: Command) -> Result<Result<u64, Rejection>> {
-        self.submit_proposal(Proposal::new(command, self.get_index())).await
-    }
-
-    /// Returns the index at which `proposal` was applied, or the reason why it never will be.
-    pub async fn submit_proposal(&self, proposal: Proposal) -> Result<Result<u64, Rejection>> {
-        self.check_divergence()?;
-        let deadline = Instant::now() + OPERATION_TIMEOUT;
-        let command = proposal.command.clone();
-        let request = Request::Propose(proposal);
-        let mut may_apply = false;
-        let mut fenced_rejection = None;
-        loop {
-            let error = match self.call_leader(&request, deadline).await {
-                Ok(Response::Committed { index, entry }) => {
-                    self.record_head(index, entry);
-                    return match timeout(OPERATION_TIMEOUT, self.head_file.flush()).await {
-                        Ok(()) => Ok(Ok(index)),
-                        Err(_) => {
-                            Err(Error::OutcomeUnknown("the gateway's disk is stalled".into()))
-                        }
-                    };
-                }
-                Ok(_) => return Err(Error::OutcomeUnknown("unexpected response".into())),
-                Err(error) => error,
-            };
-            match &error {
-                // Deduplication found no earlier attempt, and a closed session rejects a delayed one.
-                CallError::Server(ServerError::Rejected(closed @ Rejection::SessionClosed(_))) => {
-                    return Ok(Err(fenced_rejection.unwrap_or(closed.clone())));
-                }
-                CallError::Server(ServerError::Rejected(rejection)) if may_apply => {
-                    if fenced_rejection.is_some() || !self.fence_update(&command, rejection).await {
-                        return Err(Error::OutcomeUnknown(error.to_string()));
-                    }
-                    fenced_rejection = Some(rejection.clone());
-                    continue;
-                }
-                CallError::Server(ServerError::Rejected(rejection)) => {
-                    return Ok(Err(rejection.clone()));
-                }
-                CallError::Server(ServerError::Overloaded) if !may_apply => {
-                    return Err(Error::Overloaded("the leader's proposal queue is full".into()));
-                }
-                CallError::Timeout
-                | CallError::Disconnected(_)
-                | CallError::Server(ServerError::OutcomeUnknown | ServerError::Internal(_)) => {
-                    may_apply = true;
-                }
-                CallError::NotSent(_) | CallError::Server(_) => {}
-            }
-            if Instant::now() >= deadline {
-                let reason = format!("no leader with a majority of the servers answered: {error}");
-                return Err(if may_apply { Error::OutcomeUnknown } else { Error::Unavailable }(
-                    reason,
-                ));
-            }
-            self.wait_for_discovery().await;
-        }
-    }
-
-    /// Makes one attempt, which ends early when another server becomes the leader.
+    /// Makes one attempt, which ends early when another server becomes the leader. Also returns
+    /// the number of the server that responded.
     pub(super) async fn call_leader(
         &self,
         request: &Request,
         deadline: Instant,
-    ) -> Result<Response, CallError> {
+    ) -> Result<(u16, Response), CallError> {
         let mut changes = self.leader.current.subscribe();
         let Some((term, address)) = changes.borrow_and_update().clone() else {
             return Err(CallError::Server(ServerError::NotReady("no leader is known".into())));
@@ -124,7 +75,7 @@ impl Cluster {
             let current = &self.leader.current;
             current.send_if_modified(|leader| leader.take_if(|leader| leader.0 == term).is_some());
         }
-        result
+        Ok((address.number, result?))
     }
 
     /// Waits briefly for news of the leader, after a failed attempt.
@@ -152,7 +103,7 @@ impl Cluster {
             let call =
                 self.connections.call(&address, Lane::Interactive, &request, DISCOVERY_TIMEOUT);
             match call.await {
-                Ok(Response::Synced(reply)) => {
+                Ok(Response::Synced(reply)) if !self.leader.is_avoided(address.number) => {
                     self.leader.current.send_if_modified(|leader| {
                         let is_newer = leader.as_ref().is_none_or(|old| old.0 < reply.leader.term);
                         if is_newer {

@@ -1,7 +1,9 @@
 //! Access to the servers: the log's replica, the leader, sessions, objects and segments.
 
+mod adoption;
 mod assignment;
 mod barrier;
+mod checkpoints;
 mod envelopes;
 mod extents;
 mod fanout;
@@ -9,13 +11,20 @@ mod head_file;
 mod head_reports;
 mod health;
 mod leader;
+mod leader_audit;
+mod log_key;
 mod objects;
+mod peers;
+mod proposals;
 mod quarantine;
+mod quorum;
 mod registration;
 mod sessions;
+mod sync;
+mod verified_sync;
 
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 pub(crate) use assignment::{Assignment, SegmentIndexes};
@@ -25,6 +34,7 @@ pub(crate) use fanout::{Fanout, SegmentReply};
 pub(crate) use head_file::HeadFile;
 pub(crate) use objects::{Layouts, OBJECT_BYTES, ObjectWriter};
 use parking_lot::{Mutex, RwLock};
+use sealdex_protocol::chain::LogState;
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{KeyFingerprint, ServerAddress, ServerId};
@@ -53,11 +63,15 @@ pub(crate) struct Cluster {
     pub memory: MemoryBudget,
     seeds: Vec<ServerAddress>,
     /// A replica of the servers' state machine. It has no members until the first sync.
-    state: RwLock<ClusterState>,
+    state: RwLock<LogState>,
     /// The number of members in `state`, which every search reads without that lock.
     member_count: AtomicU32,
-    /// Set when `state` no longer matches the servers' log.
-    divergence: OnceLock<Error>,
+    log_key: log_key::LogKey,
+    /// Whether a leader has sent a state without a checkpoint, although the cluster has one.
+    has_refused_adoption: AtomicBool,
+    audit: leader_audit::LeaderAudit,
+    shared_barriers: proposals::SharedBarriers,
+    pub peers: peers::Peers,
     /// The voters that confirmed the last barrier.
     voter_sets: Mutex<Arc<Vec<Vec<ServerId>>>>,
     /// Bytes of large objects that may be in transfer.
@@ -79,15 +93,20 @@ impl Cluster {
             return Err(Error::from_input("seeds", "must name at least one server"));
         }
         let describe_error = |error| Error::from_input("tls", format!("is invalid: {error}"));
+        let keys = Keys::new(&config.master_key, config.cluster_id.0);
         let cluster = Arc::new(Self {
-            keys: Keys::new(&config.master_key, config.cluster_id.0),
+            log_key: log_key::LogKey::new(&keys, head_file.get_head().author),
+            keys,
             connections: Connections::new(&config.tls).map_err(describe_error)?,
             fingerprint: config.tls.compute_fingerprint().map_err(describe_error)?,
             memory: MemoryBudget::from_config(config.memory_budget_bytes)?,
             seeds: config.seeds.clone(),
             state: RwLock::default(),
             member_count: AtomicU32::new(0),
-            divergence: OnceLock::new(),
+            has_refused_adoption: AtomicBool::new(false),
+            audit: Default::default(),
+            shared_barriers: Default::default(),
+            peers: Default::default(),
             voter_sets: Mutex::default(),
             transfer_bytes: Semaphore::new(objects::MAX_TRANSFER_BYTES),
             head_file,
@@ -103,6 +122,9 @@ impl Cluster {
         });
         cluster.spawn_task(cluster.clone().locate_leaders());
         cluster.spawn_task(cluster.clone().report_heads());
+        cluster.spawn_task(cluster.clone().run_audits());
+        cluster.spawn_task(cluster.clone().run_checkpoints());
+        cluster.spawn_task(cluster.clone().run_shared_barriers());
         let guard = cluster.shutdown.clone().drop_guard();
         Ok((cluster, guard))
     }
@@ -128,6 +150,11 @@ impl Cluster {
 
     pub fn read_state<T>(&self, read: impl FnOnce(&ClusterState) -> T) -> T {
         read(&self.state.read())
+    }
+
+    /// Whether the replica has received its first state.
+    fn has_state(&self) -> bool {
+        self.member_count.load(Ordering::Relaxed) > 0
     }
 
     pub fn get_index(&self) -> u64 {

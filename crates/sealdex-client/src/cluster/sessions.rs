@@ -5,10 +5,11 @@ use std::sync::Arc;
 use sealdex_protocol::SessionId;
 use sealdex_protocol::command::{Command, Rejection, Task, Upload};
 use sealdex_protocol::limits::SESSION_RENEWAL_INTERVAL;
+use sealdex_protocol::proposal::Proposal;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use super::Cluster;
+use super::{Cluster, OPERATION_TIMEOUT};
 use crate::{Error, Result};
 
 /// An open session, which is renewed until it is dropped and is then closed.
@@ -51,7 +52,9 @@ impl Cluster {
         let Command::Update(update) = command else { return false };
         let is_rejected = |upload: &&Upload| *rejection == Rejection::NotDurable(upload.object);
         let Some(upload) = update.uploads.iter().find(is_rejected) else { return false };
-        let result = Box::pin(self.propose_command(Command::CloseSession(upload.session))).await;
+        let close = Proposal::new(Command::CloseSession(upload.session), self.get_index());
+        let deadline = Instant::now() + OPERATION_TIMEOUT;
+        let result = Box::pin(self.send_proposal(&close, false, deadline)).await;
         matches!(result, Ok(Ok(_) | Err(Rejection::SessionClosed(_))))
     }
 }

@@ -94,6 +94,8 @@ impl Indexer {
     /// Makes every server that is up delete its garbage files and old log entries.
     pub async fn purge_servers(&self) -> Result<()> {
         let cluster = &self.cluster;
+        // Servers keep the state of the last checkpoint and every later command.
+        cluster.commit_checkpoint().await?;
         let request = &Request::Purge { index: cluster.get_index() };
         let membership = cluster.get_membership();
         let purges = membership.members.iter().map(|member| async move {

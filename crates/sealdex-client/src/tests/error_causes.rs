@@ -12,7 +12,7 @@ use super::*;
 async fn setting_of_a_newer_release_is_not_a_wrong_master_key() {
     let (servers, client) = start_cluster(1).await;
     let cluster = &client.0.cluster;
-    let name = "master-key-check".to_owned();
+    let name = "newer".to_owned();
     let expected_version = client.get_setting_version(&name);
     let associated = codec::encode(&(&name, expected_version + 1));
     let ciphertext = encrypt_message(&cluster.keys, Purpose::Setting, &associated, &[200]).into();
@@ -20,7 +20,7 @@ async fn setting_of_a_newer_release_is_not_a_wrong_master_key() {
     let command = Command::PutSetting { name, expected_version, value };
     cluster.propose_command(command).await.unwrap().unwrap();
 
-    let error = Client::connect(create_config(&servers)).await.err().unwrap();
+    let error = connect_client(&servers).await.get_setting("newer").unwrap_err();
     assert!(matches!(error, Error::UnsupportedFormat { version: 200, .. }), "{error}");
 }
 

@@ -15,7 +15,7 @@ use sealdex_transport::{Handler, Lane, serve};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, OPERATION_TIMEOUT};
 use crate::{ClientConfig, Error, IndexerConfig, MasterKey, Result};
 
 const SESSION: SessionId = SessionId(5);
@@ -39,22 +39,20 @@ impl Handler for ScriptedLeader {
         if let Request::Propose(proposal) = request {
             if let Command::CloseSession(SESSION) = *proposal.command {
                 self.is_fenced.store(true, Ordering::Relaxed);
-                return Ok(Response::Committed { index: 9, entry: Default::default() });
+                return Ok(Response::Committed { index: 9 });
             } else if self.is_fenced.load(Ordering::Relaxed) {
-                return Ok(Response::Committed {
-                    index: self.fenced_result.clone()?,
-                    entry: Default::default(),
-                });
+                return Ok(Response::Committed { index: self.fenced_result.clone()? });
             }
             return Err(self.first_error.lock().take().unwrap_or(self.later_error.clone()));
         }
         Ok(Response::Synced(SyncReply {
-            entry: Default::default(),
-            leader: Witness { server: ServerId { number: 1, incarnation: 0 }, term: 1 },
+            leader: Witness {
+                server: ServerId { number: 1, incarnation: 0 },
+                term: 1,
+                ..Witness::default()
+            },
             voter_sets: Arc::default(),
-            index: 0,
-            digest: 0,
-            changes: Changes::Commands(Vec::new()),
+            changes: Changes::Commands { previous: Default::default(), proposals: Vec::new() },
         }))
     }
 }
@@ -95,7 +93,9 @@ async fn submit_command(
         },
         Default::default(),
     )?;
-    cluster.submit_proposal(Proposal::new(command, 0)).await
+    let deadline = tokio::time::Instant::now() + OPERATION_TIMEOUT;
+    let claim = cluster.send_proposal(&Proposal::new(command, 0), false, deadline).await?;
+    Ok(claim.map(|claim| claim.index))
 }
 
 #[tokio::test]

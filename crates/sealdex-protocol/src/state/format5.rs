@@ -14,7 +14,7 @@ use crate::{ServerAddress, ServerId, SessionId};
 #[derive(Deserialize)]
 pub struct Format5State {
     index: u64,
-    digest: u64,
+    _digest: u64,
     membership: Format5Membership,
     catalog: Arc<Catalog>,
     tail: VecDeque<Arc<TailEntry>>,
@@ -55,7 +55,6 @@ impl From<Format5State> for ClusterState {
     fn from(old: Format5State) -> Self {
         let mut state = Self {
             index: old.index,
-            digest: old.digest,
             membership: Arc::new(old.membership.into()),
             catalog: old.catalog,
             tail: old.tail,
@@ -63,6 +62,7 @@ impl From<Format5State> for ClusterState {
             objects: old.objects,
             sessions: old.sessions,
             settings: old.settings,
+            setting_write_count: 0,
             purge_index: 0,
             min_read_index: old.min_read_index,
         };
@@ -81,5 +81,6 @@ impl ClusterState {
         if self.membership.highest_number != highest_number {
             Arc::make_mut(&mut self.membership).highest_number = highest_number;
         }
+        self.setting_write_count = self.settings.values().map(|setting| setting.version).sum();
     }
 }

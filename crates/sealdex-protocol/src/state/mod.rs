@@ -18,20 +18,18 @@ pub use objects::ObjectTable;
 use serde::{Deserialize, Serialize};
 pub use sessions::Session;
 
+use crate::SessionId;
 use crate::catalog::{Catalog, Envelope, FileId};
 use crate::command::{Command, Rejection, Update};
 use crate::limits::MAX_TAIL_BYTES;
 use crate::membership::Membership;
 use crate::proposal::{Origin, Proposal};
-use crate::{SessionId, codec};
 
 /// The result of all accepted commands.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClusterState {
     /// The number of accepted commands.
     pub index: u64,
-    /// A hash chain over the accepted commands, which detects diverged histories.
-    pub digest: u64,
     /// The servers.
     pub membership: Arc<Membership>,
     /// The runs.
@@ -46,6 +44,8 @@ pub struct ClusterState {
     pub sessions: BTreeMap<SessionId, Session>,
     /// Encrypted values that gateways share.
     pub settings: BTreeMap<String, StoredSetting>,
+    /// The sum of the versions of `settings`.
+    pub setting_write_count: u64,
     /// The index of the last [`Command::RequestPurge`].
     pub purge_index: u64,
     /// The index at which the last seal began or the last import committed.
@@ -115,15 +115,14 @@ impl ClusterState {
                 }
                 let setting = StoredSetting { version: version + 1, value: value.clone() };
                 self.settings.insert(name.clone(), setting);
+                self.setting_write_count += 1;
             }
             Command::RequestPurge => self.purge_index = index,
+            Command::Checkpoint(_) => {}
+            Command::Restore { .. } => return Err(Rejection::Conflict),
             Command::Membership(command) => self.change_membership(command)?,
             Command::Repair(command) => self.record_repair(command, &mut removed)?,
         }
-        let mut link = self.digest.to_le_bytes().to_vec();
-        codec::encode_into(command, &mut link);
-        let hash = blake3::hash(&link);
-        self.digest = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
         self.index = index;
         Ok(removed)
     }

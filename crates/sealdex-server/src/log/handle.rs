@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use sealdex_protocol::ServerId;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::command::Command;
-use sealdex_protocol::message::{Response, Role, ServerError, SyncReply, Witness};
+use sealdex_protocol::limits::{DEPOSITION_PERIOD, DIGEST_WAIT};
+use sealdex_protocol::message::{DigestReply, Response, Role, ServerError, SyncReply, Witness};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
 use tokio::sync::watch;
@@ -84,19 +85,39 @@ impl LogHandle {
 
     /// Answers this server's part of a read barrier.
     pub(crate) fn get_witness(&self) -> Witness {
-        Witness { server: self.server_id(), term: self.0.get_witness_term() }
+        let (term, leader) = self.0.get_followed_leader();
+        let applied = self.0.machine.applied.read();
+        let entry = to_entry_id(applied.meta.last_log_id);
+        Witness { server: self.server_id(), term, leader, entry, head: applied.state.get_head() }
+    }
+
+    /// Answers `Request::GetDigest`.
+    pub(crate) async fn wait_for_digest(&self, index: u64) -> DigestReply {
+        _ = timeout(DIGEST_WAIT, self.wait_for_index(index)).await;
+        let (digest, key_id) = {
+            let state = &self.0.machine.applied.read().state;
+            (state.get_digest(index), state.get_checkpoint().map(|checkpoint| checkpoint.key_id))
+        };
+        DigestReply { witness: self.get_witness(), digest, key_id }
+    }
+
+    /// Answers `Request::DeposeLeader`.
+    pub(crate) fn depose_leader(&self, number: u16) {
+        tracing::warn!("a gateway has asked to replace server {number} as the leader");
+        let period = DEPOSITION_PERIOD.max(4 * self.0.options.get_election_timeout());
+        *self.0.deposed_leader.lock() = Some((number, Instant::now() + period));
     }
 
     /// Answers `Request::Sync` without a message to the Raft core.
     pub(crate) fn get_changes(&self, after_index: Option<u64>) -> Result<SyncReply, ServerError> {
         let term = self.0.get_leader_term().ok_or_else(|| self.0.create_redirect())?;
         let applied = self.0.machine.applied.read();
+        let server = self.server_id();
+        let entry = to_entry_id(applied.meta.last_log_id);
+        let head = applied.state.get_head();
         Ok(SyncReply {
-            leader: Witness { server: self.server_id(), term },
+            leader: Witness { server, term, leader: Some(server.number), entry, head },
             voter_sets: applied.voter_sets.clone(),
-            entry: to_entry_id(applied.meta.last_log_id),
-            index: applied.state.index,
-            digest: applied.state.digest,
             changes: applied.get_changes(after_index),
         })
     }
@@ -116,8 +137,7 @@ impl LogHandle {
             self.0.network.proposal_times.lock().insert(number, Instant::now());
         }
         let index = leader::commit_proposal(&self.0, proposal).await?;
-        let entry = to_entry_id(self.0.machine.applied.read().meta.last_log_id);
-        Ok(Response::Committed { index, entry })
+        Ok(Response::Committed { index })
     }
 
     /// Waits until `index` is applied, then deletes the entries and the snapshot that precede it.

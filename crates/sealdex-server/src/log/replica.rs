@@ -69,6 +69,8 @@ pub(super) struct Replica {
     pub proposals: ProposalQueue,
     pub timer: ElectionTimer,
     pub gateway_heads: Arc<GatewayHeads>,
+    /// The number of a server whose calls are refused, and until when.
+    pub deposed_leader: parking_lot::Mutex<Option<(u16, std::time::Instant)>>,
     /// Set on a leader that cannot commit because the disks of too many voters are full.
     pub is_quorum_full: AtomicBool,
     /// Cancelled when the replica must stop: at shutdown, or on proof that it has lost writes.
@@ -120,6 +122,7 @@ impl Replica {
             proposals: ProposalQueue::default(),
             timer: ElectionTimer::new(),
             gateway_heads,
+            deposed_leader: Default::default(),
             is_quorum_full: AtomicBool::new(false),
             stop,
             reported_configuration: Mutex::default(),
@@ -182,8 +185,14 @@ impl Replica {
 
     /// Returns a term that is at least that of every vote of this server. A vote that its disk has
     /// lost matters only if the winner committed an entry, whose term the gateways then report.
-    pub fn get_witness_term(&self) -> u64 {
-        self.store.get_term().max(self.gateway_heads.get_term())
+    ///
+    /// Also returns the number of that term's leader, if this server stores its entries.
+    pub fn get_followed_leader(&self) -> (u64, Option<u16>) {
+        let term = self.store.get_term().max(self.gateway_heads.get_term());
+        let vote = self.store.get_vote().filter(|vote| {
+            vote.committed && vote.leader_id.term == term && self.store.check_writable().is_ok()
+        });
+        (term, vote.map(|vote| to_server_id(vote.leader_id.voted_for).number))
     }
 
     /// Whether the gateways have reported their heads since this process started.
@@ -266,6 +275,12 @@ impl Replica {
         if receiver.write_count > self.store.get_write_count() {
             self.stop.cancel();
             return Err(ServerError::NotReady("its log has lost writes".into()));
+        }
+        if let Some((number, end_time)) = *self.deposed_leader.lock()
+            && number == to_server_id(sender.node).number
+            && std::time::Instant::now() < end_time
+        {
+            return Err(ServerError::Forbidden);
         }
         self.store.check_writable()?;
         match call {

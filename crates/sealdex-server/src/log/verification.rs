@@ -45,7 +45,7 @@ impl Report {
             last_log_id: replica.store.get_last_log_id(),
             configuration,
             leader_term,
-            witness_term: replica.is_active().then(|| replica.get_witness_term()),
+            witness_term: replica.is_active().then(|| replica.get_followed_leader().0),
             index: state.index,
             member: state.membership.get_member_by_number(subject.number).map(|member| member.id),
         }

@@ -88,8 +88,8 @@ impl Cluster {
 
     pub async fn read_state(&self) -> ClusterState {
         match self.run_barrier(None).await.changes {
-            Changes::State(state) => *state,
-            Changes::Commands(_) => panic!("expected the whole state"),
+            Changes::State(log) => ClusterState::clone(&log.replay_unverified().unwrap()),
+            Changes::Commands { .. } => panic!("expected the whole state"),
         }
     }
 
@@ -97,7 +97,8 @@ impl Cluster {
         wait_for_value(async || {
             let request = Request::Propose(proposal.clone());
             match self.call_server(self.find_leader().await, request).await {
-                Ok(Response::Committed { index, entry }) => {
+                Ok(Response::Committed { index }) => {
+                    let entry = self.run_barrier(Some(u64::MAX)).await.leader.entry;
                     let mut head = self.head.lock();
                     *head = entry.max(*head);
                     Some(Ok(index))
@@ -130,7 +131,7 @@ impl Cluster {
 
     /// Waits until the server at `index` has applied the current state, and returns its ID.
     pub async fn wait_for_catch_up(&self, index: usize) -> ServerId {
-        let state_index = self.run_barrier(Some(u64::MAX)).await.index;
+        let state_index = self.run_barrier(Some(u64::MAX)).await.leader.head.index;
         wait_for_value(async || match self.call_server(index, Request::GetStatus).await {
             Ok(Response::Status(status)) if status.applied_index >= state_index => status.server,
             _ => None,

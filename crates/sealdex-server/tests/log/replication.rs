@@ -78,19 +78,20 @@ async fn retry_is_deduplicated_across_a_snapshot_and_a_restart() {
 #[tokio::test]
 async fn sync_returns_the_accepted_commands_of_concurrent_proposals() {
     let cluster = Cluster::start(3).await;
-    let mut state = cluster.read_state().await;
+    let Changes::State(mut log) = cluster.run_barrier(None).await.changes else {
+        panic!("expected the whole state")
+    };
     let commands = (0..50).flat_map(|byte| [create_update(&[byte]), create_setting(0, &[byte])]);
     let proposals: Vec<_> = commands.map(|command| Proposal::new(command, 0)).collect();
     let results =
         join_all(proposals.iter().map(|proposal| cluster.commit_proposal(proposal))).await;
     assert_eq!(results.iter().flatten().count(), 51);
 
-    let reply = cluster.run_barrier(Some(state.index)).await;
-    let Changes::Commands(commands) = reply.changes else { panic!("expected commands") };
-    for command in commands {
-        state.apply(&command).unwrap();
-    }
-    assert_eq!((state.index, state.digest), (reply.index, reply.digest));
+    let reply = cluster.run_barrier(Some(log.base.index)).await;
+    let Changes::Commands { proposals, .. } = reply.changes else { panic!("expected commands") };
+    log.proposals = proposals;
+    let state = log.replay_unverified().unwrap();
+    assert_eq!(state.get_head(), reply.leader.head);
     for entry in state.tail.iter().skip(1) {
         assert_eq!(results[2 * usize::from(entry.records.ciphertext[0])], Ok(entry.index));
     }

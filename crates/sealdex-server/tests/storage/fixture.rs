@@ -87,7 +87,9 @@ impl Fixture {
 
     pub async fn get_state(&self) -> ClusterState {
         match self.call_leader(Request::Sync { after_index: None }).await {
-            Response::Synced(SyncReply { changes: Changes::State(state), .. }) => *state,
+            Response::Synced(SyncReply { changes: Changes::State(log), .. }) => {
+                ClusterState::clone(&log.replay_unverified().unwrap())
+            }
             response => panic!("unexpected response: {response:?}"),
         }
     }

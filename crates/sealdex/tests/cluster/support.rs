@@ -78,7 +78,9 @@ pub async fn call_leader(cluster: &mut Cluster, request: &Request) -> Result<Res
 
 pub async fn fetch_state(cluster: &mut Cluster) -> Result<Box<ClusterState>> {
     match call_leader(cluster, &Request::Sync { after_index: None }).await? {
-        Response::Synced(SyncReply { changes: Changes::State(state), .. }) => Ok(state),
+        Response::Synced(SyncReply { changes: Changes::State(log), .. }) => {
+            Ok(Box::new(ClusterState::clone(&*log.replay_unverified()?)))
+        }
         response => bail!("expected the whole state, got {response:?}"),
     }
 }

@@ -9,6 +9,7 @@ use openraft::{ChangeMembers, LogIdOptionExt, Precondition};
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::membership::{Member, MemberState, Membership};
+use sealdex_protocol::state::ClusterState;
 
 use super::group_commit::commit_command;
 use super::schedule::DUTY_INTERVAL;
@@ -77,7 +78,7 @@ async fn reconcile_membership(replica: &Replica) {
 
 /// Checks a copy of the state, because the check reads every object and must not hold the lock.
 async fn can_finish_change(replica: &Replica) -> bool {
-    let state = replica.machine.applied.read().state.clone();
+    let state = ClusterState::clone(&replica.machine.applied.read().state);
     tokio::task::spawn_blocking(move || state.can_finish_change()).await.unwrap_or(false)
 }
 

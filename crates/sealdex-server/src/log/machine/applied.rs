@@ -1,26 +1,25 @@
 //! The result of the applied entries. No I/O.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use openraft::EntryPayload;
 use sealdex_protocol::catalog::FileId;
+use sealdex_protocol::chain::{ChainHead, CheckpointedLog, HashedProposal, LogState};
 use sealdex_protocol::codec::{self, DecodeError};
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::Changes;
 use sealdex_protocol::proposal::Proposal;
-use sealdex_protocol::state::{ClusterState, Format5State};
+use sealdex_protocol::state::Format5State;
 use sealdex_protocol::{ServerId, SessionId};
 use serde::{Deserialize, Serialize};
 
-use super::deduplication::{DeduplicationWindow, Requests};
+use super::history::History;
 use crate::log::types::{
     Configuration, Entry, SnapshotMeta, WriteCounts, measure_bytes, to_server_id,
 };
 
-/// A gateway that is further behind than this receives the whole state.
-const MAX_RECENT_BYTES: usize = 16 << 20;
 /// Files beyond this count are left to the storage's periodic sweep.
 const MAX_REMOVED_FILES: usize = 1 << 20;
 
@@ -28,8 +27,9 @@ const MAX_REMOVED_FILES: usize = 1 << 20;
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Image {
     pub meta: SnapshotMeta,
-    pub state: ClusterState,
-    pub requests: Requests,
+    pub log: CheckpointedLog,
+    /// Whether the base of `log` must be kept. Before any checkpoint it is merely the last state.
+    pub has_base: bool,
     pub write_counts: WriteCounts,
 }
 
@@ -37,7 +37,9 @@ impl Image {
     /// Decodes a snapshot of log format 5.
     pub fn decode_format5(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (meta, state, requests, write_counts): (_, Format5State, _, _) = codec::decode(bytes)?;
-        Ok(Self { meta, state: state.into(), requests, write_counts })
+        let base = LogState::from_format5(state.into(), requests);
+        let log = CheckpointedLog { base, proposals: Vec::new() };
+        Ok(Self { meta, log, has_base: false, write_counts })
     }
 }
 
@@ -45,29 +47,27 @@ impl Image {
 pub(in crate::log) struct Applied {
     /// The last applied entry and configuration.
     pub meta: SnapshotMeta,
-    pub state: ClusterState,
+    pub state: LogState,
     /// The voters of the last applied configuration.
     pub voter_sets: Arc<Vec<Vec<ServerId>>>,
     /// When this process applied each session's opening or last renewal.
     pub renewal_times: BTreeMap<SessionId, Instant>,
     pub removed_files: Vec<FileId>,
     pub bytes_since_snapshot: u64,
-    window: DeduplicationWindow,
-    /// The commands that lead up to `state.index`, each with its size in memory.
-    recent_commands: VecDeque<(Arc<Command>, usize)>,
-    recent_bytes: usize,
+    history: History,
 }
 
 impl Applied {
-    pub(super) fn from_image(Image { meta, state, requests, .. }: Image) -> Self {
-        let window = DeduplicationWindow::new(requests, state.index);
+    pub(super) fn from_image(Image { meta, log, has_base, .. }: Image) -> Result<Self, Rejection> {
+        let (history, state) =
+            if has_base { History::replay_log(log)? } else { (History::default(), log.base) };
         let voter_sets = list_voter_sets(&meta.last_membership);
-        Self { meta, state, voter_sets, window, ..Self::default() }
+        Ok(Self { meta, state, voter_sets, history, ..Self::default() })
     }
 
     pub(super) fn to_image(&self, write_counts: WriteCounts) -> Image {
-        let requests = self.window.get_requests().clone();
-        Image { meta: self.meta.clone(), state: self.state.clone(), requests, write_counts }
+        let log = self.history.export_log(&self.state);
+        Image { meta: self.meta.clone(), log, has_base: self.history.has_base(), write_counts }
     }
 
     /// Returns the result of each proposal in `entry`.
@@ -92,26 +92,38 @@ impl Applied {
 
     /// Returns what brings a copy of the state at `after_index` up to date.
     pub fn get_changes(&self, after_index: Option<u64>) -> Changes {
-        let start = after_index.and_then(|after_index| {
-            let missing_count = self.state.index.saturating_sub(after_index);
-            (self.recent_commands.len() as u64).checked_sub(missing_count)
-        });
-        let Some(start) = start else { return Changes::State(Box::new(self.state.clone())) };
-        let commands = self.recent_commands.range(start as usize..);
-        Changes::Commands(commands.map(|(command, _)| command.clone()).collect())
+        self.history.get_changes(&self.state, after_index)
     }
 
     fn apply_proposal(&mut self, proposal: &Proposal) -> Result<u64, Rejection> {
-        if let Some(index) = self.window.find_index(proposal)? {
+        if let Some(index) = self.state.find_index(proposal)? {
             return Ok(index);
         }
-        let removed_files = self.state.apply_proposal(proposal)?;
+        match &*proposal.command {
+            Command::Checkpoint(checkpoint) => {
+                self.history.admit_checkpoint(&self.state, checkpoint)?
+            }
+            Command::Restore { invalid, log } => return self.restore_log(*invalid, log),
+            _ => {}
+        }
+        let hashed = HashedProposal::new(proposal.clone());
+        let previous = self.state.get_head().digest;
+        let removed_files = self.state.append_proposal(&hashed)?;
         if self.removed_files.len() < MAX_REMOVED_FILES {
             self.removed_files.extend(removed_files);
         }
-        self.window.record_proposal(proposal);
         self.record_renewal(&proposal.command);
-        self.record_command(&proposal.command);
+        self.history.record_command(&self.state, previous, hashed);
+        Ok(self.state.index)
+    }
+
+    fn restore_log(&mut self, invalid: ChainHead, log: &[u8]) -> Result<u64, Rejection> {
+        if !self.state.contains_head(invalid) {
+            return Err(Rejection::Conflict);
+        }
+        let log = codec::decode(log).map_err(|error| Rejection::Invalid(error.to_string()))?;
+        (self.history, self.state) = History::replay_log(log)?;
+        tracing::warn!(index = invalid.index, "a gateway has removed an invalid command");
         Ok(self.state.index)
     }
 
@@ -124,17 +136,6 @@ impl Applied {
         self.renewal_times.insert(session, Instant::now());
         if self.renewal_times.len() > 2 * self.state.sessions.len() {
             self.renewal_times.retain(|session, _| self.state.sessions.contains_key(session));
-        }
-    }
-
-    fn record_command(&mut self, command: &Arc<Command>) {
-        let bytes = size_of::<Command>() + measure_bytes(command);
-        self.recent_commands.push_back((command.clone(), bytes));
-        self.recent_bytes += bytes;
-        while self.recent_bytes > MAX_RECENT_BYTES
-            && let Some((_, bytes)) = self.recent_commands.pop_front()
-        {
-            self.recent_bytes -= bytes;
         }
     }
 }

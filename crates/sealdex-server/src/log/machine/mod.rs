@@ -1,7 +1,7 @@
 //! Raft's state machine: the [`Applied`] state in memory, and its snapshot file.
 
 mod applied;
-mod deduplication;
+mod history;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,6 +15,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
+use sealdex_protocol::chain::CheckpointedLog;
 use sealdex_protocol::codec;
 use sealdex_protocol::state::ClusterState;
 use tokio::sync::watch;
@@ -35,7 +36,8 @@ pub(super) fn encode_initial_snapshot(state: ClusterState) -> Vec<u8> {
     let last_log_id = Some(LogId::new(CommittedLeaderId::new(0), 0));
     let last_membership = Configuration::new(last_log_id, voters.into());
     let meta = SnapshotMeta { last_log_id, last_membership };
-    codec::encode(&Image { meta, state, ..Image::default() })
+    let log = CheckpointedLog { base: state.into(), proposals: Vec::new() };
+    codec::encode(&Image { meta, log, ..Image::default() })
 }
 
 #[derive(Default)]
@@ -103,7 +105,7 @@ impl StateMachine {
         let image: Image = decode_payload(bytes)?;
         self.evidence.record_counts(&image.write_counts);
         let meta = image.meta.clone();
-        let applied = Applied::from_image(image);
+        let applied = Applied::from_image(image).map_err(io::Error::other)?;
         *self.applied.write() = applied;
         self.publish_index();
         Ok(meta)

@@ -1,0 +1,85 @@
+//! Commits the first checkpoint of a cluster that is new, or that has a log of format 5.
+//!
+//! That state has no authenticator, so a server could try to get a state of its own adopted later.
+//! It fails against a client that has a head, against one honest server, and for any state that
+//! includes data written after the adoption.
+
+use sealdex_protocol::chain::CheckpointedLog;
+use sealdex_protocol::codec;
+use sealdex_protocol::command::Command;
+use sealdex_protocol::message::Request;
+use sealdex_protocol::state::ClusterState;
+use sealdex_scheme::envelope::{decrypt_message, precedes_authenticated_log};
+use sealdex_scheme::keys::Purpose;
+use tokio::time::Instant;
+
+use super::verified_sync::Violation;
+use super::{Cluster, run_blocking};
+use crate::{Error, Result};
+
+/// Under log format 5, the first client wrote this setting before any other data.
+const KEY_CHECK_SETTING: &str = "master-key-check";
+
+impl Cluster {
+    /// Whether `log` claims to have a checkpoint under this client's master key.
+    pub(super) fn is_adopted(&self, log: &CheckpointedLog) -> bool {
+        log.proposals.iter().any(|proposal| {
+            matches!(*proposal.command, Command::Checkpoint(found) if found.key_id == self.log_key.id)
+        })
+    }
+
+    /// Makes one attempt to adopt the `log` of server `number`. Returns why it may have failed: only
+    /// the next sync tells.
+    pub(super) async fn adopt_log(
+        &self,
+        number: u16,
+        log: &CheckpointedLog,
+        deadline: Instant,
+    ) -> Result<String> {
+        let violation = Violation::NoCheckpoint { index: log.base.index };
+        let replies = self.poll_digests(&log.base.membership, 0).await;
+        let has_own_key = replies.iter().any(|reply| reply.key_id == Some(self.log_key.id));
+        // The claim of one server must not stop a gateway while others may still answer.
+        let is_corroborated = replies.iter().any(|reply| reply.witness.server.number != number)
+            || self.seeds.iter().all(|seed| seed.number == number);
+        let is_keyed = 2 * replies.iter().flat_map(|reply| reply.key_id).count() > replies.len();
+        if !has_own_key && is_corroborated && (is_keyed || self.has_other_key_check(&log.base)) {
+            return Err(Error::WrongMasterKey);
+        }
+        let has_head = self.head_file.get_head().seen.index.max(self.peers.get_head().index) > 0;
+        if has_own_key || has_head || !precedes_adoption(&log.base) {
+            // Another client may have adopted the cluster after the first such reply was sent.
+            if self.has_refused_adoption.swap(true, std::sync::atomic::Ordering::Relaxed) {
+                return Ok(self.describe_and_report(number, &violation));
+            }
+            return Ok(violation.to_string());
+        }
+        let key = self.log_key.clone();
+        let base = log.base.clone();
+        let checkpoint = run_blocking(usize::MAX, move || key.create_checkpoint(&base)).await?;
+        Ok(match self.call_leader(&Request::Propose(checkpoint), deadline).await {
+            Ok(_) => {
+                tracing::info!(index = log.base.index, "committed the first checkpoint of the log");
+                violation.to_string()
+            }
+            Err(error) => format!("the first checkpoint was not committed: {error}"),
+        })
+    }
+
+    fn has_other_key_check(&self, state: &ClusterState) -> bool {
+        state.settings.get(KEY_CHECK_SETTING).is_some_and(|setting| {
+            let associated = codec::encode(&(KEY_CHECK_SETTING, setting.version));
+            let ciphertext = &setting.value.ciphertext;
+            decrypt_message(&self.keys, Purpose::Setting, &associated, ciphertext).is_err()
+        })
+    }
+}
+
+/// Whether no envelope of `state` was written under an authenticated log.
+fn precedes_adoption(state: &ClusterState) -> bool {
+    let runs = state.catalog.runs.iter().map(|run| &run.descriptor);
+    let updates = state.tail.iter().map(|entry| &entry.records);
+    let settings = state.settings.values().map(|setting| &setting.value);
+    let mut envelopes = runs.chain(updates).chain(settings).chain(&state.catalog.deletions);
+    envelopes.all(|envelope| precedes_authenticated_log(&envelope.ciphertext))
+}

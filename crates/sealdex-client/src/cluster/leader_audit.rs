@@ -1,0 +1,205 @@
+//! Finds out whether barriers fail because the leader lies, and then has the servers replace it.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use sealdex_protocol::ServerAddress;
+use sealdex_protocol::chain::ChainHead;
+use sealdex_protocol::limits::{DEPOSITION_PERIOD, DIGEST_WAIT};
+use sealdex_protocol::membership::Membership;
+use sealdex_protocol::message::{DigestReply, Request, Response, Witness};
+use sealdex_transport::Lane;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use super::quorum::has_majority;
+use super::verified_sync::Violation;
+use super::{Cluster, POLL_INTERVAL};
+use crate::Result;
+
+const CALL_TIMEOUT: Duration = DIGEST_WAIT.saturating_mul(2);
+
+/// Silence proves nothing, so it costs the other gateways at most one election in this time.
+const SILENCE_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct LeaderAudit {
+    requested: Notify,
+    findings: Mutex<Findings>,
+}
+
+#[derive(Default)]
+struct Findings {
+    /// A leader that has failed a check, and the end of the invalid command in its chain.
+    reported: Option<(u16, Option<ChainHead>)>,
+    /// The end of an invalid command that honest servers have too.
+    replicated: Option<ChainHead>,
+    /// When a leader was last deposed for its silence.
+    silence_time: Option<Instant>,
+}
+
+impl LeaderAudit {
+    pub fn request_audit(&self) {
+        self.requested.notify_one();
+    }
+}
+
+impl Cluster {
+    /// Quarantines server `number`, which has answered as the leader, and has it replaced.
+    pub(super) fn report_leader(&self, number: u16, violation: &Violation) {
+        let invalid = violation.get_invalid_head();
+        let mut findings = self.audit.findings.lock();
+        if invalid.is_none() || invalid != findings.replicated {
+            self.quarantine_server(number, violation);
+        }
+        findings.reported = Some((number, invalid));
+        self.audit.request_audit();
+    }
+
+    /// Makes the other servers ignore server `number` as a leader and as a candidate for
+    /// [`DEPOSITION_PERIOD`], in which they elect another one.
+    pub async fn depose_leader(&self, number: u16) {
+        tracing::warn!("asking the servers to replace server {number} as the leader");
+        self.leader.avoid_server(number, DEPOSITION_PERIOD);
+        let request = Request::DeposeLeader(number);
+        let addresses = self.list_addresses();
+        let others = addresses.iter().filter(|address| address.number != number);
+        let calls = others.map(|address| {
+            self.connections.call(address, Lane::Interactive, &request, CALL_TIMEOUT)
+        });
+        join_all(calls).await;
+    }
+
+    /// Serves audit requests one at a time, however many operations are waiting.
+    pub(super) async fn run_audits(self: Arc<Self>) {
+        loop {
+            self.audit.requested.notified().await;
+            let reported = self.audit.findings.lock().reported.take();
+            let result = match reported {
+                Some((number, invalid)) => self.replace_leader(number, invalid).await,
+                None => self.audit_leader().await,
+            };
+            if let Err(error) = result {
+                tracing::debug!(%error, "the audit of the leader has no result");
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Deposes server `number`, and removes its `invalid` command if it has replicated that.
+    async fn replace_leader(
+        self: &Arc<Self>,
+        number: u16,
+        invalid: Option<ChainHead>,
+    ) -> Result<()> {
+        let mut replicated = None;
+        if let Some(invalid) = invalid {
+            let membership = self.get_membership();
+            let mut replies = self.poll_digests(&membership, invalid.index).await;
+            replies.retain(|reply| reply.digest == Some(invalid.digest));
+            let numbers = list_numbers(&replies);
+            replicated =
+                has_majority(&membership, |number| numbers.contains(&number)).then_some(invalid);
+        }
+        let known = std::mem::replace(&mut self.audit.findings.lock().replicated, replicated);
+        // The next leader has the command too, through no fault of its own.
+        if invalid.is_none() || invalid != known {
+            self.depose_leader(number).await;
+        }
+        match replicated {
+            Some(invalid) => self.restore_log(invalid).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Compares a reply of the leader with what the others state before and after it.
+    async fn audit_leader(&self) -> Result<()> {
+        let mut before = self.poll_digests(&self.get_membership(), 0).await;
+        let Ok(sync) = self.fetch_changes(Instant::now() + CALL_TIMEOUT).await else {
+            self.depose_silent_leader(&before).await;
+            return Ok(());
+        };
+        let Witness { server, term, head, .. } = sync.leader;
+        let membership = sync.predict_membership(&self.state.read());
+        let mut after = self.poll_digests(&membership, head.index).await;
+        // A server in a later term knows a later leader, which is not this one's fault.
+        before.retain(|reply| reply.witness.term <= term && reply.witness.head.index > head.index);
+        after.retain(|reply| reply.witness.term <= term && reply.witness.leader.is_some());
+
+        let mut contradicting = list_numbers(&before);
+        contradicting.extend(list_numbers(after.iter().filter(|reply| {
+            reply.witness.leader != Some(server.number)
+                || reply.digest.is_some_and(|digest| digest != head.digest)
+        })));
+        let lagging = list_numbers(after.iter().filter(|reply| reply.digest.is_none()));
+        let answering = list_numbers(&after);
+        let disagrees = |number| contradicting.contains(&number) || lagging.contains(&number);
+        let agrees = |number| answering.contains(&number) && !disagrees(number);
+        if has_majority(&membership, |number| contradicting.contains(&number)) {
+            self.report_leader(server.number, &Violation::Contradicted { index: head.index });
+        } else if has_majority(&membership, disagrees)
+            || !(contradicting.is_empty() || has_majority(&membership, agrees))
+        {
+            // This proves nothing about the leader, but another one may be confirmed.
+            self.depose_leader(server.number).await;
+        }
+        Ok(())
+    }
+
+    /// Deposes the server that a majority has followed both `before` and after a failed sync.
+    async fn depose_silent_leader(&self, before: &[DigestReply]) {
+        let membership = self.get_membership();
+        let after = self.poll_digests(&membership, 0).await;
+        let silence_time = self.audit.findings.lock().silence_time;
+        if let Some((term, number)) = find_followed_leader(&membership, &after)
+            && find_followed_leader(&membership, before) == Some((term, number))
+            && silence_time.is_none_or(|time| time.elapsed() >= SILENCE_INTERVAL)
+        {
+            self.audit.findings.lock().silence_time = Some(Instant::now());
+            self.depose_leader(number).await;
+        }
+    }
+
+    /// Asks the seeds and the servers of `membership` for their digests at `index`.
+    pub(super) async fn poll_digests(
+        &self,
+        membership: &Membership,
+        index: u64,
+    ) -> Vec<DigestReply> {
+        let members = membership.members.iter().map(|member| member.address.clone());
+        let addresses: HashSet<_> = members.chain(self.list_addresses()).collect();
+        let calls = addresses.iter().map(|address| self.request_digest(address, index));
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    pub(super) async fn request_digest(
+        &self,
+        address: &ServerAddress,
+        index: u64,
+    ) -> Option<DigestReply> {
+        let request = Request::GetDigest { index };
+        match self.connections.call(address, Lane::Interactive, &request, CALL_TIMEOUT).await {
+            Ok(Response::Digest(reply)) if reply.witness.server.number == address.number => {
+                Some(reply)
+            }
+            _ => None,
+        }
+    }
+}
+
+fn list_numbers<'a>(replies: impl IntoIterator<Item = &'a DigestReply>) -> HashSet<u16> {
+    replies.into_iter().map(|reply| reply.witness.server.number).collect()
+}
+
+/// Returns the term and the number of the leader that a majority of `membership` names.
+fn find_followed_leader(membership: &Membership, replies: &[DigestReply]) -> Option<(u64, u16)> {
+    let get_leader = |reply: &DigestReply| Some((reply.witness.term, reply.witness.leader?));
+    replies.iter().filter_map(get_leader).find(|&leader| {
+        let followers =
+            list_numbers(replies.iter().filter(|reply| get_leader(reply) == Some(leader)));
+        has_majority(membership, |number| followers.contains(&number))
+    })
+}

@@ -1,0 +1,54 @@
+//! Creates and checks the authenticators of gateways' commands.
+
+use sealdex_protocol::chain::{ChainHead, Digest, HashedProposal, LogState};
+use sealdex_protocol::command::{Checkpoint, Command};
+use sealdex_protocol::message::Role;
+use sealdex_protocol::proposal::{Authenticator, Origin, Proposal};
+use sealdex_scheme::keys::{Keys, Purpose, SecretKey};
+
+#[derive(Clone)]
+pub(crate) struct LogKey {
+    key: SecretKey,
+    /// Identifies the master key. Servers see it.
+    pub id: Digest,
+    /// See [`Authenticator::author`].
+    pub author: u64,
+}
+
+impl LogKey {
+    pub fn new(keys: &Keys, author: u64) -> Self {
+        let id = Digest(*keys.derive_key(Purpose::KeyId, &[]).as_bytes());
+        Self { key: keys.derive_key(Purpose::Command, &[]), id, author }
+    }
+
+    /// Makes `proposal` valid in the chains that contain `seen`.
+    pub fn authenticate_proposal(&self, proposal: Proposal, seen: ChainHead) -> Proposal {
+        let authenticator = Authenticator { author: self.author, seen, tag: Digest::default() };
+        let untagged = Proposal { origin: Origin::Gateway(authenticator), ..proposal };
+        let tag = self.compute_tag(&HashedProposal::new(untagged.clone())).into();
+        Proposal { origin: Origin::Gateway(Authenticator { tag, ..authenticator }), ..untagged }
+    }
+
+    /// Whether a gateway has created the proposal, or its command is one that servers may create.
+    pub fn is_authentic(&self, hashed: &HashedProposal) -> bool {
+        let proposal = hashed.get_proposal();
+        match proposal.origin {
+            // `blake3::Hash` compares in constant time.
+            Origin::Gateway(authenticator) => self.compute_tag(hashed) == authenticator.tag.0,
+            Origin::Unauthenticated => proposal.command.is_allowed_for(Role::Server(0)),
+            Origin::Format5 => false,
+        }
+    }
+
+    /// Returns the checkpoint of `state`. Blocks.
+    pub fn create_checkpoint(&self, state: &LogState) -> Proposal {
+        let checkpoint =
+            Checkpoint { index: state.index, state_hash: state.compute_hash(), key_id: self.id };
+        let proposal = Proposal::new(Command::Checkpoint(checkpoint), state.index);
+        self.authenticate_proposal(proposal, state.get_head())
+    }
+
+    fn compute_tag(&self, hashed: &HashedProposal) -> blake3::Hash {
+        blake3::keyed_hash(self.key.as_bytes(), &hashed.get_hash().0)
+    }
+}

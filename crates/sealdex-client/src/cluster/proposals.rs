@@ -1,0 +1,164 @@
+//! Authenticates commands, sends them to the leader, and checks that they are in the chain.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sealdex_protocol::command::{Command, Rejection};
+use sealdex_protocol::message::{Request, Response, ServerError};
+use sealdex_protocol::proposal::Proposal;
+use sealdex_transport::CallError;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::verified_sync::Violation;
+use super::{Cluster, OPERATION_TIMEOUT};
+use crate::{Error, Result};
+
+/// Barriers that run one after another for all waiting writers.
+#[derive(Default)]
+pub(super) struct SharedBarriers {
+    requested: Notify,
+    /// Each is woken when the replica has its index, or after a barrier that began later.
+    waiters: Mutex<Vec<(u64, oneshot::Sender<()>)>>,
+}
+
+/// A leader's unverified statement that it has applied a proposal.
+#[derive(Debug, PartialEq)]
+pub(crate) struct CommitClaim {
+    pub server_number: u16,
+    pub index: u64,
+}
+
+impl Cluster {
+    /// Proposes `command` with a random request ID. See [`Self::submit_proposal`].
+    pub async fn propose_command(&self, command: Command) -> Result<Result<u64, Rejection>> {
+        self.submit_proposal(Proposal::new(command, self.get_index())).await
+    }
+
+    /// Returns the index at which `proposal` was applied, or the reason why it never will be.
+    ///
+    /// After a success, the replica and the head file include the command.
+    pub async fn submit_proposal(&self, proposal: Proposal) -> Result<Result<u64, Rejection>> {
+        let deadline = Instant::now() + OPERATION_TIMEOUT;
+        let mut may_apply = false;
+        loop {
+            let claim = match self.send_proposal(&proposal, may_apply, deadline).await? {
+                Ok(claim) => claim,
+                Err(rejection) => return Ok(Err(rejection)),
+            };
+            let Ok(found) =
+                timeout(OPERATION_TIMEOUT, self.find_proposal(&proposal, claim.index)).await
+            else {
+                return Err(Error::OutcomeUnknown("no majority confirmed the commit".into()));
+            };
+            if let Some(index) = found {
+                self.record_acknowledgment().await?;
+                return Ok(Ok(index));
+            }
+            let violation = Violation::FalseCommit { index: claim.index };
+            let reason = self.describe_and_report(claim.server_number, &violation);
+            timeout_at(deadline, self.wait_for_discovery())
+                .await
+                .map_err(|_| Error::OutcomeUnknown(reason))?;
+            may_apply = true;
+        }
+    }
+
+    /// Retries `proposal` until a leader reports its outcome. `may_apply` says that an earlier
+    /// attempt is undecided.
+    pub async fn send_proposal(
+        &self,
+        proposal: &Proposal,
+        mut may_apply: bool,
+        deadline: Instant,
+    ) -> Result<Result<CommitClaim, Rejection>> {
+        let mut fenced_rejection = None;
+        loop {
+            let seen = self.state.read().get_head();
+            let request =
+                Request::Propose(self.log_key.authenticate_proposal(proposal.clone(), seen));
+            let error = match self.call_leader(&request, deadline).await {
+                Ok((server_number, Response::Committed { index })) => {
+                    return Ok(Ok(CommitClaim { server_number, index }));
+                }
+                Ok(_) => return Err(Error::OutcomeUnknown("unexpected response".into())),
+                Err(error) => error,
+            };
+            match &error {
+                CallError::Server(ServerError::Rejected(Rejection::UnknownHead)) => {
+                    match Box::pin(self.run_barrier()).await {
+                        Err(error) if may_apply => {
+                            return Err(Error::OutcomeUnknown(error.to_string()));
+                        }
+                        result => result?,
+                    }
+                }
+                // Deduplication found no earlier attempt, and a closed session rejects a delayed one.
+                CallError::Server(ServerError::Rejected(closed @ Rejection::SessionClosed(_))) => {
+                    return Ok(Err(fenced_rejection.unwrap_or(closed.clone())));
+                }
+                CallError::Server(ServerError::Rejected(rejection)) if may_apply => {
+                    if fenced_rejection.is_some()
+                        || !self.fence_update(&proposal.command, rejection).await
+                    {
+                        return Err(Error::OutcomeUnknown(error.to_string()));
+                    }
+                    fenced_rejection = Some(rejection.clone());
+                    continue;
+                }
+                CallError::Server(ServerError::Rejected(rejection)) => {
+                    return Ok(Err(rejection.clone()));
+                }
+                CallError::Server(ServerError::Overloaded) if !may_apply => {
+                    return Err(Error::Overloaded("the leader's proposal queue is full".into()));
+                }
+                CallError::Timeout
+                | CallError::Disconnected(_)
+                | CallError::Server(ServerError::OutcomeUnknown | ServerError::Internal(_)) => {
+                    may_apply = true;
+                }
+                CallError::NotSent(_) | CallError::Server(_) => {}
+            }
+            if Instant::now() >= deadline {
+                let reason = format!("no leader with a majority of the servers answered: {error}");
+                return Err(if may_apply { Error::OutcomeUnknown } else { Error::Unavailable }(
+                    reason,
+                ));
+            }
+            self.wait_for_discovery().await;
+        }
+    }
+
+    pub(super) async fn run_shared_barriers(self: Arc<Self>) {
+        let SharedBarriers { requested, waiters } = &self.shared_barriers;
+        let mut waiting = Vec::new();
+        loop {
+            waiting.append(&mut waiters.lock());
+            let index = self.get_index();
+            waiting
+                .retain(|(required_index, sender)| *required_index > index && !sender.is_closed());
+            if waiting.is_empty() {
+                requested.notified().await;
+            } else if self.run_barrier().await.is_ok() {
+                waiting.clear();
+            }
+        }
+    }
+
+    /// Returns the index of `proposal` in the verified chain, which should have it at `claimed_index`.
+    async fn find_proposal(&self, proposal: &Proposal, claimed_index: u64) -> Option<u64> {
+        if self.get_index() < claimed_index {
+            let (sender, dropped) = oneshot::channel();
+            self.shared_barriers.waiters.lock().push((claimed_index, sender));
+            self.shared_barriers.requested.notify_one();
+            _ = dropped.await;
+        }
+        self.state.read().find_gateway_index(proposal)
+    }
+
+    /// Makes the replica's head outlive this process.
+    async fn record_acknowledgment(&self) -> Result<()> {
+        let flush = timeout(OPERATION_TIMEOUT, self.head_file.flush());
+        flush.await.map_err(|_| Error::OutcomeUnknown("the gateway's disk is stalled".into()))
+    }
+}

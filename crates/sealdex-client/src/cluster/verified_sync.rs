@@ -1,0 +1,188 @@
+//! Checks a leader's reply to a sync, and applies it to the replica. No I/O.
+
+use std::sync::Arc;
+
+use sealdex_protocol::ServerId;
+use sealdex_protocol::chain::{ChainHead, CheckpointedLog, HashedProposal, LogState};
+use sealdex_protocol::command::{Command, Rejection};
+use sealdex_protocol::membership::Membership;
+use sealdex_protocol::message::{Changes, SyncReply, Witness};
+use sealdex_protocol::state::ClusterState;
+
+use super::log_key::LogKey;
+
+/// What no honest server sends from an honest log.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Violation {
+    #[error("its reply to a sync is malformed")]
+    MalformedReply,
+    #[error("its commands do not lead to its digest at index {index}")]
+    BrokenChain { index: u64 },
+    #[error("its state at index {index} has no authentic checkpoint")]
+    NoCheckpoint { index: u64 },
+    #[error("its state at index {index} differs from the checkpoint")]
+    AlteredState { index: u64 },
+    #[error("its log has a command that no gateway created at index {}", head.index)]
+    Forged { head: ChainHead },
+    #[error("its log repeats the command of index {original_index} at index {}", head.index)]
+    Replayed { head: ChainHead, original_index: u64 },
+    #[error("its log has an invalid command at index {}: {rejection}", head.index)]
+    Invalid { head: ChainHead, rejection: Rejection },
+    #[error("it reported a commit at index {index} that is not in the log")]
+    FalseCommit { index: u64 },
+    #[error("a majority of the servers contradicts its log at index {index} or its leadership")]
+    Contradicted { index: u64 },
+}
+
+impl Violation {
+    /// Returns the head after the command that no gateway will ever apply, if there is one.
+    pub fn get_invalid_head(&self) -> Option<ChainHead> {
+        match *self {
+            Self::Forged { head } | Self::Replayed { head, .. } | Self::Invalid { head, .. } => {
+                Some(head)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// A reply whose chain is consistent and whose state, if any, matches a gateway's checkpoint.
+pub(crate) struct VerifiedSync {
+    pub leader: Witness,
+    pub voter_sets: Arc<Vec<Vec<ServerId>>>,
+    /// The head that precedes `proposals`.
+    start: ChainHead,
+    /// The state at `start`, if the reply had a whole state.
+    base: Option<Box<LogState>>,
+    /// The commands up to the first one that is not authentic.
+    proposals: Vec<HashedProposal>,
+    forgery: Option<Violation>,
+}
+
+impl VerifiedSync {
+    /// Checks the `reply` of server `number` to a sync after `after_index`. Blocks for a whole state.
+    pub fn verify_reply(
+        key: &LogKey,
+        number: u16,
+        after_index: Option<u64>,
+        reply: SyncReply,
+    ) -> Result<Self, Violation> {
+        let SyncReply { leader, voter_sets, changes } = reply;
+        if leader.server.number != number {
+            return Err(Violation::MalformedReply);
+        }
+        let (start, base, proposals) = match changes {
+            Changes::Commands { previous, proposals } => {
+                let index = after_index.ok_or(Violation::MalformedReply)?.min(leader.head.index);
+                (ChainHead { index, digest: previous }, None, proposals)
+            }
+            Changes::State(log) => {
+                let CheckpointedLog { base, proposals } = *log;
+                (base.get_head(), Some(Box::new(base)), proposals)
+            }
+        };
+        let mut proposals = Vec::from_iter(proposals.into_iter().map(HashedProposal::new));
+        if let Some(base) = &base {
+            check_checkpoint(key, base, &proposals)?;
+            if after_index >= Some(base.index) {
+                return Err(Violation::MalformedReply);
+            }
+        }
+        let mut head = start;
+        let mut forgery = None;
+        proposals.retain(|hashed| {
+            head = hashed.extend_chain(head);
+            if forgery.is_none() && !key.is_authentic(hashed) {
+                forgery = Some(Violation::Forged { head });
+            }
+            forgery.is_none()
+        });
+        if head != leader.head {
+            return Err(Violation::BrokenChain { index: leader.head.index });
+        }
+        Ok(Self { leader, voter_sets, start, base, proposals, forgery })
+    }
+
+    pub fn get_forgery(&self) -> Option<&Violation> {
+        self.forgery.as_ref()
+    }
+
+    pub fn has_whole_state(&self) -> bool {
+        self.base.is_some()
+    }
+
+    /// Whether the reply's chain and that of `replica` differ at an index that both have.
+    pub fn conflicts_with(&self, replica: &LogState) -> bool {
+        let heads = [self.start, self.leader.head];
+        heads.iter().any(|&head| head.index <= replica.index && replica.lacks_head(head))
+    }
+
+    /// Returns the members that `replica` will have after the reply is applied.
+    pub fn predict_membership(&self, replica: &LogState) -> Arc<Membership> {
+        let state = self.base.as_deref().unwrap_or(replica);
+        let missing = self.list_missing(state).iter().map(HashedProposal::get_proposal);
+        if !missing.clone().any(|proposal| matches!(*proposal.command, Command::Membership(_))) {
+            return state.membership.clone();
+        }
+        let mut copy = ClusterState::clone(state);
+        for proposal in missing {
+            if copy.apply_proposal(proposal).is_err() {
+                break;
+            }
+        }
+        copy.membership
+    }
+
+    /// Removes and returns the reply's state, unless its commands alone can update `replica`.
+    pub fn take_base(&mut self, replica: &LogState) -> Option<Box<LogState>> {
+        self.base.take_if(|base| replica.get_checkpoint().is_none() || replica.index < base.index)
+    }
+
+    /// Applies the commands that `state` lacks, up to the first invalid one. `state` must contain
+    /// the start of the reply's chain, and not have left that chain.
+    pub fn apply_commands(&self, state: &mut LogState) -> Result<(), Violation> {
+        for hashed in self.list_missing(state) {
+            let previous = state.get_head();
+            let get_head = || hashed.extend_chain(previous);
+            let describe_rejection = |rejection| Violation::Invalid { head: get_head(), rejection };
+            let earlier_index =
+                state.find_index(hashed.get_proposal()).map_err(describe_rejection)?;
+            if let Some(original_index) = earlier_index {
+                return Err(Violation::Replayed { head: get_head(), original_index });
+            }
+            state.append_proposal(hashed).map_err(describe_rejection)?;
+        }
+        self.forgery.clone().map_or(Ok(()), Err)
+    }
+
+    /// Whether the head of `state` is a point of the reply's chain, or follows its end.
+    pub fn is_on_chain(&self, state: &LogState) -> bool {
+        let applied = &self.proposals[..self.proposals.len() - self.list_missing(state).len()];
+        state.contains_head(self.leader.head)
+            || applied.iter().fold(self.start, |head, hashed| hashed.extend_chain(head))
+                == state.get_head()
+    }
+
+    fn list_missing(&self, state: &LogState) -> &[HashedProposal] {
+        let applied_count = state.index.saturating_sub(self.start.index) as usize;
+        self.proposals.get(applied_count..).unwrap_or_default()
+    }
+}
+
+fn check_checkpoint(
+    key: &LogKey,
+    base: &LogState,
+    proposals: &[HashedProposal],
+) -> Result<(), Violation> {
+    let index = base.index;
+    let checkpoint = proposals.iter().find_map(|hashed| match &*hashed.get_proposal().command {
+        Command::Checkpoint(found) if found.index == index && key.is_authentic(hashed) => {
+            Some(found)
+        }
+        _ => None,
+    });
+    if checkpoint.ok_or(Violation::NoCheckpoint { index })?.state_hash != base.compute_hash() {
+        return Err(Violation::AlteredState { index });
+    }
+    Ok(())
+}

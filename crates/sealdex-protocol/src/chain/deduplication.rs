@@ -1,0 +1,119 @@
+//! Remembers recent proposals, so that neither a retry nor a replay applies twice.
+
+use std::collections::VecDeque;
+use std::sync::OnceLock;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::command::Rejection;
+use crate::ids::RequestId;
+use crate::limits::DEDUPLICATION_WINDOW;
+use crate::proposal::{Origin, Proposal};
+
+/// A request ID, and whether it is a gateway's. A server's command cannot pass for a gateway's by
+/// reusing its ID.
+type RequestKey = (RequestId, bool);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct DeduplicationWindow {
+    /// The keys and fingerprints of the last accepted commands, oldest first.
+    requests: VecDeque<(RequestKey, u64)>,
+    /// The index of the last command that has left the window.
+    evicted_index: u64,
+    /// Built by the first lookup. A copy for a checkpoint or a snapshot never needs it.
+    #[serde(skip)]
+    indexes: OnceLock<HashMap<RequestKey, u64>>,
+}
+
+impl Clone for DeduplicationWindow {
+    fn clone(&self) -> Self {
+        Self { requests: self.requests.clone(), indexes: OnceLock::new(), ..*self }
+    }
+}
+
+impl DeduplicationWindow {
+    /// Converts the requests of log format 5, the last of which has `last_index`.
+    pub fn from_format5(requests: Vec<(RequestId, u64)>, last_index: u64) -> Self {
+        Self {
+            evicted_index: last_index - requests.len() as u64,
+            requests: requests
+                .into_iter()
+                .map(|(id, fingerprint)| ((id, true), fingerprint))
+                .collect(),
+            indexes: OnceLock::new(),
+        }
+    }
+
+    /// Returns the index at which `proposal` was applied, or `None` if it certainly was not.
+    pub fn find_index(&self, proposal: &Proposal) -> Result<Option<u64>, Rejection> {
+        self.find_key(get_key(proposal), proposal)
+    }
+
+    /// Like [`Self::find_index`], as if `proposal` had `key`.
+    pub fn find_key(&self, key: RequestKey, proposal: &Proposal) -> Result<Option<u64>, Rejection> {
+        let indexes = self.indexes.get_or_init(|| {
+            self.requests.iter().map(|&(key, _)| key).zip(self.evicted_index + 1..).collect()
+        });
+        let Some(&index) = indexes.get(&key) else {
+            let may_be_evicted = proposal.first_index < self.evicted_index;
+            return if may_be_evicted { Err(Rejection::Expired) } else { Ok(None) };
+        };
+        let (_, fingerprint) = self.requests[(index - self.evicted_index - 1) as usize];
+        if fingerprint != proposal.fingerprint {
+            return Err(Rejection::RequestIdReused);
+        }
+        Ok(Some(index))
+    }
+
+    /// Records `proposal` at the next index.
+    pub fn record_proposal(&mut self, proposal: &Proposal) {
+        let key = get_key(proposal);
+        let is_full = self.requests.len() as u64 >= DEDUPLICATION_WINDOW;
+        let evicted = if is_full { self.requests.pop_front() } else { None };
+        self.evicted_index += u64::from(is_full);
+        self.requests.push_back((key, proposal.fingerprint));
+        if let Some(indexes) = self.indexes.get_mut() {
+            if let Some((oldest, _)) = evicted {
+                indexes.remove(&oldest);
+            }
+            indexes.insert(key, self.evicted_index + self.requests.len() as u64);
+        }
+    }
+}
+
+fn get_key(proposal: &Proposal) -> RequestKey {
+    (proposal.request_id, proposal.origin != Origin::Unauthenticated)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+    use crate::command::{Command, Task};
+
+    fn create_proposal(first_index: u64) -> Proposal {
+        let request_id = RequestId(u128::from(first_index).to_le_bytes());
+        let command = Command::OpenSession(Task::Upload);
+        Proposal::with_request_id(command, first_index, request_id, first_index)
+    }
+
+    #[test]
+    fn late_retry_returns_its_first_index_until_it_expires() {
+        let mut window = DeduplicationWindow::default();
+        assert_eq!(window.find_index(&create_proposal(0)), Ok(None));
+        (0..DEDUPLICATION_WINDOW).for_each(|index| window.record_proposal(&create_proposal(index)));
+        assert_eq!(window.find_index(&create_proposal(0)), Ok(Some(1)));
+
+        window.record_proposal(&create_proposal(DEDUPLICATION_WINDOW));
+        let restored = codec::decode(&codec::encode(&window)).unwrap();
+        for window in [window, restored] {
+            assert_eq!(window.find_index(&create_proposal(0)), Err(Rejection::Expired));
+            assert_eq!(window.find_index(&create_proposal(1)), Ok(Some(2)));
+            let unseen = Proposal { first_index: 1, ..create_proposal(u64::MAX) };
+            assert_eq!(window.find_index(&unseen), Ok(None));
+            let reused = Proposal { fingerprint: 0, ..create_proposal(1) };
+            assert_eq!(window.find_index(&reused), Err(Rejection::RequestIdReused));
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The last checkpoint's state and the recent commands, from which gateways verify the log.
+
+use std::collections::VecDeque;
+
+use sealdex_protocol::chain::{CheckpointedLog, Digest, HashedProposal, LogState};
+use sealdex_protocol::command::{Checkpoint, Command, Rejection};
+use sealdex_protocol::message::Changes;
+use sealdex_protocol::proposal::Proposal;
+
+/// A gateway that is further behind than this, and than the checkpoint, receives the whole state.
+const MAX_RECENT_BYTES: usize = 16 << 20;
+
+/// Every `state` parameter is the state that the recorded commands lead to.
+#[derive(Default)]
+pub(super) struct History {
+    /// The state at the last checkpoint, or the one that a gateway is about to adopt.
+    base: Option<LogState>,
+    /// At least the commands after `base`, each with the digest that precedes it.
+    commands: VecDeque<(Digest, HashedProposal)>,
+    byte_count: usize,
+}
+
+impl History {
+    /// Returns the history of `log` and the state that it leads to.
+    pub fn replay_log(log: CheckpointedLog) -> Result<(Self, LogState), Rejection> {
+        let mut state = log.base.clone();
+        let mut history = Self { base: Some(log.base), ..Self::default() };
+        for proposal in log.proposals {
+            let hashed = HashedProposal::new(proposal);
+            let previous = state.get_head().digest;
+            state.append_proposal(&hashed)?;
+            history.record_command(&state, previous, hashed);
+        }
+        Ok((history, state))
+    }
+
+    pub fn has_base(&self) -> bool {
+        self.base.is_some()
+    }
+
+    pub fn export_log(&self, state: &LogState) -> CheckpointedLog {
+        let base = self.base.as_ref().unwrap_or(state).clone();
+        let offset = self.find_offset(state, base.index).expect("commands after the base are kept");
+        CheckpointedLog { base, proposals: self.list_proposals(offset) }
+    }
+
+    /// Returns what brings a copy of the state at `after_index` up to date.
+    pub fn get_changes(&self, state: &LogState, after_index: Option<u64>) -> Changes {
+        let Some(offset) = after_index.and_then(|index| self.find_offset(state, index)) else {
+            return Changes::State(Box::new(self.export_log(state)));
+        };
+        let previous = self.commands.get(offset).map_or(state.get_head().digest, |next| next.0);
+        Changes::Commands { previous, proposals: self.list_proposals(offset) }
+    }
+
+    /// Fails if the state at `checkpoint` is not available.
+    ///
+    /// No gateway can verify the state of the first checkpoint, so each server compares it with its
+    /// own. Even a rejected attempt sets the base, so that the next does not race other commands.
+    pub fn admit_checkpoint(
+        &mut self,
+        state: &LogState,
+        checkpoint: &Checkpoint,
+    ) -> Result<(), Rejection> {
+        let is_first = state.get_checkpoint().is_none();
+        self.base.take_if(|base| is_first && !state.contains_head(base.get_head()));
+        let base = self.base.get_or_insert_with(|| state.clone());
+        let is_admitted = match is_first {
+            true => checkpoint.index == base.index && checkpoint.state_hash == base.compute_hash(),
+            false => (base.index..=state.index).contains(&checkpoint.index),
+        };
+        if is_admitted { Ok(()) } else { Err(Rejection::Conflict) }
+    }
+
+    /// Records the last command of `state`.
+    pub fn record_command(&mut self, state: &LogState, previous: Digest, hashed: HashedProposal) {
+        let command = hashed.get_proposal().command.clone();
+        self.byte_count += measure_memory(&hashed);
+        self.commands.push_back((previous, hashed));
+        if let (Command::Checkpoint(checkpoint), Some(base)) = (&*command, &mut self.base) {
+            let offset = self.commands.len() - (state.index - base.index) as usize;
+            let count = checkpoint.index.saturating_sub(base.index) as usize;
+            for (_, hashed) in self.commands.range(offset..).take(count) {
+                base.append_proposal(hashed).expect("the same state has accepted the command");
+            }
+        }
+        let required_count = self.base.as_ref().map_or(0, |base| state.index - base.index);
+        while self.byte_count > MAX_RECENT_BYTES
+            && self.commands.len() as u64 > required_count
+            && let Some((_, oldest)) = self.commands.pop_front()
+        {
+            self.byte_count -= measure_memory(&oldest);
+        }
+    }
+
+    /// Returns the offset in `commands` of the command that follows `index`.
+    fn find_offset(&self, state: &LogState, index: u64) -> Option<usize> {
+        self.commands.len().checked_sub(state.index.saturating_sub(index).try_into().ok()?)
+    }
+
+    fn list_proposals(&self, offset: usize) -> Vec<Proposal> {
+        self.commands.range(offset..).map(|(_, hashed)| hashed.get_proposal().clone()).collect()
+    }
+}
+
+fn measure_memory(hashed: &HashedProposal) -> usize {
+    size_of::<(Digest, HashedProposal, Command)>() + hashed.count_bytes()
+}
