@@ -14,8 +14,8 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use super::channel::{
-    Channel, Event, HEARTBEAT_CALL_ID, OutgoingFrame, REFUSAL_CALL_ID, TICK_INTERVAL,
-    configure_socket,
+    BACKLOG_BYTES, Channel, Event, HEARTBEAT_CALL_ID, OutgoingFrame, REFUSAL_CALL_ID,
+    TICK_INTERVAL, configure_socket,
 };
 use super::{CallError, Lane};
 use crate::tls::{compute_fingerprint, get_server_name};
@@ -27,8 +27,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// What a small request counts against `MAX_QUEUED_BYTES`.
 const MIN_CALL_BYTES: usize = 256;
-/// Above this many unwritten bytes, calls stay in the queue, where they can still be cancelled.
-const MAX_WRITE_BYTES: usize = 256 << 10;
 
 /// The payload of the response frame.
 type CallResult = Result<Vec<u8>, CallError>;
@@ -116,7 +114,8 @@ impl CallerTask {
         loop {
             tokio::select! {
                 biased;
-                call = self.queue.recv(), if self.channel.queued_bytes() < MAX_WRITE_BYTES => {
+                // Behind a backlog, calls stay in the queue, where they can still be cancelled.
+                call = self.queue.recv(), if self.channel.queued_bytes() < BACKLOG_BYTES => {
                     let Some(call) = call else { return Ok(()) };
                     if !call.result_sender.is_closed() {
                         last_call_id += 1;
@@ -134,6 +133,7 @@ impl CallerTask {
                             let _ = result_sender.send(Ok(payload));
                         }
                     }
+                    Event::Drained => {}
                     Event::Tick(_) if self.unanswered_calls.is_empty() => silence = Duration::ZERO,
                     Event::Tick(activity) => {
                         silence += TICK_INTERVAL;

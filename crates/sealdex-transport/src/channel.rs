@@ -28,6 +28,9 @@ pub(super) const HEARTBEAT_CALL_ID: u64 = 0;
 /// The call ID of the only frame on a refused connection. Its payload answers every call.
 pub(super) const REFUSAL_CALL_ID: u64 = u64::MAX;
 
+/// See [`Event::Drained`].
+pub(super) const BACKLOG_BYTES: usize = 256 << 10;
+
 const LENGTH_BYTES: usize = 4;
 const HEADER_BYTES: usize = LENGTH_BYTES + 8;
 /// rustls reads 4 KiB at a time. A buffer below it saves most of those system calls.
@@ -82,6 +85,8 @@ pub(super) enum Event {
     },
     /// Reports the traffic of the last [`TICK_INTERVAL`]. An idle connection has no ticks.
     Tick(Activity),
+    /// The unwritten bytes fell below [`BACKLOG_BYTES`], so an owner that waits for that can resume.
+    Drained,
 }
 
 #[derive(Default)]
@@ -177,10 +182,13 @@ impl Channel {
         }
     }
 
-    /// Writes queued frames until there is a tick or, if `may_read`, a frame. It is cancel-safe.
+    /// Writes queued frames until the next event, and reads only if `may_read`. It is cancel-safe.
     pub async fn next_event(&mut self, may_read: bool) -> io::Result<Event> {
+        let had_backlog = self.queued_bytes >= BACKLOG_BYTES;
         loop {
-            if let Some(event) = poll_fn(|context| self.poll_event(context, may_read)).await? {
+            if let Some(event) =
+                poll_fn(|context| self.poll_event(context, may_read, had_backlog)).await?
+            {
                 return Ok(event);
             }
             self.bytes_since_yield = 0;
@@ -193,6 +201,7 @@ impl Channel {
         &mut self,
         context: &mut Context<'_>,
         may_read: bool,
+        had_backlog: bool,
     ) -> Poll<io::Result<Option<Event>>> {
         if !(may_read && self.has_buffered_input) {
             // A full socket must not stop reading: the peer may be blocked on its own write.
@@ -204,6 +213,9 @@ impl Channel {
         if self.is_tick_scheduled && self.tick_timer.as_mut().poll(context).is_ready() {
             self.is_tick_scheduled = false;
             return Poll::Ready(Ok(Some(Event::Tick(mem::take(&mut self.activity)))));
+        }
+        if had_backlog && self.queued_bytes < BACKLOG_BYTES {
+            return Poll::Ready(Ok(Some(Event::Drained)));
         }
         if self.must_yield() { Poll::Ready(Ok(None)) } else { Poll::Pending }
     }

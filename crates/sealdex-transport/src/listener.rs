@@ -203,7 +203,7 @@ async fn serve_connection(
                 }
                 channel.schedule_tick();
             }
-            Event::Tick(_) => {}
+            Event::Tick(_) | Event::Drained => {}
         }
     }
 }

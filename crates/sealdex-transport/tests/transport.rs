@@ -228,6 +228,30 @@ async fn a_silent_connection_is_replaced() {
 }
 
 #[tokio::test]
+async fn a_server_reads_again_after_a_large_response_was_received_slowly() {
+    let (_, server, connections) = start_pair();
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address =
+        ServerAddress { number: SERVER_NUMBER, address: relay.local_addr().unwrap().to_string() };
+    tokio::spawn(async move {
+        let (mut caller, _) = relay.accept().await.unwrap();
+        let mut callee = TcpStream::connect(&server.address.address).await.unwrap();
+        let (mut requests, mut to_caller) = caller.split();
+        let (mut responses, mut to_callee) = callee.split();
+        let forward_responses = async {
+            let mut first_part = tokio::io::AsyncReadExt::take(&mut responses, 1 << 20);
+            tokio::io::copy(&mut first_part, &mut to_caller).await?;
+            tokio::time::sleep(Duration::from_millis(800)).await;
+            tokio::io::copy(&mut responses, &mut to_caller).await
+        };
+        _ = tokio::join!(tokio::io::copy(&mut requests, &mut to_callee), forward_responses);
+        drop(server);
+    });
+    call_echo(&connections, &address, "x".repeat(32 << 20)).await.unwrap();
+    call_echo(&connections, &address, "next").await.unwrap();
+}
+
+#[tokio::test]
 async fn heartbeats_keep_a_slow_call_alive() {
     let (_, server, connections) = start_pair();
     assert_eq!(call_echo(&connections, &server.address, "slow").await.unwrap(), "slow");
