@@ -35,6 +35,15 @@ def test_alternatives_exclusions_and_paging(client: Client) -> None:
     assert sorted(first.ids + second.ids) == [str(year) for year in range(2000, 2007)]
 
 
+def test_phrases_sorting_and_explanations(client: Client) -> None:
+    client.put_document("older", ["date:2001-05-01"], "Liquidated damages")
+    client.put_document("newer", ["date:2002-05-01"], "liquidated\ndamages")
+    result = client.search_documents(query='"liquidated damages"', sort="date", count=False)
+    assert (result.ids, result.count) == (["newer", "older"], None)
+    result = client.search_documents(query="liquidat* zebra", explain=True)
+    assert result.unmatched_terms == ["zebra"]
+
+
 def test_search_many_returns_results_in_order(client: Client) -> None:
     client.apply_batch([Put("many-1", ["many", "odd"]), Put("many-2", ["many"])])
     results = client.search_many([Search(["many"], limit=0), Search(query="many -odd")])

@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 
+use crate::search::ReplySummary;
 use crate::{REPLY_START, needs_escape};
 
 /// Appends the parts of one reply to buffers, which the caller may send and empty between calls.
@@ -38,20 +39,11 @@ impl ReplyEncoder {
         }
     }
 
-    /// Appends the end of the reply. A `trace` of `None` is omitted.
-    pub fn finish_reply(
-        self,
-        json: &mut Vec<u8>,
-        count: u64,
-        cursor: Option<&str>,
-        trace: Option<impl Serialize>,
-    ) {
-        append_value(json, br#"],"count":"#, count);
-        append_value(json, br#","cursor":"#, cursor);
-        if let Some(trace) = trace {
-            append_value(json, br#","trace":"#, trace);
-        }
-        json.push(b'}');
+    /// Appends the end of the reply.
+    pub fn finish_reply(self, json: &mut Vec<u8>, summary: &ReplySummary) {
+        let brace_index = json.len() + 1;
+        append_value(json, b"]", summary);
+        json[brace_index] = b',';
     }
 }
 
@@ -81,7 +73,12 @@ mod tests {
             for ids in batches {
                 encoder.append_ids(&mut output, || ids.iter().copied());
             }
-            encoder.finish_reply(&mut output, 7, None, Some([1]));
+            let summary = ReplySummary {
+                count: Some(7),
+                trace: Some(vec![json!(1)]),
+                ..ReplySummary::default()
+            };
+            encoder.finish_reply(&mut output, &summary);
             let expected =
                 json!({"ids": batches.concat(), "count": 7, "cursor": null, "trace": [1]});
             assert_eq!(serde_json::from_slice::<Value>(&output).unwrap(), expected);

@@ -6,11 +6,13 @@
 mod compression;
 mod encode;
 mod parse;
+mod search;
 mod transfer;
 
 pub use compression::{Decompressor, ZSTD_CODING, compress_chunk, is_loopback_host, prefers_zstd};
 pub use encode::ReplyEncoder;
-pub use parse::{ReplyParser, ReplySummary};
+pub use parse::ReplyParser;
+pub use search::{ReplySummary, SearchBody, SearchResponse, SortKey};
 pub use transfer::{
     BACKUP_TRAILER_BYTES, BackupTrailer, decode_backup_trailer, encode_backup_trailer,
 };

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use serde::Deserialize;
 
+use crate::search::ReplySummary;
 use crate::{REPLY_START, needs_escape};
 
 /// Accepts exactly the replies that `serde_json` accepts.
@@ -16,21 +17,12 @@ pub struct ReplyParser {
     is_deferring: bool,
 }
 
-/// The fields of a reply that follow its IDs.
-#[derive(Debug, PartialEq)]
-pub struct ReplySummary {
-    /// The number of matches on all pages.
-    pub count: u64,
-    /// The cursor of the next page, if there is one.
-    pub cursor: Option<String>,
-}
-
 #[derive(Deserialize)]
 struct Reply<'a> {
     #[serde(borrow)]
     ids: Vec<BorrowedId<'a>>,
-    count: u64,
-    cursor: Option<String>,
+    #[serde(flatten)]
+    summary: ReplySummary,
 }
 
 #[derive(Deserialize)]
@@ -55,9 +47,9 @@ impl ReplyParser {
 
     /// Checks that the reply is complete, and passes its remaining IDs to `visit_id`.
     pub fn finish_reply(self, mut visit_id: impl FnMut(&str)) -> serde_json::Result<ReplySummary> {
-        let Reply { ids, count, cursor } = serde_json::from_slice(&self.unparsed_json)?;
+        let Reply { ids, summary } = serde_json::from_slice(&self.unparsed_json)?;
         ids.iter().for_each(|id| visit_id(&id.0));
-        Ok(ReplySummary { count, cursor })
+        Ok(summary)
     }
 }
 
@@ -120,11 +112,10 @@ mod tests {
                 let inserted = b"\"\\,] \nn\xC3".choose(&mut rng).filter(|_| rng.random());
                 json.splice(index..index + rng.random_range(0..=1), inserted.copied());
             }
-            let expected =
-                serde_json::from_slice(&json).ok().map(|Reply { ids, count, cursor }| {
-                    let ids = Vec::from_iter(ids.into_iter().map(|id| id.0.into_owned()));
-                    (ids, ReplySummary { count, cursor })
-                });
+            let expected = serde_json::from_slice(&json).ok().map(|Reply { ids, summary }| {
+                let ids = Vec::from_iter(ids.into_iter().map(|id| id.0.into_owned()));
+                (ids, summary)
+            });
             valid_count += usize::from(expected.is_some());
             let actual = parse_in_chunks(&json, rng.random_range(1..40));
             let actual = actual.map(|(ids, summary, _)| (ids, summary));

@@ -8,6 +8,8 @@ pub const MAX_DOCUMENT_JSON_BYTES: usize = 1536 << 20;
 pub const MAX_JSON_STRINGS: usize = 20_000_000;
 /// Bytes of any other JSON body.
 pub const MAX_REQUEST_JSON_BYTES: usize = 1 << 20;
+/// Required terms of one search that `explain` examines.
+pub const MAX_EXPLAINED_TERMS: usize = 64;
 /// Searches of one multi-search.
 pub const MAX_SEARCHES_PER_REQUEST: usize = 256;
 /// Bytes of a multipart form outside its file.

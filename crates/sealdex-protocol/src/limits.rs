@@ -11,7 +11,7 @@ pub const MAX_CONTENT_BYTES: u64 = 1 << 30;
 /// Bytes in the name or the media type of a file.
 pub const MAX_FILE_NAME_BYTES: usize = 4096;
 /// Keywords in a search, alternatives and excluded keywords included.
-pub const MAX_SEARCH_KEYWORDS: usize = 64;
+pub const MAX_SEARCH_KEYWORDS: usize = 4096;
 /// IDs in a page. A search without a limit streams any number.
 pub const MAX_PAGE_IDS: usize = 1_000_000;
 /// Records that a search reads to count the matches of phrases, if it also has a page.

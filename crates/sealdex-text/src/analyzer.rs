@@ -79,7 +79,7 @@ impl Analyzer {
         }
         self.words.extend(extract_words(keyword).into_iter().map(Term::from));
         // Without positions, only its own term finds a word of several unspaced characters.
-        if !keyword.is_ascii() {
+        if keyword.contains(is_unspaced) {
             self.words.insert(keyword.into());
         }
     }

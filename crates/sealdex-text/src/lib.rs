@@ -10,11 +10,9 @@
 mod analyzer;
 mod compound;
 mod date;
-pub mod exact_words;
 #[cfg(feature = "extract")]
 mod extract;
 mod extracted;
-pub mod flat_query;
 mod fold;
 mod label;
 pub mod limits;

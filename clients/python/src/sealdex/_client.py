@@ -4,7 +4,7 @@ import dataclasses
 import os
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 from urllib.parse import quote
 
 from sealdex._transport import Transport
@@ -104,12 +104,18 @@ class Client:
         query: str | None = None,
         limit: int | None = None,
         cursor: str | None = None,
+        count: bool = True,
+        sort: Literal["date"] | None = None,
+        explain: bool = False,
     ) -> SearchResult:
         """Find documents with all `keywords`, one of each `any_of` group, and none of `exclude`.
 
-        `query` adds conditions in the typed syntax. Without `limit`, every ID is returned.
+        `query` adds conditions in the query language. Without `limit`, every ID is returned.
+        `count=False` skips the total, `sort="date"` puts the newest first, and `explain` names the
+        terms that match nothing.
         """
-        body = encode_search(Search(keywords, any_of, exclude, query, limit, cursor))
+        search = Search(keywords, any_of, exclude, query, limit, cursor, count, sort, explain)
+        body = encode_search(search)
         response = self._transport.send_request("POST", "/v1/search", json=body)
         return decode_reply(SearchResult, response.json())
 
@@ -139,6 +145,9 @@ def encode_search(search: Search) -> dict[str, object]:
         "query": search.query,
         "limit": search.limit,
         "cursor": search.cursor,
+        "count": search.count,
+        "sort": search.sort,
+        "explain": search.explain,
     }
 
 

@@ -48,6 +48,9 @@ class Search:
     query: str | None = None
     limit: int | None = None
     cursor: str | None = None
+    count: bool = True
+    sort: Literal["date"] | None = None
+    explain: bool = False
 
 
 @dataclass(frozen=True)
@@ -65,11 +68,15 @@ class Document:
 
 @dataclass(frozen=True)
 class SearchResult:
-    """One page of IDs. `count` is the exact total, and `cursor` is None on the last page."""
+    """One page of IDs. `count` is the exact total, and `cursor` is None on the last page.
 
-    count: int
+    `count` is None if the search skipped it. With `explain`, an empty result has `unmatched_terms`.
+    """
+
+    count: int | None
     ids: list[str]
     cursor: str | None
+    unmatched_terms: list[str] | None = None
 
 
 @dataclass(frozen=True)

@@ -23,7 +23,7 @@ impl Record {
         let labels = normalize_labels(&document.keywords)?;
         let (kind, content) = describe_body(&document.body)?;
         let mut parts = Parts::new(document.id.as_bytes(), &labels, kind, content);
-        let mut analysis = match &document.body {
+        let analysis = match &document.body {
             Body::Empty => return Ok(parts.encode()),
             Body::Text(text) => {
                 parts.details.content_hash = Some(hash_content(text.as_bytes()));
@@ -40,13 +40,6 @@ impl Record {
                 analysis
             }
         };
-        if let Body::Text(text) | Body::File { extracted: Some(ExtractedText { text, .. }), .. } =
-            &document.body
-        {
-            let exact_words = sealdex_text::exact_words::extract_words(text);
-            let accented = exact_words.iter().filter(|word| !word.is_ascii());
-            accented.for_each(|word| analysis.analyzer.add_unordered_word(word));
-        }
         parts.set_analysis(&analysis);
         parts.check_size()?;
         Ok(parts.encode())

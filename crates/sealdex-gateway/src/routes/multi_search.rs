@@ -3,11 +3,11 @@
 use axum::body::Body;
 use axum::extract::Request;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use sealdex_api::{SearchBody, SearchResponse};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::search::SearchBody;
-use super::search_reply::{MAX_INLINE_IDS, ReplyOptions, SearchReply, SearchResponse};
+use super::search_reply::{MAX_INLINE_IDS, SearchReply, prepare_search};
 use crate::admission::RequestPermit;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -48,18 +48,22 @@ pub(crate) async fn search_many(context: &mut RequestContext, request: Request) 
     context.set_audit_target(&body);
     let mut searches = Vec::with_capacity(search_count);
     for (index, search) in body.searches.into_iter().enumerate() {
-        let search = search.into_search_request(&api_key);
+        let search = prepare_search(search, &api_key);
         searches
             .push(search.map_err(|error| error.with_location(format_args!("searches[{index}]")))?);
     }
-    let options = Vec::from_iter(searches.iter().map(ReplyOptions::new));
+    let (searches, options): (Vec<_>, Vec<_>) = searches.into_iter().unzip();
     let replies = state.client.search_many(searches)?.zip(stream::iter(options));
-    let replies = replies.map(move |(results, options)| {
-        // A slow reader delays the later searches, possibly until after a revocation.
-        state.key_store.check_not_revoked(&api_key)?;
-        Ok(SearchReply::new(results?, options))
+    let replies = replies.then(move |(results, options)| {
+        let state = state.clone();
+        let api_key = api_key.clone();
+        async move {
+            // A slow reader delays the later searches, possibly until after a revocation.
+            state.key_store.check_not_revoked(&api_key)?;
+            SearchReply::new(&state.client, results?, options).await
+        }
     });
-    let body = build_body(replies, context.permit.take()).await?;
+    let body = build_body(replies.boxed(), context.permit.take()).await?;
     Ok(respond_with_body(JSON_MEDIA_TYPE, body))
 }
 

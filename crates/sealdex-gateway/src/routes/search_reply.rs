@@ -1,49 +1,66 @@
 //! The JSON of one search's results, written whole or streamed.
 
-use sealdex_api::ReplyEncoder;
-use sealdex_client::{SearchRequest, SearchResults};
-use utoipa::ToSchema;
+use sealdex_api::{ReplyEncoder, ReplySummary, SearchBody};
+use sealdex_client::{Client, SearchRequest, SearchResults};
+use serde_json::json;
 
+use super::search_explanation::RequiredTerms;
+use super::search_request::build_search_request;
+use crate::access::ApiKey;
 use crate::error::ApiError;
 use crate::response::BodyWriter;
 
 /// More IDs in a response are encoded on another thread, so that they do not delay small searches.
 pub(super) const MAX_INLINE_IDS: usize = 8192;
 
-/// The result of a search.
-#[derive(ToSchema)]
-#[expect(dead_code, reason = "describes the JSON that `ReplyEncoder` writes incrementally")]
-pub(super) struct SearchResponse {
-    ids: Vec<String>,
-    /// The exact number of matches on all pages.
-    count: u64,
-    /// Requests the next page; null on the last one.
-    #[schema(required)]
-    cursor: Option<String>,
-    /// Present if the request set `trace`.
-    trace: Option<Vec<serde_json::Value>>,
-}
-
 /// The fields of a request that determine the form of its reply.
 pub(super) struct ReplyOptions {
     is_traced: bool,
+    skips_count: bool,
     limit: usize,
+    explained: Option<Box<(RequiredTerms, SearchRequest)>>,
 }
 
 pub(super) struct SearchReply {
     results: SearchResults,
     options: ReplyOptions,
+    unmatched_terms: Option<Vec<String>>,
 }
 
-impl ReplyOptions {
-    pub fn new(search: &SearchRequest) -> Self {
-        Self { is_traced: search.trace, limit: search.limit.unwrap_or(usize::MAX) }
-    }
+pub(super) fn prepare_search(
+    body: SearchBody,
+    api_key: &ApiKey,
+) -> Result<(SearchRequest, ReplyOptions), ApiError> {
+    let required_terms = (body.explain == Some(true)).then(|| RequiredTerms::new(&body));
+    let search = build_search_request(body, api_key)?;
+    // A later page, or no page and no count, can be empty although documents match.
+    let is_conclusive = search.cursor.is_none() && !(search.skip_count && search.limit == Some(0));
+    let options = ReplyOptions {
+        is_traced: search.trace,
+        skips_count: search.skip_count,
+        limit: search.limit.unwrap_or(usize::MAX),
+        explained: required_terms
+            .filter(|_| is_conclusive)
+            .map(|terms| (terms, search.clone()).into()),
+    };
+    Ok((search, options))
 }
 
 impl SearchReply {
-    pub fn new(results: SearchResults, options: ReplyOptions) -> Self {
-        Self { results, options }
+    pub async fn new(
+        client: &Client,
+        results: SearchResults,
+        mut options: ReplyOptions,
+    ) -> Result<Self, ApiError> {
+        let mut unmatched_terms = None;
+        if let Some(explained) = options.explained.take()
+            && results.is_complete()
+            && results.count() == 0
+        {
+            let (terms, search) = *explained;
+            unmatched_terms = Some(Box::pin(terms.find_unmatched(client, search)).await?);
+        }
+        Ok(Self { results, options, unmatched_terms })
     }
 
     /// Returns a bound on the number of IDs, which is `usize::MAX` if servers still stream them.
@@ -73,9 +90,16 @@ impl SearchReply {
         Ok(())
     }
 
-    fn finish_json(&self, encoder: ReplyEncoder, json: &mut Vec<u8>) {
-        let Self { results, options } = self;
-        let trace = options.is_traced.then(|| results.trace());
-        encoder.finish_reply(json, results.count(), results.cursor(), trace);
+    fn finish_json(&mut self, encoder: ReplyEncoder, json: &mut Vec<u8>) {
+        let Self { results, options, unmatched_terms } = self;
+        let summary = ReplySummary {
+            count: (!options.skips_count).then(|| results.count()),
+            cursor: results.cursor().map(str::to_owned),
+            unmatched_terms: unmatched_terms.take(),
+            trace: options
+                .is_traced
+                .then(|| results.trace().iter().map(|message| json!(message)).collect()),
+        };
+        encoder.finish_reply(json, &summary);
     }
 }

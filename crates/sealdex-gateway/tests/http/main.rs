@@ -9,4 +9,6 @@ mod invalid_input;
 mod large_replies;
 mod multi_search;
 mod operation;
+mod queries;
+mod query_model;
 mod transfer;

@@ -9,21 +9,20 @@ use bytes::Bytes;
 use clap::Parser;
 use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use reqwest::{Method, RequestBuilder, Response};
-use sealdex_api::{Decompressor, ReplyParser, ReplySummary, ZSTD_CODING};
-use sealdex_text::extract_words;
-use sealdex_text::flat_query::parse_terms;
-use serde_json::json;
+use sealdex_api::{Decompressor, ReplyParser, ReplySummary, SearchBody, SortKey, ZSTD_CODING};
+use sealdex_text::query::{join_arguments, parse_query};
 
 use super::ConnectionArguments;
 use super::output::{escape_text, format_count, write_output};
 
-const EXAMPLE: &str = "sealdex search client:acme 'lease|rent' -draft year:2018..2021";
+const EXAMPLE: &str = "sealdex search client:acme 'force majeure' 'indemn*' -draft year:2018..2021";
 
 #[derive(Parser)]
 #[command(after_help = format!("Example: {EXAMPLE}"))]
 pub struct SearchArguments {
-    /// A keyword, an exclusion (-draft), alternatives (a|b) or a range (year:2018..2021)
-    #[arg(required = true, allow_hyphen_values = true, value_name = "KEYWORD")]
+    /// Words, labels, prefixes (indemn*) and operators: AND, OR, NOT, a|b, -draft, w/5, parentheses.
+    /// An argument with spaces and no operator is one phrase
+    #[arg(required = true, allow_hyphen_values = true, value_name = "QUERY")]
     terms: Vec<String>,
     /// Print the reply as JSON, with the exact count and the cursor
     #[arg(long)]
@@ -34,6 +33,15 @@ pub struct SearchArguments {
     /// Continue after the page that returned this cursor
     #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
+    /// Print the newest documents first
+    #[arg(long, value_name = "KEY", value_parser = ["date"])]
+    sort: Option<String>,
+    /// Skip the total, so that a page of a common phrase reads fewer documents
+    #[arg(long)]
+    no_count: bool,
+    /// If nothing matches, do not search for each term by itself to name those that match nothing
+    #[arg(long)]
+    no_explain: bool,
     /// Include the messages that the servers saw; implies --json
     #[arg(long)]
     trace: bool,
@@ -66,16 +74,18 @@ pub(super) fn parse_arguments() -> SearchArguments {
 }
 
 pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
-    let query = parse_terms(&arguments.terms)
-        .map_err(|error| anyhow!("{error}\nhint: an example is `{EXAMPLE}`"))?;
-    let body = json!({
-        "keywords": query.keywords,
-        "any_of": query.any_of,
-        "exclude": query.exclude,
-        "limit": arguments.limit,
-        "cursor": arguments.cursor.as_deref().map(str::trim),
-        "trace": arguments.trace,
-    });
+    let query = join_arguments(&arguments.terms);
+    parse_query(&query).map_err(|error| anyhow!("{error}\nhint: an example is `{EXAMPLE}`"))?;
+    let body = SearchBody {
+        query: Some(query),
+        limit: arguments.limit,
+        cursor: arguments.cursor.map(|cursor| cursor.trim().to_owned()),
+        count: arguments.no_count.then_some(false),
+        sort: arguments.sort.map(|_| SortKey::Date),
+        explain: (!arguments.no_explain && !arguments.trace).then_some(true),
+        trace: arguments.trace.then_some(true),
+        ..SearchBody::default()
+    };
     let gateway = arguments.connection.connect()?;
     let start_time = Instant::now();
     let accept_encoding = if arguments.compress { ZSTD_CODING } else { "identity" };
@@ -86,19 +96,14 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
     let (output_chunks, reply) = reply.await?.context("invalid search reply")?;
     let elapsed = start_time.elapsed();
     output_chunks.iter().try_for_each(write_output)?;
-    if std::io::stderr().is_terminal() {
-        eprintln!("{} in {elapsed:.1?}", format_count(reply.count, "document"));
+    if let Some(count) = reply.count.filter(|_| std::io::stderr().is_terminal()) {
+        eprintln!("{} in {elapsed:.1?}", format_count(count, "document"));
     }
     if let Some(cursor) = reply.cursor {
         eprintln!("hint: for the next page, add --cursor {cursor}");
     }
-    if reply.count == 0
-        && let Some(keyword) = query.keywords.iter().find(|keyword| is_phrase(keyword))
-    {
-        eprintln!(
-            "hint: {keyword:?} was searched as one whole keyword; to search text, give each word \
-             as its own argument, without surrounding punctuation"
-        );
+    for term in reply.unmatched_terms.iter().flatten() {
+        eprintln!("hint: no document matches {}", escape_text(term));
     }
     Ok(())
 }
@@ -136,9 +141,4 @@ async fn format_reply(mut response: Response, is_json: bool) -> Result<(Vec<Byte
     let summary = parser.finish_reply(|id| append_line(&mut lines, id))?;
     output_chunks.push(lines.into());
     Ok((output_chunks, summary))
-}
-
-/// Whether `keyword` is neither a label such as `client:acme` nor a word that text can have.
-fn is_phrase(keyword: &String) -> bool {
-    !keyword.contains(':') && !extract_words(keyword).contains(keyword)
 }

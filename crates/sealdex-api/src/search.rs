@@ -1,0 +1,80 @@
+//! The request and the reply of `POST /v1/search`.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// All given conditions must hold, and at least one must select documents without excluding them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SearchBody {
+    /// A document must have all of these. Each is one label or word, with no operators.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keywords: Option<Vec<String>>,
+    /// A document must have at least one keyword of each group.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub any_of: Option<Vec<Vec<String>>>,
+    /// A document must have none of these.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub exclude: Option<Vec<String>>,
+    /// The query language: `client:acme (lease OR rent) -draft "force majeure" indemn* a w/5 b`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub query: Option<String>,
+    /// A document must be a file whose source is under this directory, such as `host:/cases/`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
+    /// The page size. Without it, every ID is returned.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<usize>,
+    /// The cursor of the previous page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+    /// With `false`, the total is not computed, so a page of a phrase reads fewer documents.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub count: Option<bool>,
+    /// Without it, pages follow a fixed order that has no meaning.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sort: Option<SortKey>,
+    /// If nothing matches, search for each required term by itself, to fill `unmatched_terms`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub explain: Option<bool>,
+    /// Also return the messages that the servers saw.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trace: Option<bool>,
+}
+
+/// What a search's results are ordered by.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum SortKey {
+    /// Newest first, and documents without a date last.
+    Date,
+}
+
+/// The result of a search.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct SearchResponse {
+    /// The matches on this page.
+    pub ids: Vec<String>,
+    /// The other fields.
+    #[serde(flatten)]
+    pub summary: ReplySummary,
+}
+
+/// The fields of a reply that follow its IDs.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ReplySummary {
+    /// The exact number of matches on all pages; null if the request set `count` to false.
+    #[schema(required)]
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub count: Option<u64>,
+    /// Requests the next page; null on the last one.
+    #[schema(required)]
+    pub cursor: Option<String>,
+    /// The required terms that match no document that the caller may read. Present if the request
+    /// set `explain` and nothing matches.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unmatched_terms: Option<Vec<String>>,
+    /// Present if the request set `trace`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trace: Option<Vec<serde_json::Value>>,
+}

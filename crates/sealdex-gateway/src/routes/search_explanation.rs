@@ -1,0 +1,53 @@
+//! Finds the terms that make a search's result empty.
+
+use futures::StreamExt;
+use sealdex_api::SearchBody;
+use sealdex_client::{Client, SearchRequest};
+use sealdex_text::query::{Query, list_required_operands};
+
+use crate::error::ApiError;
+use crate::limits::MAX_EXPLAINED_TERMS;
+
+/// The parts of one search that every match must satisfy, as they were written.
+pub(super) struct RequiredTerms(Vec<(String, Query)>);
+
+impl RequiredTerms {
+    pub fn new(body: &SearchBody) -> Self {
+        let keywords = body.keywords.iter().flatten().map(std::slice::from_ref);
+        let groups = keywords.chain(body.any_of.iter().flatten().map(Vec::as_slice)).map(|group| {
+            (group.join("|"), Query::any(group.iter().map(|keyword| Query::from_keyword(keyword))))
+        });
+        let typed = body.query.iter().flat_map(|query| list_required_operands(query)).flatten();
+        let typed = typed.map(|(text, query)| (text.to_owned(), query));
+        Self(groups.chain(typed).take(MAX_EXPLAINED_TERMS).collect())
+    }
+
+    /// Returns the terms that match nothing by themselves, given that `search` has no match. They
+    /// are searched under its restriction, so the answer reveals nothing behind a wall.
+    pub async fn find_unmatched(
+        self,
+        client: &Client,
+        search: SearchRequest,
+    ) -> Result<Vec<String>, ApiError> {
+        let (texts, queries): (Vec<_>, Vec<_>) = self.0.into_iter().unzip();
+        if search.exclude.is_empty() && queries == search.query.as_slice() {
+            return Ok(texts);
+        }
+        let mut results = client.search_many(queries.into_iter().map(|query| SearchRequest {
+            query: Some(query),
+            restriction: search.restriction.clone(),
+            limit: Some(1),
+            skip_count: true,
+            caller_permits: search.caller_permits.clone(),
+            ..SearchRequest::default()
+        }))?;
+        let mut unmatched = Vec::new();
+        for text in texts {
+            // A term can be too expensive by itself, which must not fail the search.
+            if matches!(results.next().await, Some(Ok(results)) if results.count() == 0) {
+                unmatched.push(text);
+            }
+        }
+        Ok(unmatched)
+    }
+}

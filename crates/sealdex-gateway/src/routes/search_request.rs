@@ -1,0 +1,45 @@
+//! Turns the body of a search into the client's request.
+
+use sealdex_api::{SearchBody, SortKey};
+use sealdex_client::{SearchRequest, SortOrder, build_source_query};
+use sealdex_text::query::{Query, parse_query};
+
+use crate::access::ApiKey;
+use crate::error::ApiError;
+
+/// Returns the search, restricted to the documents that `api_key` may read.
+pub(crate) fn build_search_request(
+    body: SearchBody,
+    api_key: &ApiKey,
+) -> Result<SearchRequest, ApiError> {
+    let typed = body.query.as_deref().filter(|query| !query.trim().is_empty()).map(parse_query);
+    let typed = typed.transpose();
+    let typed = typed.map_err(|error| ApiError::invalid_input(error).with_location("query"))?;
+    let source = body.source.map(|directory| {
+        build_source_query(&format!("{}/", directory.strip_suffix('/').unwrap_or(&directory)))
+    });
+    let search = SearchRequest {
+        keywords: body.keywords.unwrap_or_default(),
+        any_of: body.any_of.unwrap_or_default(),
+        exclude: body.exclude.unwrap_or_default(),
+        query: typed.into_iter().chain(source).reduce(|typed, source| Query::all([typed, source])),
+        restriction: api_key.rule.to_restriction()?,
+        limit: body.limit,
+        cursor: body.cursor,
+        sort: body.sort.map_or(SortOrder::Hash, |SortKey::Date| SortOrder::Date),
+        skip_count: body.count == Some(false),
+        trace: body.trace.unwrap_or_default(),
+        caller_permits: None,
+    };
+    let is_bounded = search.query.as_ref().is_some_and(Query::is_bounded);
+    if search.keywords.is_empty() && search.any_of.is_empty() && !is_bounded {
+        return Err(ApiError::invalid_input(
+            "a search needs at least one keyword in keywords, any_of or query that is not \
+             excluded, and so does each alternative of an OR; write `lease -draft`",
+        ));
+    }
+    if search.trace {
+        api_key.check_unrestricted("trace")?;
+    }
+    Ok(search)
+}
