@@ -1,6 +1,7 @@
 //! Tests of repair and garbage collection on real servers.
 
 mod fixture;
+mod segment_versions;
 
 use std::os::unix::fs::FileExt;
 use std::path::Path;
