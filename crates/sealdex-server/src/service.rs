@@ -154,6 +154,12 @@ impl Handler for Service {
         self.log.admit_peer(peer)
     }
 
+    fn record_disconnection(&self, peer: Role, lane: Lane) {
+        if let (Role::Server(number), Lane::Consensus) = (peer, lane) {
+            self.log.record_disconnection(number);
+        }
+    }
+
     async fn handle(
         self: &Arc<Self>,
         peer: Role,

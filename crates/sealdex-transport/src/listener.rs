@@ -51,6 +51,9 @@ pub trait Handler: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Is called when a connection has ended, unless [`serve`] is stopping.
+    fn record_disconnection(&self, _peer: Role, _lane: Lane) {}
+
     /// Answers `request`, which the certificate of `peer` allows.
     ///
     /// The connection's task polls the future once, in the order of arrival, and spawns it only if
@@ -140,8 +143,11 @@ async fn start_connection(
                 return send_refusal(stream, error).await;
             }
             let _runtime_guard = lane.get_runtime().map(Handle::enter);
-            let connection = serve_connection(stream, peer, lane, handler, tasks.clone());
-            tasks.spawn(connection.map(move |Err(error)| log_error(error)));
+            let connection = serve_connection(stream, peer, lane, handler.clone(), tasks.clone());
+            tasks.spawn(connection.map(move |Err(error)| {
+                handler.record_disconnection(peer.role, lane);
+                log_error(error);
+            }));
         }
         Err(error) => log_error(error),
     }

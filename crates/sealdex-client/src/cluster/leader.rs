@@ -61,8 +61,15 @@ impl Cluster {
             return Err(CallError::Server(ServerError::NotReady("no leader is known".into())));
         };
         let wait_for_change = async {
+            let start_time = Instant::now();
             while timeout(DISCOVERY_INTERVAL, changes.changed()).await.is_err() {
                 self.leader.request_discovery();
+                // The reports make the followers check whether their leader has failed.
+                if matches!(request, Request::Sync { .. })
+                    && start_time.elapsed() > self.health.get_hedge_delay(Lane::Interactive)
+                {
+                    self.report_requested.notify_one();
+                }
             }
         };
         let remaining = deadline.saturating_duration_since(Instant::now());

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use super::election_timer::STEPS_PER_TIMEOUT;
 use super::replica::Replica;
@@ -25,7 +25,7 @@ pub(super) async fn run_elections(replica: Arc<Replica>) {
         let deadline = timer.get_deadline(timeout, get_rank(&replica));
         if now < deadline {
             let wake_time = deadline.min(now + timeout);
-            sleep_until(wake_time).await;
+            _ = timeout_at(wake_time, timer.deadline_changed.notified()).await;
             // If this process was stalled, the leader's messages may be waiting in its sockets.
             let stall = wake_time.elapsed();
             if stall > timeout / STEPS_PER_TIMEOUT {

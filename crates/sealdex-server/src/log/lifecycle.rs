@@ -26,7 +26,7 @@ use super::replica::{Replica, ReplicaFiles};
 use super::rpc::{Message, forward_proposal};
 use super::types::{list_addresses, to_entry_id, to_server_id};
 use super::verification::{Report, Reports, Verdict};
-use super::{admission, election, integrity, leader, truncation};
+use super::{admission, election, failure_detector, integrity, leader, truncation};
 use crate::{Error, ServerConfig};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -187,6 +187,15 @@ impl Log {
         }
     }
 
+    /// Checks the leader if it is server `number`, whose connection has ended.
+    pub fn record_disconnection(&self, number: u16) {
+        if let Ok(replica) = self.get_replica()
+            && replica.find_leader().is_some_and(|leader| leader.number == number)
+        {
+            replica.timer.check_requested.notify_one();
+        }
+    }
+
     /// Returns the key that the membership records for server `number`.
     pub fn get_server_key(&self, number: u16) -> Option<KeyFingerprint> {
         self.get_replica().ok()?.get_membership().get_member_by_number(number)?.key
@@ -196,6 +205,7 @@ impl Log {
     pub fn record_gateway_head(&self, head: EntryId) -> Result<Response, ServerError> {
         self.gateway_heads.record_head(head);
         let replica = self.get_replica()?;
+        replica.timer.check_requested.notify_one();
         Ok(Response::HeadRecorded {
             last_entry: to_entry_id(replica.store.get_last_log_id()),
             peers: list_addresses(&replica.get_configuration()),
@@ -273,6 +283,7 @@ impl Log {
                 Verdict::Intact => {
                     replica.activate(reports.find_longest_log());
                     replica.spawn_task(election::run_elections(replica.clone()));
+                    replica.spawn_task(failure_detector::run_failure_detection(replica.clone()));
                     replica.spawn_task(truncation::run_truncation(replica.clone()));
                     replica.spawn_task(truncation::run_requested_purges(replica.clone()));
                     leader::spawn_duties(replica);

@@ -11,7 +11,7 @@
 //! | `replica` | one incarnation's Raft node with its background tasks |
 //! | `evidence`, `gateway_heads`, `verification` | detection of a disk that lost writes |
 //! | `integrity` | detection and repair of damage to the files of a running replica |
-//! | `election`, `truncation` | duties of every replica |
+//! | `election`, `failure_detector`, `truncation` | duties of every replica |
 //! | `leader` | group commit, timeouts, membership, leadership transfer |
 
 mod admission;
@@ -19,6 +19,7 @@ mod disk;
 mod election;
 mod election_timer;
 mod evidence;
+mod failure_detector;
 mod gateway_heads;
 mod handle;
 mod integrity;

@@ -287,11 +287,10 @@ impl Replica {
             RaftCall::Append(request) => {
                 self.check_leader(&request.vote)?;
                 let is_current = request.vote.leader_id.term >= self.store.get_term();
-                let record_contact = || is_current.then(|| self.timer.record_leader_contact());
-                record_contact();
+                is_current.then(|| self.timer.record_leader_contact());
                 let result = self.raft.append_entries(request).await;
                 // The leader sends nothing while it waits for this server's fsync.
-                record_contact();
+                is_current.then(|| self.timer.restart());
                 self.encode_reply(result.map(|result| result.map_err(AppendRefusal::from)))
             }
             RaftCall::Probe => self.encode_reply(Ok::<_, ServerError>(())),
@@ -307,7 +306,7 @@ impl Replica {
                 self.check_candidate(request.last_log_id)?;
                 let result = self.raft.vote(request).await;
                 if result.as_ref().is_ok_and(|response| response.vote_granted) {
-                    self.timer.restart();
+                    self.timer.record_vote();
                 }
                 self.encode_reply(result)
             }
@@ -341,7 +340,7 @@ async fn close_on_stop(stop: CancellationToken, raft: Raft, files: ReplicaFiles)
 fn create_raft_config(options: &LogOptions) -> openraft::Config {
     let timeout = options.election_timeout_milliseconds;
     openraft::Config {
-        heartbeat_interval: timeout / 5,
+        heartbeat_interval: timeout * 2 / 5,
         heartbeat_min_interval: Some(timeout / 8),
         // `election` starts the campaigns. The maximum is also the lease during which a follower
         // refuses other candidates, so it must end before the first campaign.

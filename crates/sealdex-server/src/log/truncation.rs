@@ -15,6 +15,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Keeps the entries since the previous snapshot, from which a slow follower can catch up.
 pub(super) async fn run_truncation(replica: Arc<Replica>) {
+    let mut indexes = replica.machine.index.subscribe();
     loop {
         // The threshold grows with the snapshot, which bounds write amplification. Its random part
         // keeps the servers from writing their snapshots at the same time.
@@ -22,6 +23,7 @@ pub(super) async fn run_truncation(replica: Arc<Replica>) {
         let threshold = replica.options.snapshot_interval_bytes.max(snapshot_bytes);
         let threshold = threshold.saturating_add(rand::random_range(0..=threshold / 4));
         while replica.machine.applied.read().bytes_since_snapshot <= threshold {
+            _ = indexes.changed().await;
             sleep(CHECK_INTERVAL).await;
         }
         let previous = replica.get_metrics().snapshot;
@@ -36,6 +38,7 @@ pub(super) async fn run_truncation(replica: Arc<Replica>) {
 /// The last one is repeated after each start, because a crash may have interrupted it.
 pub(super) async fn run_requested_purges(replica: Arc<Replica>) {
     let mut purged_index = 0;
+    let mut indexes = replica.machine.index.subscribe();
     loop {
         sleep(PURGE_CHECK_INTERVAL).await;
         let requested_index = replica.machine.applied.read().state.purge_index;
@@ -44,6 +47,8 @@ pub(super) async fn run_requested_purges(replica: Arc<Replica>) {
                 Ok(()) => purged_index = requested_index,
                 Err(error) => tracing::debug!(%error, "cannot purge the log"),
             }
+        } else {
+            _ = indexes.changed().await;
         }
     }
 }

@@ -13,6 +13,7 @@ use sealdex_protocol::storage_message::FileKey;
 use sealdex_segment::Segment;
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
+use tokio::sync::Notify;
 
 use super::segment_file::convert_index_error;
 use super::{BlockingPool, MAX_QUEUED_READS, Storage};
@@ -32,6 +33,8 @@ pub struct EvaluationPools {
     /// For all requests while they are not.
     paging_pool: BlockingPool,
     is_paging: AtomicBool,
+    /// Keeps an idle server from sampling its page faults.
+    has_evaluated: Notify,
 }
 
 impl EvaluationPools {
@@ -41,6 +44,7 @@ impl EvaluationPools {
             compute_pool: BlockingPool::new(core_count.div_ceil(2), MAX_QUEUED_READS),
             paging_pool: BlockingPool::new(PAGING_THREADS, MAX_QUEUED_READS),
             is_paging: AtomicBool::new(false),
+            has_evaluated: Notify::new(),
         }
     }
 }
@@ -52,6 +56,7 @@ impl Storage {
         lane: Lane,
         requests: Vec<SegmentRequest>,
     ) -> Vec<Result<Bytes, ServerError>> {
+        self.evaluation.has_evaluated.notify_one();
         let evaluations = requests.into_iter().map(|SegmentRequest { segment, body }| async move {
             let key = FileKey::for_segment(segment);
             let result = self.evaluate_segment(lane, key, body).await;
@@ -93,11 +98,14 @@ impl Storage {
     pub(super) async fn monitor_page_faults(&self) {
         let count_faults =
             || getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.major_page_faults());
-        let (mut fault_count, mut paging_end) = (count_faults(), Instant::now());
+        let mut paging_end = Instant::now();
         loop {
+            if !self.evaluation.is_paging.load(Ordering::Relaxed) {
+                self.evaluation.has_evaluated.notified().await;
+            }
+            let previous_count = count_faults();
             tokio::time::sleep(FAULT_SAMPLE_INTERVAL).await;
-            let previous_count = std::mem::replace(&mut fault_count, count_faults());
-            if fault_count - previous_count > MAX_FAULTS_PER_SAMPLE {
+            if count_faults() - previous_count > MAX_FAULTS_PER_SAMPLE {
                 paging_end = Instant::now() + PAGING_PERIOD;
             }
             self.evaluation.is_paging.store(Instant::now() < paging_end, Ordering::Relaxed);

@@ -12,7 +12,7 @@ use sealdex_protocol::membership::{Member, MemberState, Membership};
 use sealdex_protocol::state::ClusterState;
 
 use super::group_commit::commit_command;
-use super::schedule::DUTY_INTERVAL;
+use super::schedule::wait_for_duty;
 use super::transfer::{choose_successor, transfer_leadership};
 use crate::log::replica::Replica;
 use crate::log::types::{Configuration, NodeId, has_majority, to_node_id, to_server_id};
@@ -29,7 +29,7 @@ enum Step {
 
 pub(super) async fn run_reconciliation(replica: Arc<Replica>) {
     loop {
-        tokio::time::sleep(DUTY_INTERVAL).await;
+        wait_for_duty(&replica).await;
         if replica.get_leader_term().is_some() {
             reconcile_membership(&replica).await;
         }

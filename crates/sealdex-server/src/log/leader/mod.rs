@@ -34,6 +34,7 @@ pub(super) fn spawn_duties(replica: &Arc<Replica>) {
 async fn announce_leadership(replica: Arc<Replica>) {
     let Network { connections, call_timeout, .. } = &*replica.network;
     loop {
+        schedule::wait_for_leadership(&replica).await;
         tokio::time::sleep(*call_timeout).await;
         let configuration = replica.get_configuration();
         let Some(address) = replica.get_leader_term().and(configuration.get_node(&replica.node))
@@ -52,6 +53,7 @@ async fn announce_leadership(replica: Arc<Replica>) {
 async fn replicate_evidence(replica: Arc<Replica>) {
     let mut replicated = WriteCounts::new();
     loop {
+        schedule::wait_for_leadership(&replica).await;
         tokio::time::sleep(EVIDENCE_INTERVAL).await;
         if replica.get_leader_term().is_none() {
             continue;

@@ -9,7 +9,7 @@ use sealdex_protocol::limits::SESSION_TIMEOUT;
 use sealdex_protocol::membership::Member;
 
 use super::group_commit::commit_command;
-use super::schedule::DUTY_INTERVAL;
+use super::schedule::wait_for_duty;
 use crate::log::replica::Replica;
 use crate::log::types::to_node_id;
 
@@ -22,7 +22,7 @@ pub(super) async fn run_timeouts(replica: Arc<Replica>) {
     let mut previous_term = None;
     loop {
         let sleep_start = Instant::now();
-        tokio::time::sleep(DUTY_INTERVAL).await;
+        wait_for_duty(&replica).await;
         let term = replica.get_leader_term();
         if std::mem::replace(&mut previous_term, term) != term || sleep_start.elapsed() > MAX_SLEEP
         {

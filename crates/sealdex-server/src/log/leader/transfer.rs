@@ -11,7 +11,7 @@ use sealdex_protocol::ServerAddress;
 use sealdex_protocol::membership::Member;
 use tokio::time::{Instant, sleep};
 
-use super::schedule::DUTY_INTERVAL;
+use super::schedule::{wait_for_duty, wait_for_leadership, wait_for_tick};
 use crate::log::replica::Replica;
 use crate::log::rpc::Message;
 use crate::log::types::{has_quorum, to_node_id};
@@ -28,7 +28,13 @@ const PING_COUNT: usize = 3;
 pub(super) async fn run_quorum_checks(replica: Arc<Replica>) {
     let mut quorum_time = Instant::now();
     loop {
-        sleep(DUTY_INTERVAL).await;
+        if !replica.raft.is_leader() {
+            replica.network.is_isolated.store(false, Ordering::Relaxed);
+            replica.is_quorum_full.store(false, Ordering::Relaxed);
+            wait_for_leadership(&replica).await;
+            quorum_time = Instant::now();
+        }
+        wait_for_tick().await;
         let (configuration, network) = (replica.get_configuration(), &replica.network);
         let is_quorum_full = !has_quorum(&configuration, |node| !network.has_full_disk(node));
         replica.is_quorum_full.store(is_quorum_full, Ordering::Relaxed);
@@ -48,7 +54,7 @@ pub(super) async fn run_health_checks(replica: Arc<Replica>) {
     let mut slow_count = 0;
     let mut previous_term = None;
     loop {
-        sleep(DUTY_INTERVAL).await;
+        wait_for_duty(&replica).await;
         let Some(term) = replica.get_leader_term() else { continue };
         if previous_term.replace(term) != Some(term) {
             tracing::info!(term, "this server is the leader");
