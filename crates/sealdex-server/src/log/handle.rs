@@ -134,7 +134,6 @@ impl LogHandle {
             if !self.read_state(|state| state.is_permitted_for_server(number, &proposal.command)) {
                 return Err(ServerError::Forbidden);
             }
-            self.0.network.proposal_times.lock().insert(number, Instant::now());
         }
         let index = leader::commit_proposal(&self.0, proposal).await?;
         Ok(Response::Committed { index })

@@ -21,11 +21,9 @@ use serde::de::DeserializeOwned;
 
 use super::disk::LogStore;
 use super::evidence::Evidence;
+use super::proposal_queue::ProposalQueue;
 use super::rpc::{AppendRefusal, Message, RaftCall, Stamp};
 use super::types::{LogId, NodeId, Snapshot, Types, Vote};
-
-/// For this long after its last proposal, a server is notified of each commit at once.
-const NOTIFICATION_PERIOD: Duration = Duration::from_millis(500);
 
 /// What the clients of all peers share.
 pub(super) struct Network {
@@ -42,8 +40,7 @@ pub(super) struct Network {
     pub reply_times: Mutex<HashMap<NodeId, Instant>>,
     /// The nodes whose last answer was that their disk is full.
     pub full_nodes: Mutex<HashSet<NodeId>>,
-    /// When each server number last sent a proposal.
-    pub proposal_times: Mutex<HashMap<u16, Instant>>,
+    pub proposals: Arc<ProposalQueue>,
 }
 
 impl Network {
@@ -107,11 +104,6 @@ impl PeerClient {
         network.reply_times.lock().insert(*node, Instant::now());
         Ok(response)
     }
-
-    fn is_waiting_for_commit(&self) -> bool {
-        let proposal_time = self.network.proposal_times.lock().get(&self.address.number).copied();
-        proposal_time.is_some_and(|time| time.elapsed() < NOTIFICATION_PERIOD)
-    }
 }
 
 impl RaftNetworkV2<Types> for PeerClient {
@@ -127,14 +119,14 @@ impl RaftNetworkV2<Types> for PeerClient {
             self.send_call::<()>(RaftCall::Probe).await?;
             return Err(Unreachable::from_string("no quorum answers this leader").into());
         }
-        // openraft follows each round with a call that carries only the commit index. The next
-        // round or heartbeat carries that too, so repeat the acknowledgment instead of calling.
+        // openraft follows each round with a call that carries only the commit index. If another
+        // round is due, it carries that too, so repeat the acknowledgment instead of calling.
         // This prolongs the leader's lease by one round, and no read relies on that lease.
         let has_entries = !request.entries.is_empty();
         if let Some(acknowledged) = self.acknowledged.take()
             && !has_entries
             && request.prev_log_id == Some(acknowledged)
-            && !self.is_waiting_for_commit()
+            && !self.network.proposals.is_empty()
         {
             return Ok(Ok(Some(acknowledged)));
         }

@@ -55,12 +55,21 @@ fn loss_of_a_zone_needs_no_rebuild() {
     wait_until("every server is ready", || {
         cluster.get_json("status --json")["tolerated_server_losses"] == 4
     });
+    // Fewer pairs get no segment.
+    let keywords =
+        serde_json::json!(Vec::from_iter((0..100).map(|index| format!("label:{index}"))));
+    let lines = (0..10_000).map(|id| format!("{{\"id\": \"{id}\", \"keywords\": {keywords}}}\n"));
+    cluster.write_file("labels.jsonl", String::from_iter(lines));
+    cluster.run_command("import labels.jsonl").assert_success();
     cluster.write_file("memo.txt", "Confidential settlement");
     cluster.run_command("add memo.txt").assert_success();
     cluster.run_command("compact").assert_success();
-    wait_until("each zone has one replica", || {
+    wait_until("each zone has a replica of each segment", || {
         let counts = list_field(&cluster, "servers", "segment_count");
-        counts.chunks(3).all(|zone| zone.iter().filter_map(Value::as_u64).sum::<u64>() == 1)
+        let sums = Vec::from_iter(
+            counts.chunks(3).map(|zone| zone.iter().filter_map(Value::as_u64).sum::<u64>()),
+        );
+        sums[0] > 0 && sums == [sums[0]; 3]
     });
     assert!(cluster.run_command("status --check").assert_success().contains("any one can be lost"));
 
