@@ -1,5 +1,6 @@
 """The client against a real cluster."""
 
+import zipfile
 from pathlib import Path
 from typing import Any
 
@@ -83,3 +84,22 @@ def test_settings_come_from_the_environment(
 def test_string_is_not_a_keyword_list(client: Client) -> None:
     with pytest.raises(TypeError, match="list of keywords"):
         client.search_documents("lease")
+
+
+def test_conditions_labels_holds_and_changes_by_query(client: Client, tmp_path: Path) -> None:
+    client.put_document("record", ["matter:7"], "minutes", if_none_match="*")
+    document = client.get_document("record")
+    assert document is not None
+    client.change_labels("record", ["reviewed"], if_match=document.etag)
+    with pytest.raises(SealdexError, match="precondition_failed"):
+        client.delete_document("record", if_match=document.etag)
+    assert client.update_by_query("matter:7", ["closed"], ["reviewed"]) == 1
+
+    client.export_by_query("closed -reviewed", tmp_path / "export.zip")
+    assert zipfile.ZipFile(tmp_path / "export.zip").read("files/000001-record.txt") == b"minutes"
+
+    assert [client.create_hold("audit 1/2", "matter:7")] == client.list_holds()
+    with pytest.raises(SealdexError, match="on_hold"):
+        client.delete_by_query("closed", 1)
+    client.release_hold("audit 1/2")
+    assert client.delete_by_query("closed", 1) == 1

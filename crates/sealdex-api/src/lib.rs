@@ -1,16 +1,22 @@
-//! The body of a reply to `POST /v1/search`, for the gateway and for its HTTP clients.
+//! The bodies of the HTTP API, for the gateway and for its HTTP clients.
 //!
-//! A reply can hold tens of millions of IDs, so every step works on one chunk at a time.
+//! A search reply can hold tens of millions of IDs, so every step works on one chunk at a time.
 //! `journal/large-replies.md` has the measurements.
 
+mod by_query;
 mod compression;
+mod documents;
 mod encode;
+mod error;
 mod parse;
 mod search;
 mod transfer;
 
+pub use by_query::*;
 pub use compression::{Decompressor, ZSTD_CODING, compress_chunk, is_loopback_host, prefers_zstd};
+pub use documents::*;
 pub use encode::ReplyEncoder;
+pub use error::*;
 pub use parse::ReplyParser;
 pub use search::{ReplySummary, SearchBody, SearchResponse, SortKey};
 pub use transfer::{

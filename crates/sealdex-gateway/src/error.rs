@@ -3,81 +3,50 @@
 use std::fmt::Display;
 
 use axum::http::StatusCode;
-use serde::Serialize;
-use utoipa::ToSchema;
+pub(crate) use sealdex_api::ErrorCode;
 
-/// The body of every error response.
-#[derive(Serialize, ToSchema)]
-pub(crate) struct ErrorResponse {
-    pub error: ApiError,
-}
-
-#[derive(Debug, Serialize, ToSchema, thiserror::Error)]
+#[derive(Debug, thiserror::Error)]
 #[error("{message}")]
 pub(crate) struct ApiError {
     pub code: ErrorCode,
-    /// Names the cause, and for invalid input the field and the limit.
     pub message: String,
 }
 
-/// After `unavailable` nothing was applied. After `outcome_unknown` an update may still apply.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum ErrorCode {
-    InvalidInput,
-    InvalidBackup,
-    Unauthorized,
-    Forbidden,
-    NotFound,
-    MethodNotAllowed,
-    RequestTimeout,
-    AlreadyExists,
-    IdempotencyKeyReused,
-    OnHold,
-    CountMismatch,
-    PreconditionFailed,
-    TooLarge,
-    Overloaded,
-    Internal,
-    WrongMasterKey,
-    Corrupt,
-    LogDiverged,
-    Unavailable,
-    OutcomeUnknown,
-}
-
-impl ErrorCode {
-    pub fn to_status(self) -> StatusCode {
-        match self {
-            Self::InvalidInput | Self::InvalidBackup => StatusCode::BAD_REQUEST,
-            Self::Unauthorized => StatusCode::UNAUTHORIZED,
-            Self::Forbidden => StatusCode::FORBIDDEN,
-            Self::NotFound => StatusCode::NOT_FOUND,
-            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
-            Self::AlreadyExists
-            | Self::IdempotencyKeyReused
-            | Self::OnHold
-            | Self::CountMismatch => StatusCode::CONFLICT,
-            Self::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
-            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-            Self::Internal | Self::WrongMasterKey | Self::Corrupt | Self::LogDiverged => {
-                StatusCode::INTERNAL_SERVER_ERROR
-            }
-            Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-            Self::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
+impl ApiError {
+    pub fn get_status(&self) -> StatusCode {
+        match self.code {
+            ErrorCode::InvalidInput | ErrorCode::InvalidBackup => StatusCode::BAD_REQUEST,
+            ErrorCode::Unauthorized => StatusCode::UNAUTHORIZED,
+            ErrorCode::Forbidden => StatusCode::FORBIDDEN,
+            ErrorCode::NotFound => StatusCode::NOT_FOUND,
+            ErrorCode::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            ErrorCode::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
+            ErrorCode::AlreadyExists
+            | ErrorCode::IdempotencyKeyReused
+            | ErrorCode::OnHold
+            | ErrorCode::CountMismatch => StatusCode::CONFLICT,
+            ErrorCode::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
+            ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            ErrorCode::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            ErrorCode::Internal
+            | ErrorCode::WrongMasterKey
+            | ErrorCode::Corrupt
+            | ErrorCode::LogDiverged => StatusCode::INTERNAL_SERVER_ERROR,
+            ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorCode::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
         }
     }
-}
 
-impl ApiError {
     pub fn new(code: ErrorCode, message: impl Display) -> Self {
         Self { code, message: message.to_string() }
     }
 
     pub fn invalid_input(message: impl Display) -> Self {
         Self::new(ErrorCode::InvalidInput, message)
+    }
+
+    pub fn internal(message: impl Display) -> Self {
+        Self::new(ErrorCode::Internal, message)
     }
 
     pub fn too_large(field: &str, limit_bytes: impl Display) -> Self {
@@ -97,13 +66,13 @@ impl ApiError {
         self
     }
 
-    /// Says that a request failed after it had stored `document_count` documents.
+    /// Says that a request failed after it had updated `document_count` documents.
     pub fn with_applied_count(self, document_count: u64) -> Self {
         if document_count == 0 {
             return self;
         }
         self.qualify(true)
-            .with_location(format_args!("after {document_count} documents were stored"))
+            .with_location(format_args!("after {document_count} documents were updated"))
     }
 
     /// Prefixes the message with the part of the input that it is about.

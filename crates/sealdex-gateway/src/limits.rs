@@ -29,6 +29,8 @@ pub const MEMORY_PER_JSON_DELIMITER: usize = 32;
 pub const MAX_CONTENT_READ_MEMORY_BYTES: usize = 48 << 20;
 /// The objects that an upload of a large content is filling, encoding or sending.
 pub const MAX_CONTENT_UPLOAD_MEMORY_BYTES: usize = 128 << 20;
+/// The records that a change or an export by query holds at once, besides its list of matches.
+pub const MEMORY_PER_QUERY_REQUEST: usize = 40 << 20;
 /// A request that needs at most this memory is bounded by the concurrency limits alone, so large
 /// requests cannot cause searches and small updates to be refused.
 pub const MAX_UNRESERVED_BYTES: usize = 32 << 10;

@@ -9,14 +9,14 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
-use sealdex_api::{ZSTD_CODING, compress_chunk};
+use sealdex_api::{ErrorBody, ErrorResponse, ZSTD_CODING, compress_chunk};
 use sealdex_transport::runtimes::get_large_runtime;
 use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admission::RequestPermit;
-use crate::error::{ApiError, ErrorCode, ErrorResponse};
+use crate::error::{ApiError, ErrorCode};
 use crate::limits::{BODY_IDLE_TIMEOUT, MAX_UNRESERVED_BYTES};
 
 pub(crate) const JSON_MEDIA_TYPE: &str = "application/json";
@@ -48,9 +48,10 @@ pub(crate) fn respond_with_body(media_type: &'static str, body: impl Into<Body>)
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let code = self.code;
-        let mut response = respond_with_json(&ErrorResponse { error: self });
-        *response.status_mut() = code.to_status();
+        let status = self.get_status();
+        let Self { code, message } = self;
+        let mut response = respond_with_json(&ErrorResponse { error: ErrorBody { code, message } });
+        *response.status_mut() = status;
         let (name, value) = match code {
             ErrorCode::Unauthorized => (header::WWW_AUTHENTICATE, "Bearer"),
             ErrorCode::Overloaded | ErrorCode::Unavailable => (header::RETRY_AFTER, "1"),
@@ -89,7 +90,7 @@ pub(crate) async fn charge_body(
     if body.size_hint().exact().is_none() {
         return Ok(Body::from_stream(body.into_data_stream().map_ok(charge_bytes)));
     }
-    let whole = body.collect().await.map_err(|error| ApiError::new(ErrorCode::Internal, error))?;
+    let whole = body.collect().await.map_err(ApiError::internal)?;
     Ok(charge_bytes(whole.to_bytes()).into())
 }
 

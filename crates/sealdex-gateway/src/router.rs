@@ -18,7 +18,7 @@ use crate::endpoint::{Endpoint, HandlerResult};
 use crate::error::{ApiError, ErrorCode};
 use crate::response::charge_body;
 use crate::routes::table::ENDPOINTS;
-use crate::routes::{cluster, openapi, web};
+use crate::routes::{cluster, conditions, openapi, web};
 
 pub(crate) fn build_router(state: &Arc<GatewayState>) -> Router {
     let mut router = web::build_router()
@@ -101,6 +101,9 @@ async fn run_handler(
         let result = (endpoint.handler)(context, request).await;
         let (head, body) = context.check_not_revoked().and(result)?.into_parts();
         return Ok(Response::from_parts(head, charge_body(body, context.permit.take()).await?));
+    }
+    if !request.method().is_safe() && !endpoint.path.starts_with("/v1/documents/") {
+        conditions::refuse_condition(request.headers())?;
     }
     context.begin_attempt(&request)?;
     if !context.state.key_store.is_built_in(&context.api_key) {

@@ -35,7 +35,8 @@ impl DocumentScan {
         let memory_bytes =
             client.estimate_scan_memory() + prefetched_bytes + MAX_CONTENT_READ_MEMORY_BYTES;
         // A small budget allows fewer scans at once, but must never make a backup impossible.
-        permit.reserve_memory(memory_bytes.min(permit.get_memory_account().get_max_bytes() / 2))?;
+        // A quarter is what remains beside a user who holds its whole share.
+        permit.reserve_memory(memory_bytes.min(permit.get_memory_account().get_max_bytes() / 4))?;
         let (sender, documents) = mpsc::channel(MAX_PREFETCHED_DOCUMENTS);
         let task = tokio::spawn(async move {
             let mut scan = client.scan_documents();
@@ -61,7 +62,7 @@ impl DocumentScan {
     }
 }
 
-fn start_content_read(client: &Client, document: &StoredDocument) -> ContentStream {
+pub(crate) fn start_content_read(client: &Client, document: &StoredDocument) -> ContentStream {
     match document.content_length {
         0 => stream::empty().boxed(),
         1..=MAX_PREFETCHED_CONTENT_BYTES => {

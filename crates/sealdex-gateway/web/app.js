@@ -33,7 +33,10 @@ const buildDocumentPath = (id, suffix = "") =>
 const requestJson = async (path, options) => (await sendRequest(path, options)).json();
 
 async function sendRequest(path, options = {}) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(API_KEY_ITEM)}` };
+  const headers = {
+    Authorization: `Bearer ${sessionStorage.getItem(API_KEY_ITEM)}`,
+    ...options.headers,
+  };
   if (typeof options.body === "string") headers["Content-Type"] = "application/json";
   const response = await fetch(`v1/${path}`, { ...options, headers, cache: "no-store" }).catch(
     () => {
@@ -272,12 +275,16 @@ async function uploadFile(id, file, keywords) {
   const existing = await requestJson(path).catch((error) => {
     if (error.status !== 404) throw error;
   });
-  if (existing && !confirm(`${id} exists. Replace it?`))
-    return { className: "warning", message: "skipped" };
+  const storedKeywords = existing?.keywords ?? [];
+  const question =
+    `${id} exists, with the labels ${storedKeywords.join(", ") || "(none)"}. ` +
+    "Replace its content? It keeps those labels.";
+  if (existing && !confirm(question)) return { className: "warning", message: "skipped" };
   const body = new FormData();
-  for (const keyword of keywords) body.append("keyword", keyword);
+  for (const keyword of [...storedKeywords, ...keywords]) body.append("keyword", keyword);
   body.append("file", file);
-  const reply = await requestJson(path, { method: "PUT", body });
+  const headers = existing ? { "If-Match": existing.etag } : { "If-None-Match": "*" };
+  const reply = await requestJson(path, { method: "PUT", body, headers });
   if (reply.warning) return { className: "warning", message: `saved, but ${reply.warning}` };
   return { className: "", message: `saved with ${formatCount(reply.word_count, "word")}` };
 }

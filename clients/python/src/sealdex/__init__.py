@@ -1,12 +1,13 @@
 """Client for the HTTP API of a Sealdex gateway."""
 
 from sealdex._client import Client
-from sealdex._types import Delete, Document, Put, SealdexError, Search, SearchResult, Upload
+from sealdex._types import Delete, Document, Hold, Put, SealdexError, Search, SearchResult, Upload
 
 __all__ = [
     "Client",
     "Delete",
     "Document",
+    "Hold",
     "Put",
     "SealdexError",
     "Search",

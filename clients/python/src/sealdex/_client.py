@@ -2,15 +2,17 @@
 
 import dataclasses
 import os
+import tempfile
+import zipfile
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import IO, Any, Literal, TypeVar
 from urllib.parse import quote
 
 from sealdex._transport import Transport
-from sealdex._types import Delete, Document, Put, SealdexError, Search, SearchResult, Upload
+from sealdex._types import Delete, Document, Hold, Put, SealdexError, Search, SearchResult, Upload
 
-Reply = TypeVar("Reply", Document, SearchResult, Upload)
+Reply = TypeVar("Reply", Document, Hold, SearchResult, Upload)
 
 
 class Client:
@@ -51,14 +53,80 @@ class Client:
         self._transport.close()
 
     def put_document(
-        self, document_id: str, keywords: Iterable[str] = (), text: str | None = None
+        self,
+        document_id: str,
+        keywords: Iterable[str] = (),
+        text: str | None = None,
+        *,
+        if_match: str | None = None,
+        if_none_match: str | None = None,
     ) -> None:
         """Add or replace a document. `keywords` are indexed whole, and `text` by its words."""
-        self.apply_batch([Put(document_id, list_keywords(keywords), text)])
+        self._transport.send_request(
+            "PUT",
+            build_document_path(document_id),
+            headers=encode_condition(if_match, if_none_match),
+            json={"keywords": list_keywords(keywords), "text": text},
+        )
 
-    def delete_document(self, document_id: str) -> None:
-        """Delete a document. An unknown `document_id` is not an error."""
-        self.apply_batch([Delete(document_id)])
+    def delete_document(self, document_id: str, *, if_match: str | None = None) -> None:
+        """Delete a document. Without `if_match`, an unknown `document_id` is not an error."""
+        path = build_document_path(document_id)
+        self._transport.send_request("DELETE", path, headers=encode_condition(if_match))
+
+    def change_labels(
+        self,
+        document_id: str,
+        add_keywords: Iterable[str] = (),
+        remove_keywords: Iterable[str] = (),
+        *,
+        if_match: str | None = None,
+    ) -> None:
+        """Add and remove labels atomically. The content stays."""
+        self._transport.send_request(
+            "PATCH",
+            build_document_path(document_id),
+            headers=encode_condition(if_match),
+            json=encode_label_change(add_keywords, remove_keywords),
+        )
+
+    def update_by_query(
+        self, query: str, add_keywords: Iterable[str] = (), remove_keywords: Iterable[str] = ()
+    ) -> int:
+        """Change the labels of every match, and return the number of changed documents."""
+        body = {"query": query, **encode_label_change(add_keywords, remove_keywords)}
+        response = self._transport.send_request("POST", "/v1/update-by-query", json=body)
+        return int(response.json()["updated"])
+
+    def delete_by_query(self, query: str, expected_count: int) -> int:
+        """Delete every match if there are `expected_count`, and return the number of deletes."""
+        body = {"query": query, "expected_count": expected_count}
+        response = self._transport.send_request("POST", "/v1/delete-by-query", json=body)
+        return int(response.json()["deleted"])
+
+    def export_by_query(self, query: str, path: str | os.PathLike[str]) -> None:
+        """Write the contents of all matches and manifest.csv to the ZIP archive at `path`."""
+        with tempfile.TemporaryDirectory(dir=Path(path).parent) as directory:
+            with open(Path(directory) / "export.zip", "w+b") as file:
+                body = {"query": query}
+                self._transport.send_request("POST", "/v1/export-by-query", json=body, output=file)
+                check_archive(file)
+            os.replace(file.name, path)
+
+    def create_hold(self, name: str, query: str) -> Hold:
+        """Place a hold. Deleting or replacing a match then raises the code "on_hold"."""
+        body = {"name": name, "query": query}
+        response = self._transport.send_request("POST", "/v1/holds", json=body)
+        return decode_reply(Hold, response.json())
+
+    def list_holds(self) -> list[Hold]:
+        """Return the holds, oldest first."""
+        response = self._transport.send_request("GET", "/v1/holds")
+        return [decode_reply(Hold, hold) for hold in response.json()["holds"]]
+
+    def release_hold(self, name: str) -> None:
+        """Release a hold. An unknown `name` raises the code "not_found"."""
+        self._transport.send_request("DELETE", "/v1/holds/" + quote(name, safe=""))
 
     def apply_batch(self, operations: Iterable[Put | Delete]) -> None:
         """Apply `operations` in order, all or nothing."""
@@ -66,7 +134,13 @@ class Client:
         self._transport.send_request("POST", "/v1/batch", json=body)
 
     def upload_file(
-        self, document_id: str, path: str | os.PathLike[str], keywords: Iterable[str] = ()
+        self,
+        document_id: str,
+        path: str | os.PathLike[str],
+        keywords: Iterable[str] = (),
+        *,
+        if_match: str | None = None,
+        if_none_match: str | None = None,
     ) -> Upload:
         """Stream the file at `path` to the gateway, which stores it and indexes its words."""
         with open(path, "rb") as file:
@@ -75,6 +149,7 @@ class Client:
             response = self._transport.send_request(
                 "PUT",
                 build_document_path(document_id),
+                headers=encode_condition(if_match, if_none_match),
                 data={"keyword": list_keywords(keywords)},
                 files={"file": (Path(path).name.replace("\\", "_"), file)},
             )
@@ -135,6 +210,23 @@ def list_keywords(keywords: Iterable[str]) -> list[str]:
     if isinstance(keywords, str):
         raise TypeError(f"expected a list of keywords, got the string {keywords!r}")
     return list(keywords)
+
+
+def check_archive(file: IO[bytes]) -> None:
+    """Detect a truncated download, which an HTTP/1.0 proxy ends like a complete one."""
+    try:
+        zipfile.ZipFile(file).getinfo("manifest.csv")
+    except (zipfile.BadZipFile, KeyError) as cause:
+        raise SealdexError("invalid_reply", f"the download is incomplete: {cause}") from cause
+
+
+def encode_condition(if_match: str | None, if_none_match: str | None = None) -> dict[str, str]:
+    headers = {"If-Match": if_match, "If-None-Match": if_none_match}
+    return {name: value for name, value in headers.items() if value is not None}
+
+
+def encode_label_change(added: Iterable[str], removed: Iterable[str]) -> dict[str, list[str]]:
+    return {"add_keywords": list_keywords(added), "remove_keywords": list_keywords(removed)}
 
 
 def encode_search(search: Search) -> dict[str, object]:

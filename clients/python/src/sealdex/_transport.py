@@ -4,7 +4,7 @@ import random
 import ssl
 import time
 import uuid
-from typing import Any
+from typing import IO, Any
 
 import httpx
 
@@ -39,9 +39,20 @@ class Transport:
     def close(self) -> None:
         self._http.close()
 
-    def send_request(self, method: str, path: str, **body: Any) -> httpx.Response:
-        """Return a successful response, or raise SealdexError. `body` is passed to httpx."""
-        headers = {"Idempotency-Key": uuid.uuid4().hex}
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        *,
+        headers: dict[str, str] | None = None,
+        output: IO[bytes] | None = None,
+        **body: Any,
+    ) -> httpx.Response:
+        """Return a successful response, or raise SealdexError. `body` is passed to httpx.
+
+        With `output`, the response's body replaces the content of that file.
+        """
+        headers = {"Idempotency-Key": uuid.uuid4().hex, **(headers or {})}
         index = self._preferred_index
         errors: list[SealdexError] = []
         deadline = None
@@ -49,7 +60,8 @@ class Transport:
         while True:
             url = self._urls[index]
             try:
-                response = self._http.request(method, url + path, headers=headers, **body)
+                with self._http.stream(method, url + path, headers=headers, **body) as response:
+                    read_body(response, output)
             except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as cause:
                 error = SealdexError("unavailable", f"cannot connect to {url}: {cause}")
             except httpx.TransportError as cause:
@@ -71,6 +83,15 @@ class Transport:
                 raise next((item for item in errors if item.code == "outcome_unknown"), error)
             time.sleep(backoff * random.uniform(0.5, 1.0))
             backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
+
+
+def read_body(response: httpx.Response, output: IO[bytes] | None) -> None:
+    if output is None or not response.is_success:
+        response.read()
+        return
+    output.seek(0)
+    output.truncate()
+    output.writelines(response.iter_bytes())
 
 
 def parse_error(response: httpx.Response) -> SealdexError:

@@ -64,6 +64,21 @@ class Document:
     word_count: int
     file_name: str | None = None
     media_type: str | None = None
+    etag: str = ""
+    sha256: str | None = None
+    source: str | None = None
+    warning: str | None = None
+    date: str | None = None
+
+
+@dataclass(frozen=True)
+class Hold:
+    """Protects the present and future matches of `query` from deletion and replacement."""
+
+    name: str
+    query: str
+    created_by: str
+    created_at: str
 
 
 @dataclass(frozen=True)

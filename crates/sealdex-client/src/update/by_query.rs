@@ -76,12 +76,12 @@ impl QueryUpdate {
         }
         let actual = ids.len() as u64;
         let batches = self.plan_batches(ids).await?;
-        if let MatchChange::Delete { expected_count: expected } = self.selection.change {
-            if actual != expected {
-                return Err(Error::CountMismatch { expected, actual }.into());
-            }
-            self.check_holds(&batches).await?;
+        if let MatchChange::Delete { expected_count: expected } = self.selection.change
+            && actual != expected
+        {
+            return Err(Error::CountMismatch { expected, actual }.into());
         }
+        self.check_holds(&batches).await?;
         for hashes in &batches {
             check_access()?;
             let Some(count) = self.apply_batch(hashes).await? else { return Ok(()) };

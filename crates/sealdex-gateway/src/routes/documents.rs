@@ -4,46 +4,37 @@ use axum::extract::Request;
 use axum::http::{HeaderValue, header};
 use futures::TryStreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use sealdex_api::{DocumentKind, DocumentResponse};
 use sealdex_client::{BodyKind, StoredDocument};
-use serde::Serialize;
-use utoipa::ToSchema;
 
+use super::conditions::{attach_etag, check_read_condition, format_etag, read_condition};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
-use crate::error::{ApiError, ErrorCode};
+use crate::error::ApiError;
 use crate::limits::MAX_CONTENT_READ_MEMORY_BYTES;
 use crate::request::read_document_id;
 use crate::response::{BodyWriter, respond_with_body, respond_with_json, stream_body};
 
 const FILE_NAME_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 
-#[derive(Serialize, ToSchema)]
-struct DocumentResponse {
-    id: String,
-    /// The keywords that were given, without the words of the content.
-    keywords: Vec<String>,
-    /// `empty`, `text` or `file`.
-    kind: &'static str,
-    content_length: u64,
-    /// The number of distinct words that were indexed from the content.
-    word_count: usize,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    file_name: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    media_type: Option<String>,
-}
-
 /// Get a document's keywords and metadata
-#[utoipa::path(get, path = "/v1/documents/{id}", params(("id" = String, Path)),
+#[utoipa::path(get, path = "/v1/documents/{id}",
+    params(("id" = String, Path), ("If-Match" = Option<String>, Header),
+        ("If-None-Match" = Option<String>, Header)),
     responses((status = 200, description = "The document", body = DocumentResponse)))]
 pub(crate) async fn get_document(context: &mut RequestContext, request: Request) -> HandlerResult {
+    let condition = read_condition(request.headers())?;
     let document = find_permitted_document(context, request).await?;
+    if let Some(not_modified) = check_read_condition(&condition, &document)? {
+        return Ok(not_modified);
+    }
+    let version = document.get_version();
     let (kind, file_name, media_type) = match document.kind {
-        BodyKind::Empty => ("empty", None, None),
-        BodyKind::Text => ("text", None, None),
-        BodyKind::File { name, media_type } => ("file", Some(name), Some(media_type)),
+        BodyKind::Empty => (DocumentKind::Empty, None, None),
+        BodyKind::Text => (DocumentKind::Text, None, None),
+        BodyKind::File { name, media_type } => (DocumentKind::File, Some(name), Some(media_type)),
     };
-    Ok(respond_with_json(&DocumentResponse {
+    let response = respond_with_json(&DocumentResponse {
         id: document.id,
         keywords: document.keywords,
         kind,
@@ -51,14 +42,29 @@ pub(crate) async fn get_document(context: &mut RequestContext, request: Request)
         word_count: document.words.len(),
         file_name,
         media_type,
-    }))
+        etag: format_etag(&version),
+        sha256: document.content_hash.map(hex::encode),
+        source: document.source,
+        warning: document.warning,
+        date: document.date.map(|date| date.to_string()),
+        from: document.fields.from,
+        to: document.fields.to,
+    });
+    Ok(attach_etag(response, Some(&version)))
 }
 
 /// Get a document's stored bytes
-#[utoipa::path(get, path = "/v1/documents/{id}/content", params(("id" = String, Path)),
+#[utoipa::path(get, path = "/v1/documents/{id}/content",
+    params(("id" = String, Path), ("If-Match" = Option<String>, Header),
+        ("If-None-Match" = Option<String>, Header)),
     responses((status = 200, description = "The text or the file", content_type = "*/*")))]
 pub(crate) async fn get_content(context: &mut RequestContext, request: Request) -> HandlerResult {
+    let condition = read_condition(request.headers())?;
     let document = find_permitted_document(context, request).await?;
+    if let Some(not_modified) = check_read_condition(&condition, &document)? {
+        return Ok(not_modified);
+    }
+    let version = document.get_version();
     let memory_bytes = MAX_CONTENT_READ_MEMORY_BYTES.min(2 * document.content_length as usize);
     context.get_permit().reserve_memory(memory_bytes)?;
     let mut content = context.state.client.read_content(&document);
@@ -85,7 +91,7 @@ pub(crate) async fn get_content(context: &mut RequestContext, request: Request) 
         let disposition = format!("attachment; filename*=UTF-8''{name}").try_into();
         headers.insert(header::CONTENT_DISPOSITION, disposition.expect("the name is escaped"));
     }
-    Ok(response)
+    Ok(attach_etag(response, Some(&version)))
 }
 
 /// A document outside the API key's rule gets the same error as an absent one.
@@ -99,5 +105,5 @@ async fn find_permitted_document(
     let document = context.state.client.get_document(&id).await?;
     document
         .filter(|document| restriction.allows_document(document))
-        .ok_or_else(|| ApiError::new(ErrorCode::NotFound, format!("no document has the ID {id:?}")))
+        .ok_or_else(|| sealdex_client::Error::NotFound { id }.into())
 }

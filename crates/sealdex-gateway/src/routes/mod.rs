@@ -1,11 +1,17 @@
 //! Request handlers, each with its request and response types and its OpenAPI description.
 
 pub(crate) mod api_keys;
+pub(crate) mod archive;
 pub(crate) mod backup;
+pub(crate) mod by_query;
 pub(crate) mod cluster;
+pub(crate) mod conditions;
 pub(crate) mod documents;
 pub(crate) mod export;
+pub(crate) mod holds;
 pub(crate) mod import;
+mod manifest;
+mod matches;
 pub(crate) mod membership;
 pub(crate) mod multi_search;
 pub(crate) mod openapi;

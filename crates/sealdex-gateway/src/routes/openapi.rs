@@ -1,15 +1,15 @@
 //! `GET /openapi.json`, generated from the handlers' annotations and types.
 
 use axum::response::Response;
+use sealdex_api::ErrorResponse;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    api_keys, backup, cluster, documents, export, import, membership, multi_search, restore,
-    search, updates,
+    api_keys, archive, backup, by_query, cluster, documents, export, holds, import, membership,
+    multi_search, restore, search, updates,
 };
-use crate::error::ErrorResponse;
 use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
 
 #[derive(OpenApi)]
@@ -22,7 +22,14 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         documents::get_content,
         updates::put_document,
         updates::delete_document,
+        updates::patch_document,
         updates::apply_batch,
+        by_query::update_by_query,
+        by_query::delete_by_query,
+        archive::export_by_query,
+        holds::list_holds,
+        holds::create_hold,
+        holds::release_hold,
         import::import_documents,
         import::get_import_buckets,
         export::export_documents,
@@ -56,7 +63,8 @@ pub(crate) async fn get_openapi() -> Response {
         .content(JSON_MEDIA_TYPE, Content::new(Some(Ref::from_schema_name("ErrorResponse"))))
         .build();
     for path in description.paths.paths.values_mut() {
-        let operations = [&mut path.get, &mut path.put, &mut path.post, &mut path.delete];
+        let operations =
+            [&mut path.get, &mut path.put, &mut path.post, &mut path.patch, &mut path.delete];
         for operation in operations.into_iter().flatten() {
             operation.responses.responses.insert("default".into(), error_response.clone().into());
         }
@@ -80,6 +88,7 @@ mod tests {
                 MethodFilter::GET => &path.get,
                 MethodFilter::PUT => &path.put,
                 MethodFilter::POST => &path.post,
+                MethodFilter::PATCH => &path.patch,
                 _ => &path.delete,
             };
             let operation_id = operation.as_ref().and_then(|found| found.operation_id.as_deref());

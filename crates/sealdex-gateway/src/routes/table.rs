@@ -3,8 +3,8 @@
 use axum::routing::MethodFilter;
 
 use super::{
-    api_keys, backup, cluster, documents, export, import, membership, multi_search, restore,
-    search, updates,
+    api_keys, archive, backup, by_query, cluster, documents, export, holds, import, membership,
+    multi_search, restore, search, updates,
 };
 use crate::access::Scope;
 use crate::admission::RequestClass;
@@ -33,12 +33,19 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(GET "/metrics", Read, Read, cluster::get_metrics),
     endpoint!(PUT "/v1/documents/{id}", Write, Update, updates::put_document),
     endpoint!(DELETE "/v1/documents/{id}", Write, Update, updates::delete_document),
+    endpoint!(PATCH "/v1/documents/{id}", Write, Update, updates::patch_document),
+    endpoint!(POST "/v1/update-by-query", Write, Transfer, by_query::update_by_query),
+    endpoint!(POST "/v1/delete-by-query", Write, Transfer, by_query::delete_by_query),
+    endpoint!(POST "/v1/export-by-query", Read, Transfer, archive::export_by_query),
     endpoint!(POST "/v1/batch", Write, Update, updates::apply_batch),
     endpoint!(POST "/v1/import", Write, Transfer, import::import_documents),
     endpoint!(POST "/v1/import/buckets", Write, Read, import::get_import_buckets),
     endpoint!(GET "/v1/backup", Admin, Backup, backup::create_backup),
     endpoint!(POST "/v1/backup", Admin, Backup, backup::create_incremental_backup),
     endpoint!(POST "/v1/restore", Admin, Backup, restore::restore_backup),
+    endpoint!(GET "/v1/holds", Admin, Administration, holds::list_holds),
+    endpoint!(POST "/v1/holds", Admin, Administration, holds::create_hold),
+    endpoint!(DELETE "/v1/holds/{name}", Admin, Administration, holds::release_hold),
     endpoint!(POST "/v1/compact", Admin, Administration, cluster::compact_cluster),
     endpoint!(POST "/v1/verify", Admin, Administration, cluster::verify_cluster),
     endpoint!(POST "/v1/nodes", Admin, Administration, membership::add_node),

@@ -1,74 +1,27 @@
-//! Put, delete and atomic batches.
+//! Put, patch, delete and atomic batches.
 
 use axum::extract::Request;
-use sealdex_client::{Body, Document, Operation};
+use sealdex_api::{
+    BatchBody, BatchOperation, BatchResponse, OperationKind, PatchBody, PatchResponse, PutBody,
+    UpdateResponse,
+};
+use sealdex_client::{Body, Condition, Document, LabelChange, Operation};
 use sealdex_protocol::limits::{MAX_BATCH_OPERATIONS, MAX_ID_BYTES};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use serde_json::json;
 
+use super::conditions::{attach_etag, read_condition};
 use super::upload::{UploadForm, find_multipart_boundary, receive_upload};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::limits::MAX_DOCUMENT_JSON_BYTES;
-use crate::request::{read_document_id, read_json_with_limit};
+use crate::request::{read_document_id, read_json, read_json_with_limit};
 use crate::response::respond_with_json;
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct PutBody {
-    /// If present, it must equal the ID in the path.
-    id: Option<String>,
-    /// Each one is indexed whole.
-    keywords: Option<Vec<String>>,
-    /// Stored as the content; its words are indexed.
-    text: Option<String>,
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct BatchBody {
-    /// Applied in order, all or nothing.
-    operations: Vec<BatchOperation>,
-}
-
-/// A delete has no `keywords` and no `text`.
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct BatchOperation {
-    op: OperationKind,
-    id: String,
-    keywords: Option<Vec<String>>,
-    text: Option<String>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-enum OperationKind {
-    Put,
-    Delete,
-}
-
-#[derive(Serialize, ToSchema)]
-struct UpdateResponse {
-    id: String,
-    /// Only for a file: the number of distinct words that were indexed from it.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    word_count: Option<usize>,
-    /// Only for a file: null, or why its text is missing or incomplete.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    warning: Option<Option<String>>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct BatchResponse {
-    /// The number of operations.
-    applied: usize,
-}
 
 /// Add a document, or replace its whole earlier version
 #[utoipa::path(put, path = "/v1/documents/{id}",
-    params(("id" = String, Path), ("Idempotency-Key" = Option<String>, Header)),
+    params(("id" = String, Path), ("If-Match" = Option<String>, Header),
+        ("If-None-Match" = Option<String>, Header), ("Idempotency-Key" = Option<String>, Header)),
     request_body(content((PutBody = "application/json"), (UploadForm = "multipart/form-data"))),
     responses((status = 200, description = "The put is durable", body = UpdateResponse)))]
 pub(crate) async fn put_document(
@@ -78,6 +31,7 @@ pub(crate) async fn put_document(
     let id = read_document_id(&mut request).await?;
     context.set_audit_target(&id);
     let (head, body) = request.into_parts();
+    let condition = read_condition(&head.headers)?;
     let mut response = UpdateResponse { id: id.clone(), word_count: None, warning: None };
     let (document, _reservation) = if let Some(boundary) = find_multipart_boundary(&head.headers)? {
         let upload = Box::pin(receive_upload(context, body, boundary)).await?;
@@ -91,13 +45,42 @@ pub(crate) async fn put_document(
         }
         (build_document(id, put.keywords, put.text), None)
     };
-    apply_operations(context, vec![Operation::Put(document)]).await?;
-    Ok(respond_with_json(&response))
+    let version = apply_conditionally(context, Operation::Put(document), condition).await?;
+    Ok(attach_etag(respond_with_json(&response), version.as_deref()))
+}
+
+/// Add and remove labels atomically. The content stays
+#[utoipa::path(patch, path = "/v1/documents/{id}", request_body = PatchBody,
+    params(("id" = String, Path), ("If-Match" = Option<String>, Header),
+        ("If-None-Match" = Option<String>, Header), ("Idempotency-Key" = Option<String>, Header)),
+    responses((status = 200, description = "The change is durable", body = PatchResponse)))]
+pub(crate) async fn patch_document(
+    context: &mut RequestContext,
+    mut request: Request,
+) -> HandlerResult {
+    let id = read_document_id(&mut request).await?;
+    context.set_audit_target(&json!({ "id": id }));
+    let condition = read_condition(request.headers())?;
+    let PatchBody { add_keywords, remove_keywords } =
+        read_json(context, request.into_body()).await?;
+    let [added, removed] = [add_keywords, remove_keywords].map(Option::unwrap_or_default);
+    context
+        .set_audit_target(&json!({ "id": id, "add_keywords": added, "remove_keywords": removed }));
+    let change = LabelChange::new(&added, &removed)?;
+    context.check_not_revoked()?;
+    let restriction = context.api_key.rule.to_restriction()?;
+    let client = &context.state.client;
+    let relabeled =
+        client.change_labels(&id, change, condition, context.get_attempt(), &restriction).await?;
+    let (keywords, version) =
+        relabeled.map(|document| (document.keywords, document.version)).unzip();
+    Ok(attach_etag(respond_with_json(&PatchResponse { id, keywords }), version.as_deref()))
 }
 
 /// Delete a document, if it exists
 #[utoipa::path(delete, path = "/v1/documents/{id}",
-    params(("id" = String, Path), ("Idempotency-Key" = Option<String>, Header)),
+    params(("id" = String, Path), ("If-Match" = Option<String>, Header),
+        ("If-None-Match" = Option<String>, Header), ("Idempotency-Key" = Option<String>, Header)),
     responses((status = 200, description = "The delete is durable", body = UpdateResponse)))]
 pub(crate) async fn delete_document(
     context: &mut RequestContext,
@@ -105,7 +88,8 @@ pub(crate) async fn delete_document(
 ) -> HandlerResult {
     let id = read_document_id(&mut request).await?;
     context.set_audit_target(&id);
-    apply_operations(context, vec![Operation::Delete(id.clone())]).await?;
+    let condition = read_condition(request.headers())?;
+    apply_conditionally(context, Operation::Delete(id.clone()), condition).await?;
     Ok(respond_with_json(&UpdateResponse { id, word_count: None, warning: None }))
 }
 
@@ -115,7 +99,7 @@ pub(crate) async fn delete_document(
     responses((status = 200, description = "The batch is durable", body = BatchResponse)))]
 pub(crate) async fn apply_batch(context: &mut RequestContext, request: Request) -> HandlerResult {
     let body = request.into_body();
-    let BatchBody { operations } =
+    let BatchBody { operations, report_missing } =
         read_json_with_limit(context, body, MAX_DOCUMENT_JSON_BYTES).await?;
     // The client checks the limits later; here they only bound the record of a refused batch.
     let audited = operations.iter().take(MAX_BATCH_OPERATIONS).map(|operation| {
@@ -123,10 +107,38 @@ pub(crate) async fn apply_batch(context: &mut RequestContext, request: Request) 
     });
     context.set_audit_target(&audited.collect::<Vec<_>>());
 
-    let response = BatchResponse { applied: operations.len() };
+    let missing = if report_missing { find_missing_ids(context, &operations).await? } else { None };
+    let response = BatchResponse { applied: operations.len(), missing };
     let operations = operations.into_iter().enumerate().map(convert_operation);
     apply_operations(context, operations.collect::<Result<_, _>>()?).await?;
     Ok(respond_with_json(&response))
+}
+
+/// Returns `None` if an earlier attempt has applied, because its deletes would look missing.
+async fn find_missing_ids(
+    context: &RequestContext,
+    operations: &[BatchOperation],
+) -> Result<Option<Vec<String>>, ApiError> {
+    let deletes = operations
+        .iter()
+        .take(MAX_BATCH_OPERATIONS)
+        .filter(|operation| operation.op == OperationKind::Delete);
+    let ids = deletes.map(|operation| operation.id.clone()).collect();
+    let missing = context.state.client.find_missing_ids(ids).await?;
+    Ok((missing.is_empty() || !context.get_attempt().is_applied().await?).then_some(missing))
+}
+
+async fn apply_conditionally(
+    context: &RequestContext,
+    operation: Operation,
+    condition: Condition,
+) -> Result<Option<String>, ApiError> {
+    context.check_not_revoked()?;
+    let restriction = context.api_key.rule.to_restriction()?;
+    let client = &context.state.client;
+    Ok(client
+        .apply_conditionally(operation, condition, context.get_attempt(), &restriction)
+        .await?)
 }
 
 pub(super) fn build_document(

@@ -33,6 +33,8 @@ pub(super) struct UploadForm {
     /// One field for each keyword.
     #[schema(rename = "keyword", required = false)]
     keywords: Vec<String>,
+    /// Where the file came from, as `HOST:/absolute/path`.
+    source: Option<String>,
 }
 
 struct SpooledFile {
@@ -72,7 +74,7 @@ pub(super) async fn receive_upload(
     let state = &context.state;
     let permit = state.admission.admit_request(&context.api_key.name, RequestClass::Upload).await?;
     let account = permit.get_memory_account();
-    let UploadForm { file, keywords } =
+    let UploadForm { file, keywords, source } =
         read_form(state, account.try_reserve(0)?, body, boundary).await?;
     let keyword_bytes: usize = keywords.iter().map(|keyword| keyword.len() + 8).sum();
     // The text is taken to be as long as the file until it is known.
@@ -108,7 +110,7 @@ pub(super) async fn receive_upload(
         media_type,
         words: Vec::new(),
         content: content?,
-        source: None,
+        source,
         extracted: Some(extracted),
     };
     Ok(Upload { keywords, body, word_count, warning, reservation })
@@ -144,7 +146,7 @@ async fn read_form(
     );
     let mut multipart = Multipart::new(chunks, boundary);
 
-    let (mut file, mut keywords) = (None, Vec::new());
+    let (mut file, mut keywords, mut source) = (None, Vec::new(), None);
     while let Some(field) = multipart.next_field().await? {
         // One chunk can hold thousands of fields, and searches share this thread.
         tokio::task::coop::consume_budget().await;
@@ -152,19 +154,23 @@ async fn read_form(
             "file" if file.is_none() => {
                 file = Some(spool_file(state, field, &unspooled_bytes).await?);
             }
-            "keyword" => keywords.push(
-                String::from_utf8(field.bytes().await?.to_vec())
-                    .map_err(|_| ApiError::invalid_input("keyword must be encoded as UTF-8"))?,
-            ),
+            "keyword" => keywords.push(read_text_field(field, "keyword").await?),
+            "source" if source.is_none() => source = Some(read_text_field(field, "source").await?),
             name => {
                 return Err(ApiError::invalid_input(format!(
-                    "unexpected form field {name:?}; expected one `file` and any `keyword` fields"
+                    "unexpected form field {name:?}; expected one `file`, any `keyword` fields \
+                     and at most one `source`"
                 )));
             }
         }
     }
     let file = file.ok_or_else(|| ApiError::invalid_input("the form has no field `file`"))?;
-    Ok(UploadForm { file, keywords })
+    Ok(UploadForm { file, keywords, source })
+}
+
+async fn read_text_field(field: Field<'_>, name: &str) -> Result<String, ApiError> {
+    String::from_utf8(field.bytes().await?.to_vec())
+        .map_err(|_| ApiError::invalid_input(format!("{name} must be encoded as UTF-8")))
 }
 
 async fn spool_file(

@@ -104,6 +104,11 @@ def test_upload_open_download_and_delete(page, client):
     page.once("dialog", lambda dialog: dialog.dismiss())
     upload_files(page, {"memo #1.txt": b"a replacement that is declined"})
     expect(page.locator("#upload-report")).to_have_text("memo #1.txt: skipped")
+    page.fill("#upload-keywords", "second")
+    page.once("dialog", lambda dialog: dialog.accept())
+    upload_files(page, {"memo #1.txt": content})
+    expect(page.locator("#upload-report")).to_contain_text("memo #1.txt: saved")
+    assert client.get_document("memo #1.txt").keywords == ["client:acme", "force majeure", "second"]
     page.click("#close-upload")
 
     submit_search(page, 'zoë "force majeure"')

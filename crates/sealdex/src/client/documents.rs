@@ -3,14 +3,17 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use indicatif::HumanCount;
 use reqwest::Method;
+use sealdex_api::{
+    BatchBody, BatchOperation, BatchResponse, DeleteByQueryBody, DeleteByQueryResponse,
+};
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
-use serde_json::{Value, json};
 
 use super::ConnectionArguments;
-use super::gateway::build_item_path;
-use super::output::print_json;
-use super::transfer::download_file;
+use super::download::{Download, write_download};
+use super::gateway::build_document_path;
+use super::output::{escape_text, format_count, print_json, write_output};
 
 #[derive(clap::Args)]
 pub struct GetArguments {
@@ -28,9 +31,15 @@ pub struct GetArguments {
 
 #[derive(clap::Args)]
 pub struct DeleteArguments {
-    /// Exact document IDs. An unknown ID is not an error
-    #[arg(required = true, value_name = "ID")]
+    /// Exact document IDs. An unknown ID gets a warning
+    #[arg(required_unless_present = "query", value_name = "ID")]
     ids: Vec<String>,
+    /// Delete every document that matches this query
+    #[arg(long, conflicts_with = "ids", requires = "expected_count", allow_hyphen_values = true)]
+    query: Option<String>,
+    /// Delete nothing unless the query has exactly this many matches
+    #[arg(long, requires = "query", conflicts_with = "ids", value_name = "COUNT")]
+    expected_count: Option<u64>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -38,25 +47,43 @@ pub struct DeleteArguments {
 pub(super) async fn get_document(arguments: GetArguments) -> Result<()> {
     let gateway = arguments.connection.connect()?;
     let suffix = if arguments.json { "" } else { "/content" };
-    let path = match arguments.id.as_str() {
-        // The URL parser would resolve these path segments.
-        id @ ("." | "..") => format!("/v1/documents/-{suffix}?id={id}"),
-        id => build_item_path("documents", id)? + suffix,
-    };
+    let path = build_document_path(&arguments.id, suffix)?;
     let context = || format!("cannot get {:?}", arguments.id);
     if arguments.json {
         print_json(&gateway.request_json(Method::GET, &path, None).await.with_context(context)?)
     } else {
-        download_file(&gateway, &path, &arguments.output).await.with_context(context)
+        write_download(&Download::new(&gateway, &path), &arguments.output)
+            .await
+            .with_context(context)
     }
 }
 
 pub(super) async fn delete_documents(arguments: DeleteArguments) -> Result<()> {
     let gateway = arguments.connection.connect()?;
-    for ids in arguments.ids.chunks(MAX_BATCH_OPERATIONS) {
-        let operations: Value = ids.iter().map(|id| json!({ "op": "delete", "id": id })).collect();
-        let body = json!({ "operations": operations });
-        gateway.request_json(Method::POST, "/v1/batch", Some(&body)).await?;
+    if let Some((query, expected_count)) = arguments.query.zip(arguments.expected_count) {
+        let body = DeleteByQueryBody { query, expected_count };
+        let DeleteByQueryResponse { deleted } =
+            gateway.send_json(Method::POST, "/v1/delete-by-query", &body).await?;
+        return write_output(format!("Deleted {}.\n", format_count(deleted, "document")));
     }
-    Ok(())
+    let mut ids = arguments.ids;
+    ids.sort_unstable();
+    ids.dedup();
+    let mut deleted_count = Some(0);
+    for ids in ids.chunks(MAX_BATCH_OPERATIONS) {
+        let operations = ids.iter().cloned().map(BatchOperation::new_delete).collect();
+        let body = BatchBody { operations, report_missing: true };
+        let BatchResponse { missing, .. } =
+            gateway.send_json(Method::POST, "/v1/batch", &body).await?;
+        for id in missing.iter().flatten() {
+            eprintln!("warning: {}: no document has this ID", escape_text(id));
+        }
+        deleted_count =
+            deleted_count.zip(missing).map(|(count, missing)| count + ids.len() - missing.len());
+    }
+    let given = format_count(ids.len() as u64, "document");
+    write_output(match deleted_count {
+        Some(count) => format!("Deleted {} of {given}.\n", HumanCount(count as u64)),
+        None => format!("Deleted up to {given}; the reply with their number was lost.\n"),
+    })
 }

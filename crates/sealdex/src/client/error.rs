@@ -1,13 +1,13 @@
 //! Failures of a request: whether to retry each, and what to tell the user.
 
 use reqwest::{Response, StatusCode};
-use serde_json::Value;
+use sealdex_api::{ErrorCode, ErrorResponse};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RequestError {
     /// The gateway replied with an error.
     #[error("{message}")]
-    Rejected { status: StatusCode, code: String, message: String },
+    Rejected { status: StatusCode, code: Option<ErrorCode>, message: String },
     /// The request was not sent.
     #[error("cannot connect to {url}: {cause}")]
     Unreachable { url: String, cause: String },
@@ -19,12 +19,13 @@ pub enum RequestError {
 impl RequestError {
     pub(super) async fn from_response(response: Response) -> Self {
         let status = response.status();
-        let body: Value = response.json().await.unwrap_or_default();
-        let get_field = |name: &str| body["error"][name].as_str().map(str::to_owned);
-        Self::Rejected {
-            status,
-            code: get_field("code").unwrap_or_default(),
-            message: get_field("message").unwrap_or_else(|| format!("HTTP status {status}")),
+        match response.json().await {
+            Ok(ErrorResponse { error }) => {
+                Self::Rejected { status, code: Some(error.code), message: error.message }
+            }
+            Err(_) => {
+                Self::Rejected { status, code: None, message: format!("HTTP status {status}") }
+            }
         }
     }
 
@@ -32,10 +33,6 @@ impl RequestError {
         let (url, is_connect) = (url.to_owned(), error.is_connect());
         let cause = anyhow::Error::new(error).root_cause().to_string();
         if is_connect { Self::Unreachable { url, cause } } else { Self::Interrupted { url, cause } }
-    }
-
-    pub(super) fn has_code(&self, expected: &str) -> bool {
-        matches!(self, Self::Rejected { code, .. } if code == expected)
     }
 
     pub(super) fn is_retryable(&self) -> bool {
@@ -68,30 +65,50 @@ impl RequestError {
                 return "write one object with id, keywords and text on each line (LF or CRLF), \
                         with no enclosing array and no comma between lines";
             }
-            Self::Interrupted { .. } => "outcome_unknown",
-            Self::Rejected { code, .. } => code,
+            Self::Interrupted { .. } => ErrorCode::OutcomeUnknown,
+            Self::Rejected { code: Some(code), .. } => *code,
+            Self::Rejected { .. } => return "check that SEALDEX_URL names a Sealdex gateway",
         };
         match code {
-            "unauthorized" => "check SEALDEX_API_KEY; the key may have been revoked",
-            "forbidden" => "use a key with more access; an admin runs `sealdex api-key create`",
-            "not_found" => {
+            ErrorCode::Unauthorized => "check SEALDEX_API_KEY; the key may have been revoked",
+            ErrorCode::Forbidden => {
+                "use a key with more access; an admin runs `sealdex api-key create`"
+            }
+            ErrorCode::NotFound => {
                 "IDs and names are exact; a file's ID is the path given to `sealdex add`"
             }
-            "already_exists" => "choose another name, or run `sealdex api-key revoke` first",
-            "invalid_input" | "too_large" => "correct the input and run the command again",
-            "invalid_backup" | "wrong_master_key" => {
+            ErrorCode::AlreadyExists => {
+                "choose another name, or first revoke the key or release the hold"
+            }
+            ErrorCode::InvalidInput | ErrorCode::TooLarge => {
+                "correct the input and run the command again"
+            }
+            ErrorCode::InvalidBackup | ErrorCode::WrongMasterKey => {
                 "use a complete backup and the master key that the data was written with"
             }
-            "overloaded" => "nothing was applied by this request; retry later or with less load",
-            "unavailable" => "nothing was applied by this request; check `sealdex status`",
-            "outcome_unknown" => {
+            ErrorCode::Overloaded => {
+                "nothing was applied by this request; retry later or with less load"
+            }
+            ErrorCode::Unavailable => "nothing was applied by this request; check `sealdex status`",
+            ErrorCode::OutcomeUnknown => {
                 "run the command again; if it was an update, it may have been applied"
             }
-            "corrupt" => "run `sealdex verify`",
-            "" => "check that SEALDEX_URL names a Sealdex gateway",
+            ErrorCode::Corrupt => "run `sealdex verify`",
+            ErrorCode::OnHold => "an admin can see the holds with `sealdex hold list`",
+            ErrorCode::CountMismatch => {
+                "nothing was deleted; check the matches with `sealdex search`"
+            }
+            ErrorCode::PreconditionFailed => {
+                "another user is changing the document; run the command again"
+            }
             _ => "see the gateway's log",
         }
     }
+}
+
+/// Whether a gateway's reply with the code `expected` caused `error`.
+pub(super) fn has_error_code(error: &anyhow::Error, expected: ErrorCode) -> bool {
+    matches!(error.downcast_ref(), Some(RequestError::Rejected { code, .. }) if *code == Some(expected))
 }
 
 /// Adds advice to an error that was caused by a request.

@@ -1,5 +1,6 @@
 //! HTTP requests with retries, idempotency keys and failover between gateways.
 
+use std::convert::identity;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -8,6 +9,9 @@ use anyhow::{Context, Result, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Client, Method, RequestBuilder, Response};
+use sealdex_api::{DocumentResponse, ErrorCode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::error::RequestError;
@@ -92,6 +96,34 @@ impl GatewayClient {
             None => request,
         };
         Ok(self.send_request(0, method, path, attach_body, Response::json).await?)
+    }
+
+    /// Sends `body` as JSON and parses the reply.
+    pub async fn send_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T> {
+        Ok(self.send_request(0, method, path, |request| request.json(body), Response::json).await?)
+    }
+
+    /// Parses the reply to `GET path`.
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        Ok(self.send_request(0, Method::GET, path, identity, Response::json).await?)
+    }
+
+    /// Returns the metadata of the document `id`, if it exists.
+    pub(super) async fn find_document(
+        &self,
+        partition: usize,
+        id: &str,
+    ) -> Result<Option<DocumentResponse>> {
+        let path = build_document_path(id, "")?;
+        match self.send_request(partition, Method::GET, &path, identity, Response::json).await {
+            Err(RequestError::Rejected { code: Some(ErrorCode::NotFound), .. }) => Ok(None),
+            result => Ok(result?),
+        }
     }
 
     /// Sends a request until it succeeds, is rejected for good, or the retry timeout passes.
@@ -201,4 +233,13 @@ struct RetryState {
 pub(super) fn build_item_path(collection: &str, name: &str) -> Result<String> {
     ensure!(!matches!(name, "" | "." | ".."), "{name:?} cannot be part of a URL");
     Ok(format!("/v1/{collection}/{}", utf8_percent_encode(name, NON_ALPHANUMERIC)))
+}
+
+/// Returns the path of the document `id`, followed by `suffix`.
+pub(super) fn build_document_path(id: &str, suffix: &str) -> Result<String> {
+    match id {
+        // The URL parser would resolve these path segments.
+        "." | ".." => Ok(format!("/v1/documents/-{suffix}?id={id}")),
+        _ => Ok(build_item_path("documents", id)? + suffix),
+    }
 }

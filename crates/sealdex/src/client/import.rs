@@ -16,12 +16,13 @@ use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::ConnectionArguments;
+use super::download::cancel_on_interrupt;
 use super::error::RequestError;
 use super::gateway::GatewayClient;
 use super::import_batch::{BLOCK_BYTES, BatchReader, Input};
 use super::import_partition::PartitionedBatch;
 use super::output::{format_count, start_progress, write_output};
-use super::transfer::{cancel_on_interrupt, inspect_input};
+use super::transfer::inspect_input;
 
 /// Below what a gateway spools before it builds.
 const DEFAULT_FILE_BATCH_MIB: u16 = 48 << 10;

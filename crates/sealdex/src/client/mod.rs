@@ -2,18 +2,21 @@
 
 mod add;
 mod api_key;
+mod archive;
 mod documents;
+mod download;
 mod error;
 mod gateway;
+mod holds;
 mod import;
 mod import_batch;
 mod import_partition;
+mod labels;
 mod output;
 mod search;
 mod settings;
 mod status;
 mod transfer;
-mod upload_form;
 
 use anyhow::Result;
 pub use gateway::{ConnectionSettings, GatewayClient};
@@ -29,8 +32,12 @@ pub enum ClientCommand {
     Search(search::SearchArguments),
     /// Write a document's stored bytes to standard output
     Get(documents::GetArguments),
-    /// Delete documents
+    /// Delete documents, by ID or by query
     Delete(documents::DeleteArguments),
+    /// Add and remove labels; the content stays
+    Label(labels::LabelArguments),
+    /// Place, list and release legal holds
+    Hold(holds::HoldArguments),
     /// Show the health of the cluster
     Status(status::StatusArguments),
     /// Check every object and segment
@@ -41,7 +48,7 @@ pub enum ClientCommand {
     Backup(transfer::BackupArguments),
     /// Load a backup into a cluster that has the same master key
     Restore(transfer::RestoreArguments),
-    /// Write every document, decrypted, in the import format
+    /// Write every document, decrypted, in the import format, or a query's matches as files
     Export(transfer::ExportArguments),
     /// Create, list and revoke API keys
     ApiKey(api_key::ApiKeyArguments),
@@ -57,6 +64,8 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Search(_) => search::search_documents(search::parse_arguments()).await,
         ClientCommand::Get(arguments) => documents::get_document(arguments).await,
         ClientCommand::Delete(arguments) => documents::delete_documents(arguments).await,
+        ClientCommand::Label(arguments) => labels::change_labels(arguments).await,
+        ClientCommand::Hold(arguments) => holds::run_hold_command(arguments).await,
         ClientCommand::Status(arguments) => status::print_status(arguments).await,
         ClientCommand::Verify(arguments) => status::verify_cluster(arguments).await,
         ClientCommand::Compact(connection) => status::compact_cluster(connection).await,

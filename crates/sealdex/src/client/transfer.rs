@@ -1,7 +1,7 @@
-//! `sealdex backup`, `restore` and `export`, and streaming of files in both directions.
+//! `sealdex backup`, `restore` and `export`, and the streaming of input files.
 
 use std::fs::{self, File};
-use std::io::{Read, Seek, SeekFrom, Write};
+use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -9,18 +9,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
-use indicatif::HumanBytes;
 use reqwest::{Body, Method, RequestBuilder, Response};
 use sealdex_api::{BACKUP_TRAILER_BYTES, BackupTrailer, decode_backup_trailer};
 use serde::Deserialize;
-use tempfile::NamedTempFile;
-use tokio::io::AsyncSeekExt;
 use tokio_util::io::ReaderStream;
 
+use super::ConnectionArguments;
+use super::archive::export_matches;
+use super::download::{Download, EndMarker, READ_BUFFER_BYTES, RequestBody, write_download};
 use super::output::{format_count, start_progress, write_output};
-use super::{ConnectionArguments, GatewayClient};
-
-const READ_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct BackupArguments {
@@ -35,9 +32,12 @@ pub struct BackupArguments {
 
 #[derive(clap::Args)]
 pub struct ExportArguments {
-    /// The file to write; `-` is standard output
+    /// The file to write; `-` is standard output. With --query, a new directory or a .zip file
     #[arg(default_value = "-")]
     file: PathBuf,
+    /// Export the matches of this query as files, with a CSV manifest
+    #[arg(long, requires = "file", allow_hyphen_values = true)]
+    query: Option<String>,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -57,25 +57,6 @@ struct RestoreReply {
     api_keys: Vec<String>,
 }
 
-/// What shows that a download is complete. Behind an HTTP/1.0 proxy, an aborted response ends like
-/// any other.
-#[derive(Clone, Copy, PartialEq)]
-enum EndMarker {
-    ContentLength,
-    BackupTrailer,
-    /// It is not written.
-    EmptyLine,
-}
-
-/// A request whose response is a file.
-struct Download<'a> {
-    gateway: &'a GatewayClient,
-    path: &'a str,
-    /// A file and an offset in it. The request is then a POST of the bytes from there.
-    body: Option<(PathBuf, u64)>,
-    end_marker: EndMarker,
-}
-
 pub(super) async fn create_backup(arguments: BackupArguments) -> Result<()> {
     let mut body = None;
     if let Some(base) = arguments.since {
@@ -86,7 +67,7 @@ pub(super) async fn create_backup(arguments: BackupArguments) -> Result<()> {
             "the new backup would replace {}, which it needs\nhint: choose another file name",
             base.display()
         );
-        body = Some((base, offset));
+        body = Some(RequestBody::FileSuffix(base, offset));
     }
     let gateway = &arguments.connection.connect()?;
     let requirement = if body.is_some() { " and the earlier backups" } else { "" };
@@ -113,6 +94,9 @@ fn find_manifest(path: &Path) -> Result<u64> {
 
 pub(super) async fn export_documents(arguments: ExportArguments) -> Result<()> {
     let gateway = &arguments.connection.connect()?;
+    if let Some(query) = arguments.query {
+        return export_matches(gateway, query, &arguments.file).await;
+    }
     let path = "/v1/export?end_marker=true";
     let download = Download { gateway, path, body: None, end_marker: EndMarker::EmptyLine };
     write_download(&download, &arguments.file).await
@@ -179,98 +163,4 @@ pub(super) fn stream_input(path: Option<PathBuf>) -> impl Stream<Item = std::io:
         Ok(ReaderStream::with_capacity(input, READ_BUFFER_BYTES))
     };
     open_input.try_flatten_stream()
-}
-
-/// Writes the body of `GET path`, which has a `Content-Length`, to `destination`.
-pub(super) async fn download_file(
-    gateway: &GatewayClient,
-    path: &str,
-    destination: &Path,
-) -> Result<()> {
-    let download = Download { gateway, path, body: None, end_marker: EndMarker::ContentLength };
-    write_download(&download, destination).await
-}
-
-/// A file is replaced only by a complete download.
-async fn write_download(download: &Download<'_>, destination: &Path) -> Result<()> {
-    if destination == "-" {
-        return download_chunks(download, write_output).await;
-    }
-    let context = || format!("cannot write {}", destination.display());
-    if fs::metadata(destination).is_ok_and(|metadata| !metadata.is_file()) {
-        // A rename would replace the device or pipe itself.
-        let mut file = File::create(destination).with_context(context)?;
-        return download_chunks(download, |chunk| file.write_all(&chunk).with_context(context))
-            .await;
-    }
-    let target = fs::canonicalize(destination).or_else(|_| std::path::absolute(destination))?;
-    let directory = target.parent().with_context(context)?;
-    let mut file = NamedTempFile::new_in(directory).with_context(context)?;
-    let progress = start_progress(None);
-    let download = download_chunks(download, |chunk| {
-        progress.inc(chunk.len() as u64);
-        file.write_all(&chunk).with_context(context)
-    });
-    cancel_on_interrupt(download).await?;
-    file.as_file().sync_all().with_context(context)?;
-    file.persist(&target).with_context(context)?;
-    File::open(directory).and_then(|directory| directory.sync_all()).with_context(context)?;
-    progress.finish_and_clear();
-    let (size, elapsed) = (HumanBytes(progress.position()), progress.elapsed());
-    eprintln!("Wrote {size} to {} in {elapsed:.1?}.", destination.display());
-    Ok(())
-}
-
-async fn download_chunks(
-    download: &Download<'_>,
-    mut write_chunk: impl FnMut(Bytes) -> Result<()>,
-) -> Result<()> {
-    let Download { gateway, path, body, end_marker } = download;
-    let method = if body.is_some() { Method::POST } else { Method::GET };
-    let attach_body = |request: RequestBuilder| {
-        let Some((file, offset)) = body.clone() else { return request };
-        let open_file = async move {
-            let mut file = tokio::fs::File::open(file).await?;
-            file.seek(SeekFrom::Start(offset)).await?;
-            std::io::Result::Ok(ReaderStream::with_capacity(file, READ_BUFFER_BYTES))
-        };
-        request.body(Body::wrap_stream(open_file.try_flatten_stream()))
-    };
-    let mut response =
-        gateway.send_request(0, method, path, attach_body, futures::future::ok).await?;
-    let url = response.url().origin().ascii_serialization();
-    // An empty export is one empty line, as if it followed the end of a line.
-    let mut last_bytes = vec![b'\n'];
-    let mut withheld = Bytes::new();
-    while let Some(mut chunk) = gateway
-        .wait_for_reply(&url, response.chunk())
-        .await
-        .context("the download is incomplete")?
-    {
-        last_bytes.drain(..last_bytes.len().saturating_sub(BACKUP_TRAILER_BYTES));
-        last_bytes.extend(&chunk[chunk.len().saturating_sub(BACKUP_TRAILER_BYTES)..]);
-        if *end_marker == EndMarker::EmptyLine && !chunk.is_empty() {
-            write_chunk(std::mem::replace(&mut withheld, chunk.split_off(chunk.len() - 1)))?;
-        }
-        write_chunk(chunk)?;
-    }
-    let is_complete = match end_marker {
-        EndMarker::ContentLength => true,
-        EndMarker::BackupTrailer => decode_backup_trailer(&last_bytes).is_some(),
-        EndMarker::EmptyLine => last_bytes.ends_with(b"\n\n"),
-    };
-    ensure!(
-        is_complete,
-        "the download is incomplete: it has no end marker\n\
-         hint: the gateway's log has the cause; run the command again"
-    );
-    Ok(())
-}
-
-/// Turns Ctrl-C into an error, so that the caller can clean up and say how to resume.
-pub(super) async fn cancel_on_interrupt(task: impl Future<Output = Result<()>>) -> Result<()> {
-    tokio::select! {
-        result = task => result,
-        Ok(()) = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
-    }
 }

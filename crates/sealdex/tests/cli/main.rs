@@ -9,3 +9,4 @@ mod local;
 mod membership;
 mod operation;
 mod process;
+mod records;

@@ -9,21 +9,22 @@ use futures::{StreamExt, stream};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Body, RequestBuilder};
 
-use super::transfer::stream_input;
+use crate::client::transfer::stream_input;
 
-/// The keyword fields, encoded once for all files.
+/// The fields that precede the file.
 pub(super) struct UploadForm {
     boundary: String,
-    keyword_fields: Bytes,
+    text_fields: Bytes,
 }
 
 impl UploadForm {
-    pub fn new(keywords: &[String]) -> Self {
+    pub fn new(keywords: &[String], source: &str) -> Self {
         let boundary = format!("{:032x}", rand::random::<u128>());
         let header = format_field_header(&boundary, r#"name="keyword""#);
-        let fields: String =
+        let mut fields: String =
             keywords.iter().flat_map(|keyword| [&header, keyword, "\r\n"]).collect();
-        Self { boundary, keyword_fields: fields.into() }
+        fields.extend([&format_field_header(&boundary, r#"name="source""#), source, "\r\n"]);
+        Self { boundary, text_fields: fields.into() }
     }
 
     /// Sets the body of `request` to the keywords and the streamed file at `path`.
@@ -32,7 +33,7 @@ impl UploadForm {
         let is_reserved = |character: char| character.is_control() || "\\\"".contains(character);
         let name = path.file_name().unwrap_or_default().to_string_lossy().replace(is_reserved, "_");
         let header = format_field_header(boundary, &format!(r#"name="file"; filename="{name}""#));
-        let body = stream::iter([Ok(self.keyword_fields.clone()), Ok(header.into())])
+        let body = stream::iter([Ok(self.text_fields.clone()), Ok(header.into())])
             .chain(stream_input(Some(path.to_owned())))
             .chain(stream::iter([Ok(format!("\r\n--{boundary}--\r\n").into())]));
         request

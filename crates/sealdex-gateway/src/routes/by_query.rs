@@ -1,0 +1,71 @@
+//! Relabels or deletes every match of a query.
+
+use axum::extract::Request;
+use sealdex_api::{
+    DeleteByQueryBody, DeleteByQueryResponse, UpdateByQueryBody, UpdateByQueryResponse,
+};
+use sealdex_client::{LabelChange, MatchChange};
+use serde::Serialize;
+use serde_json::json;
+
+use super::matches::find_matches;
+use crate::context::RequestContext;
+use crate::endpoint::HandlerResult;
+use crate::error::ApiError;
+use crate::request::read_json;
+use crate::response::respond_with_json;
+
+/// Add labels to every match of a query, and remove others
+#[utoipa::path(post, path = "/v1/update-by-query", request_body = UpdateByQueryBody,
+    params(("Idempotency-Key" = Option<String>, Header)),
+    responses((status = 200, description = "All changes are durable", body = UpdateByQueryResponse)))]
+pub(crate) async fn update_by_query(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let body: UpdateByQueryBody = read_json(context, request.into_body()).await?;
+    context.set_audit_target(&body);
+    let [added, removed] = [&body.add_keywords, &body.remove_keywords].map(Option::as_deref);
+    let change = LabelChange::new(added.unwrap_or_default(), removed.unwrap_or_default())?;
+    Ok(respond_with_json(
+        &change_matches(context, &body, &body.query, MatchChange::Relabel(change)).await?,
+    ))
+}
+
+/// Delete every match of a query, if their number is as expected and none is on hold
+#[utoipa::path(post, path = "/v1/delete-by-query", request_body = DeleteByQueryBody,
+    params(("Idempotency-Key" = Option<String>, Header)),
+    responses((status = 200, description = "All deletes are durable", body = DeleteByQueryResponse)))]
+pub(crate) async fn delete_by_query(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let body: DeleteByQueryBody = read_json(context, request.into_body()).await?;
+    context.set_audit_target(&body);
+    let change = MatchChange::Delete { expected_count: body.expected_count };
+    let deleted = change_matches(context, &body, &body.query, change).await?.updated;
+    Ok(respond_with_json(&DeleteByQueryResponse { deleted }))
+}
+
+/// Applies `change`, and audits `body` with the counts, also after a failure.
+async fn change_matches(
+    context: &mut RequestContext,
+    body: &(impl Serialize + Sync),
+    query_text: &str,
+    change: MatchChange,
+) -> Result<UpdateByQueryResponse, ApiError> {
+    let attempt = context.get_attempt().clone();
+    let (query, ids) = find_matches(context, query_text, |id| 64 + id.len()).await?;
+    let matched = ids.len() as u64;
+    let restriction = context.api_key.rule.to_restriction()?;
+    let mut update =
+        context.state.client.begin_query_update((query_text, query), change, attempt, restriction);
+    let result = update.apply_to_matches(ids, || context.check_not_revoked()).await;
+    let updated = update.get_changed_count();
+    let mut target = json!(body);
+    target["matched"] = matched.into();
+    target["changed"] = updated.into();
+    context.set_audit_target(&target);
+    result.map_err(|error| error.with_applied_count(updated))?;
+    Ok(UpdateByQueryResponse { matched, updated })
+}

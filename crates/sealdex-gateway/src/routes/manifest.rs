@@ -1,0 +1,96 @@
+//! The CSV file that describes an exported archive, and the paths in that archive.
+
+use sealdex_client::{BodyKind, StoredDocument};
+
+use crate::request::UTF8_BOM;
+
+const COLUMNS: [&str; 9] =
+    ["id", "path", "file_name", "media_type", "bytes", "sha256", "date", "keywords", "warning"];
+const MAX_STEM_BYTES: usize = 120;
+const MAX_EXTENSION_BYTES: usize = 16;
+const IN_MEMORY: &str = "a Vec accepts every write";
+
+pub(super) struct Manifest {
+    writer: csv::Writer<Vec<u8>>,
+    row_count: usize,
+}
+
+impl Manifest {
+    pub fn new() -> Self {
+        // Without a BOM, Excel assumes the system's legacy encoding.
+        let mut writer = csv::Writer::from_writer(UTF8_BOM.to_vec());
+        writer.write_record(COLUMNS).expect(IN_MEMORY);
+        Self { writer, row_count: 0 }
+    }
+
+    /// Returns the path for the content, if there is one. `document` is `None` for a match that
+    /// has changed since the search.
+    pub fn add_row(&mut self, id: &str, document: Option<&StoredDocument>) -> Option<String> {
+        self.row_count += 1;
+        let Some(document) = document else {
+            let warning = "not exported: it was deleted or stopped matching during the export";
+            self.write_row([id, "", "", "", "", "", "", "", warning]);
+            return None;
+        };
+        let (name, media_type) = match &document.kind {
+            BodyKind::Empty => ("", ""),
+            BodyKind::Text => ("", "text/plain"),
+            BodyKind::File { name, media_type } => (name.as_str(), media_type.as_str()),
+        };
+        let path = match document.kind {
+            BodyKind::Empty => None,
+            BodyKind::Text => Some(build_path(self.row_count, &format!("{id}.txt"))),
+            BodyKind::File { .. } => Some(build_path(self.row_count, name)),
+        };
+        self.write_row([
+            id,
+            path.as_deref().unwrap_or_default(),
+            name,
+            media_type,
+            &document.content_length.to_string(),
+            &document.content_hash.map(hex::encode).unwrap_or_default(),
+            &document.date.map(|date| date.to_string()).unwrap_or_default(),
+            &document.keywords.join("\n"),
+            document.warning.as_deref().unwrap_or_default(),
+        ]);
+        path
+    }
+
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.writer.into_inner().expect(IN_MEMORY)
+    }
+
+    /// An apostrophe keeps a spreadsheet from running a cell as a formula. A cell that starts with
+    /// one gets another, so that a program can always remove the first.
+    fn write_row(&mut self, cells: [&str; COLUMNS.len()]) {
+        let cells = cells.map(|cell| {
+            let is_formula = cell.trim_start().starts_with(['=', '+', '-', '@', '\'']);
+            format!("{}{cell}", if is_formula { "'" } else { "" })
+        });
+        self.writer.write_record(cells).expect(IN_MEMORY);
+    }
+}
+
+/// Returns a path that is unique by `number`, and valid on Windows, macOS and Linux.
+fn build_path(number: usize, name: &str) -> String {
+    let name = name
+        .replace(|character: char| !character.is_alphanumeric() && !"-. ".contains(character), "_");
+    let name = name.trim_end_matches(['.', ' ']);
+    let extension_start = name.rfind('.').filter(|start| name.len() - start <= MAX_EXTENSION_BYTES);
+    let (stem, extension) = name.split_at(extension_start.unwrap_or(name.len()));
+    format!("files/{number:06}-{}{extension}", &stem[..stem.floor_char_boundary(MAX_STEM_BYTES)])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn path_stays_in_the_archive_and_keeps_the_extension() {
+        assert_eq!(build_path(1, "../..\\c:\nZoë.pdf. "), "files/000001-.._.._c__Zoë.pdf");
+        assert_eq!(
+            build_path(2, &("é".repeat(900) + ".docx")),
+            format!("files/000002-{}.docx", "é".repeat(60))
+        );
+    }
+}

@@ -1,0 +1,75 @@
+//! The files to add, and their sources.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use walkdir::WalkDir;
+
+use super::report::Report;
+
+pub(super) struct InputFile {
+    pub path: PathBuf,
+    /// `HOST:/absolute/path`.
+    pub source: String,
+    pub length: u64,
+}
+
+/// A directory on the command line.
+pub(super) struct InputDirectory {
+    pub path: PathBuf,
+    /// The prefix of the sources of its files.
+    pub source: String,
+    pub has_files: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Input {
+    pub files: Vec<InputFile>,
+    pub directories: Vec<InputDirectory>,
+}
+
+impl Input {
+    pub fn list_paths(roots: &[PathBuf], report: &mut Report) -> Self {
+        let mut input = Self::default();
+        for root in roots {
+            if let Err(error) = input.list_root(root, report) {
+                report.record_failure(root, &error);
+            }
+        }
+        // Two concurrent uploads of one ID would conflict.
+        input.files.sort_by(|left, right| left.path.as_os_str().cmp(right.path.as_os_str()));
+        input.files.dedup_by(|left, right| left.path.as_os_str() == right.path.as_os_str());
+        report.progress.set_length(input.files.iter().map(|file| file.length).sum());
+        input
+    }
+
+    fn list_root(&mut self, root: &Path, report: &mut Report) -> Result<()> {
+        let directory = if root.is_dir() { root } else { root.parent().unwrap_or(root) };
+        let absolute = Path::new(".").join(directory).canonicalize()?.join("");
+        let source = format!(
+            "{}:{}",
+            rustix::system::uname().nodename().to_string_lossy(),
+            absolute.display()
+        );
+        let earlier_count = self.files.len();
+        for entry in WalkDir::new(root).follow_links(true) {
+            match entry.and_then(|entry| Ok((entry.metadata()?, entry.into_path()))) {
+                Ok((metadata, _)) if metadata.is_dir() => {}
+                Ok((metadata, path)) if metadata.is_file() => {
+                    let source = format!("{source}{}", path.strip_prefix(directory)?.display());
+                    self.files.push(InputFile { path, source, length: metadata.len() });
+                }
+                Ok((_, path)) => report.record_failure(&path, &"not a regular file"),
+                Err(error) => {
+                    let reason = error.io_error().map_or(error.to_string(), ToString::to_string);
+                    report.record_failure(error.path().unwrap_or(root), &reason);
+                }
+            }
+        }
+        if directory == root {
+            let has_files = self.files.len() > earlier_count;
+            self.directories.push(InputDirectory { path: root.to_owned(), source, has_files });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! The progress, the problems and the summary of `sealdex add`.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use indicatif::{HumanBytes, ProgressBar};
+
+use crate::client::output::{escape_text, format_count, start_progress, write_output};
+
+/// Time between progress lines when standard error is not a terminal.
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+pub(super) enum Outcome {
+    Added { length: u64, warning: Option<String> },
+    Unchanged,
+    Relabeled,
+    Vanished,
+    Deleted,
+}
+
+pub(super) struct Report {
+    pub progress: ProgressBar,
+    last_log_time: Instant,
+    pub counts: Counts,
+}
+
+#[derive(Default)]
+pub(super) struct Counts {
+    pub added: u64,
+    added_bytes: u64,
+    warnings: u64,
+    unchanged: u64,
+    relabeled: u64,
+    vanished: u64,
+    deleted: u64,
+    pub failures: u64,
+}
+
+impl Report {
+    pub fn new() -> Self {
+        Self {
+            progress: start_progress(Some(0)),
+            last_log_time: Instant::now(),
+            counts: Counts::default(),
+        }
+    }
+
+    pub fn record_outcome(&mut self, path: &Path, outcome: Outcome) {
+        match outcome {
+            Outcome::Added { length, warning } => {
+                self.counts.added += 1;
+                self.counts.added_bytes += length;
+                self.counts.warnings += u64::from(warning.is_some());
+                warning.inspect(|warning| self.print_problem("warning", path, warning));
+            }
+            Outcome::Unchanged => self.counts.unchanged += 1,
+            Outcome::Relabeled => self.counts.relabeled += 1,
+            Outcome::Vanished => {
+                self.counts.vanished += 1;
+                self.print_problem("vanished", path, "its document stays; --delete removes it");
+            }
+            Outcome::Deleted => {
+                self.counts.deleted += 1;
+                self.print_problem("deleted", path, "its file has vanished");
+            }
+        }
+        self.progress.set_message(format!("{} added", format_count(self.counts.added, "file")));
+        if self.progress.is_hidden() && self.last_log_time.elapsed() >= LOG_INTERVAL {
+            self.last_log_time = Instant::now();
+            eprintln!("{:.0?}: {}", self.progress.elapsed(), self.progress.message());
+        }
+    }
+
+    pub fn record_failure(&mut self, path: &Path, reason: &dyn std::fmt::Display) {
+        self.counts.failures += 1;
+        self.print_problem("failed", path, &format!("{reason:#}"));
+    }
+
+    fn print_problem(&self, severity: &str, path: &Path, reason: &str) {
+        let path = path.to_string_lossy();
+        self.progress
+            .suspend(|| eprintln!("{severity}: {}: {}", escape_text(&path), escape_text(reason)));
+    }
+
+    pub fn print_summary(&self) -> Result<()> {
+        self.progress.finish_and_clear();
+        let mut summary = format!(
+            "Added {} ({}) in {:.1?}.",
+            format_count(self.counts.added, "file"),
+            HumanBytes(self.counts.added_bytes),
+            self.progress.elapsed()
+        );
+        for (count, start, noun, end) in [
+            (
+                self.counts.warnings,
+                "The text of ",
+                "file",
+                " is missing or incomplete in the index",
+            ),
+            (self.counts.unchanged, "Skipped ", "unchanged file", ""),
+            (self.counts.relabeled, "Changed only the labels of ", "file", ""),
+            (self.counts.vanished, "", "file", " vanished"),
+            (self.counts.deleted, "Deleted ", "vanished file", ""),
+        ] {
+            if count > 0 {
+                summary += &format!(" {start}{}{end}.", format_count(count, noun));
+            }
+        }
+        let output_result = write_output(summary + "\n");
+        ensure!(
+            self.counts.failures == 0,
+            "{} could not be added\nhint: see the lines above; `add --sync` repeats only what is missing",
+            format_count(self.counts.failures, "file")
+        );
+        output_result
+    }
+}

@@ -1,0 +1,56 @@
+//! `sealdex export --query`.
+
+use std::fs;
+use std::io::{BufReader, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use sealdex_api::{ExportByQueryBody, MANIFEST_FILE_NAME};
+use serde_json::json;
+use zip::ZipArchive;
+
+use super::GatewayClient;
+use super::download::{
+    Download, EndMarker, RequestBody, cancel_on_interrupt, download_chunks, write_download,
+};
+use super::output::{format_count, start_progress};
+
+/// Writes the matches of `query` to `destination`: a ZIP file, `-`, or else a new directory.
+pub(super) async fn export_matches(
+    gateway: &GatewayClient,
+    query: String,
+    destination: &Path,
+) -> Result<()> {
+    let body = Some(RequestBody::Json(json!(ExportByQueryBody { query })));
+    let download =
+        Download { gateway, path: "/v1/export-by-query", body, end_marker: EndMarker::ZipEnd };
+    if destination == "-"
+        || destination.extension().is_some_and(|end| end.eq_ignore_ascii_case("zip"))
+    {
+        return write_download(&download, destination).await;
+    }
+    let name = destination.display();
+    let is_empty = fs::read_dir(destination).is_ok_and(|mut entries| entries.next().is_none());
+    ensure!(
+        is_empty || !destination.exists(),
+        "{name} exists\nhint: name a new or empty directory, or a .zip file"
+    );
+    let context = || format!("cannot write {name}");
+    let target = fs::canonicalize(destination).or_else(|_| std::path::absolute(destination))?;
+    let directory =
+        tempfile::tempdir_in(target.parent().with_context(context)?).with_context(context)?;
+    let mut file = tempfile::tempfile_in(&directory).with_context(context)?;
+    let progress = start_progress(None);
+    let write_chunk = |chunk: bytes::Bytes| {
+        progress.wrap_write(&mut file).write_all(&chunk).with_context(context)
+    };
+    cancel_on_interrupt(download_chunks(&download, write_chunk)).await?;
+    let mut archive =
+        ZipArchive::new(BufReader::new(file)).context("the download is incomplete")?;
+    archive.extract(&directory).with_context(context)?;
+    fs::rename(&directory, &target).with_context(context)?;
+    progress.finish_and_clear();
+    let files = format_count(archive.len() as u64 - 1, "file");
+    eprintln!("Wrote {files} and {MANIFEST_FILE_NAME} to {name} in {:.1?}.", progress.elapsed());
+    Ok(())
+}

@@ -1,0 +1,148 @@
+//! Responses that are files.
+
+use std::fs::{self, File};
+use std::io::{SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::TryFutureExt;
+use indicatif::HumanBytes;
+use reqwest::{Body, Method, RequestBuilder};
+use sealdex_api::{BACKUP_TRAILER_BYTES, decode_backup_trailer};
+use tempfile::NamedTempFile;
+use tokio::io::AsyncSeekExt;
+use tokio_util::io::ReaderStream;
+
+use super::GatewayClient;
+use super::output::{start_progress, write_output};
+
+pub(super) const READ_BUFFER_BYTES: usize = 1 << 20;
+/// The record that ends a ZIP archive without a comment.
+const ZIP_END_BYTES: usize = 22;
+const ZIP_END_SIGNATURE: &[u8] = b"PK\x05\x06";
+const MAX_END_MARKER_BYTES: usize = BACKUP_TRAILER_BYTES + ZIP_END_BYTES;
+
+/// What shows that a download is complete. Behind an HTTP/1.0 proxy, an aborted response ends like
+/// any other.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum EndMarker {
+    ContentLength,
+    BackupTrailer,
+    ZipEnd,
+    /// It is not written.
+    EmptyLine,
+}
+
+pub(super) enum RequestBody {
+    Json(serde_json::Value),
+    /// A file's bytes from an offset.
+    FileSuffix(PathBuf, u64),
+}
+
+/// A request whose response is a file.
+pub(super) struct Download<'a> {
+    pub gateway: &'a GatewayClient,
+    pub path: &'a str,
+    /// Makes the request a POST.
+    pub body: Option<RequestBody>,
+    pub end_marker: EndMarker,
+}
+
+impl<'a> Download<'a> {
+    /// Describes `GET path`, whose response has a `Content-Length`.
+    pub fn new(gateway: &'a GatewayClient, path: &'a str) -> Self {
+        Self { gateway, path, body: None, end_marker: EndMarker::ContentLength }
+    }
+}
+
+/// A file is replaced only by a complete download.
+pub(super) async fn write_download(download: &Download<'_>, destination: &Path) -> Result<()> {
+    if destination == "-" {
+        return download_chunks(download, write_output).await;
+    }
+    let context = || format!("cannot write {}", destination.display());
+    if fs::metadata(destination).is_ok_and(|metadata| !metadata.is_file()) {
+        // A rename would replace the device or pipe itself.
+        let mut file = File::create(destination).with_context(context)?;
+        return download_chunks(download, |chunk| file.write_all(&chunk).with_context(context))
+            .await;
+    }
+    let target = fs::canonicalize(destination).or_else(|_| std::path::absolute(destination))?;
+    let directory = target.parent().with_context(context)?;
+    let mut file = NamedTempFile::new_in(directory).with_context(context)?;
+    let progress = start_progress(None);
+    let download = download_chunks(download, |chunk| {
+        progress.inc(chunk.len() as u64);
+        file.write_all(&chunk).with_context(context)
+    });
+    cancel_on_interrupt(download).await?;
+    file.as_file().sync_all().with_context(context)?;
+    file.persist(&target).with_context(context)?;
+    File::open(directory).and_then(|directory| directory.sync_all()).with_context(context)?;
+    progress.finish_and_clear();
+    let (size, elapsed) = (HumanBytes(progress.position()), progress.elapsed());
+    eprintln!("Wrote {size} to {} in {elapsed:.1?}.", destination.display());
+    Ok(())
+}
+
+pub(super) async fn download_chunks(
+    download: &Download<'_>,
+    mut write_chunk: impl FnMut(Bytes) -> Result<()>,
+) -> Result<()> {
+    let Download { gateway, path, body, end_marker } = download;
+    let method = if body.is_some() { Method::POST } else { Method::GET };
+    let attach_body = |request: RequestBuilder| {
+        let (file, offset) = match body {
+            None => return request,
+            Some(RequestBody::Json(value)) => return request.json(value),
+            Some(RequestBody::FileSuffix(file, offset)) => (file.clone(), *offset),
+        };
+        let open_file = async move {
+            let mut file = tokio::fs::File::open(file).await?;
+            file.seek(SeekFrom::Start(offset)).await?;
+            std::io::Result::Ok(ReaderStream::with_capacity(file, READ_BUFFER_BYTES))
+        };
+        request.body(Body::wrap_stream(open_file.try_flatten_stream()))
+    };
+    let mut response =
+        gateway.send_request(0, method, path, attach_body, futures::future::ok).await?;
+    let url = response.url().origin().ascii_serialization();
+    // An empty export is one empty line, as if it followed the end of a line.
+    let mut last_bytes = vec![b'\n'];
+    let mut withheld = Bytes::new();
+    while let Some(mut chunk) = gateway
+        .wait_for_reply(&url, response.chunk())
+        .await
+        .context("the download is incomplete")?
+    {
+        last_bytes.drain(..last_bytes.len().saturating_sub(MAX_END_MARKER_BYTES));
+        last_bytes.extend(&chunk[chunk.len().saturating_sub(MAX_END_MARKER_BYTES)..]);
+        if *end_marker == EndMarker::EmptyLine && !chunk.is_empty() {
+            write_chunk(std::mem::replace(&mut withheld, chunk.split_off(chunk.len() - 1)))?;
+        }
+        write_chunk(chunk)?;
+    }
+    let is_complete = match end_marker {
+        EndMarker::ContentLength => true,
+        EndMarker::BackupTrailer => decode_backup_trailer(&last_bytes).is_some(),
+        EndMarker::ZipEnd => last_bytes
+            .last_chunk::<ZIP_END_BYTES>()
+            .is_some_and(|end| end.starts_with(ZIP_END_SIGNATURE)),
+        EndMarker::EmptyLine => last_bytes.ends_with(b"\n\n"),
+    };
+    ensure!(
+        is_complete,
+        "the download is incomplete: it has no end marker\n\
+         hint: the gateway's log has the cause; run the command again"
+    );
+    Ok(())
+}
+
+/// Turns Ctrl-C into an error, so that the caller can clean up and say how to resume.
+pub(super) async fn cancel_on_interrupt(task: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::select! {
+        result = task => result,
+        Ok(()) = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+    }
+}
