@@ -62,6 +62,9 @@ class Client:
         if_none_match: str | None = None,
     ) -> None:
         """Add or replace a document. `keywords` are indexed whole, and `text` by its words."""
+        if if_match is None and if_none_match is None:
+            self.apply_batch([Put(document_id, list_keywords(keywords), text)])
+            return
         self._transport.send_request(
             "PUT",
             build_document_path(document_id),
@@ -71,6 +74,9 @@ class Client:
 
     def delete_document(self, document_id: str, *, if_match: str | None = None) -> None:
         """Delete a document. Without `if_match`, an unknown `document_id` is not an error."""
+        if if_match is None:
+            self.apply_batch([Delete(document_id)])
+            return
         path = build_document_path(document_id)
         self._transport.send_request("DELETE", path, headers=encode_condition(if_match))
 
