@@ -135,7 +135,12 @@ impl SearchContext {
         let snapshot = self.snapshots.lock_snapshot().await?;
         let matches = searches.into_iter().map(|search| {
             let tail = find_tail_matches(&snapshot, search);
-            Matches { catalog: snapshot.catalog.clone(), runs: Vec::new(), tail, trace: Vec::new() }
+            Matches {
+                catalog: snapshot.catalog.clone(),
+                runs: Default::default(),
+                tail,
+                trace: Vec::new(),
+            }
         });
         let matches = matches.collect();
         Ok(SnapshotView {

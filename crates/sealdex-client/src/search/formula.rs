@@ -4,11 +4,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use itertools::{Either, Itertools};
 use rand::seq::SliceRandom;
 use sealdex_scheme::keys::{Keys, KeywordDigest};
 use sealdex_text::query::Query;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::snapshot::{OrdinalSet, RunTable};
 
@@ -19,14 +18,24 @@ pub(super) enum Formula {
     /// Only the document's record can tell.
     Unknown,
     Not(Box<Formula>),
-    All(Vec<Arc<Formula>>),
+    All(Conjunction),
     Any(Vec<Arc<Formula>>),
 }
 
+pub(super) type Digests = SmallVec<[KeywordDigest; 4]>;
+
+/// Matches a document that has all of `terms` and satisfies all of `parts`.
+#[derive(Clone, Default)]
+pub(super) struct Conjunction {
+    pub terms: Digests,
+    pub parts: Vec<Arc<Formula>>,
+    /// See [`Terms::is_wall`].
+    pub is_wall: bool,
+}
+
 /// Matches a document that has any of `digests`.
-#[derive(Clone)]
 pub(super) struct Terms {
-    pub digests: SmallVec<[KeywordDigest; 1]>,
+    pub digests: Digests,
     /// Identifies the union of their lists. For one digest, it is that digest.
     pub key: KeywordDigest,
     /// Whether they are denied to the caller, and so recur in each of the caller's searches.
@@ -46,13 +55,9 @@ pub(super) struct Facts<'a> {
 }
 
 impl Terms {
-    fn new(digests: impl IntoIterator<Item = KeywordDigest>, is_wall: bool) -> Self {
-        let mut digests = SmallVec::from_iter(digests);
-        digests.sort_unstable();
-        digests.dedup();
-        digests.shuffle(&mut rand::rng());
+    fn new(digests: Digests, is_wall: bool) -> Self {
         // Digests are secret and pseudorandom, so no caller can find two sets with one sum.
-        let values = digests.iter().map(|digest: &KeywordDigest| u128::from_le_bytes(digest.0));
+        let values = digests.iter().map(|digest| u128::from_le_bytes(digest.0));
         let key = KeywordDigest(values.fold(0, u128::wrapping_add).to_le_bytes());
         Self { digests, key, is_wall }
     }
@@ -62,59 +67,57 @@ impl Formula {
     /// Converts `query`, whose prefixes must be expanded.
     pub fn new(keys: &Keys, query: &Query, is_wall: bool) -> Self {
         match query {
-            Query::Term(term) => {
-                Self::Terms(Terms::new([keys.digest_keyword(term.as_bytes())], is_wall))
-            }
+            Query::Term(_) => Self::from_alternatives(keys, std::slice::from_ref(query), is_wall),
             Query::Prefix(_) => unreachable!("the query has an unexpanded prefix"),
             Query::Date(days) => Self::Days(days.clone()),
             Query::Check(_) => Self::Unknown,
             Query::Not(part) => Self::Not(Box::new(Self::new(keys, part, is_wall))),
-            Query::All(parts) => Self::All(Self::convert_parts(keys, parts, is_wall)),
+            Query::All(parts) => {
+                let (terms, parts) = Self::convert_parts(keys, parts, is_wall);
+                Self::All(Conjunction { terms, parts, is_wall })
+            }
             Query::Any(parts) => Self::from_alternatives(keys, parts, is_wall),
         }
     }
 
     pub fn from_alternatives(keys: &Keys, parts: &[Query], is_wall: bool) -> Self {
-        let (digests, others): (Vec<_>, Vec<_>) = parts.iter().partition_map(|part| match part {
-            Query::Term(term) => Either::Left(keys.digest_keyword(term.as_bytes())),
-            _ => Either::Right(part),
-        });
+        let (digests, mut parts) = Self::convert_parts(keys, parts, is_wall);
         let terms = Self::Terms(Terms::new(digests, is_wall));
-        if others.is_empty() {
+        if parts.is_empty() {
             return terms;
         }
-        let mut parts = Self::convert_parts(keys, others, is_wall);
         parts.push(Arc::new(terms));
         Self::Any(parts)
     }
 
-    fn convert_parts<'a>(
-        keys: &Keys,
-        parts: impl IntoIterator<Item = &'a Query>,
-        is_wall: bool,
-    ) -> Vec<Arc<Self>> {
-        let mut parts =
-            Vec::from_iter(parts.into_iter().map(|part| Arc::new(Self::new(keys, part, is_wall))));
-        parts.shuffle(&mut rand::rng());
-        parts
-    }
-
-    /// Returns the digest if the formula is one term.
-    pub fn get_single_term(&self) -> Option<KeywordDigest> {
-        match self {
-            Self::Terms(terms) if terms.digests.len() == 1 => Some(terms.key),
-            _ => None,
+    /// Returns the distinct digests of those `queries` that are terms, and the other formulas.
+    fn convert_parts(keys: &Keys, queries: &[Query], is_wall: bool) -> (Digests, Vec<Arc<Self>>) {
+        let mut digests = Digests::new();
+        let mut parts = Vec::new();
+        for query in queries {
+            match query {
+                Query::Term(term) => digests.push(keys.digest_keyword(term.as_bytes())),
+                _ => parts.push(Arc::new(Self::new(keys, query, is_wall))),
+            }
         }
+        digests.sort_unstable_by_key(|digest| u128::from_le_bytes(digest.0));
+        digests.dedup();
+        let rng = &mut rand::rng();
+        digests.shuffle(rng);
+        parts.shuffle(rng);
+        (digests, parts)
     }
 
-    pub fn visit_terms<'a>(&'a self, visit: &mut impl FnMut(&'a Terms)) {
+    pub fn visit_terms(&self, visit: &mut impl FnMut(&Terms)) {
         match self {
             Self::Terms(terms) => visit(terms),
             Self::Days(_) | Self::Unknown => {}
             Self::Not(part) => part.visit_terms(visit),
-            Self::All(parts) | Self::Any(parts) => {
-                parts.iter().for_each(|part| part.visit_terms(visit))
+            Self::All(Conjunction { terms, parts, is_wall }) => {
+                terms.iter().for_each(|&digest| visit(&Terms::new(smallvec![digest], *is_wall)));
+                parts.iter().for_each(|part| part.visit_terms(visit));
             }
+            Self::Any(parts) => parts.iter().for_each(|part| part.visit_terms(visit)),
         }
     }
 
@@ -142,9 +145,12 @@ impl Formula {
                 matches.remove_set(&part.select_matches(candidates, facts));
                 matches
             }
-            Self::All(parts) => parts
-                .iter()
-                .fold(candidates.clone(), |rest, part| part.select_matches(&rest, facts)),
+            Self::All(Conjunction { terms, parts, .. }) => {
+                let rest = terms
+                    .iter()
+                    .fold(candidates.clone(), |rest, digest| rest.intersect_set(&lists[digest]));
+                parts.iter().fold(rest, |rest, part| part.select_matches(&rest, facts))
+            }
             Self::Any(parts) => {
                 let parts = parts.iter().map(|part| part.select_matches(candidates, facts));
                 OrdinalSet::from_union(parts, table.count_documents())

@@ -7,6 +7,7 @@ use itertools::Either;
 use rand::seq::SliceRandom;
 use sealdex_text::query::Query;
 use sealdex_transport::Lane;
+use smallvec::SmallVec;
 
 use super::probe::BranchMatches;
 use super::trace::TraceMessage;
@@ -19,7 +20,7 @@ const MAX_CONCURRENT_CHECKS: usize = 64;
 pub(super) struct Matches {
     /// Its runs are loaded.
     pub catalog: Arc<CatalogView>,
-    pub runs: Vec<RunMatches>,
+    pub runs: SmallVec<[RunMatches; 1]>,
     /// The matches in the tail, which need no check.
     pub tail: Vec<HashedRecord>,
     pub trace: Vec<TraceMessage>,
@@ -54,7 +55,9 @@ impl Matches {
         let BranchMatches { mut possible, mut certain, .. } = found;
         possible.remove_bits(hidden);
         certain.iter_mut().for_each(|certain| certain.remove_bits(hidden));
-        if let Some(earlier) = self.runs.pop_if(|earlier| earlier.run_index == run_index) {
+        if self.runs.last().is_some_and(|earlier| earlier.run_index == run_index)
+            && let Some(earlier) = self.runs.pop()
+        {
             let document_count = hidden.len() as u32;
             possible = OrdinalSet::from_union([possible, earlier.possible], document_count);
             certain = certain

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use rand::seq::SliceRandom;
 use sealdex_protocol::RunId;
 use sealdex_scheme::keys::KeywordDigest;
-use sealdex_scheme::segment::Ordinals;
-use smallvec::{SmallVec, smallvec};
+use sealdex_scheme::segment::{Ordinals, SegmentReader};
+use smallvec::SmallVec;
 
-use super::formula::{Facts, Formula, KnownLists, Terms};
+use super::formula::{Digests, Facts, KnownLists, Terms};
 use super::list_cache::ListCache;
-use super::plan::{Branch, Plan};
+use super::plan::Plan;
 use super::round::{Reply, Round, Route};
 use super::scan::BranchCandidates;
 use crate::Result;
@@ -29,8 +29,8 @@ const MAX_BATCHED_PROBES: usize = 8192;
 const MAX_BATCHED_LISTS: usize = 64;
 /// The union of a wall with more terms is cached too.
 const MAX_SEPARATE_WALL_TERMS: usize = 16;
-
-type Digests = SmallVec<[KeywordDigest; 3]>;
+/// Probing fewer candidates takes about as long as looking for a required term in the cache.
+const MIN_CANDIDATES_FOR_CACHE: usize = 32;
 
 /// The matches of one branch in one run, deleted documents included.
 pub(super) struct BranchMatches {
@@ -43,9 +43,26 @@ pub(super) struct BranchMatches {
 
 struct OpenBranch<'a> {
     candidates: BranchCandidates<'a>,
-    /// The candidates in the random order of their probes.
+    /// All candidates of the scans, in the random order of their probes.
     probed: Ordinals,
+    /// The lists of the terms in the open parts.
     lists: KnownLists,
+}
+
+/// The terms of a branch that need a request.
+#[derive(Default)]
+struct Requests {
+    listed: Digests,
+    probed: Digests,
+}
+
+/// What a reply is about.
+#[derive(Clone, Copy)]
+struct Label {
+    item_index: usize,
+    digest: KeywordDigest,
+    /// Whether the reply narrows the candidates directly, instead of adding to the known lists.
+    is_required: bool,
 }
 
 pub(super) async fn probe_candidates(
@@ -54,83 +71,141 @@ pub(super) async fn probe_candidates(
     plans: &[Plan],
     all_candidates: Vec<BranchCandidates<'_>>,
 ) -> Result<Vec<BranchMatches>> {
-    let mut round = Round::new(route, 2, 0);
+    let mut round = Round::new(route, 2, all_candidates.len());
     let mut items = Vec::with_capacity(all_candidates.len());
     let empty_list = Arc::default();
     for candidates in all_candidates {
-        let BranchCandidates { run, plan_index, .. } = candidates;
+        let plan = &plans[candidates.plan_index];
         let mut item =
             OpenBranch { candidates, probed: Ordinals::new(), lists: KnownLists::default() };
-        let (mut listed, unknown) = item.find_unknown_terms(cache, &empty_list);
-        let term_sets = item.choose_probes(unknown, &mut listed);
-        if !term_sets.is_empty() {
-            item.probed = item.candidates.ordinals.iter_from(0).collect();
-            item.probed.shuffle(&mut rand::rng());
+        if !plan.is_too_large() && item.add_requests(cache, &empty_list, &mut round, items.len()) {
+            items.push(item);
+        } else {
+            plan.mark_too_large();
         }
-        let probe_count = item.probed.len() * term_sets.iter().map(Digests::len).sum::<usize>();
-        if route.is_batched()
-            && (probe_count > MAX_BATCHED_PROBES || listed.len() > MAX_BATCHED_LISTS)
-        {
-            plans[plan_index].mark_too_large();
-        }
-        if plans[plan_index].is_too_large() {
-            continue;
-        }
-        for &digest in &listed {
-            round.add_scan((items.len(), smallvec![digest]), run, digest, &[], listed.len());
-        }
-        for digests in term_sets {
-            round.add_probe((items.len(), digests.clone()), run, &item.probed, &digests);
-        }
-        items.push(item);
     }
-    let replies = round.send_requests(|(index, digests): &(usize, Digests), reply| {
-        let OpenBranch { candidates, probed, lists } = &mut items[*index];
+    let replies = round.send_requests(|&Label { item_index, digest, is_required }, reply| {
+        let OpenBranch { candidates, probed, lists } = &mut items[item_index];
         let document_count = candidates.run.descriptor.document_count;
         let list = match reply {
             Reply::TooLarge => return plans[candidates.plan_index].mark_too_large(),
             Reply::Candidates(list) => {
                 let list = OrdinalSet::from_ordinals(list.ordinals(), document_count);
-                cache.insert_list(candidates.run, digests[0], list)
+                cache.insert_list(candidates.run, digest, list)
             }
             Reply::Outcomes(outcomes) => {
                 let outcomes = probed.iter().zip(outcomes.as_slice());
                 let hits: Ordinals =
                     outcomes.filter_map(|(&ordinal, is_hit)| is_hit.then_some(ordinal)).collect();
-                Arc::new(OrdinalSet::from_ordinals(&hits, document_count))
+                let hits = OrdinalSet::from_ordinals(&hits, document_count);
+                if is_required {
+                    return candidates.ordinals = candidates.ordinals.intersect_set(&hits);
+                }
+                Arc::new(hits)
             }
         };
-        // Terms are probed together only if all are required, so one miss may stand for each.
-        lists.extend(digests.iter().map(|&digest| (digest, list.clone())));
+        match is_required {
+            true => candidates.ordinals = candidates.ordinals.intersect_set(&list),
+            false => _ = lists.insert(digest, list),
+        }
     });
     replies.await?;
-    items.retain(|item| !plans[item.candidates.plan_index].is_too_large());
-    Ok(items.into_iter().map(|item| item.into_matches(cache, plans)).collect())
-}
-
-fn iter_open_conditions(branch: &Branch, settled_clauses: u32) -> impl Iterator<Item = &Formula> {
-    let conditions = (0..).zip(&branch.conditions);
-    conditions.filter_map(move |(index, part)| {
-        (settled_clauses.unbounded_shr(index) & 1 == 0).then_some(&**part)
-    })
+    let items = items.into_iter().filter(|OpenBranch { candidates, .. }| {
+        !candidates.ordinals.is_empty() && !plans[candidates.plan_index].is_too_large()
+    });
+    Ok(items.map(|item| item.into_matches(cache, plans)).collect())
 }
 
 fn has_cached_union(terms: &Terms) -> bool {
     terms.is_wall && terms.digests.len() > MAX_SEPARATE_WALL_TERMS
 }
 
-impl OpenBranch<'_> {
-    /// Gives each open term an entry in `lists`. Returns those whose entry needs a request: the
-    /// terms of walls, and the others.
-    fn find_unknown_terms(
+impl Requests {
+    /// Reads the list of each term that costs less than its probes of `candidate_count` candidates.
+    fn prefer_lists(&mut self, reader: &SegmentReader, candidate_count: usize) {
+        self.probed.retain(|&mut digest| {
+            let is_listed = reader.estimate_count(digest) as usize
+                <= candidate_count * LISTED_POSTINGS_PER_PROBE;
+            self.listed.extend(is_listed.then_some(digest));
+            !is_listed
+        });
+    }
+}
+
+impl<'a> OpenBranch<'a> {
+    /// Adds the requests for the terms whose lists are not in memory, and applies the others.
+    /// Returns `false` instead if the requests are too many for a batch.
+    fn add_requests(
         &mut self,
         cache: &ListCache,
         empty_list: &Arc<OrdinalSet>,
-    ) -> (Digests, Digests) {
+        round: &mut Round<'a, Label>,
+        item_index: usize,
+    ) -> bool {
         let BranchCandidates { branch, run, settled_clauses, .. } = self.candidates;
-        let mut unknown = [Digests::new(), Digests::new()];
+        let candidate_count = self.candidates.ordinals.count_ordinals();
+        let find_list = |digest, uses_cache: bool| match run.get_index() {
+            RunIndex::Memory(index) => Some(index.get_list(digest).unwrap_or(empty_list).clone()),
+            RunIndex::Segment(_) => uses_cache.then(|| cache.get_list(run, digest)).flatten(),
+        };
+        let mut required =
+            Requests { listed: Digests::new(), probed: branch.list_open_terms(settled_clauses) };
+        let mut required_lists = SmallVec::<[_; 4]>::new();
+        required.probed.retain(|&mut digest| {
+            let list = find_list(digest, candidate_count >= MIN_CANDIDATES_FOR_CACHE);
+            list.map(|list| required_lists.push(list)).is_none()
+        });
+        let mut others =
+            self.find_lists_of_parts(cache, empty_list, |digest| find_list(digest, true));
+
+        if let Some(reader) = run.get_reader()
+            && candidate_count * (required.probed.len() + others.probed.len())
+                > MAX_PROBES_WITHOUT_LISTS
+        {
+            others.prefer_lists(reader, candidate_count);
+            // A conjunction reveals the length of one list only.
+            if branch.s_terms.as_ref().is_some_and(|s_terms| s_terms.len() > 1) {
+                required.prefer_lists(reader, candidate_count);
+            }
+        }
+        let probe_count = candidate_count * (required.probed.len() + others.probed.len());
+        let list_count = required.listed.len() + others.listed.len();
+        if round.is_batched()
+            && (probe_count > MAX_BATCHED_PROBES || list_count > MAX_BATCHED_LISTS)
+        {
+            return false;
+        } else if probe_count > 0 {
+            self.probed = self.candidates.ordinals.iter_from(0).collect();
+            self.probed.shuffle(&mut rand::rng());
+        }
+        for (requests, is_required) in [(&required, true), (&others, false)] {
+            let create_label = |digest| Label { item_index, digest, is_required };
+            for &digest in &requests.listed {
+                round.add_scan(create_label(digest), run, digest, &[], list_count);
+            }
+            // One probe tests all required terms together.
+            for digests in requests.probed.chunks(if is_required { usize::MAX } else { 1 }) {
+                round.add_probe(create_label(digests[0]), run, &self.probed, digests);
+            }
+        }
+        for list in required_lists {
+            self.candidates.ordinals = self.candidates.ordinals.intersect_set(&list);
+        }
+        true
+    }
+
+    /// Gives each term of the open parts an entry in `lists`, and returns those whose entry is only
+    /// a placeholder.
+    fn find_lists_of_parts(
+        &mut self,
+        cache: &ListCache,
+        placeholder: &Arc<OrdinalSet>,
+        find_list: impl Fn(KeywordDigest) -> Option<Arc<OrdinalSet>>,
+    ) -> Requests {
+        let BranchCandidates { branch, run, settled_clauses, .. } = self.candidates;
+        let mut requests = Requests::default();
         // Walls come first, so that a term that is also in the query gets its whole list.
-        for (is_wall, unknown) in [true, false].into_iter().zip(&mut unknown) {
+        for (is_wall, unknown) in [(true, &mut requests.listed), (false, &mut requests.probed)] {
             let mut add_terms = |terms: &Terms| {
                 if terms.is_wall != is_wall {
                     return;
@@ -140,57 +215,20 @@ impl OpenBranch<'_> {
                     self.lists.insert(terms.key, union);
                     return;
                 }
+                self.lists.reserve(terms.digests.len());
                 for &digest in &terms.digests {
                     let Entry::Vacant(entry) = self.lists.entry(digest) else { continue };
-                    entry.insert(match run.get_index() {
-                        RunIndex::Memory(index) => {
-                            index.get_list(digest).unwrap_or(empty_list).clone()
-                        }
-                        RunIndex::Segment(_) => cache.get_list(run, digest).unwrap_or_else(|| {
-                            unknown.push(digest);
-                            empty_list.clone()
-                        }),
-                    });
+                    entry.insert(find_list(digest).unwrap_or_else(|| {
+                        unknown.push(digest);
+                        placeholder.clone()
+                    }));
                 }
             };
-            iter_open_conditions(branch, settled_clauses)
+            branch
+                .iter_open_parts(settled_clauses)
                 .for_each(|part| part.visit_terms(&mut add_terms));
         }
-        unknown.into()
-    }
-
-    /// Returns the sets of `unknown` terms to probe, and appends the other terms to `listed`.
-    fn choose_probes(&self, mut unknown: Digests, listed: &mut Digests) -> SmallVec<[Digests; 1]> {
-        let BranchCandidates { branch, run, ref ordinals, settled_clauses, .. } = self.candidates;
-        let mut term_sets = SmallVec::new();
-        let Some(reader) = run.get_reader().filter(|_| !unknown.is_empty()) else {
-            return term_sets;
-        };
-        let required: Digests = iter_open_conditions(branch, settled_clauses)
-            .filter_map(Formula::get_single_term)
-            .collect();
-        let candidate_count = ordinals.count_ordinals();
-        if candidate_count * unknown.len() > MAX_PROBES_WITHOUT_LISTS {
-            // A conjunction reveals the length of one list only.
-            let has_one_s_term =
-                branch.s_terms.as_ref().is_some_and(|terms| terms.digests.len() == 1);
-            unknown.retain(|digest| {
-                let is_probed = (has_one_s_term && required.contains(digest))
-                    || reader.estimate_count(*digest) as usize
-                        > candidate_count * LISTED_POSTINGS_PER_PROBE;
-                listed.extend((!is_probed).then_some(*digest));
-                is_probed
-            });
-        }
-        let mut conjunction = Digests::new();
-        for digest in unknown {
-            match required.contains(&digest) {
-                true => conjunction.push(digest),
-                false => term_sets.push(smallvec![digest]),
-            }
-        }
-        term_sets.extend((!conjunction.is_empty()).then_some(conjunction));
-        term_sets
+        requests
     }
 
     fn into_matches(mut self, cache: &ListCache, plans: &[Plan]) -> BranchMatches {
@@ -203,10 +241,9 @@ impl OpenBranch<'_> {
                 self.lists.insert(terms.key, cache.insert_list(run, terms.key, union));
             }
         };
-        iter_open_conditions(branch, settled_clauses)
-            .for_each(|part| part.visit_terms(&mut cache_union));
+        branch.iter_open_parts(settled_clauses).for_each(|part| part.visit_terms(&mut cache_union));
         let select_matches = |candidates, unknown_value| {
-            iter_open_conditions(branch, settled_clauses).fold(candidates, |rest, part| {
+            branch.iter_open_parts(settled_clauses).fold(candidates, |rest, part| {
                 part.select_matches(
                     &rest,
                     Facts { lists: &self.lists, table: run.get_table(), unknown_value },

@@ -81,6 +81,10 @@ impl<'a, L> Round<'a, L> {
         Self { route, number, requests, operations: Vec::with_capacity(capacity) }
     }
 
+    pub fn is_batched(&self) -> bool {
+        self.route.is_batched()
+    }
+
     /// Adds one of the `scan_count` scans that a search has in `run`.
     pub fn add_scan(
         &mut self,

@@ -17,7 +17,7 @@ pub(super) struct BranchCandidates<'a, S = OrdinalSet> {
     pub branch: &'a Branch,
     pub run: &'a RunView,
     pub ordinals: S,
-    /// One bit for each of the first conditions, which is set if every candidate satisfies it.
+    /// One bit for each clause of the branch, which is set if every candidate satisfies it.
     pub settled_clauses: u32,
 }
 
@@ -42,28 +42,22 @@ pub(super) async fn scan_runs<'a>(
                 }
                 (None, _) => item.ordinals.add_set(&OrdinalSet::from_all_documents(document_count)),
                 (Some(s_terms), RunIndex::Memory(index)) => {
-                    let lists = s_terms.digests.iter().filter_map(|&digest| index.get_list(digest));
+                    let lists = s_terms.iter().filter_map(|&digest| index.get_list(digest));
                     lists.for_each(|list| item.ordinals.add_set(list));
                 }
                 (Some(s_terms), RunIndex::Segment(_)) => {
                     // Pair lists reveal less than probes of a whole cached list would.
                     let mut x_terms = branch.x_terms.iter();
-                    let is_cache_usable =
-                        x_terms.all(|term| cache.get_list(run, term.keyword).is_some());
+                    let is_cache_usable = plan.has_common_s_terms
+                        && x_terms.all(|term| cache.get_list(run, term.keyword).is_some());
                     item.settled_clauses = u32::MAX;
-                    for &s_term in &s_terms.digests {
+                    for &s_term in s_terms {
                         if is_cache_usable && let Some(list) = cache.get_list(run, s_term) {
                             item.ordinals.add_set(&list);
                             item.settled_clauses = 0;
                         } else {
                             let label = (items.len(), s_term);
-                            round.add_scan(
-                                label,
-                                run,
-                                s_term,
-                                &branch.x_terms,
-                                s_terms.digests.len(),
-                            );
+                            round.add_scan(label, run, s_term, &branch.x_terms, s_terms.len());
                         }
                     }
                 }

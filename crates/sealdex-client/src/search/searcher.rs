@@ -50,6 +50,7 @@ impl Searcher {
             .iter()
             .map(|search| Plan::new(keys, search, &search.query, &catalog))
             .collect();
+        drop(catalog);
         let (reply, receiver) = oneshot::channel();
         if self.queue.try_send(QueuedPlans { plans, reply }).is_err() {
             return Err(Error::Overloaded(format!("{MAX_QUEUED_CALLS} searches are waiting")));
@@ -128,7 +129,7 @@ async fn build_results(
     matches: Matches,
 ) -> Result<SearchResults> {
     match search.page {
-        Some(page) => select_page(cluster, &search.query, page, matches).await,
+        Some(page) => Box::pin(select_page(cluster, &search.query, page, matches)).await,
         None => SearchResults::from_matches(cluster, search, matches).await,
     }
 }
