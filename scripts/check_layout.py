@@ -42,7 +42,7 @@ def build_import_graph(source_directory: Path) -> dict[Path, set[Path]]:
         if not any(part.endswith("tests") for part in parts):
             files.setdefault(parts[:-1] if parts[-1] in ("mod", "lib", "main") else parts, file)
     texts = {
-        module: re.sub(r"//.*", "", re.split(r"mod tests \{", file.read_text())[0])
+        module: re.sub(r"//.*|\(in [^)]*\)", "", re.split(r"mod tests \{", file.read_text())[0])
         for module, file in files.items()
     }
     imports = {

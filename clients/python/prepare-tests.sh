@@ -10,3 +10,6 @@ export SEALDEX_BIN PYTHONDONTWRITEBYTECODE=1
 [ -x "$target_directory/python/bin/pip" ] || python3 -m venv "$target_directory/python"
 source "$target_directory/python/bin/activate"
 pip install --quiet --disable-pip-version-check --editable 'clients/python[test]'
+SEALDEX_NODE_DIRECTORY=$(realpath "$target_directory")/node
+export SEALDEX_NODE_DIRECTORY
+npm install --silent --prefix "$SEALDEX_NODE_DIRECTORY" oidc-provider@8

@@ -18,6 +18,7 @@ pub struct Restriction(Option<Arc<Rule>>);
 /// The form in which updates in the log store a restriction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Keywords {
+    /// The required keywords, and then an empty string and the grants if there are any.
     require: Vec<String>,
     deny: Vec<String>,
 }
@@ -35,7 +36,16 @@ impl Restriction {
     /// Normalizes and validates the keywords. A denied one covers everything that it may have been
     /// meant as, such as both labels of `matter:a|matter:b`, and is refused if that is unknown.
     pub fn new(require: &[String], deny: &[String]) -> Result<Self> {
-        let require = validate_keywords("require", require)?;
+        Self::with_grants(require, deny, &[])
+    }
+
+    /// Like [`Self::new`], but a document also needs one of `grants`, unless there are none.
+    pub fn with_grants(require: &[String], deny: &[String], grants: &[String]) -> Result<Self> {
+        let mut require = validate_keywords("require", require)?;
+        if !grants.is_empty() {
+            require.push(String::new());
+            require.extend(validate_keywords("grant", grants)?);
+        }
         let deny = validate_keywords("deny", deny)?;
         if let Some(error) = deny.iter().find_map(|keyword| parse_denied_keyword(keyword).err()) {
             return Err(Error::from_input("deny", error.to_string()));
@@ -84,8 +94,10 @@ impl From<Keywords> for Restriction {
         if keywords.require.is_empty() && keywords.deny.is_empty() {
             return Self(None);
         }
-        let required = keywords.require.iter().map(|keyword| Query::from_keyword(keyword));
-        let required = Vec::from_iter(required);
+        let parts = keywords.require.split(String::is_empty);
+        let mut parts = parts.map(|part| part.iter().map(|keyword| Query::from_keyword(keyword)));
+        let mut required = Vec::from_iter(parts.next().into_iter().flatten());
+        required.extend(parts.map(Query::any));
         // Only an update that an older version logged has an invalid keyword, and took it literally.
         let denied = Vec::from_iter(keywords.deny.iter().flat_map(|keyword| {
             parse_denied_keyword(keyword).unwrap_or_else(|_| vec![Query::from_keyword(keyword)])

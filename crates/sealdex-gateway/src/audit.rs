@@ -22,8 +22,9 @@ const MAX_RETAINED_LINE_BYTES: usize = 4 << 10;
 const FLUSH_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct AuditRecord<'a> {
-    /// The name of the API key, unless the request was refused before authentication.
+    /// The name of the API key, unless the person signed in or was not authenticated.
     pub api_key: Option<&'a str>,
+    pub person: Option<&'a str>,
     pub peer: IpAddr,
     pub operation: &'static str,
     pub status: u16,
@@ -71,6 +72,9 @@ impl AuditLog {
         line.clear();
         begin_line(&mut line);
         append_field(&mut line, br#","api_key":"#, &record.api_key);
+        if let Some(person) = record.person {
+            append_field(&mut line, br#","person":"#, &person);
+        }
         append_field(&mut line, br#","peer":"#, &record.peer);
         append_field(&mut line, br#","operation":"#, &record.operation);
         append_field(&mut line, br#","status":"#, &record.status);
@@ -155,7 +159,14 @@ mod tests {
         let append = |target_json: &[u8]| {
             let (api_key, peer) = (Some("a\"b"), IpAddr::from([127, 0, 0, 1]));
             let operation = "get_document";
-            log.append_record(&AuditRecord { api_key, peer, operation, status: 200, target_json });
+            log.append_record(&AuditRecord {
+                api_key,
+                person: None,
+                peer,
+                operation,
+                status: 200,
+                target_json,
+            });
         };
         append(b"1");
         log.flush();

@@ -13,8 +13,6 @@
 //! index there. Each section ends with [`Entry::End`]. So a changed, moved, foreign or missing frame
 //! is an error. Format 1 has only the documents.
 
-use std::sync::Arc;
-
 use axum::body::Body;
 use bytes::{Bytes, BytesMut};
 use sealdex_api::encode_backup_trailer;
@@ -24,7 +22,7 @@ use sealdex_scheme::keys::{Keys, MasterKey, Purpose};
 use sealdex_text::ExtractedText;
 use serde::{Deserialize, Serialize};
 
-use crate::access::ApiKey;
+use crate::access::Format1Key;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::MEMORY_PER_TEXT_BYTE;
 use crate::request::read_chunk;
@@ -42,7 +40,8 @@ pub(crate) type VersionHash = [u8; 16];
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Entry {
-    ApiKeys(Vec<Arc<ApiKey>>),
+    /// Only format 1 has this.
+    ApiKeys(Vec<Format1Key>),
     /// The next bytes of the content of the next `Document`.
     Content(Bytes),
     Document {
@@ -57,6 +56,8 @@ pub(crate) enum Entry {
     Version(VersionHash),
     /// Some versions of the snapshot, whether they are in this file or in a base.
     Manifest(Vec<VersionHash>),
+    /// An API key, a group, a wall or the sign-on settings, as JSON.
+    Directory(String),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

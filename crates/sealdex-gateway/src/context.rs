@@ -6,12 +6,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::extract::Request;
+use bytes::Bytes;
 use sealdex_client::{Attempt, Client, Importer};
 use sealdex_scheme::keys::MasterKey;
 use sealdex_text::ExtractOptions;
 use serde::Serialize;
 
-use crate::access::{ApiKey, KeyStore};
+use crate::access::{Authenticator, Caller};
 use crate::admission::{Admission, RequestPermit};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
@@ -26,7 +27,7 @@ use crate::shared_barrier::SharedBarrier;
 #[repr(align(64))]
 pub(crate) struct GatewayState {
     pub client: Client,
-    pub key_store: KeyStore,
+    pub access: Authenticator,
     pub admission: Admission,
     pub audit_log: Arc<AuditLog>,
     pub metrics: Metrics,
@@ -48,7 +49,7 @@ impl GatewayState {
             created.map_err(|error| GatewayError::DataDirectory(directory.clone(), error))?;
         }
         Ok(Self {
-            key_store: KeyStore::new(client.clone(), config.admin_api_key.trim()),
+            access: Authenticator::new(client.clone(), config.admin_api_key.trim()),
             admission: Admission::new(client.get_memory_budget().clone()),
             client,
             health_barrier: SharedBarrier::default(),
@@ -64,7 +65,9 @@ impl GatewayState {
 /// An admitted and authenticated request.
 pub(crate) struct RequestContext {
     pub state: Arc<GatewayState>,
-    pub api_key: Arc<ApiKey>,
+    pub api_key: Arc<Caller>,
+    /// A copy of the JSON body, if the request may have to run again.
+    pub retained_json: Option<Bytes>,
     /// The request's slot and memory, until its response takes them over.
     pub permit: Option<RequestPermit>,
     /// Set for every request that may change something.
@@ -75,7 +78,7 @@ pub(crate) struct RequestContext {
 
 impl RequestContext {
     pub fn check_not_revoked(&self) -> Result<(), ApiError> {
-        self.state.key_store.check_not_revoked(&self.api_key)
+        self.state.access.check_not_revoked(&self.api_key)
     }
 
     /// Begins the attempt under the request's `Idempotency-Key`, before its body is read.

@@ -4,8 +4,8 @@ use axum::extract::Request;
 use axum::response::Response;
 use axum::routing::MethodFilter;
 use futures::future::BoxFuture;
+use sealdex_api::access::Permission;
 
-use crate::access::Scope;
 use crate::admission::RequestClass;
 use crate::context::RequestContext;
 use crate::error::ApiError;
@@ -18,7 +18,7 @@ pub(crate) struct Endpoint {
     pub operation: &'static str,
     pub method: MethodFilter,
     pub path: &'static str,
-    pub scope: Scope,
+    pub permission: Permission,
     pub class: RequestClass,
     pub handler: for<'a> fn(&'a mut RequestContext, Request) -> BoxFuture<'a, HandlerResult>,
 }

@@ -79,10 +79,18 @@ pub const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Bytes that the built-in API key must have.
 pub const MIN_API_KEY_BYTES: usize = 16;
-/// API keys of a cluster.
-pub const MAX_API_KEYS: usize = 10_000;
-/// Bytes of an API key's name.
-pub const MAX_API_KEY_NAME_BYTES: usize = 128;
+/// API keys, groups and walls of a cluster.
+pub const MAX_DIRECTORY_ENTRIES: usize = 50_000;
+/// Their total size as JSON. They are part of the replicated state.
+pub const MAX_DIRECTORY_BYTES: usize = 64 << 20;
+/// Callers whose rights a gateway keeps in memory.
+pub const MAX_CACHED_CALLERS: usize = 50_000;
+/// Sign-ins that are waiting for the identity provider.
+pub const MAX_CONCURRENT_SIGN_INS: usize = 64;
+/// How long one request to the identity provider may take.
+pub const PROVIDER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bytes in the name of an API key, a person, a group or a wall.
+pub const MAX_NAME_BYTES: usize = 128;
 /// Keywords in `require` and `deny` of one API key together.
 pub const MAX_RULE_KEYWORDS: usize = 4096;
 /// Bytes of audit records that wait for the disk.

@@ -114,6 +114,10 @@ pub(crate) async fn read_json_with_limit<T: DeserializeOwned + Send + 'static>(
         context.get_permit().reserve_memory(memory_bytes)?;
         json.extend_from_slice(&chunk);
     }
+    let json = Bytes::from(json);
+    if let Some(retained_json) = &mut context.retained_json {
+        retained_json.clone_from(&json);
+    }
     if json.len() <= MAX_INLINE_PARSE_BYTES {
         return parse_json_object(&json);
     }

@@ -9,8 +9,10 @@ use axum::http::{HeaderMap, HeaderValue, Method, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, on};
 use axum::{Extension, Router};
+use bytes::Bytes;
 use sealdex_transport::runtimes::get_bulk_runtime;
 
+use crate::access::CallerKind;
 use crate::admission::RequestClass;
 use crate::audit::AuditRecord;
 use crate::context::{GatewayState, RequestContext};
@@ -18,11 +20,14 @@ use crate::endpoint::{Endpoint, HandlerResult};
 use crate::error::{ApiError, ErrorCode};
 use crate::response::charge_body;
 use crate::routes::table::ENDPOINTS;
-use crate::routes::{cluster, conditions, openapi, web};
+use crate::routes::{cluster, conditions, openapi, sign_on, web};
 
 pub(crate) fn build_router(state: &Arc<GatewayState>) -> Router {
     let mut router = web::build_router()
         .route("/health", get(cluster::get_health))
+        .route("/v1/sign-on/availability", get(sign_on::get_sign_on_availability))
+        .route("/v1/sign-on/start", get(sign_on::start_sign_in))
+        .route("/v1/sign-on/callback", get(sign_on::finish_sign_in))
         .route("/openapi.json", get(openapi::get_openapi));
     for &endpoint in ENDPOINTS {
         let state = state.clone();
@@ -54,7 +59,7 @@ async fn serve_request(
     request: Request,
 ) -> Response {
     let start_time = Instant::now();
-    let (result, context) = match authenticate_request(&state, request.headers()).await {
+    let (result, context) = match authenticate_request(&state, endpoint, request.headers()).await {
         Ok(mut context) => (run_handler(&mut context, endpoint, request).await, Some(context)),
         Err(error) => (Err(error), None),
     };
@@ -62,7 +67,8 @@ async fn serve_request(
     let status = response.status().as_u16();
     state.metrics.record_request(endpoint.operation, status, start_time.elapsed());
     state.audit_log.append_record(&AuditRecord {
-        api_key: context.as_ref().map(|context| context.api_key.name.as_str()),
+        api_key: context.as_ref().and_then(|context| context.api_key.get_key_name()),
+        person: context.as_ref().and_then(|context| context.api_key.person.as_deref()),
         peer: peer.ip(),
         operation: endpoint.operation,
         status,
@@ -73,15 +79,17 @@ async fn serve_request(
 
 async fn authenticate_request(
     state: &Arc<GatewayState>,
+    endpoint: &Endpoint,
     headers: &HeaderMap,
 ) -> Result<RequestContext, ApiError> {
     let authorization = headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
-    let api_key = state.key_store.authenticate(authorization).await?;
+    let api_key = state.access.authenticate_caller(authorization, endpoint.permission).await?;
     Ok(RequestContext {
         state: state.clone(),
         api_key,
         permit: None,
         attempt: None,
+        retained_json: None,
         audit_target: Vec::new(),
     })
 }
@@ -92,25 +100,57 @@ async fn run_handler(
     endpoint: &Endpoint,
     request: Request,
 ) -> HandlerResult {
-    context.api_key.check_scope(endpoint.scope)?;
+    context.api_key.check_permission()?;
     context.permit =
         Some(context.state.admission.admit_request(&context.api_key.name, endpoint.class).await?);
     // A revocation through another gateway is certain to be visible only after a read barrier.
     // A read runs one anyway, so it is checked afterwards and pays no extra round trip.
     if endpoint.class == RequestClass::Read {
-        let result = (endpoint.handler)(context, request).await;
-        let (head, body) = context.check_not_revoked().and(result)?.into_parts();
+        let response = run_read(context, endpoint, request).await?;
+        let (head, body) = response.into_parts();
         return Ok(Response::from_parts(head, charge_body(body, context.permit.take()).await?));
     }
     if !request.method().is_safe() && !endpoint.path.starts_with("/v1/documents/") {
         conditions::refuse_condition(request.headers())?;
     }
     context.begin_attempt(&request)?;
-    if !context.state.key_store.is_built_in(&context.api_key) {
+    if context.api_key.kind != CallerKind::BuiltInKey {
         Box::pin(context.state.client.synchronize()).await?;
-        context.check_not_revoked()?;
+        refresh_caller(context)?;
     }
     (endpoint.handler)(context, request).await
+}
+
+/// Runs a read, and repeats it if its barrier reveals that the caller's walls or grants had changed.
+async fn run_read(
+    context: &mut RequestContext,
+    endpoint: &Endpoint,
+    request: Request,
+) -> HandlerResult {
+    if context.api_key.kind == CallerKind::BuiltInKey {
+        return (endpoint.handler)(context, request).await;
+    }
+    let (head, mut body) = request.into_parts();
+    context.retained_json = Some(Bytes::new());
+    loop {
+        let result = (endpoint.handler)(context, Request::from_parts(head.clone(), body)).await;
+        if !refresh_caller(context)? {
+            return result;
+        }
+        drop(result);
+        if context.permit.is_none() {
+            let admission = &context.state.admission;
+            context.permit =
+                Some(admission.admit_request(&context.api_key.name, endpoint.class).await?);
+        }
+        body = context.retained_json.clone().unwrap_or_default().into();
+    }
+}
+
+/// Returns whether the caller's rule has changed, and adopts the new one.
+fn refresh_caller(context: &mut RequestContext) -> Result<bool, ApiError> {
+    let successor = context.state.access.refresh_caller(&context.api_key)?;
+    Ok(successor.map(|successor| context.api_key = successor).is_some())
 }
 
 async fn reject_unknown_path(uri: Uri) -> ApiError {

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import IO, Any, Literal, TypeVar
 from urllib.parse import quote
 
+from sealdex._access import Access
 from sealdex._transport import Transport
 from sealdex._types import Delete, Document, Hold, Put, SealdexError, Search, SearchResult, Upload
 
@@ -41,6 +42,7 @@ class Client:
             raise ValueError(f"url must start with http:// or https://, got {url!r}")
         ca_file = ca_file or os.environ.get("SEALDEX_CA_FILE")
         self._transport = Transport(urls, api_key.strip(), ca_file, timeout, retry_timeout)
+        self.access = Access(self._transport)
 
     def __enter__(self) -> "Client":
         return self

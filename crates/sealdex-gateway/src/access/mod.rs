@@ -1,10 +1,16 @@
-//! Access control: API keys, their scopes and their keyword rules.
+//! Access control: API keys, signed-in people, and the documents that each may access.
 
 mod api_key;
-mod key_store;
+mod authenticator;
+mod caller;
+mod directory;
+mod entry;
+mod provider;
 mod rule;
+mod token;
 
 pub use api_key::generate_api_key;
-pub(crate) use api_key::{ApiKey, Scope};
-pub(crate) use key_store::KeyStore;
-pub(crate) use rule::AccessRule;
+pub(crate) use authenticator::Authenticator;
+pub(crate) use caller::{BUILT_IN_KEY_NAME, Caller, CallerKind};
+pub(crate) use entry::{DirectoryEntry, EntryId, Format1Key, normalize_name};
+pub(crate) use provider::{AttemptSecret, Provider};

@@ -57,7 +57,7 @@ pub(crate) async fn export_by_query(
         AbortOnDropHandle::new(tokio::spawn(async move {
             let (state, api_key, query, restriction) = &*selection;
             let document = state.client.get_document(&id).await?;
-            state.key_store.check_not_revoked(api_key)?;
+            state.access.check_not_revoked(api_key)?;
             let document = document.filter(|document| {
                 restriction.allows_document(document) && document.matches(query)
             });

@@ -67,7 +67,11 @@ async fn stream_backup(
     let produce = async move |mut writer: BodyWriter| {
         let mut backup = BackupWriter::start(&state.master_key, &mut writer.buffer);
         backup.write_entry(&Entry::Generation(generation), &mut writer.buffer);
-        backup.write_entry(&Entry::ApiKeys(state.key_store.list_keys().await?), &mut writer.buffer);
+        for entry in state.access.directory.list_entries().await? {
+            let json = serde_json::to_string(&entry).expect("an entry serializes");
+            backup.write_entry(&Entry::Directory(json), &mut writer.buffer);
+            writer.flush_if_full().await?;
+        }
         while let Some((document, content)) = scan.next_document().await? {
             let version = document.compute_version_hash();
             manifest.add_versions(&[version]).await?;

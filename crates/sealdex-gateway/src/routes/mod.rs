@@ -1,11 +1,11 @@
 //! Request handlers, each with its request and response types and its OpenAPI description.
 
-pub(crate) mod api_keys;
 pub(crate) mod archive;
 pub(crate) mod backup;
 pub(crate) mod by_query;
 pub(crate) mod cluster;
 pub(crate) mod conditions;
+pub(crate) mod directory;
 pub(crate) mod documents;
 pub(crate) mod export;
 pub(crate) mod holds;
@@ -20,6 +20,7 @@ pub(crate) mod search;
 mod search_explanation;
 mod search_reply;
 mod search_request;
+pub(crate) mod sign_on;
 pub(crate) mod table;
 pub(crate) mod updates;
 mod upload;

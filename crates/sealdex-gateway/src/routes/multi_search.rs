@@ -59,7 +59,7 @@ pub(crate) async fn search_many(context: &mut RequestContext, request: Request) 
         let api_key = api_key.clone();
         async move {
             // A slow reader delays the later searches, possibly until after a revocation.
-            state.key_store.check_not_revoked(&api_key)?;
+            state.access.check_not_revoked(&api_key)?;
             SearchReply::new(&state.client, results?, options).await
         }
     });

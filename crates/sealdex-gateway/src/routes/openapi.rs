@@ -7,8 +7,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    api_keys, archive, backup, by_query, cluster, documents, export, holds, import, membership,
-    multi_search, restore, search, updates,
+    archive, backup, by_query, cluster, directory, documents, export, holds, import, membership,
+    multi_search, restore, search, sign_on, updates,
 };
 use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
 
@@ -36,9 +36,22 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         backup::create_backup,
         backup::create_incremental_backup,
         restore::restore_backup,
-        api_keys::list_api_keys,
-        api_keys::create_api_key,
-        api_keys::revoke_api_key,
+        directory::list_api_keys,
+        directory::create_api_key,
+        directory::revoke_api_key,
+        directory::get_identity,
+        directory::list_groups,
+        directory::put_group,
+        directory::remove_group,
+        directory::list_walls,
+        directory::put_wall,
+        directory::remove_wall,
+        sign_on::get_sign_on,
+        sign_on::put_sign_on,
+        sign_on::remove_sign_on,
+        sign_on::get_sign_on_availability,
+        sign_on::start_sign_in,
+        sign_on::finish_sign_in,
         cluster::get_health,
         cluster::get_status,
         cluster::get_metrics,

@@ -11,7 +11,7 @@ use tempfile::SpooledTempFile;
 use tokio_util::io::ReaderStream;
 use utoipa::ToSchema;
 
-use crate::access::ApiKey;
+use crate::access::DirectoryEntry;
 use crate::backup_format::{BackupReader, Entry, EntryKind, FRAME_BYTES, build_error};
 use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::HandlerResult;
@@ -37,7 +37,7 @@ struct Restore {
     account: MemoryAccount,
     reader: BackupReader,
     importer: Importer,
-    api_keys: Vec<Arc<ApiKey>>,
+    directory_entries: Vec<DirectoryEntry>,
     /// The content of the next document, which can span many frames.
     content: SpooledTempFile,
     /// The documents that end in the current frame.
@@ -60,7 +60,7 @@ pub(crate) async fn restore_backup(
     let mut restore = Restore {
         reader: BackupReader::open(&state.master_key, request.into_body(), &account).await?,
         importer: context.begin_import().await?,
-        api_keys: Vec::new(),
+        directory_entries: Vec::new(),
         content: SpooledTempFile::new_in(MAX_BUFFERED_CONTENT_BYTES, &state.spool_directory),
         documents: Vec::new(),
         reservation: account.try_reserve(0)?,
@@ -95,7 +95,13 @@ impl Restore {
             )));
         }
         match self.importer.publish_documents().await? {
-            true => self.state.key_store.add_keys(&self.api_keys).await,
+            true => {
+                self.state
+                    .access
+                    .directory
+                    .restore_entries(std::mem::take(&mut self.directory_entries))
+                    .await
+            }
             false => Ok(Vec::new()),
         }
     }
@@ -109,7 +115,12 @@ impl Restore {
             for entry in entries {
                 match entry {
                     Entry::Generation(number) => generation = number,
-                    Entry::ApiKeys(api_keys) => self.api_keys = api_keys,
+                    Entry::ApiKeys(api_keys) => {
+                        self.directory_entries.extend(api_keys.into_iter().map(Into::into))
+                    }
+                    Entry::Directory(json) => self
+                        .directory_entries
+                        .push(serde_json::from_str(&json).map_err(build_error)?),
                     Entry::Version(version) if generation > 0 => {
                         included.add_versions(&[version]).await?;
                     }

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::search_explanation::RequiredTerms;
 use super::search_request::build_search_request;
-use crate::access::ApiKey;
+use crate::access::Caller;
 use crate::error::ApiError;
 use crate::response::BodyWriter;
 
@@ -29,7 +29,7 @@ pub(super) struct SearchReply {
 
 pub(super) fn prepare_search(
     body: SearchBody,
-    api_key: &ApiKey,
+    api_key: &Caller,
 ) -> Result<(SearchRequest, ReplyOptions), ApiError> {
     let required_terms = (body.explain == Some(true)).then(|| RequiredTerms::new(&body));
     let search = build_search_request(body, api_key)?;

@@ -4,13 +4,13 @@ use sealdex_api::{SearchBody, SortKey};
 use sealdex_client::{SearchRequest, SortOrder, build_source_query};
 use sealdex_text::query::{Query, parse_query};
 
-use crate::access::ApiKey;
+use crate::access::Caller;
 use crate::error::ApiError;
 
 /// Returns the search, restricted to the documents that `api_key` may read.
 pub(crate) fn build_search_request(
     body: SearchBody,
-    api_key: &ApiKey,
+    api_key: &Caller,
 ) -> Result<SearchRequest, ApiError> {
     let typed = body.query.as_deref().filter(|query| !query.trim().is_empty()).map(parse_query);
     let typed = typed.transpose();

@@ -1,22 +1,22 @@
 //! The table of authenticated endpoints.
 
 use axum::routing::MethodFilter;
+use sealdex_api::access::Permission;
 
 use super::{
-    api_keys, archive, backup, by_query, cluster, documents, export, holds, import, membership,
-    multi_search, restore, search, updates,
+    archive, backup, by_query, cluster, directory, documents, export, holds, import, membership,
+    multi_search, restore, search, sign_on, updates,
 };
-use crate::access::Scope;
 use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
 
 macro_rules! endpoint {
-    ($method:ident $path:literal, $scope:ident, $class:ident, $module:ident::$handler:ident) => {
+    ($method:ident $path:literal, $permission:ident, $class:ident, $module:ident::$handler:ident) => {
         &Endpoint {
             operation: stringify!($handler),
             method: MethodFilter::$method,
             path: $path,
-            scope: Scope::$scope,
+            permission: Permission::$permission,
             class: RequestClass::$class,
             handler: |context, request| Box::pin($module::$handler(context, request)),
         }
@@ -28,7 +28,7 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/multi-search", Read, Read, multi_search::search_many),
     endpoint!(GET "/v1/documents/{id}", Read, Read, documents::get_document),
     endpoint!(GET "/v1/documents/{id}/content", Read, Read, documents::get_content),
-    endpoint!(GET "/v1/export", Read, Transfer, export::export_documents),
+    endpoint!(GET "/v1/export", Export, Transfer, export::export_documents),
     endpoint!(GET "/v1/status", Read, Read, cluster::get_status),
     endpoint!(GET "/metrics", Read, Read, cluster::get_metrics),
     endpoint!(PUT "/v1/documents/{id}", Write, Update, updates::put_document),
@@ -36,7 +36,7 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(PATCH "/v1/documents/{id}", Write, Update, updates::patch_document),
     endpoint!(POST "/v1/update-by-query", Write, Transfer, by_query::update_by_query),
     endpoint!(POST "/v1/delete-by-query", Write, Transfer, by_query::delete_by_query),
-    endpoint!(POST "/v1/export-by-query", Read, Transfer, archive::export_by_query),
+    endpoint!(POST "/v1/export-by-query", Export, Transfer, archive::export_by_query),
     endpoint!(POST "/v1/batch", Write, Update, updates::apply_batch),
     endpoint!(POST "/v1/import", Write, Transfer, import::import_documents),
     endpoint!(POST "/v1/import/buckets", Write, Read, import::get_import_buckets),
@@ -52,7 +52,17 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(DELETE "/v1/nodes/{number}", Admin, Administration, membership::remove_node),
     endpoint!(PUT "/v1/nodes/{number}/zone", Admin, Administration, membership::set_node_zone),
     endpoint!(DELETE "/v1/gateways/{id}", Admin, Administration, membership::revoke_gateway),
-    endpoint!(GET "/v1/api-keys", Admin, Administration, api_keys::list_api_keys),
-    endpoint!(POST "/v1/api-keys", Admin, Administration, api_keys::create_api_key),
-    endpoint!(DELETE "/v1/api-keys/{name}", Admin, Administration, api_keys::revoke_api_key),
+    endpoint!(GET "/v1/api-keys", Admin, Administration, directory::list_api_keys),
+    endpoint!(POST "/v1/api-keys", Admin, Administration, directory::create_api_key),
+    endpoint!(DELETE "/v1/api-keys/{name}", Admin, Administration, directory::revoke_api_key),
+    endpoint!(GET "/v1/identity", Read, Administration, directory::get_identity),
+    endpoint!(GET "/v1/groups", Admin, Administration, directory::list_groups),
+    endpoint!(PUT "/v1/groups/{name}", Admin, Administration, directory::put_group),
+    endpoint!(DELETE "/v1/groups/{name}", Admin, Administration, directory::remove_group),
+    endpoint!(GET "/v1/walls", Admin, Administration, directory::list_walls),
+    endpoint!(PUT "/v1/walls/{name}", Admin, Administration, directory::put_wall),
+    endpoint!(DELETE "/v1/walls/{name}", Admin, Administration, directory::remove_wall),
+    endpoint!(GET "/v1/sign-on", Admin, Administration, sign_on::get_sign_on),
+    endpoint!(PUT "/v1/sign-on", Admin, Administration, sign_on::put_sign_on),
+    endpoint!(DELETE "/v1/sign-on", Admin, Administration, sign_on::remove_sign_on),
 ];

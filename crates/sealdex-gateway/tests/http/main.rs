@@ -14,3 +14,4 @@ mod operation;
 mod queries;
 mod query_model;
 mod transfer;
+mod walls;

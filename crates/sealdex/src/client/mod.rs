@@ -1,7 +1,7 @@
 //! The commands that call a gateway over HTTP.
 
+mod access;
 mod add;
-mod api_key;
 mod archive;
 mod documents;
 mod download;
@@ -50,8 +50,8 @@ pub enum ClientCommand {
     Restore(transfer::RestoreArguments),
     /// Write every document, decrypted, in the import format, or a query's matches as files
     Export(transfer::ExportArguments),
-    /// Create, list and revoke API keys
-    ApiKey(api_key::ApiKeyArguments),
+    #[command(flatten)]
+    Access(access::AccessCommand),
     /// Parse one file for a gateway
     #[command(name = sealdex_text::WORKER_SUBCOMMAND, hide = true)]
     ExtractText { request: String },
@@ -72,7 +72,7 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Backup(arguments) => transfer::create_backup(arguments).await,
         ClientCommand::Restore(arguments) => transfer::restore_backup(arguments).await,
         ClientCommand::Export(arguments) => transfer::export_documents(arguments).await,
-        ClientCommand::ApiKey(arguments) => api_key::run_api_key_command(arguments).await,
+        ClientCommand::Access(command) => access::run_access_command(command).await,
         ClientCommand::ExtractText { request } => {
             Ok(sealdex_text::run_extraction_worker(&request)?)
         }

@@ -1,0 +1,70 @@
+"""API keys, groups, walls and sign-on. The keyword arguments are the fields of the HTTP API."""
+
+from typing import Any
+from urllib.parse import quote
+
+from sealdex._transport import Transport
+
+
+class Access:
+    """The access control of a cluster, as `Client.access`. All but `get_identity` need admin."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def get_identity(self) -> dict[str, Any]:
+        """Return the caller's name and permissions."""
+        return dict(self._request_json("GET", "identity"))
+
+    def create_api_key(self, name: str, scope: str = "read", **fields: object) -> str:
+        """Create a key and return its secret."""
+        body = {"name": name, "scope": scope, **fields}
+        return str(self._request_json("POST", "api-keys", json=body)["key"])
+
+    def list_api_keys(self) -> list[dict[str, Any]]:
+        """Return all keys but the built-in one, without their secrets."""
+        return list(self._request_json("GET", "api-keys")["api_keys"])
+
+    def revoke_api_key(self, name: str) -> None:
+        """Make every gateway refuse the key `name`."""
+        self._request_json("DELETE", "api-keys", name)
+
+    def put_group(self, name: str, scope: str = "read", **fields: object) -> None:
+        """Create or replace the rights of the identity provider's group `name`."""
+        self._request_json("PUT", "groups", name, json={"scope": scope, **fields})
+
+    def list_groups(self) -> list[dict[str, Any]]:
+        """Return all groups."""
+        return list(self._request_json("GET", "groups")["groups"])
+
+    def remove_group(self, name: str) -> None:
+        """Remove the rights of the group `name`."""
+        self._request_json("DELETE", "groups", name)
+
+    def put_wall(self, name: str, deny: list[str], **fields: object) -> None:
+        """Create or replace the wall `name`, which hides the documents with a label of `deny`."""
+        self._request_json("PUT", "walls", name, json={"deny": deny, **fields})
+
+    def list_walls(self) -> list[dict[str, Any]]:
+        """Return all walls."""
+        return list(self._request_json("GET", "walls")["walls"])
+
+    def remove_wall(self, name: str) -> None:
+        """Remove the wall `name`."""
+        self._request_json("DELETE", "walls", name)
+
+    def put_sign_on(self, **fields: object) -> None:
+        """Set the identity provider, and sign everyone out."""
+        self._request_json("PUT", "sign-on", json=fields)
+
+    def get_sign_on(self) -> dict[str, Any]:
+        """Return the sign-on settings, without the client secret."""
+        return dict(self._request_json("GET", "sign-on"))
+
+    def remove_sign_on(self) -> None:
+        """Remove the identity provider, and sign everyone out."""
+        self._request_json("DELETE", "sign-on")
+
+    def _request_json(self, method: str, *segments: str, **body: object) -> Any:
+        path = "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
+        return self._transport.send_request(method, f"/v1/{path}", **body).json()

@@ -1,0 +1,122 @@
+//! Turns a bearer token into a caller, and notices when the caller's rights have changed.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use sealdex_api::access::Permission;
+use sealdex_client::Client;
+
+use super::api_key::{SecretHash, hash_secret};
+use super::caller::{Caller, CallerKind};
+use super::directory::DirectoryStore;
+use crate::error::{ApiError, ErrorCode};
+use crate::limits::MAX_CACHED_CALLERS;
+use crate::shared_barrier::SharedBarrier;
+
+pub(crate) struct Authenticator {
+    pub directory: DirectoryStore,
+    client: Client,
+    barrier: SharedBarrier,
+    built_in_hash: SecretHash,
+    built_in_caller: Arc<Caller>,
+    cached_callers: RwLock<HashMap<(SecretHash, Permission), Arc<Caller>>>,
+}
+
+impl Authenticator {
+    pub fn new(client: Client, admin_secret: &str) -> Self {
+        Self {
+            directory: DirectoryStore::new(client.clone()),
+            client,
+            barrier: SharedBarrier::default(),
+            built_in_hash: hash_secret(admin_secret.as_bytes()),
+            built_in_caller: Caller::from_built_in_key(admin_secret.as_bytes(), Permission::Admin)
+                .into(),
+            cached_callers: RwLock::default(),
+        }
+    }
+
+    /// Returns the caller that the `Authorization` header names, who may lack `permission`.
+    pub async fn authenticate_caller(
+        &self,
+        authorization: Option<&[u8]>,
+        permission: Permission,
+    ) -> Result<Arc<Caller>, ApiError> {
+        let token = authorization.and_then(parse_bearer_token).ok_or_else(|| {
+            ApiError::new(ErrorCode::Unauthorized, "send the header `Authorization: Bearer KEY`")
+        })?;
+        if let Ok(caller) = self.find_caller(token, permission)
+            && caller.has_permission
+        {
+            return Ok(caller);
+        }
+        // The key or the group may have just been created through another gateway.
+        Box::pin(self.barrier.synchronize(&self.client)).await?;
+        self.find_caller(token, permission)
+    }
+
+    /// Checks `caller` against this gateway's replica, which is as recent as its last read barrier.
+    /// Returns its successor if it may now access other documents.
+    pub fn refresh_caller(&self, caller: &Caller) -> Result<Option<Arc<Caller>>, ApiError> {
+        if caller.kind == CallerKind::BuiltInKey
+            || caller.directory_version >= self.client.count_setting_writes()
+        {
+            return Ok(None);
+        }
+        let current = self.find_caller(&caller.token, caller.permission)?;
+        current.check_permission()?;
+        Ok(Some(current).filter(|current| current.rule != caller.rule))
+    }
+
+    /// Fails if `caller` has lost its permission, or if its rule has changed.
+    pub fn check_not_revoked(&self, caller: &Caller) -> Result<(), ApiError> {
+        match self.refresh_caller(caller)? {
+            Some(_) => Err(ApiError::new(
+                ErrorCode::Unavailable,
+                "a wall or a group changed during the request",
+            )),
+            None => Ok(()),
+        }
+    }
+
+    pub fn list_permissions(&self, caller: &Caller) -> Vec<Permission> {
+        let mut permissions =
+            vec![Permission::Read, Permission::Export, Permission::Write, Permission::Admin];
+        permissions.retain(|&permission| {
+            self.find_caller(&caller.token, permission).is_ok_and(|caller| caller.has_permission)
+        });
+        permissions
+    }
+
+    fn find_caller(&self, token: &[u8], permission: Permission) -> Result<Arc<Caller>, ApiError> {
+        let cache_key = (hash_secret(token), permission);
+        if cache_key.0 == self.built_in_hash {
+            return Ok(self.built_in_caller.clone());
+        }
+        let version = self.client.count_setting_writes();
+        let cached = self.cached_callers.read().get(&cache_key).cloned();
+        let caller = match cached.filter(|caller| caller.directory_version >= version) {
+            Some(caller) => caller,
+            None => {
+                let caller = Arc::new(Caller::from_directory(
+                    &*self.directory.load_directory()?,
+                    token,
+                    permission,
+                )?);
+                let mut callers = self.cached_callers.write();
+                if callers.len() >= MAX_CACHED_CALLERS {
+                    callers.clear();
+                }
+                callers.insert(cache_key, caller.clone());
+                caller
+            }
+        };
+        caller.check_not_expired()?;
+        Ok(caller)
+    }
+}
+
+fn parse_bearer_token(authorization: &[u8]) -> Option<&[u8]> {
+    let (scheme, token) = authorization.split_at_checked("Bearer ".len())?;
+    scheme.eq_ignore_ascii_case(b"Bearer ").then(|| token.trim_ascii())
+}

@@ -1,0 +1,235 @@
+//! The directory of API keys, groups and walls, which every gateway follows.
+//!
+//! Entries are spread over encrypted cluster settings, the *buckets*, by a keyed hash of their IDs.
+//! A change rewrites one bucket, and other gateways decrypt only that one.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, LazyLock};
+
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use sealdex_api::access::SignOnSettings;
+use sealdex_client::Client;
+
+use super::api_key::SecretHash;
+use super::entry::{DirectoryEntry, EntryId, Format1Key};
+use crate::error::{ApiError, ErrorCode};
+use crate::limits::{MAX_DIRECTORY_BYTES, MAX_DIRECTORY_ENTRIES};
+
+const HASHED_BUCKET_COUNT: usize = 1024;
+/// The first byte of a bucket. A JSON list of entries follows; in format 1, a postcard list of keys.
+const FORMAT_VERSION: u8 = 2;
+
+/// The last bucket is the whole table of format 1. It only loses entries.
+static BUCKET_NAMES: LazyLock<Vec<String>> = LazyLock::new(|| {
+    (0..HASHED_BUCKET_COUNT)
+        .map(|index| format!("directory/{index}"))
+        .chain(["api-keys".to_owned()])
+        .collect()
+});
+
+pub(crate) struct DirectoryStore {
+    client: Client,
+    directory: RwLock<Directory>,
+}
+
+/// The entries in this gateway's replica, which is as recent as its last read barrier.
+#[derive(Default)]
+pub(super) struct Directory {
+    /// See [`Client::count_setting_writes`].
+    pub version: u64,
+    pub entries: BTreeMap<EntryId, Arc<DirectoryEntry>>,
+    pub keys_by_secret: HashMap<SecretHash, Arc<DirectoryEntry>>,
+    buckets: Vec<Bucket>,
+}
+
+#[derive(Default)]
+struct Bucket {
+    version: u64,
+    byte_count: usize,
+    entries: Vec<Arc<DirectoryEntry>>,
+}
+
+/// The name of a bucket, its current version and its new value.
+type BucketWrite = (&'static str, u64, Vec<u8>);
+
+enum Change {
+    Add(Arc<DirectoryEntry>),
+    Put(Arc<DirectoryEntry>),
+    Remove,
+}
+
+impl DirectoryStore {
+    pub(super) fn new(client: Client) -> Self {
+        let buckets = BUCKET_NAMES.iter().map(|_| Bucket::default()).collect();
+        Self { client, directory: RwLock::new(Directory { buckets, ..Directory::default() }) }
+    }
+
+    /// Returns the latest entries, sorted by ID.
+    pub async fn list_entries(&self) -> Result<Vec<DirectoryEntry>, ApiError> {
+        self.client.synchronize().await?;
+        Ok(self.load_directory()?.entries.values().map(|entry| (**entry).clone()).collect())
+    }
+
+    /// Returns the sign-on settings and the key of their tokens, as of the last read barrier.
+    pub fn get_sign_on(&self) -> Result<(SignOnSettings, [u8; 32]), ApiError> {
+        match self.load_directory()?.entries.get(&EntryId::SignOn).map(Arc::as_ref) {
+            Some(DirectoryEntry::SignOn { settings, token_key }) => {
+                Ok((settings.clone(), *token_key))
+            }
+            _ => Err(ApiError::new(ErrorCode::NotFound, "there is no sign-on provider")),
+        }
+    }
+
+    /// Adds `entry`, and returns `false` instead if its ID is taken.
+    pub async fn add_entry(&self, entry: DirectoryEntry) -> Result<bool, ApiError> {
+        self.apply_change(&entry.get_id(), Change::Add(entry.into())).await
+    }
+
+    /// Adds those of `entries` whose IDs are free, in order. Returns the names of the added keys.
+    pub async fn restore_entries(
+        &self,
+        entries: Vec<DirectoryEntry>,
+    ) -> Result<Vec<String>, ApiError> {
+        let mut key_names = Vec::new();
+        for (index, entry) in entries.into_iter().enumerate() {
+            let id = entry.get_id();
+            if self.add_entry(entry).await.map_err(|error| error.qualify(index > 0))?
+                && let EntryId::ApiKey(name) = id
+            {
+                key_names.push(name);
+            }
+        }
+        Ok(key_names)
+    }
+
+    /// Adds or replaces `entry`.
+    pub async fn put_entry(&self, entry: DirectoryEntry) -> Result<(), ApiError> {
+        self.apply_change(&entry.get_id(), Change::Put(entry.into())).await.map(drop)
+    }
+
+    pub async fn remove_entry(&self, id: &EntryId) -> Result<(), ApiError> {
+        match self.apply_change(id, Change::Remove).await? {
+            true => Ok(()),
+            false => Err(ApiError::new(ErrorCode::NotFound, format!("there is no {id}"))),
+        }
+    }
+
+    pub(super) fn load_directory(&self) -> Result<RwLockReadGuard<'_, Directory>, ApiError> {
+        let version = self.client.count_setting_writes();
+        let directory = self.directory.read();
+        if directory.version >= version {
+            return Ok(directory);
+        }
+        drop(directory);
+        let mut directory = self.directory.write();
+        if directory.version < version {
+            directory.load_changed_buckets(&self.client)?;
+            directory.version = version;
+        }
+        Ok(RwLockWriteGuard::downgrade(directory))
+    }
+
+    /// Applies `change` by compare-and-swap, and returns whether it was applicable.
+    async fn apply_change(&self, id: &EntryId, change: Change) -> Result<bool, ApiError> {
+        loop {
+            self.client.synchronize().await?;
+            let Some((name, version, value)) = self.encode_change(id, &change)? else {
+                return Ok(false);
+            };
+            if self.client.put_setting(name, version, &value).await? {
+                return Ok(true);
+            }
+        }
+    }
+
+    fn encode_change(
+        &self,
+        id: &EntryId,
+        change: &Change,
+    ) -> Result<Option<BucketWrite>, ApiError> {
+        let directory = self.load_directory()?;
+        let previous = directory.entries.get(id);
+        let new_entry = match (change, previous) {
+            (Change::Add(_), Some(_)) | (Change::Remove, None) => return Ok(None),
+            (Change::Add(entry) | Change::Put(entry), _) => Some(entry),
+            (Change::Remove, _) => None,
+        };
+        let is_previous = |entry| previous.is_some_and(|previous| Arc::ptr_eq(previous, entry));
+        let index =
+            directory.buckets.iter().position(|bucket| bucket.entries.iter().any(is_previous));
+        let index = index.unwrap_or_else(|| {
+            let id = postcard::to_stdvec(id).expect("an entry ID serializes");
+            self.client.hash_setting_key(&id) as usize % HASHED_BUCKET_COUNT
+        });
+        let bucket = &directory.buckets[index];
+        let entries = Vec::from_iter(
+            bucket.entries.iter().filter(|entry| !is_previous(entry)).chain(new_entry),
+        );
+        let mut value = vec![FORMAT_VERSION];
+        serde_json::to_writer(&mut value, &entries).expect("entries serialize");
+
+        let total_bytes: usize = directory.buckets.iter().map(|bucket| bucket.byte_count).sum();
+        let added_bytes = value.len().saturating_sub(bucket.byte_count);
+        if previous.is_none() && directory.entries.len() >= MAX_DIRECTORY_ENTRIES
+            || new_entry.is_some() && total_bytes + added_bytes > MAX_DIRECTORY_BYTES
+        {
+            let message = format!(
+                "API keys, groups and walls are at their limit of {MAX_DIRECTORY_ENTRIES} entries or {MAX_DIRECTORY_BYTES} bytes"
+            );
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
+        Ok(Some((&BUCKET_NAMES[index], bucket.version, value)))
+    }
+}
+
+impl Directory {
+    fn load_changed_buckets(&mut self, client: &Client) -> Result<(), ApiError> {
+        for (name, bucket) in BUCKET_NAMES.iter().zip(&mut self.buckets) {
+            if client.get_setting_version(name) == bucket.version {
+                continue;
+            }
+            let Some(setting) = client.get_setting(name)? else { continue };
+            let entries = decode_entries(&setting.value).ok_or_else(|| {
+                ApiError::new(
+                    ErrorCode::Corrupt,
+                    format!("the setting {name} is not in format 1 or {FORMAT_VERSION}"),
+                )
+            })?;
+            let new_bucket =
+                Bucket { version: setting.version, byte_count: setting.value.len(), entries };
+            for entry in std::mem::replace(bucket, new_bucket).entries {
+                // A key of format 1 may already have a successor of its name in another bucket.
+                if self.entries.get(&entry.get_id()).is_some_and(|other| Arc::ptr_eq(other, &entry))
+                {
+                    self.entries.remove(&entry.get_id());
+                }
+                if let DirectoryEntry::ApiKey { secret_hash, .. } = &*entry
+                    && self
+                        .keys_by_secret
+                        .get(secret_hash)
+                        .is_some_and(|other| Arc::ptr_eq(other, &entry))
+                {
+                    self.keys_by_secret.remove(secret_hash);
+                }
+            }
+            for entry in &bucket.entries {
+                self.entries.insert(entry.get_id(), entry.clone());
+                if let DirectoryEntry::ApiKey { secret_hash, .. } = **entry {
+                    self.keys_by_secret.insert(secret_hash, entry.clone());
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn decode_entries(value: &[u8]) -> Option<Vec<Arc<DirectoryEntry>>> {
+    match value.split_first()? {
+        (1, keys) => {
+            let keys: Vec<Format1Key> = postcard::from_bytes(keys).ok()?;
+            Some(keys.into_iter().map(|key| Arc::new(key.into())).collect())
+        }
+        (&FORMAT_VERSION, json) => serde_json::from_slice(json).ok(),
+        _ => None,
+    }
+}

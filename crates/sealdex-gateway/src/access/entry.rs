@@ -1,0 +1,185 @@
+//! The entries of the directory, and their validation.
+
+use std::time::SystemTime;
+
+use sealdex_api::access::{ApiKeyDescription, Group, Scope, SignOnSettings, Wall};
+use serde::{Deserialize, Serialize};
+
+use super::api_key::{SecretHash, hash_secret};
+use super::rule::AccessRule;
+use crate::error::ApiError;
+use crate::limits::MAX_NAME_BYTES;
+
+/// Stored as JSON in the directory and in backups, so a new field needs a default.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum DirectoryEntry {
+    Wall(Wall),
+    Group(Group),
+    ApiKey {
+        description: ApiKeyDescription,
+        #[serde(with = "hex")]
+        secret_hash: SecretHash,
+    },
+    SignOn {
+        settings: SignOnSettings,
+        /// Authenticates the tokens of people who signed in under these settings.
+        #[serde(with = "hex")]
+        token_key: [u8; 32],
+    },
+}
+
+/// Walls sort first, so that a restore adds them before anything that gives access.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub(crate) enum EntryId {
+    Wall(String),
+    /// The name is in lower case.
+    Group(String),
+    ApiKey(String),
+    SignOn,
+}
+
+/// An API key in format 1 of the key table and of backups.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Format1Key {
+    name: String,
+    scope: Scope,
+    require: Vec<String>,
+    deny: Vec<String>,
+    secret_hash: SecretHash,
+}
+
+impl From<Format1Key> for DirectoryEntry {
+    fn from(Format1Key { name, scope, require, deny, secret_hash }: Format1Key) -> Self {
+        let description = ApiKeyDescription {
+            name,
+            scope,
+            require,
+            deny,
+            person: None,
+            expires: None,
+            export: None,
+        };
+        Self::ApiKey { description, secret_hash }
+    }
+}
+
+impl DirectoryEntry {
+    pub fn from_api_key(
+        mut description: ApiKeyDescription,
+        secret: &str,
+    ) -> Result<Self, ApiError> {
+        check_name("name", &description.name)?;
+        if !description.name.starts_with(char::is_alphanumeric) {
+            return Err(ApiError::invalid_input("name must start with a letter or a digit"));
+        }
+        normalize_names("person", description.person.as_mut_slice())?;
+        let rule = AccessRule::new(&description.require, &description.deny)?;
+        if description.scope == Scope::Admin && rule.is_restricted() {
+            let message = "scope admin cannot have require or deny, as it can create other keys";
+            return Err(ApiError::invalid_input(message));
+        }
+        if let Some(expires) = &mut description.expires {
+            let time = parse_expiry(expires)?;
+            if time <= SystemTime::now() {
+                return Err(ApiError::invalid_input(format!("expires is {expires}, in the past")));
+            }
+            *expires = humantime::format_rfc3339_seconds(time).to_string();
+        }
+        let description =
+            ApiKeyDescription { require: rule.require, deny: rule.deny, ..description };
+        Ok(Self::ApiKey { description, secret_hash: hash_secret(secret.as_bytes()) })
+    }
+
+    pub fn from_group(mut group: Group) -> Result<Self, ApiError> {
+        normalize_names("name", std::slice::from_mut(&mut group.name))?;
+        if group.all_documents != group.grant.is_empty() {
+            return Err(ApiError::invalid_input("a group needs either grant or all_documents"));
+        }
+        if group.scope == Scope::Admin && !group.all_documents {
+            return Err(ApiError::invalid_input(
+                "scope admin needs all_documents, as it can edit groups",
+            ));
+        }
+        group.grant = AccessRule::parse_single_keywords("grant", &group.grant)?;
+        Ok(Self::Group(group))
+    }
+
+    pub fn from_wall(mut wall: Wall) -> Result<Self, ApiError> {
+        check_name("name", &wall.name)?;
+        normalize_names("people", &mut wall.people)?;
+        normalize_names("groups", &mut wall.groups)?;
+        normalize_names("except", &mut wall.except)?;
+        if wall.deny.is_empty()
+            || !wall.everyone && wall.people.is_empty() && wall.groups.is_empty()
+        {
+            return Err(ApiError::invalid_input(
+                "a wall needs deny, and one of people, groups and everyone",
+            ));
+        }
+        if let Some(name) = wall.people.iter().find(|name| name.contains([',', ';', '|', '*'])) {
+            return Err(ApiError::invalid_input(format!(
+                "people has {name:?}; give each name whole and separately"
+            )));
+        }
+        if let Some(name) = wall.people.iter().find(|name| wall.except.contains(name)) {
+            return Err(ApiError::invalid_input(format!("{name:?} is in both people and except")));
+        }
+        wall.deny = AccessRule::new(&[], &wall.deny)?.deny;
+        Ok(Self::Wall(wall))
+    }
+
+    pub fn get_id(&self) -> EntryId {
+        match self {
+            Self::Wall(wall) => EntryId::Wall(wall.name.clone()),
+            Self::Group(group) => EntryId::Group(group.name.clone()),
+            Self::ApiKey { description, .. } => EntryId::ApiKey(description.name.clone()),
+            Self::SignOn { .. } => EntryId::SignOn,
+        }
+    }
+}
+
+impl std::fmt::Display for EntryId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Wall(name) => write!(formatter, "wall with the name {name:?}"),
+            Self::Group(name) => write!(formatter, "group with the name {name:?}"),
+            Self::ApiKey(name) => write!(formatter, "API key with the name {name:?}"),
+            Self::SignOn => formatter.write_str("sign-on provider"),
+        }
+    }
+}
+
+/// Returns the form in which the names of people and groups are compared.
+pub(crate) fn normalize_name(name: &str) -> String {
+    name.trim().to_lowercase()
+}
+
+/// Parses a time in UTC. A date means its start.
+pub(super) fn parse_expiry(text: &str) -> Result<SystemTime, ApiError> {
+    let time = humantime::parse_rfc3339_weak(text);
+    time.or_else(|_| humantime::parse_rfc3339_weak(&format!("{text} 00:00:00"))).map_err(|_| {
+        ApiError::invalid_input(
+            "expires must be in UTC, such as 2027-06-30 or 2027-06-30T17:00:00Z",
+        )
+    })
+}
+
+fn normalize_names(field: &str, names: &mut [String]) -> Result<(), ApiError> {
+    names.iter_mut().try_for_each(|name| {
+        *name = normalize_name(name);
+        check_name(field, name)
+    })
+}
+
+fn check_name(field: &str, name: &str) -> Result<(), ApiError> {
+    if name.len() > MAX_NAME_BYTES {
+        return Err(ApiError::too_large(field, MAX_NAME_BYTES));
+    }
+    if name.is_empty() || name.contains(char::is_control) {
+        return Err(ApiError::invalid_input(format!(
+            "{field} must not be empty or have control characters"
+        )));
+    }
+    Ok(())
+}

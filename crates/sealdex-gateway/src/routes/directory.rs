@@ -1,0 +1,161 @@
+//! API keys, groups, walls and the caller's own identity.
+
+use axum::extract::Request;
+use sealdex_api::access::{ApiKeyDescription, CreatedApiKey, Group, Identity, Wall};
+use serde::Serialize;
+use serde_json::json;
+use utoipa::ToSchema;
+
+use crate::access::{BUILT_IN_KEY_NAME, DirectoryEntry, EntryId, generate_api_key, normalize_name};
+use crate::context::RequestContext;
+use crate::endpoint::HandlerResult;
+use crate::error::{ApiError, ErrorCode};
+use crate::request::{read_json, read_path_parameter};
+use crate::response::respond_with_json;
+
+#[derive(Serialize, ToSchema)]
+struct ApiKeyList {
+    api_keys: Vec<ApiKeyDescription>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct GroupList {
+    groups: Vec<Group>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct WallList {
+    walls: Vec<Wall>,
+}
+
+/// Get the caller's name and permissions
+#[utoipa::path(get, path = "/v1/identity",
+    responses((status = 200, description = "The caller", body = Identity)))]
+pub(crate) async fn get_identity(context: &mut RequestContext, _: Request) -> HandlerResult {
+    let caller = &context.api_key;
+    Ok(respond_with_json(&Identity {
+        api_key: caller.get_key_name().map(str::to_owned),
+        person: caller.person.clone(),
+        groups: caller.groups.clone(),
+        permissions: context.state.access.list_permissions(caller),
+        restricted: caller.rule.is_restricted(),
+        expires: caller.expiry.map(|time| humantime::format_rfc3339_seconds(time).to_string()),
+    }))
+}
+
+/// List the API keys, without their secrets
+#[utoipa::path(get, path = "/v1/api-keys",
+    responses((status = 200, description = "All keys but the built-in one", body = ApiKeyList)))]
+pub(crate) async fn list_api_keys(context: &mut RequestContext, _: Request) -> HandlerResult {
+    let entries = context.state.access.directory.list_entries().await?.into_iter();
+    let api_keys = entries.filter_map(|entry| match entry {
+        DirectoryEntry::ApiKey { description, .. } => Some(description),
+        _ => None,
+    });
+    Ok(respond_with_json(&ApiKeyList { api_keys: api_keys.collect() }))
+}
+
+/// Create an API key
+#[utoipa::path(post, path = "/v1/api-keys", request_body = ApiKeyDescription,
+    responses((status = 200, description = "Every gateway accepts it", body = CreatedApiKey)))]
+pub(crate) async fn create_api_key(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let description: ApiKeyDescription = read_json(context, request.into_body()).await?;
+    context.set_audit_target(&description);
+    let created = CreatedApiKey { name: description.name.clone(), key: generate_api_key() };
+    let entry = DirectoryEntry::from_api_key(description, &created.key)?;
+    if created.name == BUILT_IN_KEY_NAME || !context.state.access.directory.add_entry(entry).await?
+    {
+        let message = format!("an API key with the name {:?} exists", created.name);
+        return Err(ApiError::new(ErrorCode::AlreadyExists, message));
+    }
+    Ok(respond_with_json(&created))
+}
+
+/// Revoke an API key
+#[utoipa::path(delete, path = "/v1/api-keys/{name}", params(("name" = String, Path)),
+    responses((status = 200, description = "Every gateway refuses it", body = Object)))]
+pub(crate) async fn revoke_api_key(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    remove_entry(context, request, EntryId::ApiKey).await
+}
+
+/// List the groups
+#[utoipa::path(get, path = "/v1/groups",
+    responses((status = 200, description = "All groups", body = GroupList)))]
+pub(crate) async fn list_groups(context: &mut RequestContext, _: Request) -> HandlerResult {
+    let entries = context.state.access.directory.list_entries().await?.into_iter();
+    let groups = entries.filter_map(|entry| match entry {
+        DirectoryEntry::Group(group) => Some(group),
+        _ => None,
+    });
+    Ok(respond_with_json(&GroupList { groups: groups.collect() }))
+}
+
+/// Create or replace a group
+#[utoipa::path(put, path = "/v1/groups/{name}", params(("name" = String, Path)), request_body = Group,
+    responses((status = 200, description = "It holds on every gateway", body = Object)))]
+pub(crate) async fn put_group(context: &mut RequestContext, mut request: Request) -> HandlerResult {
+    let name = read_path_parameter(&mut request).await?;
+    let group = Group { name: name.clone(), ..read_json(context, request.into_body()).await? };
+    context.set_audit_target(&group);
+    context.state.access.directory.put_entry(DirectoryEntry::from_group(group)?).await?;
+    Ok(respond_with_json(&json!({ "name": name })))
+}
+
+/// Remove a group
+#[utoipa::path(delete, path = "/v1/groups/{name}", params(("name" = String, Path)),
+    responses((status = 200, description = "It grants nothing on any gateway", body = Object)))]
+pub(crate) async fn remove_group(context: &mut RequestContext, request: Request) -> HandlerResult {
+    remove_entry(context, request, |name| EntryId::Group(normalize_name(&name))).await
+}
+
+/// List the walls
+#[utoipa::path(get, path = "/v1/walls",
+    responses((status = 200, description = "All walls", body = WallList)))]
+pub(crate) async fn list_walls(context: &mut RequestContext, _: Request) -> HandlerResult {
+    let entries = context.state.access.directory.list_entries().await?.into_iter();
+    let walls = entries.filter_map(|entry| match entry {
+        DirectoryEntry::Wall(wall) => Some(wall),
+        _ => None,
+    });
+    Ok(respond_with_json(&WallList { walls: walls.collect() }))
+}
+
+/// Create or replace a wall
+#[utoipa::path(put, path = "/v1/walls/{name}", params(("name" = String, Path)), request_body = Wall,
+    responses((status = 200, description = "It holds on every gateway", body = Object)))]
+pub(crate) async fn put_wall(context: &mut RequestContext, mut request: Request) -> HandlerResult {
+    let name = read_path_parameter(&mut request).await?;
+    let wall = Wall { name: name.clone(), ..read_json(context, request.into_body()).await? };
+    context.set_audit_target(&wall);
+    context.state.access.directory.put_entry(DirectoryEntry::from_wall(wall)?).await?;
+    Ok(respond_with_json(&json!({ "name": name })))
+}
+
+/// Remove a wall
+#[utoipa::path(delete, path = "/v1/walls/{name}", params(("name" = String, Path)),
+    responses((status = 200, description = "It hides nothing on any gateway", body = Object)))]
+pub(crate) async fn remove_wall(context: &mut RequestContext, request: Request) -> HandlerResult {
+    remove_entry(context, request, EntryId::Wall).await
+}
+
+async fn remove_entry(
+    context: &mut RequestContext,
+    mut request: Request,
+    build_id: fn(String) -> EntryId,
+) -> HandlerResult {
+    let name = read_path_parameter(&mut request).await?;
+    context.set_audit_target(&name);
+    let id = build_id(name.clone());
+    if id == EntryId::ApiKey(BUILT_IN_KEY_NAME.to_owned()) {
+        let message = "the API key \"admin\" is built in; replace it in the gateways' bundles";
+        return Err(ApiError::invalid_input(message));
+    }
+    context.state.access.directory.remove_entry(&id).await?;
+    Ok(respond_with_json(&json!({ "name": name })))
+}
