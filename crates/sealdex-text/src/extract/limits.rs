@@ -1,7 +1,5 @@
 //! The bounds of one extraction. `docs/files.md` lists them.
 
-use std::time::Duration;
-
 /// Size of a file that a parser holds in memory. Plain text is streamed and has no limit.
 pub(super) const MAX_FILE_BYTES: u64 = 1 << 30;
 /// Decompressed size of one archive member, and size of one image.
@@ -23,7 +21,5 @@ pub(super) const MAX_WARNING_BYTES: usize = 500;
 pub(super) const MIN_PICTURE_PIXELS: u64 = 60_000;
 /// A smaller image is an icon, and is not read even as an attachment.
 pub(super) const MIN_IMAGE_PIXELS: u64 = 2500;
-/// Time for the OCR of all images in one file.
-pub(super) const OCR_TIMEOUT: Duration = Duration::from_secs(20 * 60);
 /// Concurrent OCR processes for one file.
 pub(super) const MAX_OCR_PROCESSES: usize = 4;

@@ -51,15 +51,22 @@ pub struct ExtractOptions {
     /// With `None`, there is no OCR, and parsers run unconfined in the calling process, which a
     /// malformed file can abort. The `sealdex` binary always passes its own path.
     pub worker_program: Option<PathBuf>,
-    /// Time after which the parser process is killed. OCR has a timeout of its own.
+    /// Time after which the parser process is killed.
     pub timeout: Duration,
+    /// Time for the OCR of all images in the file. Zero disables OCR.
+    pub ocr_timeout: Duration,
     /// Size of the text after which only distinct words are kept, with a warning.
     pub max_text_bytes: usize,
 }
 
 impl Default for ExtractOptions {
     fn default() -> Self {
-        Self { worker_program: None, timeout: Duration::from_secs(120), max_text_bytes: 64 << 20 }
+        Self {
+            worker_program: None,
+            timeout: Duration::from_secs(120),
+            ocr_timeout: Duration::from_secs(20 * 60),
+            max_text_bytes: 64 << 20,
+        }
     }
 }
 
@@ -99,8 +106,9 @@ fn read_file(
             Ok(())
         }
         (_, Some(program)) => {
-            let task = Task::Parse { format, has_ocr: ocr::get_tesseract_task().is_some() };
-            let mut queue = OcrQueue::new(program, collector);
+            let has_ocr = !options.ocr_timeout.is_zero() && ocr::get_tesseract_task().is_some();
+            let task = Task::Parse { format, has_ocr };
+            let mut queue = OcrQueue::new(program, options.ocr_timeout, collector);
             let result = process::run_worker(program, task, options.timeout, file, |line| {
                 let event = serde_json::from_slice(line);
                 queue.push_event(

@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::OnceLock;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::collector::Collector;
 use super::error::{ExtractError, Result};
 use super::event::{Event, Image, ImageRole};
-use super::limits::{MAX_MEMBER_BYTES, MAX_OCR_PROCESSES, OCR_TIMEOUT};
+use super::limits::{MAX_MEMBER_BYTES, MAX_OCR_PROCESSES};
 use super::process::{Task, run_worker};
 use super::readings::KnownPhrases;
 
@@ -41,8 +41,12 @@ pub(super) struct OcrQueue<'a> {
 }
 
 impl<'a> OcrQueue<'a> {
-    pub(super) fn new(worker_program: &'a Path, collector: &'a mut Collector) -> Self {
-        let deadline = Instant::now() + OCR_TIMEOUT;
+    pub(super) fn new(
+        worker_program: &'a Path,
+        timeout: Duration,
+        collector: &'a mut Collector,
+    ) -> Self {
+        let deadline = Instant::now() + timeout;
         Self { worker_program, collector, deadline, entries: VecDeque::new(), running_count: 0 }
     }
 
@@ -91,7 +95,7 @@ fn recognize_image(worker_program: &Path, image: Image, deadline: Instant) -> Ve
     let Recognition { text, word_count, uncertain_count } = recognition;
     let warning = match result {
         Err(ExtractError::Timeout(_)) => {
-            Some(format!("OCR exceeded the timeout of {OCR_TIMEOUT:?}"))
+            Some("not read, because the OCR of this file exceeded its timeout".to_owned())
         }
         Err(error) => Some(error.to_string()),
         Ok(()) if word_count == 0 && image.role == ImageRole::Scan => {

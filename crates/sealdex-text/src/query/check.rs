@@ -1,6 +1,6 @@
 //! Decides phrases, proximity and further dates from a document's record.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use foldhash::HashMap;
 
@@ -41,6 +41,12 @@ impl Check {
             }
         }
     }
+}
+
+/// Returns the tokens of each match of `pattern`, ascending, in a `document` of one part.
+pub(super) fn find_token_ranges(pattern: &Pattern, document: DocumentText) -> Vec<Range<usize>> {
+    let spans = Occurrences::collect(pattern, document).find_spans(pattern);
+    spans.iter().map(|span| span.start as usize..span.end as usize).collect()
 }
 
 /// The positions of two parts differ by more than any distance.

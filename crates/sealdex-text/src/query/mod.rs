@@ -6,6 +6,7 @@
 mod arguments;
 mod check;
 mod error;
+mod highlight;
 mod lexer;
 mod operand;
 mod parser;
@@ -19,6 +20,7 @@ mod tree;
 pub use arguments::join_arguments;
 pub use check::{Check, DocumentText};
 pub use error::{QueryError, SyntaxProblem};
+pub use highlight::find_matches;
 pub use parser::{list_required_operands, parse_query};
 pub use rule::{RuleError, parse_denied_keyword, parse_required_keyword};
 pub use tree::Query;

@@ -1,0 +1,139 @@
+//! Finds where a query matches in readable text.
+
+use std::ops::Range;
+
+use foldhash::HashSet;
+use indexmap::IndexSet;
+
+use super::check::{Condition, DocumentText, find_token_ranges};
+use super::pattern::Pattern;
+use super::tree::Query;
+use crate::PART_SEPARATOR;
+use crate::compound::is_word_or_compound;
+use crate::fold::fold_words;
+use crate::stream::Symbol;
+use crate::term::{Field, Term, is_internal};
+use crate::tokenizer::{join_group, visit_token_groups};
+
+/// Returns the ascending, disjoint byte ranges of `text` that match a word, prefix, phrase or
+/// proximity of `query`. Labels and exclusions are not marked.
+pub fn find_matches(query: &Query, text: &str) -> Vec<Range<usize>> {
+    let mut patterns = Vec::new();
+    collect_patterns(query, &mut patterns);
+    if patterns.is_empty() {
+        return Vec::new();
+    }
+    let tokens = LocatedTokens::from_text(text);
+    let words = Vec::from_iter(tokens.words.iter().map(|word| word.as_bytes()));
+    let document = DocumentText { words: &words, stream: &tokens.stream, dates: &[] };
+    let mut matches: Vec<Range<usize>> = Vec::new();
+    for span in find_token_ranges(&Pattern::Any(patterns), document) {
+        let range = tokens.ranges[span.start].start..tokens.ranges[span.end - 1].end;
+        match matches.last_mut() {
+            _ if text[range.clone()].contains(PART_SEPARATOR) => {}
+            Some(last) if last.end >= range.start => last.end = last.end.max(range.end),
+            _ => matches.push(range),
+        }
+    }
+    matches
+}
+
+fn collect_patterns(query: &Query, patterns: &mut Vec<Pattern>) {
+    match query {
+        Query::Term(term) if !is_internal(term.as_bytes()) && is_word_or_compound(term) => {
+            patterns
+                .extend(Pattern::from_text(Field::Text, term, false).map(|(pattern, _)| pattern));
+        }
+        Query::Prefix(prefix) => patterns.push(Pattern::Prefix(prefix.clone())),
+        Query::Any(parts) => parts.iter().for_each(|part| collect_patterns(part, patterns)),
+        Query::All(parts) => {
+            // The words that select a phrase's candidates are not matches by themselves.
+            let mut phrase_terms = HashSet::default();
+            for pattern in parts.iter().filter_map(get_pattern) {
+                collect_terms(pattern, &mut phrase_terms);
+                patterns.push(pattern.clone());
+            }
+            let is_independent = |leaf: &Query| match leaf {
+                Query::Term(term) | Query::Prefix(term) => !phrase_terms.contains(term),
+                _ => true,
+            };
+            for part in parts.iter().filter(|part| part.has_leaf(is_independent)) {
+                collect_patterns(part, patterns);
+            }
+        }
+        _ => {}
+    }
+}
+
+fn get_pattern(query: &Query) -> Option<&Pattern> {
+    let Query::Check(check) = query else { return None };
+    let Condition::Pattern(pattern) = &check.0 else { return None };
+    Some(pattern)
+}
+
+fn collect_terms<'a>(pattern: &'a Pattern, terms: &mut HashSet<&'a Term>) {
+    if let Pattern::Word(term) | Pattern::Prefix(term) | Pattern::Attached { pair: term, .. } =
+        pattern
+    {
+        terms.insert(term);
+    }
+    pattern.get_parts().iter().for_each(|part| collect_terms(part, terms));
+}
+
+/// A token stream with the byte range of each token. Unlike the analyzer, this folds each token
+/// after splitting, because folding the whole text would lose the offsets.
+#[derive(Default)]
+struct LocatedTokens {
+    words: IndexSet<Term, foldhash::fast::RandomState>,
+    stream: Vec<u8>,
+    ranges: Vec<Range<usize>>,
+}
+
+impl LocatedTokens {
+    fn from_text(text: &str) -> Self {
+        let mut tokens = Self::default();
+        let mut insert_word = |word: &str| {
+            tokens.words.insert_full(Field::Text.build_term(fold_words(word).trim())).0 as u32
+        };
+        visit_token_groups(text, |group| {
+            if group.len() > 1 {
+                let word_index = insert_word(&join_group(group));
+                Symbol::JoinedWord { word_index, token_count: group.len() as u32 }
+                    .append_to(&mut tokens.stream);
+            }
+            for token in group {
+                let start =
+                    tokens.ranges.last().map_or(0, |previous| previous.end) + token.separator.len();
+                tokens.ranges.push(start..start + token.word.len());
+                Symbol::Word(insert_word(token.word)).append_to(&mut tokens.stream);
+            }
+        });
+        tokens
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::query::parse_query;
+
+    #[test]
+    fn marks_what_the_query_matches() {
+        let text = "NESTLÉ L.L.C. must force a Force\nMajeure draft; third-party indemnities. 秘密保持契約 end\u{1e}note";
+        for (query, expected) in [
+            ("nestle llc", &["NESTLÉ", "L.L.C"][..]),
+            ("\"force majeure\" -draft client:must", &["Force\nMajeure"]),
+            ("indemn* OR \"third party\"", &["third-party", "indemnities"]),
+            ("draft w/2 party", &["draft; third-party"]),
+            ("契約", &["契約"]),
+            ("\"end note\"", &[]),
+        ] {
+            let matches = find_matches(&parse_query(query).unwrap(), text);
+            assert_eq!(
+                Vec::from_iter(matches.into_iter().map(|range| &text[range])),
+                expected,
+                "{query}"
+            );
+        }
+    }
+}
