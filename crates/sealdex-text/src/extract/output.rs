@@ -24,6 +24,8 @@ pub(super) struct Output<'a> {
     /// For each level of nesting, what warnings call it. It may be empty.
     labels: Vec<String>,
     decompressed_bytes: u64,
+    /// Whether a separator precedes the next text. Sending it later saves most of the events.
+    is_part_ended: bool,
     /// While set, text is indexed but not displayed.
     pub is_alternative: bool,
     /// Whether the receiver of the events can recognize images.
@@ -37,6 +39,7 @@ impl<'a> Output<'a> {
             parse,
             labels: Vec::new(),
             decompressed_bytes: 0,
+            is_part_ended: false,
             is_alternative: false,
             has_ocr,
         }
@@ -44,8 +47,14 @@ impl<'a> Output<'a> {
 
     /// Continues the current part. No word spans two calls.
     pub(super) fn add_text(&mut self, text: &str) {
-        let create_event = if self.is_alternative { Event::Alternative } else { Event::Text };
-        (self.sink)(create_event(text.to_owned()));
+        let event = if self.is_alternative {
+            Event::Alternative(text.to_owned())
+        } else if std::mem::take(&mut self.is_part_ended) {
+            Event::Text(format!("{PART_SEPARATOR}{text}"))
+        } else {
+            Event::Text(text.to_owned())
+        };
+        (self.sink)(event);
     }
 
     pub(super) fn add_part(&mut self, text: &str) {
@@ -125,6 +134,7 @@ impl<'a> Output<'a> {
         if bytes.len() as u64 > MAX_MEMBER_BYTES {
             return Err(ExtractError::TooLarge { limit_bytes: MAX_MEMBER_BYTES });
         }
+        self.add_text("");
         let image = Image { location: self.describe_location(), role, bytes };
         (self.sink)(Event::Image(image));
         Ok(())
@@ -158,9 +168,9 @@ impl<'a> Output<'a> {
 
     /// Like [`Self::read_section`], for content that is a part of its own.
     pub(super) fn read_nested(&mut self, label: &str, read: impl FnOnce(&mut Self) -> Result) {
-        self.end_part();
+        self.is_part_ended = true;
         self.read_section(label, read);
-        self.end_part();
+        self.is_part_ended = true;
     }
 
     /// Calls `read` one level deeper, and turns its error or panic into a warning.
@@ -192,10 +202,6 @@ impl<'a> Output<'a> {
         let result = read_limited(decompressor, MAX_MEMBER_BYTES, bytes);
         self.decompressed_bytes += bytes.len() as u64;
         result
-    }
-
-    fn end_part(&mut self) {
-        self.add_text(PART_SEPARATOR.encode_utf8(&mut [0; 4]));
     }
 
     fn describe_location(&self) -> String {

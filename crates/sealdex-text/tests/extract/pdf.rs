@@ -124,6 +124,12 @@ fn words_survive_overprinting_spacing_accents_and_substitute_fonts() {
             "attorneyfees",
         ),
         ("BT /F 12 Tf 72 600 Td [(Caf)-110(\\264)443(e Noir)] TJ ET", "café noir", "caf"),
+        (
+            "BT /F 40 Tf 72 580 Td (W) Tj /F 12 Tf 0 -40 Td (agree) Tj 39 60 Td (hereas we) Tj ET",
+            "whereas we",
+            "w agree",
+        ),
+        ("BT /F 12 Tf 72 600 Td (pay a b c fee) Tj ET", "pay a b c fee", "payabcfee"),
         ("BT /W 12 Tf 72 600 Td (Women will move) Tj ET", "women will move", "omen"),
         (
             "/Span << /ActualText (surety) >> BDC BT /F 12 Tf 72 600 Td (xq) Tj ET EMC",

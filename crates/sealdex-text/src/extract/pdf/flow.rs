@@ -20,6 +20,8 @@ const CARRIED_LINES: usize = 3;
 /// Lines after a hyphen among which the rest of the word is sought.
 const MAX_INTERVENING_LINES: usize = 6;
 
+const MIN_DROP_CAPITAL_POINTS: f64 = 20.0;
+
 #[derive(Default)]
 pub(super) struct TextFlow {
     /// The unbroken words so far, in lower case.
@@ -31,7 +33,8 @@ pub(super) struct TextFlow {
 }
 
 impl TextFlow {
-    pub(super) fn add_page(&mut self, lines: Vec<Line>, page_height: f64, output: &mut Output) {
+    pub(super) fn add_page(&mut self, mut lines: Vec<Line>, page_height: f64, output: &mut Output) {
+        attach_drop_capitals(&mut lines);
         self.extend_vocabulary(&lines);
         let signatures: HashSet<_> = lines.iter().map(get_signature).collect();
         let body = order_by_column(select_body(&lines, page_height));
@@ -81,7 +84,7 @@ impl TextFlow {
     fn join_lines(&self, lines: &[Line]) -> Readings {
         let mut text = Readings::default();
         let mut previous = "";
-        for Line { text: line, .. } in lines {
+        for Line { text: line, follows_space, .. } in lines {
             let tail = get_first_word(&line.primary);
             let is_hangul = |character| ('가'..='힣').contains(&character);
             if let Some(head) =
@@ -96,7 +99,7 @@ impl TextFlow {
             } else if previous.ends_with(is_unspaced) && tail.starts_with(is_unspaced) {
                 // A line of these scripts can end anywhere in a word.
             } else if previous.ends_with(is_hangul) && tail.starts_with(is_hangul)
-                || is_letter(previous) && is_letter(&line.primary)
+                || is_letter(previous) && is_letter(&line.primary) && !follows_space
             {
                 text.push_choice("\n", "");
             } else if !previous.is_empty() {
@@ -116,6 +119,30 @@ impl TextFlow {
             && (is_name
                 || is_known(&format!("{head}-{tail}"))
                 || head.len() > 2 && is_known(head) && is_known(tail))
+    }
+}
+
+/// Moves each large initial into the first line beside it.
+fn attach_drop_capitals(lines: &mut Vec<Line>) {
+    for index in (0..lines.len()).rev() {
+        let capital = lines[index].bounds;
+        if capital.size < MIN_DROP_CAPITAL_POINTS || !is_letter(&lines[index].text.primary) {
+            continue;
+        }
+        let is_beside = |Line { bounds, .. }: &Line| {
+            bounds.size * 1.5 < capital.size
+                && (bounds.start - capital.end).abs() < bounds.size
+                && (0.0..capital.size).contains(&(capital.baseline - bounds.baseline))
+        };
+        if let Some(first) = lines.iter().position(is_beside) {
+            let mut text = lines[index].text.clone();
+            text.push_choice(
+                &lines[first].text.primary,
+                &format!(" {}", lines[first].text.alternative),
+            );
+            lines[first].text = text;
+            lines.remove(index);
+        }
     }
 }
 

@@ -12,6 +12,7 @@ const MERGED_GAPS: std::ops::Range<f64> = -0.2..0.65;
 
 #[derive(Clone)]
 pub(super) struct Line {
+    pub follows_space: bool,
     pub text: Readings,
     pub bounds: Bounds,
 }
@@ -101,6 +102,10 @@ pub(super) fn build_lines(glyphs: Vec<Glyph>) -> Vec<Line> {
     pieces.sort_by_key(|piece| piece.drawing_index);
     pieces
         .into_iter()
-        .map(|piece| Line { text: join_glyphs(piece.glyphs), bounds: piece.bounds })
+        .map(|piece| Line {
+            follows_space: piece.glyphs[0].follows_space,
+            text: join_glyphs(piece.glyphs),
+            bounds: piece.bounds,
+        })
         .collect()
 }

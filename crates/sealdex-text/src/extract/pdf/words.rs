@@ -88,10 +88,14 @@ pub(super) fn join_glyphs(mut glyphs: Vec<Glyph>) -> Readings {
             let previous = &glyphs[gap_index];
             let offset = (glyph.baseline - previous.baseline).abs() / glyph.size.max(previous.size);
             if glyph.follows_space || gaps[gap_index] > MIN_WORD_GAP {
+                let is_between_letters = (gap_index == 0 || previous.follows_space)
+                    && glyphs.get(index + 1).is_none_or(|next| {
+                        next.follows_space || !next.text.starts_with(char::is_alphanumeric)
+                    });
                 match (is_letter_spacing(&gaps, gap_index), glyph.follows_space) {
                     (true, false) => text.push_choice("", " "),
-                    (true, true) => text.push_choice(" ", ""),
-                    (false, _) => text.push_text(" "),
+                    (true, true) if is_between_letters => text.push_choice(" ", ""),
+                    _ => text.push_text(" "),
                 }
             } else if offset > MIN_SCRIPT_OFFSET {
                 text.push_script_boundary(&glyph.text);
@@ -104,6 +108,14 @@ pub(super) fn join_glyphs(mut glyphs: Vec<Glyph>) -> Readings {
 
 /// Whether the gap at `index` is no wider than most gaps around it, as in a spaced heading.
 fn is_letter_spacing(gaps: &[f64], index: usize) -> bool {
+    // Kerning can close one gap, but two closed gaps are an ordinary word.
+    let is_word = |start: usize| {
+        gaps.get(start..start + 2)
+            .is_some_and(|pair| pair.iter().all(|gap| gap.abs() < MIN_LETTER_SPACING / 2.0))
+    };
+    if is_word(index + 1) || index.checked_sub(2).is_some_and(is_word) {
+        return false;
+    }
     let windows =
         [index.saturating_sub(3)..index + 4, index..index + 3, index.saturating_sub(2)..index + 1];
     windows.into_iter().any(|window| {
