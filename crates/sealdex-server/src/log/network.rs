@@ -21,9 +21,8 @@ use serde::de::DeserializeOwned;
 
 use super::disk::LogStore;
 use super::evidence::Evidence;
-use super::proposal_queue::ProposalQueue;
 use super::rpc::{AppendRefusal, Message, RaftCall, Stamp};
-use super::types::{LogId, NodeId, Snapshot, Types, Vote};
+use super::types::{NodeId, Snapshot, Types, Vote};
 
 /// What the clients of all peers share.
 pub(super) struct Network {
@@ -40,7 +39,6 @@ pub(super) struct Network {
     pub reply_times: Mutex<HashMap<NodeId, Instant>>,
     /// The nodes whose last answer was that their disk is full.
     pub full_nodes: Mutex<HashSet<NodeId>>,
-    pub proposals: Arc<ProposalQueue>,
 }
 
 impl Network {
@@ -70,7 +68,7 @@ impl RaftNetworkFactory<Types> for Arc<Network> {
     type Network = PeerClient;
 
     async fn new_client(&mut self, node: NodeId, address: &ServerAddress) -> PeerClient {
-        PeerClient { network: self.clone(), node, address: address.clone(), acknowledged: None }
+        PeerClient { network: self.clone(), node, address: address.clone() }
     }
 }
 
@@ -79,8 +77,6 @@ pub(super) struct PeerClient {
     network: Arc<Network>,
     node: NodeId,
     address: ServerAddress,
-    /// The last entry of the previous call, if that call carried entries and succeeded.
-    acknowledged: Option<LogId>,
 }
 
 impl PeerClient {
@@ -119,21 +115,7 @@ impl RaftNetworkV2<Types> for PeerClient {
             self.send_call::<()>(RaftCall::Probe).await?;
             return Err(Unreachable::from_string("no quorum answers this leader").into());
         }
-        // openraft follows each round with a call that carries only the commit index. If another
-        // round is due, it carries that too, so repeat the acknowledgment instead of calling.
-        // This prolongs the leader's lease by one round, and no read relies on that lease.
-        let has_entries = !request.entries.is_empty();
-        if let Some(acknowledged) = self.acknowledged.take()
-            && !has_entries
-            && request.prev_log_id == Some(acknowledged)
-            && !self.network.proposals.is_empty()
-        {
-            return Ok(Ok(Some(acknowledged)));
-        }
         let result: Result<_, AppendRefusal> = self.send_call(RaftCall::Append(request)).await?;
-        if has_entries && let Ok(matching) = result {
-            self.acknowledged = matching;
-        }
         Ok(result.map_err(Into::into))
     }
 

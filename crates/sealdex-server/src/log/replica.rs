@@ -66,7 +66,7 @@ pub(super) struct Replica {
     pub store: Arc<LogStore>,
     pub machine: Arc<StateMachine>,
     pub network: Arc<Network>,
-    pub proposals: Arc<ProposalQueue>,
+    pub proposals: ProposalQueue,
     pub timer: ElectionTimer,
     pub gateway_heads: Arc<GatewayHeads>,
     /// The number of a server whose calls are refused, and until when.
@@ -103,7 +103,6 @@ impl Replica {
             is_isolated: AtomicBool::new(false),
             reply_times: Default::default(),
             full_nodes: Default::default(),
-            proposals: Arc::default(),
         });
         let initial_term = store.get_term();
         let config = Arc::new(create_raft_config(&options));
@@ -118,8 +117,8 @@ impl Replica {
             raft,
             store,
             machine,
-            proposals: network.proposals.clone(),
             network,
+            proposals: ProposalQueue::default(),
             timer: ElectionTimer::new(),
             gateway_heads,
             deposed_leader: Default::default(),

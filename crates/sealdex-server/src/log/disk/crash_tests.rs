@@ -129,11 +129,30 @@ fn unwritten_sectors_are_a_crash_in_the_last_record_and_corruption_before_it() {
         for offset in (start..end).filter(|offset| mask >> (offset / SECTOR_BYTES) & 1 == 1) {
             bytes[offset] = 0;
         }
-        let files = Files::from([(name.clone(), bytes[..end].to_vec())]);
-        check_recovery(&files, &apply_to_model(&empty, &records[0]));
+        for allocated_bytes in [0, 2000] {
+            let chunk = [&bytes[..end], &vec![0; allocated_bytes]].concat();
+            check_recovery(
+                &Files::from([(name.clone(), chunk)]),
+                &apply_to_model(&empty, &records[0]),
+            );
+        }
         let directory = write_files(&Files::from([(name.clone(), bytes)]));
         assert!(open_wal(&directory).is_err_and(|error| is_corruption(&error)), "mask {mask}");
     }
+}
+
+#[test]
+fn zeros_after_the_records_of_large_chunks_change_no_contents() {
+    let directory = TempDir::new().unwrap();
+    let (mut wal, mut expected) = open_wal(&directory).unwrap();
+    for index in 0..16 {
+        let record = create_record(1, index * 10_000..(index + 1) * 10_000, None);
+        wal.write_record(&record, index == 8).unwrap();
+        expected = apply_to_model(&expected, &record);
+    }
+    let files = read_files(directory.path());
+    assert!(files.len() == 2 && files.values().all(|bytes| bytes.ends_with(&[0; 4096])));
+    assert!(open_wal(&directory).unwrap().1 == expected);
 }
 
 #[test]

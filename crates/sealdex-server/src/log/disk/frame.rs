@@ -74,13 +74,13 @@ fn find_payload(bytes: &[u8]) -> Option<&[u8]> {
 fn is_interrupted_write(chunk: &[u8], offset: usize) -> bool {
     let is_zero = |bytes: &[u8]| bytes.iter().all(|&byte| byte == 0);
     let rest = &chunk[offset..];
-    let (first_sector, later_sectors) =
-        rest.split_at(rest.len().min(SECTOR_BYTES - offset % SECTOR_BYTES));
+    let first_sector = &rest[..rest.len().min(SECTOR_BYTES - offset % SECTOR_BYTES)];
     match read_frame_length(rest) {
         Some(length) if length > rest.len() => true,
         Some(length) => {
+            let later_sectors = rest.get(first_sector.len()..length).unwrap_or_default();
             is_zero(&rest[length - FIELD_BYTES..])
-                || length == rest.len() && later_sectors.chunks(SECTOR_BYTES).any(is_zero)
+                || is_zero(&rest[length..]) && later_sectors.chunks(SECTOR_BYTES).any(is_zero)
         }
         None if rest.len() < FIELD_BYTES => true,
         None => {

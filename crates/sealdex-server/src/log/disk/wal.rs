@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, Read, Take, Write};
+use std::io::{self, Read, Take};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use openraft::LogIdOptionExt;
@@ -18,6 +19,8 @@ use crate::log::types::{Entry, LogId, Vote};
 
 /// A chunk takes no further record once it has this size.
 const MAX_CHUNK_BYTES: u64 = 4 << 20;
+/// A chunk that has this size grows by this many zeros at a time.
+const ALLOCATION_BYTES: u64 = 256 << 10;
 
 /// The state of a log apart from its entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -41,8 +44,10 @@ pub(super) struct Wal {
     /// Oldest first.
     closed_chunks: Vec<Chunk>,
     open_chunk: Chunk,
-    /// The file of `open_chunk`, while it is durable and holds exactly that chunk's records.
+    /// The file of `open_chunk`, while it is durable and holds only that chunk's records and zeros.
     file: Option<File>,
+    /// The length of that file, with the zeros that follow its records.
+    file_length: u64,
     metadata: Metadata,
     write_count: u64,
     /// Makes the next record raise the write count even if it changes no vote and no entry.
@@ -71,6 +76,7 @@ impl Wal {
             closed_chunks,
             open_chunk,
             file: None,
+            file_length: 0,
             metadata,
             write_count: 0,
             must_count: false,
@@ -118,7 +124,8 @@ impl Wal {
         if is_counted || record.metadata != self.metadata || self.open_chunk.byte_count == 0 {
             let write_count = self.write_count + u64::from(is_counted);
             let frame = encode_frame(&(write_count, record))?;
-            file.write_all(&frame)?;
+            file.write_all_at(&frame, self.open_chunk.byte_count)?;
+            self.allocate_space(&file, frame.len() as u64);
             file.sync_data()?;
             self.apply_record(write_count, record, frame.len());
             self.must_count = false;
@@ -163,11 +170,23 @@ impl Wal {
             return Ok(file);
         }
         let path = self.get_chunk_path(&self.open_chunk);
-        let file = File::options().create(true).append(true).open(&path)?;
+        let file = File::options().create(true).truncate(false).write(true).open(&path)?;
         file.set_len(self.open_chunk.byte_count)?;
+        self.file_length = self.open_chunk.byte_count;
         file.sync_all()?;
         sync_parent(&path)?;
         Ok(file)
+    }
+
+    /// Writes zeros after a small frame that has extended `file`. The fsyncs of the next frames then
+    /// change no metadata, so the file system commits no journal transaction for them.
+    fn allocate_space(&mut self, file: &File, frame_bytes: u64) {
+        let end = self.open_chunk.byte_count + frame_bytes;
+        if end > self.file_length.max(ALLOCATION_BYTES) && frame_bytes < ALLOCATION_BYTES / 4 {
+            // On a nearly full disk the frame alone may still fit.
+            _ = file.write_all_at(&vec![0; ALLOCATION_BYTES as usize], end);
+            self.file_length = end + ALLOCATION_BYTES;
+        }
     }
 
     /// Applies the records of the open chunk to `self` and to `entries`.

@@ -13,11 +13,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::log::replica::Replica;
 use crate::log::types::Batch;
 
-/// Rounds are this far apart for each follower, which caps the leader at 4,000 calls a second.
-const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(250);
-/// Rounds are at least this far apart while proposals are concurrent, because each round costs an
-/// fsync on every server. A single sequential writer does not wait for it.
-const MIN_SHARED_ROUND_INTERVAL: Duration = Duration::from_millis(5);
+/// Rounds are this far apart for each follower while proposals are concurrent, because each round
+/// costs every follower two calls and an fsync. A single sequential writer does not wait.
+const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(500);
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
 /// Bytes that one round sends to all followers together, unless a single proposal is larger.
 const MAX_ROUND_BYTES: usize = 8 << 20;
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -60,12 +59,9 @@ pub(super) async fn run_rounds(replica: Arc<Replica>) {
                 Err(error) => Err(error.clone()),
             });
         }
-        let mut interval = ROUND_INTERVAL_PER_FOLLOWER * (node_count as u32 - 1);
         if proposal_count > 1 || !replica.proposals.is_empty() {
-            interval = interval.max(MIN_SHARED_ROUND_INTERVAL);
-        }
-        if start_time.elapsed() < interval {
-            sleep_until(start_time + interval).await;
+            let interval = ROUND_INTERVAL_PER_FOLLOWER * (node_count as u32 - 1);
+            sleep_until(start_time + interval.max(MIN_ROUND_INTERVAL)).await;
         }
     }
 }
