@@ -11,7 +11,7 @@ use tokio_util::sync::DropGuard;
 
 use crate::arrival::{Arrival, ArrivalClock, SAMPLE_INTERVAL};
 use crate::attempt::Attempt;
-use crate::cluster::{Cluster, HeadFile};
+use crate::cluster::{Cluster, HeadFile, HeadTransport};
 use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
@@ -45,6 +45,8 @@ pub struct GatewayOptions {
     pub head_file: PathBuf,
     /// The base URL under which the cluster lists the gateway.
     pub url: String,
+    /// Reaches the other gateways at their URLs.
+    pub head_transport: Arc<dyn HeadTransport>,
 }
 
 /// A connection to a cluster. Clones share it, and dropping the last one stops its tasks.
@@ -73,6 +75,8 @@ impl Client {
         let head_file = HeadFile::open(options.head_file, config.cluster_id);
         let client = Self::connect_with_head(config, head_file).await?;
         let cluster = &client.0.cluster;
+        cluster.start_head_exchange(options.head_transport).await;
+        cluster.run_barrier().await?;
         cluster.spawn_task(cluster.clone().run_registration(options.url));
         Ok(client)
     }
@@ -123,6 +127,11 @@ impl Client {
     /// empty, and passes it to [`Client::begin_attempt`] for the next request on that socket.
     pub fn subscribe_to_arrivals(&self) -> watch::Receiver<Arrival> {
         self.0.clock.subscribe()
+    }
+
+    /// Answers a message that the [`HeadTransport`] of another gateway has sent.
+    pub fn answer_head_message(&self, message: &[u8]) -> Result<Vec<u8>> {
+        self.0.cluster.answer_head_message(message)
     }
 
     /// Waits until this client has seen every change that was acknowledged before the call.

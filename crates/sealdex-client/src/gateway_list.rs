@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
-use sealdex_protocol::KeyFingerprint;
 use sealdex_protocol::limits::MAX_GATEWAYS;
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::{GatewayContact, ServerStatus};
 use serde::Serialize;
+
+use crate::cluster::Cluster;
 
 /// A running gateway follows the log much more often than this.
 const MAX_IDLE_SECONDS: u64 = 3;
@@ -25,6 +26,9 @@ pub struct GatewaySummary {
     pub revoked: bool,
     /// Whether it has contacted a server in the last seconds, even if it was refused.
     pub active: bool,
+    /// Whether the gateway that reports this status reaches it, to exchange the heads of the log.
+    /// `None` if it does not try.
+    pub reachable: Option<bool>,
     /// Where a server last saw it.
     pub source_ip: Option<IpAddr>,
 }
@@ -33,7 +37,7 @@ pub struct GatewaySummary {
 pub(crate) fn list_gateways(
     membership: &Membership,
     servers: &[ServerStatus],
-    own_key: KeyFingerprint,
+    cluster: &Cluster,
 ) -> Vec<GatewaySummary> {
     let mut latest: BTreeMap<_, &GatewayContact> = BTreeMap::new();
     for contact in
@@ -50,7 +54,8 @@ pub(crate) fn list_gateways(
         GatewaySummary {
             id: key.to_string(),
             url: member.map(|member| member.url.clone()).filter(|url| !url.is_empty()),
-            current: key == own_key,
+            current: key == cluster.fingerprint,
+            reachable: cluster.peers.is_reachable(key),
             revoked: member.is_some_and(|member| member.is_revoked),
             active: contact.is_some_and(|contact| contact.idle_seconds < MAX_IDLE_SECONDS),
             source_ip: contact.map(|contact| contact.source_ip),

@@ -55,6 +55,7 @@ mod verify;
 pub use arrival::Arrival;
 pub use attempt::Attempt;
 pub use client::{Client, ClientConfig, GatewayOptions};
+pub use cluster::HeadTransport;
 pub use document::{Body, BodyKind, Content, Document, Operation};
 pub use error::{Error, Result};
 pub use gateway_list::GatewaySummary;

@@ -60,6 +60,10 @@ pub struct ClusterStatus {
     pub restarted_task_count: u64,
     /// Servers that this client avoids because a reply failed a check.
     pub quarantined_server_count: usize,
+    /// Active gateways with which this one cannot exchange the heads of the log.
+    pub unreachable_gateway_count: usize,
+    /// Whether the servers have shown another gateway a different log.
+    pub log_forked: bool,
     /// What is waiting for repair.
     pub repairs: PendingRepairs,
     /// User and system time of this process.
@@ -145,7 +149,12 @@ impl Client {
         let membership = cluster.get_membership();
         let members = membership.members.iter();
         let statuses = join_all(members.clone().map(|member| self.fetch_status(member))).await;
-        let gateways = list_gateways(&membership, &statuses, cluster.fingerprint);
+        let gateways = list_gateways(&membership, &statuses, cluster);
+        let unreachable_gateway_count = gateways
+            .iter()
+            .filter(|gateway| gateway.active && gateway.reachable == Some(false))
+            .count();
+        let log_forked = cluster.peers.has_fork();
         let describe = |(member, status)| self.describe_server(member, status, &catalog);
         let servers = Vec::from_iter(members.zip(statuses).map(describe));
         let pending_merges = self.0.indexer.plan_merges(&catalog, 0).len();
@@ -182,6 +191,8 @@ impl Client {
                     .iter()
                     .filter(|server| server.quarantined)
                     .count(),
+                unreachable_gateway_count,
+                log_forked,
                 repairs: PendingRepairs { segments, objects },
                 gateway_cpu_seconds: process::get_cpu_seconds(),
                 gateway_memory_bytes: process::get_memory_bytes(),

@@ -13,6 +13,7 @@ mod connection;
 mod context;
 mod endpoint;
 mod error;
+mod head_exchange;
 pub mod limits;
 mod line_blocks;
 mod metrics;

@@ -95,3 +95,5 @@ pub const MAX_NAME_BYTES: usize = 128;
 pub const MAX_RULE_KEYWORDS: usize = 4096;
 /// Bytes of audit records that wait for the disk.
 pub const MAX_AUDIT_BUFFER_BYTES: usize = 64 << 20;
+/// Bytes in a message with the head of another gateway.
+pub(crate) const MAX_HEAD_MESSAGE_BYTES: usize = 1024;

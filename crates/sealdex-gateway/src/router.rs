@@ -7,7 +7,7 @@ use std::time::Instant;
 use axum::extract::Request;
 use axum::http::{HeaderMap, HeaderValue, Method, Uri, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, on};
+use axum::routing::{get, on, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use sealdex_transport::runtimes::get_bulk_runtime;
@@ -18,6 +18,7 @@ use crate::audit::AuditRecord;
 use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::{Endpoint, HandlerResult};
 use crate::error::{ApiError, ErrorCode};
+use crate::head_exchange::{HEAD_PATH, answer_head_message};
 use crate::response::charge_body;
 use crate::routes::table::ENDPOINTS;
 use crate::routes::{cluster, conditions, openapi, sign_on, web};
@@ -28,6 +29,7 @@ pub(crate) fn build_router(state: &Arc<GatewayState>) -> Router {
         .route("/v1/sign-on/availability", get(sign_on::get_sign_on_availability))
         .route("/v1/sign-on/start", get(sign_on::start_sign_in))
         .route("/v1/sign-on/callback", get(sign_on::finish_sign_in))
+        .route(HEAD_PATH, post(answer_head_message))
         .route("/openapi.json", get(openapi::get_openapi));
     for &endpoint in ENDPOINTS {
         let state = state.clone();

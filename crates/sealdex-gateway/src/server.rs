@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
 use crate::connection::{ArrivalTracker, Connection, ConnectionSlots};
 use crate::context::GatewayState;
+use crate::head_exchange::HttpHeadTransport;
 use crate::limits::{MAX_CONNECTIONS, MIN_API_KEY_BYTES};
 use crate::public_url::build_public_url;
 use crate::router::build_router;
@@ -60,7 +61,11 @@ impl Gateway {
         }
         let socket = bind_socket(address).map_err(listen_error)?;
         let url = build_public_url(&config, socket.local_addr().map_err(listen_error)?).await;
-        let options = GatewayOptions { head_file: config.data_directory.join("head"), url };
+        let options = GatewayOptions {
+            head_transport: Arc::new(HttpHeadTransport::new()),
+            head_file: config.data_directory.join("head"),
+            url,
+        };
         let client = connect_client(&config.client, &options).await?;
         let state = Arc::new(GatewayState::new(client, &config)?);
         let first_arrival = *state.client.subscribe_to_arrivals().borrow();

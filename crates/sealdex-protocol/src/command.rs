@@ -9,8 +9,7 @@ use crate::catalog::{Envelope, ObjectLayout, Run, SegmentLayout};
 use crate::chain::{ChainHead, Digest};
 use crate::ids::Role;
 pub use crate::membership::MembershipCommand;
-pub use crate::state::repair::RepairCommand;
-use crate::{ObjectId, RunId, SegmentId, SessionId};
+use crate::{ObjectId, RunId, SegmentId, ServerId, SessionId};
 
 /// One atomic change to the [`ClusterState`](crate::state::ClusterState).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +39,23 @@ pub enum Command {
     /// Discards a chain that contains `invalid`, and continues from `log`, an encoded
     /// [`CheckpointedLog`](crate::chain::CheckpointedLog). It is never part of a chain itself.
     Restore { invalid: ChainHead, log: Bytes },
+    /// Lets servers delete the fragments of an object's earlier layouts.
+    VerifyLayout(LayoutVerification),
+}
+
+/// A gateway's statement that it has checked or written every fragment of `layout`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LayoutVerification {
+    /// The object that was checked.
+    pub object: ObjectId,
+    /// Must be the object's current layout.
+    pub expected: Arc<ObjectLayout>,
+    /// Must be the index at which a server last changed that layout, or `None` if it is verified.
+    pub change_index: Option<u64>,
+    /// Replaces `expected`.
+    pub layout: Arc<ObjectLayout>,
+    /// The session under which the gateway wrote the fragments. It must still be open.
+    pub session: Option<SessionId>,
 }
 
 /// A gateway's statement about the state that it had verified at `index`.
@@ -63,6 +79,7 @@ impl Command {
             | Self::ReplaceSegment { .. }
             | Self::RequestPurge
             | Self::Checkpoint(_)
+            | Self::VerifyLayout(_)
             | Self::Restore { .. }
             | Self::PutSetting { .. } => is_gateway,
             Self::OpenSession(task) => is_gateway != (*task == Task::Repair),
@@ -71,6 +88,24 @@ impl Command {
             Self::Repair(_) => !is_gateway,
         }
     }
+}
+
+/// A change to where files are stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RepairCommand {
+    /// Replaces the layout of `object` if it equals `expected`. The new layout must be durable.
+    SetObjectLayout {
+        session: SessionId,
+        object: ObjectId,
+        expected: Arc<ObjectLayout>,
+        layout: Arc<ObjectLayout>,
+    },
+    /// Records that `server` has no intact fragment of this generation.
+    DropFragment { object: ObjectId, generation: u64, server: ServerId },
+    /// Records that `server` has fsynced a copy of `segment`.
+    AddReplica { session: SessionId, segment: SegmentId, server: ServerId },
+    /// Removes a replica if at least `min_remaining` others are on members that are up.
+    DropReplica { segment: SegmentId, server: ServerId, min_remaining: u8 },
 }
 
 /// What a session is for.

@@ -26,8 +26,8 @@ pub enum Request {
     Propose(Proposal),
     /// Asks for the server's counters.
     GetStatus,
-    /// Waits until the server has applied `index`, then makes it delete its garbage files, and the
-    /// log entries and snapshots that precede its current state.
+    /// Waits until the server has applied `index`, then makes it delete the log entries and
+    /// snapshots that precede its current state.
     Purge { index: u64 },
     /// Stores or reads fragments and segments.
     Storage(StorageRequest),
@@ -53,7 +53,10 @@ impl Request {
             | Self::Purge { .. }
             | Self::ReportHead(_)
             | Self::GetDigest { .. }
-            | Self::DeposeLeader(_) => role == Role::Gateway,
+            | Self::DeposeLeader(_)
+            | Self::Storage(StorageRequest::ListGarbage { .. } | StorageRequest::DeleteFiles(_)) => {
+                role == Role::Gateway
+            }
             Self::Propose(proposal) => {
                 let is_origin_allowed = match proposal.origin {
                     Origin::Format5 => false,

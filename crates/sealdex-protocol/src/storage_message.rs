@@ -28,6 +28,13 @@ pub enum StorageRequest {
     WriteChunk { file: NewFile, chunk_index: u64, source: ChunkSource },
     /// Verifies and fsyncs a segment whose chunks have all been written.
     FinishSegment(NewFile),
+    /// Asks for the session under which a file was stored.
+    GetSession(FileKey),
+    /// Asks for some of the files that the server considers garbage. Those that have just become
+    /// garbage are included only if `includes_recent`.
+    ListGarbage { includes_recent: bool },
+    /// Deletes those of the files that the server still considers garbage. Only for gateways.
+    DeleteFiles(Vec<(FileKey, SessionId)>),
 }
 
 /// The successful response to a [`StorageRequest`].
@@ -37,6 +44,10 @@ pub enum StorageResponse {
     Verified { file_count: u64, byte_count: u64, problems: Vec<String> },
     /// Answers [`StorageRequest::Read`].
     Data(Bytes),
+    /// Answers [`StorageRequest::GetSession`].
+    Session(SessionId),
+    /// Answers [`StorageRequest::ListGarbage`].
+    Garbage(Vec<(FileKey, SessionId)>),
     /// Answers the other requests.
     Done,
 }

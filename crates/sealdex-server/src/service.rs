@@ -185,7 +185,6 @@ impl Handler for Service {
             }
             Request::Purge { index } => {
                 self.log.get_handle()?.purge_history(index).await?;
-                self.get_storage()?.collect_garbage().await?;
                 Response::Purged
             }
             Request::Storage(StorageRequest::Verify) => {

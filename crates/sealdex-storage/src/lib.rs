@@ -2,6 +2,7 @@
 
 mod erasure;
 mod health;
+mod object_check;
 mod object_reader;
 mod object_writer;
 pub mod repair_plan;
@@ -10,6 +11,7 @@ mod segment_writer;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use object_check::{Fragments, read_fragments};
 pub use object_reader::read_object;
 pub use object_writer::{get_data_fragment_count, rewrite_object, write_object};
 use sealdex_protocol::message::{Request, Response, ServerError};

@@ -10,15 +10,17 @@ use sealdex_protocol::{ObjectId, ServerId, placement};
 
 use super::get_data_fragment_count;
 
-/// Counts the segments that lack a preferred replica, and the objects that are not durable.
-/// Visits every object.
+/// Counts the segments that lack a preferred replica, and the objects that are not durable or
+/// not verified. Visits every object.
 pub fn count_pending_repairs(state: &ClusterState) -> (usize, usize) {
     let membership = &state.membership;
     let runs = state.catalog.iter_segment_runs().filter(|run| {
         let preferred = placement::get_preferred_replicas(membership, run.shard);
         preferred.iter().any(|server| !run.segment.replicas.contains(server))
     });
-    let objects = state.objects.iter_range(..).filter(|(_, layout)| !membership.is_durable(layout));
+    let objects = state.objects.iter_range(..).filter(|(object, layout)| {
+        !membership.is_durable(layout) || state.unverified_changes.contains_key(object)
+    });
     (runs.count(), objects.count())
 }
 

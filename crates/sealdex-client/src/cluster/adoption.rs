@@ -46,7 +46,7 @@ impl Cluster {
         if !has_own_key && is_corroborated && (is_keyed || self.has_other_key_check(&log.base)) {
             return Err(Error::WrongMasterKey);
         }
-        let has_head = self.head_file.get_head().seen.index.max(self.peers.get_head().index) > 0;
+        let has_head = self.head_file.get_head().seen.index > 0;
         if has_own_key || has_head || !precedes_adoption(&log.base) {
             // Another client may have adopted the cluster after the first such reply was sent.
             if self.has_refused_adoption.swap(true, std::sync::atomic::Ordering::Relaxed) {

@@ -137,7 +137,7 @@ impl<'a> Fanout<'a> {
 
 impl Cluster {
     /// Sends one `Evaluate` message and records the server's health.
-    pub(super) async fn call_evaluate(
+    pub async fn call_evaluate(
         &self,
         member: &Member,
         lane: Lane,

@@ -7,12 +7,15 @@ mod checkpoints;
 mod envelopes;
 mod extents;
 mod fanout;
+mod garbage;
+mod head_exchange;
 mod head_file;
 mod head_reports;
 mod health;
 mod leader;
 mod leader_audit;
-mod log_key;
+pub(crate) mod log_key;
+mod object_audit;
 mod objects;
 mod peers;
 mod proposals;
@@ -21,7 +24,7 @@ mod quorum;
 mod registration;
 mod sessions;
 mod sync;
-mod verified_sync;
+pub(crate) mod verified_sync;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
@@ -34,6 +37,7 @@ pub(crate) use fanout::{Fanout, SegmentReply};
 pub(crate) use head_file::HeadFile;
 pub(crate) use objects::{Layouts, OBJECT_BYTES, ObjectWriter};
 use parking_lot::{Mutex, RwLock};
+pub use peers::HeadTransport;
 use sealdex_protocol::chain::LogState;
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::state::ClusterState;
@@ -69,6 +73,7 @@ pub(crate) struct Cluster {
     log_key: log_key::LogKey,
     /// Whether a leader has sent a state without a checkpoint, although the cluster has one.
     has_refused_adoption: AtomicBool,
+    object_audits: object_audit::ObjectAudits,
     audit: leader_audit::LeaderAudit,
     shared_barriers: proposals::SharedBarriers,
     pub peers: peers::Peers,
@@ -104,6 +109,7 @@ impl Cluster {
             state: RwLock::default(),
             member_count: AtomicU32::new(0),
             has_refused_adoption: AtomicBool::new(false),
+            object_audits: Default::default(),
             audit: Default::default(),
             shared_barriers: Default::default(),
             peers: Default::default(),
@@ -125,6 +131,8 @@ impl Cluster {
         cluster.spawn_task(cluster.clone().run_audits());
         cluster.spawn_task(cluster.clone().run_checkpoints());
         cluster.spawn_task(cluster.clone().run_shared_barriers());
+        cluster.spawn_task(cluster.clone().run_garbage_collection());
+        cluster.spawn_task(cluster.clone().run_object_audits());
         let guard = cluster.shutdown.clone().drop_guard();
         Ok((cluster, guard))
     }

@@ -8,12 +8,13 @@ use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::{Rejection, Upload};
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::ObjectCipher;
+use sealdex_storage::read_object;
 use sealdex_transport::Lane;
 use tokio::sync::SemaphorePermit;
 use tokio::task::JoinSet;
 
 use super::{Cluster, Extent, Extents, run_blocking, run_concurrently};
-use crate::Result;
+use crate::{Error, Result};
 
 /// Plaintext bytes in a full object.
 pub(crate) const OBJECT_BYTES: usize = 32 << 20;
@@ -22,6 +23,7 @@ const MAX_CONCURRENT_TRANSFERS: usize = 3;
 pub(super) const MAX_TRANSFER_BYTES: usize = 2 * OBJECT_BYTES;
 /// Smaller transfers, such as those of updates, never wait for larger ones.
 const MAX_UNCOUNTED_BYTES: usize = 5 << 20;
+const MAX_TRIED_LAYOUTS: usize = 8;
 
 /// Layouts remembered from an earlier state. Servers keep a removed object for a grace period.
 pub(crate) type Layouts = HashMap<ObjectId, Arc<ObjectLayout>>;
@@ -156,32 +158,75 @@ impl Cluster {
     }
 
     async fn read_extent(&self, extent: &Extent, earlier: &Layouts, lane: Lane) -> Result<Vec<u8>> {
+        let object = extent.object;
+        let list_layouts =
+            || self.read_state(|state| Vec::from_iter(state.list_layouts(object).cloned()));
+        let mut layouts = list_layouts();
+        if layouts.is_empty() {
+            layouts.push(earlier.get(&object).ok_or(Rejection::ObjectMissing(object))?.clone());
+        }
+        let mut tried_count = 0;
+        let mut is_corrupt = false;
+        loop {
+            let error = match self.read_from_layout(extent, &layouts[tried_count], lane).await {
+                Ok(plaintext) => return Ok(plaintext),
+                Err(error) => error,
+            };
+            tried_count += 1;
+            is_corrupt |= matches!(error, Error::Corrupt(_));
+            // Repair may have re-encoded the object in the meantime.
+            for layout in list_layouts() {
+                if layouts.len() < MAX_TRIED_LAYOUTS && !layouts.contains(&layout) {
+                    layouts.push(layout);
+                }
+            }
+            match (tried_count == layouts.len(), is_corrupt) {
+                (true, true) => return Box::pin(self.recover_extent(extent, &layouts)).await,
+                (true, false) => return Err(error),
+                (false, _) => {}
+            }
+        }
+    }
+
+    async fn read_from_layout(
+        &self,
+        extent: &Extent,
+        layout: &ObjectLayout,
+        lane: Lane,
+    ) -> Result<Vec<u8>> {
         let Extent { object, range } = extent.clone();
         let counted_bytes = if lane == Lane::Bulk { extent.get_length() } else { 0 };
         let _permit = self.reserve_transfer(counted_bytes as usize).await?;
-        let get_layout = || self.read_state(|state| state.objects.get_layout(object).cloned());
-        let layout = get_layout().or_else(|| earlier.get(&object).cloned());
-        let mut layout = layout.ok_or(Rejection::ObjectMissing(object))?;
-        let stored = ObjectCipher::get_ciphertext_range(&range, layout.length);
-        let bytes = loop {
-            let membership = self.get_membership();
-            match sealdex_storage::read_object(
-                &self.connections,
-                &membership,
-                object,
-                &layout,
-                stored.clone(),
-                lane,
-            )
-            .await
-            {
-                Ok(bytes) => break bytes,
-                // Repair may have re-encoded the object in the meantime.
-                Err(error) => {
-                    layout = get_layout().filter(|current| *current != layout).ok_or(error)?
-                }
+        let mut membership = self.get_membership();
+        for index in 0..membership.members.len() {
+            if self.is_quarantined(membership.members[index].id.number) {
+                // The reader asks such a member last.
+                Arc::make_mut(&mut membership).members[index].is_down = true;
             }
-        };
+        }
+        let stored = ObjectCipher::get_ciphertext_range(&range, layout.length);
+        let bytes =
+            read_object(&self.connections, &membership, object, layout, stored, lane).await?;
+        let cipher = ObjectCipher::new(&self.keys, object.0);
+        Ok(run_blocking(bytes.len(), move || cipher.decrypt_range(&range, &bytes)).await??)
+    }
+
+    /// Reads `extent` although some holders return wrong bytes.
+    async fn recover_extent(
+        &self,
+        extent: &Extent,
+        layouts: &[Arc<ObjectLayout>],
+    ) -> Result<Vec<u8>> {
+        let Extent { object, range } = extent.clone();
+        let layout = layouts.last().expect("an object has a layout");
+        let _permit = self.object_audits.reserve_bytes(layout).await?;
+        // An earlier holder of the permit may have quarantined those holders.
+        if let Ok(plaintext) = self.read_from_layout(extent, layout, Lane::Large).await {
+            return Ok(plaintext);
+        }
+        let bytes = self.recover_object(object, layouts).await?;
+        let stored = ObjectCipher::get_ciphertext_range(&range, layout.length);
+        let bytes = bytes.slice(stored.start as usize..stored.end as usize);
         let cipher = ObjectCipher::new(&self.keys, object.0);
         Ok(run_blocking(bytes.len(), move || cipher.decrypt_range(&range, &bytes)).await??)
     }

@@ -156,9 +156,11 @@ impl Cluster {
         self.state.read().find_gateway_index(proposal)
     }
 
-    /// Makes the replica's head outlive this process.
+    /// Makes the replica's head outlive this process, and known to the other gateways.
     async fn record_acknowledgment(&self) -> Result<()> {
         let flush = timeout(OPERATION_TIMEOUT, self.head_file.flush());
-        flush.await.map_err(|_| Error::OutcomeUnknown("the gateway's disk is stalled".into()))
+        tokio::join!(flush, self.share_head())
+            .0
+            .map_err(|_| Error::OutcomeUnknown("the gateway's disk is stalled".into()))
     }
 }

@@ -111,7 +111,9 @@ impl Indexer {
                     .call(&member.address, Lane::Bulk, request, PURGE_TIMEOUT / 2)
                     .await
                 {
-                    Ok(_) => return Ok(true),
+                    Ok(_) => {
+                        return cluster.collect_garbage(&member.address, true).await.map(|()| true);
+                    }
                     Err(_) if tokio::time::Instant::now() < deadline => sleep(POLL_INTERVAL).await,
                     Err(error) => {
                         return Err(Error::Unavailable(format!(

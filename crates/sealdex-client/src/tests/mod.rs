@@ -6,6 +6,7 @@ mod contents;
 mod error_causes;
 mod imports;
 mod lost_replies;
+mod lying_log;
 mod lying_replicas;
 mod model;
 mod purges;

@@ -60,6 +60,8 @@ impl From<Format5State> for ClusterState {
             tail: old.tail,
             tail_bytes: old.tail_bytes,
             objects: old.objects,
+            unverified_changes: BTreeMap::new(),
+            is_adopted: false,
             sessions: old.sessions,
             settings: old.settings,
             setting_write_count: 0,

@@ -40,6 +40,9 @@ impl ClusterState {
         });
         let mut objects = self.objects.iter_range(..);
         are_segments_replicated
+            && self.unverified_changes.values().all(|change| {
+                membership.is_durable_in(&change.verified_layout, MemberState::is_target)
+            })
             && objects.all(|(_, layout)| membership.is_durable_in(layout, MemberState::is_target))
     }
 

@@ -7,7 +7,7 @@ pub(crate) mod members;
 mod objects;
 mod permissions;
 mod publication;
-pub(crate) mod repair;
+mod repair;
 mod sessions;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,15 +15,16 @@ use std::sync::Arc;
 
 pub use format5::Format5State;
 pub use objects::ObjectTable;
+pub use repair::UnverifiedChange;
 use serde::{Deserialize, Serialize};
 pub use sessions::Session;
 
-use crate::SessionId;
 use crate::catalog::{Catalog, Envelope, FileId};
 use crate::command::{Command, Rejection, Update};
 use crate::limits::MAX_TAIL_BYTES;
 use crate::membership::Membership;
 use crate::proposal::{Origin, Proposal};
+use crate::{ObjectId, SessionId};
 
 /// The result of all accepted commands.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,6 +41,10 @@ pub struct ClusterState {
     pub tail_bytes: u64,
     /// Every referenced object.
     pub objects: ObjectTable,
+    /// The objects whose current layout no gateway has checked.
+    pub unverified_changes: BTreeMap<ObjectId, UnverifiedChange>,
+    /// Whether there is a checkpoint. The first one vouches for all layouts of its time.
+    is_adopted: bool,
     /// The open sessions.
     pub sessions: BTreeMap<SessionId, Session>,
     /// Encrypted values that gateways share.
@@ -118,11 +123,15 @@ impl ClusterState {
                 self.setting_write_count += 1;
             }
             Command::RequestPurge => self.purge_index = index,
-            Command::Checkpoint(_) => {}
+            Command::Checkpoint(_) => self.is_adopted = true,
+            Command::VerifyLayout(verification) => {
+                self.verify_layout(verification, &mut removed)?
+            }
             Command::Restore { .. } => return Err(Rejection::Conflict),
             Command::Membership(command) => self.change_membership(command)?,
             Command::Repair(command) => self.record_repair(command, &mut removed)?,
         }
+        self.discard_unverified_changes(&removed);
         self.index = index;
         Ok(removed)
     }

@@ -6,28 +6,99 @@ use serde::{Deserialize, Serialize};
 
 use super::ClusterState;
 use crate::catalog::{FileId, ObjectLayout};
-use crate::command::Rejection;
-use crate::{ObjectId, SegmentId, ServerId, SessionId};
+use crate::command::{LayoutVerification, Rejection, RepairCommand};
+use crate::storage_message::FileKey;
+use crate::{ObjectId, ServerId, SessionId};
 
-/// A change to where files are stored.
+/// What is kept of an object whose layout a server has changed, until a gateway has checked that.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum RepairCommand {
-    /// Replaces the layout of `object` if it equals `expected`. The new layout must be durable.
-    SetObjectLayout {
-        session: SessionId,
-        object: ObjectId,
-        expected: Arc<ObjectLayout>,
-        layout: Arc<ObjectLayout>,
-    },
-    /// Records that `server` has no intact fragment of this generation.
-    DropFragment { object: ObjectId, generation: u64, server: ServerId },
-    /// Records that `server` has fsynced a copy of `segment`.
-    AddReplica { session: SessionId, segment: SegmentId, server: ServerId },
-    /// Removes a replica if at least `min_remaining` others are on members that are up.
-    DropReplica { segment: SegmentId, server: ServerId, min_remaining: u8 },
+pub struct UnverifiedChange {
+    /// The last layout that a gateway wrote or checked. Its fragments are not garbage.
+    pub verified_layout: Arc<ObjectLayout>,
+    /// The index of the last change.
+    pub index: u64,
+    /// The session that wrote the current generation, unless only holders were dropped.
+    pub session: Option<SessionId>,
 }
 
 impl ClusterState {
+    /// Returns the current layout of `object`, and then the verified one if that differs.
+    pub fn list_layouts(&self, object: ObjectId) -> impl Iterator<Item = &Arc<ObjectLayout>> {
+        let verified = self.unverified_changes.get(&object).map(|change| &change.verified_layout);
+        self.objects.get_layout(object).into_iter().chain(verified)
+    }
+
+    /// Whether a layout or a run lists any incarnation of server `number` as a holder of `key`.
+    pub fn is_file_needed(&self, number: u16, key: FileKey) -> bool {
+        let is_server = |holder: &ServerId| holder.number == number;
+        match key.id {
+            FileId::Object(object) => self.list_layouts(object).any(|layout| {
+                layout.generation == key.generation
+                    && layout.holders.iter().flatten().any(is_server)
+            }),
+            FileId::Segment(segment) => {
+                let run = self.catalog.find_segment(segment);
+                run.is_some_and(|run| run.segment.replicas.iter().any(is_server))
+            }
+        }
+    }
+
+    /// Whether server `number` may delete the file of `key` that it stored under `session`.
+    pub fn is_garbage(&self, number: u16, key: FileKey, session: SessionId) -> bool {
+        self.is_session_closed(session) && !self.is_file_needed(number, key)
+    }
+
+    pub(super) fn verify_layout(
+        &mut self,
+        verification: &LayoutVerification,
+        removed: &mut Vec<FileId>,
+    ) -> Result<(), Rejection> {
+        let LayoutVerification { object, expected, change_index, layout, session } = verification;
+        if let Some(session) = session {
+            self.check_session(*session)?;
+        }
+        let current = self.objects.get_layout_mut(*object)?;
+        // A server could restore an equal layout after its fragments were deleted.
+        let last_change_index = self.unverified_changes.get(object).map(|change| change.index);
+        if current != expected || last_change_index != *change_index {
+            return Err(Rejection::Conflict);
+        }
+        if !self.membership.is_durable(layout) {
+            return Err(Rejection::NotDurable(*object));
+        }
+        *current = layout.clone();
+        self.unverified_changes.remove(object);
+        removed.push(FileId::Object(*object));
+        Ok(())
+    }
+
+    /// Forgets the changes of those `removed` objects that have left the catalog.
+    pub(super) fn discard_unverified_changes(&mut self, removed: &[FileId]) {
+        for file in removed {
+            if let FileId::Object(object) = file
+                && self.objects.get_layout(*object).is_none()
+            {
+                self.unverified_changes.remove(object);
+            }
+        }
+    }
+
+    fn record_unverified_change(
+        &mut self,
+        object: ObjectId,
+        previous: Arc<ObjectLayout>,
+        session: Option<SessionId>,
+    ) {
+        if !self.is_adopted {
+            return;
+        }
+        let index = self.index + 1;
+        let first = UnverifiedChange { verified_layout: previous, index, session };
+        let change = self.unverified_changes.entry(object).or_insert(first);
+        change.index = index;
+        change.session = session.or(change.session);
+    }
+
     pub(super) fn record_repair(
         &mut self,
         command: &RepairCommand,
@@ -38,13 +109,17 @@ impl ClusterState {
             RepairCommand::SetObjectLayout { session, object, expected, layout } => {
                 self.check_session(*session)?;
                 let current = self.objects.get_layout_mut(*object)?;
-                if current != expected || layout.length != expected.length {
+                if current != expected
+                    || layout.length != expected.length
+                    || (self.is_adopted && layout.holders.len() > 2 * membership.members.len())
+                {
                     return Err(Rejection::Conflict);
                 }
                 if !membership.is_durable(layout) {
                     return Err(Rejection::NotDurable(*object));
                 }
-                *current = layout.clone();
+                let previous = std::mem::replace(current, layout.clone());
+                self.record_unverified_change(*object, previous, Some(*session));
                 removed.push(FileId::Object(*object));
             }
             RepairCommand::DropFragment { object, generation, server } => {
@@ -52,9 +127,11 @@ impl ClusterState {
                 if current.generation != *generation {
                     return Err(Rejection::Conflict);
                 }
+                let previous = current.clone();
                 for holder in &mut Arc::make_mut(current).holders {
                     holder.take_if(|holder| holder == server);
                 }
+                self.record_unverified_change(*object, previous, None);
                 removed.push(FileId::Object(*object));
             }
             RepairCommand::AddReplica { session, segment, server } => {

@@ -20,11 +20,7 @@ pub struct Session {
 }
 
 impl ClusterState {
-    /// Whether `session` has ended.
-    ///
-    /// This is the rule of garbage collection: a server may delete a file only if, in one state,
-    /// every session under which it stored the file is closed and the catalog does not list the
-    /// server as a holder of that file and generation. No later command can reference such a file.
+    /// Whether `session` has ended. No later command can add a file that was stored under it.
     pub fn is_session_closed(&self, session: SessionId) -> bool {
         session.0 <= self.index && !self.sessions.contains_key(&session)
     }

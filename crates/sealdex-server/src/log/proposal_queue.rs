@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use parking_lot::Mutex;
 use sealdex_protocol::command::Command;
+use sealdex_protocol::limits::MAX_FRAME_BYTES;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::proposal::Proposal;
 use tokio::sync::{Notify, oneshot};
@@ -41,9 +42,13 @@ impl ProposalQueue {
         proposal: Proposal,
     ) -> Result<oneshot::Receiver<Result<u64, ServerError>>, ServerError> {
         let bytes = measure_bytes(&proposal).max(MIN_PROPOSAL_BYTES);
-        if bytes > MAX_PROPOSAL_BYTES {
-            let reason =
-                format!("the proposal has {bytes} bytes; the limit is {MAX_PROPOSAL_BYTES}");
+        let max_bytes = match *proposal.command {
+            // It holds a whole state, and must fit in a frame with the other entries of its message.
+            Command::Restore { .. } => MAX_FRAME_BYTES - 2 * MAX_PROPOSAL_BYTES,
+            _ => MAX_PROPOSAL_BYTES,
+        };
+        if bytes > max_bytes {
+            let reason = format!("the proposal has {bytes} bytes; the limit is {max_bytes}");
             return Err(ServerError::InvalidRequest(reason));
         }
         let limit = match *proposal.command {

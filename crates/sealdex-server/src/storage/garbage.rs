@@ -1,6 +1,7 @@
-//! Deletes the files that no present or future state references.
+//! Finds the files that no present or future state references, and deletes them on a gateway's order.
+//!
+//! A server cannot authenticate its log, so it never deletes such a file by its own decision.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,32 +12,57 @@ use sealdex_protocol::storage_message::FileKey;
 use sealdex_protocol::{ServerId, SessionId};
 
 use super::Storage;
-use super::directory::Directory;
 
-const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// How long garbage stays readable for requests that began under an earlier catalog.
 const READER_GRACE: Duration = Duration::from_secs(15);
 /// Files examined in each interval besides those that changed. The sweep finds what a restart or
 /// the installation of a snapshot left unreported.
 const SWEEP_FILE_COUNT: usize = 2000;
+const MAX_LISTED_FILES: usize = 2000;
 
 impl Storage {
-    /// Deletes all garbage now, without a grace period for readers.
-    pub async fn collect_garbage(self: &Arc<Self>) -> Result<(), ServerError> {
-        let mut keys = self.directory.list_keys(None, SWEEP_FILE_COUNT);
-        while let Some(&last_key) = keys.last() {
-            self.delete_garbage(keys).await?;
-            keys = self.directory.list_keys(Some(last_key), SWEEP_FILE_COUNT);
+    /// Answers `StorageRequest::ListGarbage`.
+    pub(super) async fn list_garbage(
+        self: &Arc<Self>,
+        includes_recent: bool,
+    ) -> Result<Vec<(FileKey, SessionId)>, ServerError> {
+        let keys = match includes_recent {
+            true => self.directory.list_keys(None, usize::MAX),
+            false => self.expired_files.lock().clone(),
+        };
+        if keys.is_empty() {
+            return Ok(Vec::new());
         }
-        self.access_files(Directory::sync_names).await
+        self.run_blocking(&self.write_pool, |storage| {
+            let add_session = |key| Some((key, storage.directory.get_entry(key)?.session));
+            let files = keys.into_iter().filter_map(add_session);
+            Ok(files.filter(|&file| storage.is_garbage(file)).take(MAX_LISTED_FILES).collect())
+        })
+        .await
     }
 
-    pub(super) async fn run_garbage_collector(self: &Arc<Self>) {
+    /// Answers `StorageRequest::DeleteFiles`.
+    pub(super) async fn delete_files(
+        self: &Arc<Self>,
+        files: Vec<(FileKey, SessionId)>,
+    ) -> Result<(), ServerError> {
+        self.run_blocking(&self.write_pool, |storage| {
+            for (key, session) in files.into_iter().filter(|&file| storage.is_garbage(file)) {
+                storage.directory.delete_file(key, session)?;
+            }
+            storage.directory.sync_names()
+        })
+        .await
+    }
+
+    /// Keeps `expired_files` up to date.
+    pub(super) async fn track_garbage(&self) {
         // The files that the catalog does not list, and since when.
-        let mut unlisted: HashMap<FileKey, Instant> = HashMap::new();
+        let mut unlisted = std::collections::HashMap::new();
         let mut sweep_cursor = None;
         loop {
-            tokio::time::sleep(COLLECTION_INTERVAL).await;
+            tokio::time::sleep(SWEEP_INTERVAL).await;
             let mut keys = self.directory.list_keys(sweep_cursor, SWEEP_FILE_COUNT);
             sweep_cursor = keys.get(SWEEP_FILE_COUNT - 1).copied();
             keys.extend(self.directory.take_new_keys());
@@ -48,41 +74,19 @@ impl Storage {
             for key in keys {
                 unlisted.entry(key).or_insert(now);
             }
+            let number = self.log.server_id().number;
             unlisted.retain(|&key, _| {
-                self.log.read_state(|state| self.find_listed_incarnation(state, key).is_none())
+                !self.log.read_state(|state| state.is_file_needed(number, key))
                     && self.directory.get_entry(key).is_some()
             });
             let expired = unlisted.iter().filter(|&(_, &since)| now - since >= READER_GRACE);
-            if let Err(error) = self.delete_garbage(expired.map(|(&key, _)| key).collect()).await {
-                tracing::warn!(%error, "cannot delete garbage files");
-            }
+            *self.expired_files.lock() = expired.map(|(&key, _)| key).collect();
         }
     }
 
-    /// Deletes those of `keys` that are garbage by the rule of [`ClusterState::is_session_closed`].
-    pub(super) async fn delete_garbage(
-        self: &Arc<Self>,
-        keys: Vec<FileKey>,
-    ) -> Result<(), ServerError> {
-        self.run_blocking(&self.write_pool, |storage| {
-            keys.into_iter().try_for_each(|key| match storage.get_garbage_session(key) {
-                Some(session) => storage.directory.delete_file(key, session),
-                None => Ok(()),
-            })
-        })
-        .await
-    }
-
-    /// Returns the session of the file of `key` if the file is garbage.
-    ///
-    /// A file that is listed for an earlier incarnation of this server stays. It does not count
-    /// toward durability, but reads and repair can still use it.
-    fn get_garbage_session(&self, key: FileKey) -> Option<SessionId> {
-        let session = self.directory.get_entry(key)?.session;
-        self.log.read_state(|state| {
-            let is_listed = self.find_listed_incarnation(state, key).is_some();
-            (!is_listed && state.is_session_closed(session)).then_some(session)
-        })
+    fn is_garbage(&self, (key, session): (FileKey, SessionId)) -> bool {
+        let number = self.log.server_id().number;
+        self.log.read_state(|state| state.is_garbage(number, key, session))
     }
 
     /// Returns the incarnation of this server that `state` lists as a holder of `key`.

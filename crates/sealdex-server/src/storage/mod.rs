@@ -52,6 +52,8 @@ pub struct Storage {
     write_pool: BlockingPool,
     evaluation: evaluation::EvaluationPools,
     suspect_files: scrub::SuspectFiles,
+    /// The files that the catalog has not listed for a grace period.
+    expired_files: parking_lot::Mutex<Vec<FileKey>>,
     tasks: TaskTracker,
 }
 
@@ -89,6 +91,7 @@ impl Storage {
             write_pool: BlockingPool::new(FILE_THREADS, MAX_QUEUED_WRITES),
             evaluation: evaluation::EvaluationPools::new(),
             suspect_files: scrub::SuspectFiles::default(),
+            expired_files: Default::default(),
             tasks: TaskTracker::new(),
         });
         let maintained = storage.clone();
@@ -96,7 +99,7 @@ impl Storage {
         let file_maintenance = shutdown.clone().run_until_cancelled_owned(async move {
             tokio::join!(
                 maintained.keep_segments_resident(),
-                maintained.run_garbage_collector(),
+                maintained.track_garbage(),
                 maintained.run_scrubber(),
             )
         });
@@ -133,6 +136,14 @@ impl Storage {
             StorageRequest::Read { key, range } => {
                 return self.read_range(key, range).await.map(StorageResponse::Data);
             }
+            StorageRequest::GetSession(key) => {
+                let entry = self.directory.get_entry(key).ok_or(ServerError::NotFound)?;
+                return Ok(StorageResponse::Session(entry.session));
+            }
+            StorageRequest::ListGarbage { includes_recent } => {
+                return self.list_garbage(includes_recent).await.map(StorageResponse::Garbage);
+            }
+            StorageRequest::DeleteFiles(files) => self.delete_files(files).await?,
             StorageRequest::CheckSpace => {
                 self.access_files(|directory| directory.check_space(0, false)).await?;
             }

@@ -130,9 +130,17 @@ impl Storage {
             ObjectDefect::NotDurable => 1,
             ObjectDefect::Degraded => usize::from(expected.data_fragments) + 1,
         };
-        let data =
-            read_object(connections, membership, object, &expected, 0..expected.length, Lane::Bulk)
-                .await?;
+        let read = async |layout: &ObjectLayout| {
+            read_object(connections, membership, object, layout, 0..layout.length, Lane::Bulk).await
+        };
+        let data = match read(&expected).await {
+            Ok(data) => data,
+            Err(error) => {
+                let verified =
+                    self.log.read_state(|state| state.list_layouts(object).nth(1).cloned());
+                read(&*verified.ok_or(error)?).await?
+            }
+        };
         let layout = rewrite_object(connections, membership, session, object, data, min_data_count);
         let layout = Arc::new(layout.await?);
         let command = RepairCommand::SetObjectLayout { session, object, expected, layout };

@@ -185,6 +185,20 @@ impl Fixture {
         let request = Request::Purge { index: self.get_state().await.index };
         let calls = (0..self.cluster.seeds().len()).map(|index| self.call_server(index, &request));
         futures::future::try_join_all(calls).await.unwrap();
+        self.delete_garbage(true).await;
+    }
+
+    /// Orders every server that answers to delete the files that it lists as garbage.
+    pub async fn delete_garbage(&self, includes_recent: bool) {
+        let listing = Request::Storage(StorageRequest::ListGarbage { includes_recent });
+        for index in 0..self.cluster.seeds().len() {
+            if let Ok(Response::Storage(StorageResponse::Garbage(files))) =
+                self.call_server(index, &listing).await
+            {
+                let order = Request::Storage(StorageRequest::DeleteFiles(files));
+                self.call_server(index, &order).await.unwrap();
+            }
+        }
     }
 
     /// Returns the paths of the fragments and segments of the server at `index`.

@@ -164,7 +164,11 @@ async fn files_that_leave_the_catalog_are_deleted_even_on_a_server_that_was_stop
     let session = fixture.open_session(Task::Merge(runs)).await;
     fixture.publish_runs(session, Vec::new(), Vec::new()).await;
     fixture.cluster.start_server(2).await;
-    wait_until(async || (fixture.count_files("") == 0).then_some(())).await;
+    wait_until(async || {
+        fixture.delete_garbage(false).await;
+        (fixture.count_files("") == 0).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]

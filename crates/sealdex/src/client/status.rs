@@ -131,6 +131,11 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
             if is_tolerated { "any one can be lost" } else { "the loss of one can stop searches" };
         rows.push(["Zones", text].map(str::to_owned));
     }
+    if status["log_forked"] == true {
+        rows.push(
+            ["FORKED", "the servers have shown another gateway a different log"].map(str::to_owned),
+        );
+    }
     if status["membership_change_pending"] == true {
         rows.push(["Membership", "a change is in progress"].map(str::to_owned));
     }
@@ -163,6 +168,7 @@ fn format_gateways(status: &Value) -> String {
             [true, true] => "revoked, still connecting",
             [true, false] => "revoked",
             _ if gateway["current"] == true => "active, this one",
+            [false, true] if gateway["reachable"] == false => "active, NOT REACHABLE from this one",
             [false, true] => "active",
             [false, false] => "INACTIVE",
         };

@@ -1,0 +1,183 @@
+//! Checks the objects that servers have repaired, or of which a holder has returned wrong bytes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use sealdex_protocol::catalog::ObjectLayout;
+use sealdex_protocol::command::{Command, LayoutVerification, Task};
+use sealdex_protocol::limits::MAX_OBJECT_BYTES;
+use sealdex_protocol::{ObjectId, SessionId};
+use sealdex_scheme::envelope::ObjectCipher;
+use sealdex_storage::{read_fragments, rewrite_object};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep};
+
+use super::{Cluster, run_blocking};
+use crate::{Error, Result};
+
+const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_AUDITS: usize = 16;
+
+pub(super) struct ObjectAudits {
+    /// Objects with a verified layout, of which a holder has returned wrong bytes.
+    suspects: Mutex<BTreeSet<ObjectId>>,
+    /// Bytes of the objects whose fragments may all be in memory.
+    object_bytes: Semaphore,
+}
+
+impl Default for ObjectAudits {
+    fn default() -> Self {
+        Self { suspects: Mutex::default(), object_bytes: Semaphore::new(MAX_OBJECT_BYTES) }
+    }
+}
+
+impl ObjectAudits {
+    pub async fn reserve_bytes(&self, layout: &ObjectLayout) -> Result<SemaphorePermit<'_>> {
+        Ok(self
+            .object_bytes
+            .acquire_many(layout.length.min(MAX_OBJECT_BYTES as u64) as u32)
+            .await?)
+    }
+}
+
+/// An authentic object, and the fragments of one layout that equal its encoding.
+struct CheckedLayout {
+    object_bytes: Bytes,
+    intact: ObjectLayout,
+}
+
+impl Cluster {
+    /// Returns the authentic ciphertext of `object` from one of `layouts`, and schedules its audit.
+    pub(super) async fn recover_object(
+        &self,
+        object: ObjectId,
+        layouts: &[Arc<ObjectLayout>],
+    ) -> Result<Bytes> {
+        for layout in layouts.iter().rev() {
+            if let Some(checked) = self.check_layout(object, layout, None).await? {
+                if checked.intact != **layout {
+                    self.object_audits.suspects.lock().insert(object);
+                }
+                return Ok(checked.object_bytes);
+            }
+        }
+        Err(Error::Corrupt(format!("too few fragments of object {object} are authentic")))
+    }
+
+    pub(super) async fn run_object_audits(self: Arc<Self>) {
+        let mut retry_times = HashMap::default();
+        loop {
+            sleep(AUDIT_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+            retry_times.retain(|_, time| Instant::now() < *time);
+            let suspects = std::mem::take(&mut *self.object_audits.suspects.lock());
+            let mut objects = Vec::from_iter(suspects.iter().copied());
+            self.read_state(|state| objects.extend(state.unverified_changes.keys()));
+            objects.retain(|object| !retry_times.contains_key(object));
+            // Gateways divide the work by taking it in different orders.
+            objects.shuffle(&mut rand::rng());
+            let (cluster, suspects) = (&self, &suspects);
+            let audits = futures::stream::iter(objects).map(|object| async move {
+                (object, cluster.audit_object(object, suspects.contains(&object)).await)
+            });
+            let mut audits = audits.buffer_unordered(MAX_CONCURRENT_AUDITS);
+            while let Some((object, result)) = audits.next().await {
+                if let Err(error) = result {
+                    tracing::debug!(%object, %error, "cannot verify the layout of an object");
+                    retry_times.insert(object, Instant::now() + RETRY_DELAY);
+                }
+            }
+        }
+    }
+
+    /// Gives `object` a verified layout: the intact part of its current one, or else a new one.
+    async fn audit_object(self: &Arc<Self>, object: ObjectId, is_suspect: bool) -> Result<()> {
+        let read_layout = || {
+            self.read_state(|state| {
+                let change = state.unverified_changes.get(&object).cloned();
+                let layout = state.objects.get_layout(object)?.clone();
+                // Servers repair an object that is not durable.
+                let is_due =
+                    (is_suspect || change.is_some()) && state.membership.is_durable(&layout);
+                is_due.then_some((layout, change))
+            })
+        };
+        let Some((layout, _)) = read_layout() else { return Ok(()) };
+        let _permit = self.object_audits.reserve_bytes(&layout).await?;
+        let Some((expected, change)) = read_layout() else { return Ok(()) };
+        let repair_session = change.as_ref().and_then(|change| change.session);
+        let checked = self.check_layout(object, &expected, repair_session).await?;
+        let membership = self.get_membership();
+        let (layout, session) = match checked {
+            Some(checked) if membership.is_durable(&checked.intact) => (checked.intact, None),
+            checked => {
+                let earlier =
+                    Vec::from_iter(change.iter().map(|change| change.verified_layout.clone()));
+                let bytes = match checked {
+                    Some(checked) => checked.object_bytes,
+                    None => self.recover_object(object, &earlier).await?,
+                };
+                tracing::warn!(%object, "too few fragments passed their check; encoding the object again");
+                let session = self.open_session(Task::Upload).await?;
+                let write =
+                    rewrite_object(&self.connections, &membership, session.id, object, bytes, 1);
+                (write.await?, Some(session))
+            }
+        };
+        let verification = LayoutVerification {
+            object,
+            expected,
+            change_index: change.map(|change| change.index),
+            layout: Arc::new(layout),
+            session: session.as_ref().map(|session| session.id),
+        };
+        // After a rejection, the next audit sees the new layout or membership.
+        _ = self.propose_command(Command::VerifyLayout(verification)).await?;
+        Ok(())
+    }
+
+    /// Reads every fragment of `layout`. Returns `None` if they yield no authentic object.
+    async fn check_layout(
+        &self,
+        object: ObjectId,
+        layout: &ObjectLayout,
+        session: Option<SessionId>,
+    ) -> Result<Option<CheckedLayout>> {
+        let membership = self.get_membership();
+        let fragments =
+            read_fragments(&self.connections, &membership, object, layout, session).await;
+        let numbers = membership.members.iter().map(|member| member.id.number);
+        let quarantined =
+            BTreeSet::from_iter(numbers.filter(|&number| self.is_quarantined(number)));
+        let cipher = ObjectCipher::new(&self.keys, object.0);
+        let range = 0..ObjectCipher::get_plaintext_length(layout.length);
+        let check = move || {
+            let is_authentic = |bytes: &[u8]| cipher.decrypt_range(&range, bytes).is_ok();
+            let bytes =
+                fragments.find_object(|number| quarantined.contains(&number), is_authentic)?;
+            Some((fragments.check_parity(&bytes), bytes))
+        };
+        let Some(((intact, wrong_holders), object_bytes)) = run_blocking(usize::MAX, check).await?
+        else {
+            return Ok(None);
+        };
+        // In a layout that a server wrote, a wrong fragment need not be its holder's fault.
+        if self.read_state(|state| {
+            state.list_layouts(object).last().is_some_and(|last| **last == *layout)
+        }) {
+            for number in wrong_holders {
+                self.quarantine_server(
+                    number,
+                    format_args!("its fragment of object {object} is wrong"),
+                );
+            }
+        }
+        Ok(Some(CheckedLayout { object_bytes, intact }))
+    }
+}

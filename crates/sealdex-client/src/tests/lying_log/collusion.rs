@@ -1,0 +1,101 @@
+//! All servers tell the same lie. The client must fail rather than answer wrongly.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use sealdex_scheme::keys::Purpose;
+
+use super::*;
+
+/// Makes the leader tell `lie`, and every server confirm it and deny that it has a checkpoint.
+/// Returns whether a client has proposed a checkpoint since.
+fn start_collusion(
+    servers: &InProcessCluster,
+    lie: impl Fn(&mut SyncReply) + Clone + Send + Sync + 'static,
+) -> Arc<AtomicBool> {
+    let has_checkpoint = Arc::new(AtomicBool::new(false));
+    let shared = (has_checkpoint.clone(), Arc::new(Mutex::new(ChainHead::default())), lie);
+    let interceptor: Interceptor = Arc::new(move |request| {
+        let (has_checkpoint, head, lie) = shared.clone();
+        match request {
+            Request::GetDigest { index } => *index = 0,
+            Request::Sync { after_index: Some(u64::MAX) } => return edit_response(|_| ()),
+            Request::Propose(proposal) => {
+                let is_checkpoint = matches!(*proposal.command, Command::Checkpoint(_));
+                has_checkpoint.fetch_or(is_checkpoint, Ordering::Relaxed);
+            }
+            Request::DeposeLeader(_) => *request = Request::Evaluate(Vec::new()),
+            _ => {}
+        }
+        edit_response(move |response| match response {
+            Response::Synced(reply) => {
+                lie(reply);
+                *head.lock() = reply.leader.head;
+            }
+            Response::Evaluated { witness: Some(witness), .. } => witness.head.index = 0,
+            Response::Digest(reply) => {
+                reply.digest = Some(head.lock().digest);
+                reply.witness.head.index = 0;
+                reply.key_id = None;
+            }
+            _ => {}
+        })
+    });
+    (0..3).for_each(|index| servers.set_interceptor(index, Some(interceptor.clone())));
+    has_checkpoint
+}
+
+async fn commands_are_refused(lie: fn(&mut SyncReply)) {
+    let Scenario { servers, reader, writer } = Scenario::start(3).await;
+    drop(writer);
+    start_collusion(&servers, lie);
+    // It may succeed, because the lie ends once the reader has applied the valid commands before it.
+    try_search(&reader).await;
+    assert_ne!(list_quarantined(&reader), [0u16; 0]);
+
+    (0..3).for_each(|index| servers.set_interceptor(index, None));
+    wait_until(async || try_search(&reader).await).await;
+}
+
+test_lies!(commands_are_refused: alter_command, forge_command, omit_command, replay_command,
+    reorder_commands, withhold_commands_under_the_true_head);
+
+async fn state_is_refused(lie: fn(&mut SyncReply)) {
+    let servers = Scenario::start(3).await.servers;
+    start_collusion(&servers, lie);
+    let (cluster, _shutdown) =
+        Cluster::start(&create_config(&servers), Default::default()).unwrap();
+    assert!(cluster.run_barrier().await.is_err());
+    assert_eq!(cluster.get_index(), 0);
+}
+
+test_lies!(state_is_refused: shorten_deletions, remove_setting, forge_checkpoint);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn setting_that_lost_its_race_is_refused() {
+    let Scenario { servers, writer, .. } = Scenario::start(3).await;
+    let associated = codec::encode(&("keys", 1u64));
+    let value =
+        writer.0.cluster.encrypt_envelope(Purpose::Setting, &associated, &b"granted".to_vec(), []);
+    drop(writer);
+    start_collusion(&servers, move |reply| {
+        edit_base(reply, |state| state.settings.get_mut("keys").unwrap().value = value.clone());
+    });
+    assert!(Client::connect(create_config(&servers)).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn altered_state_is_not_adopted_as_that_of_an_earlier_release() {
+    let servers = Scenario::start(3).await.servers;
+    let has_checkpoint = start_collusion(&servers, |reply| {
+        shorten_deletions(reply);
+        if let Changes::State(log) = &mut reply.changes {
+            **log = CheckpointedLog {
+                base: ClusterState::clone(&log.base).into(),
+                proposals: Vec::new(),
+            };
+        }
+    });
+    assert!(Client::connect(create_config(&servers)).await.is_err());
+    assert!(!has_checkpoint.load(Ordering::Relaxed));
+}

@@ -1,0 +1,226 @@
+//! A minority lies, the leader included. Searches and updates must succeed, and name the liar.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use sealdex_transport::Lane;
+
+use super::*;
+
+fn fork_with_a_server_command(reply: &mut SyncReply) {
+    let command = Command::Membership(MembershipCommand::SetLiveness { down: Vec::new() });
+    edit_updates(reply, |proposals, _, _| proposals.push(Proposal::new(command, 0)));
+}
+
+fn withhold_commands_as_the_only_voter(reply: &mut SyncReply) {
+    withhold_last_commands(reply);
+    reply.voter_sets = Arc::new(vec![vec![reply.leader.server]]);
+}
+
+async fn running_client_recovers(lie: fn(&mut SyncReply)) {
+    let Scenario { servers, writer, reader } = Scenario::start(3).await;
+    let liar = get_leader_index(&writer);
+    servers.set_interceptor(liar, Some(edit_syncs(lie)));
+    wait_until(async || try_search(&reader).await).await;
+    wait_until(async || reader.delete_document("last").await.is_ok()).await;
+    assert!(list_quarantined(&reader).iter().all(|&number| usize::from(number) == liar + 1));
+    wait_until(async || try_search(&writer).await && get_leader_index(&writer) != liar).await;
+}
+
+test_lies!(running_client_recovers: alter_command, forge_command, omit_command, replay_command,
+    reorder_commands, withhold_last_commands, withhold_commands_under_the_true_head,
+    withhold_commands_as_the_only_voter, fork_with_a_server_command);
+
+async fn connect_with_retries(servers: &InProcessCluster) -> Client {
+    let mut client = None;
+    wait_until(async || {
+        let result = Client::connect(create_config(servers)).await;
+        assert!(matches!(result, Ok(_) | Err(Error::Unavailable(_))), "{:?}", result.err());
+        client = result.ok();
+        client.is_some()
+    })
+    .await;
+    client.unwrap()
+}
+
+async fn new_client_connects(lie: fn(&mut SyncReply)) {
+    let Scenario { servers, writer, .. } = Scenario::start(3).await;
+    servers.set_interceptor(get_leader_index(&writer), Some(edit_syncs(lie)));
+    let client = connect_with_retries(&servers).await;
+    wait_until(async || try_search(&client).await).await;
+    assert_eq!(client.get_setting("keys").unwrap().unwrap().value, b"revoked");
+}
+
+fn claim_a_new_cluster_of_one_server(reply: &mut SyncReply) {
+    if let Changes::State(log) = &mut reply.changes {
+        let founder = log.base.membership.get_member(reply.leader.server).unwrap().address.clone();
+        **log =
+            CheckpointedLog { base: ClusterState::new(&[founder]).into(), proposals: Vec::new() };
+    }
+}
+
+test_lies!(new_client_connects: shorten_deletions, remove_setting, claim_a_new_cluster_of_one_server);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_checkpoint_of_an_altered_state_is_rejected_by_the_servers() {
+    let servers = InProcessCluster::start(3).await;
+    let lie = edit_syncs(|reply| edit_base(reply, |state| state.tail_bytes = 1));
+    (0..3).for_each(|index| servers.set_interceptor(index, Some(lie.clone())));
+    assert!(Client::connect(create_config(&servers)).await.is_err());
+    (0..3).for_each(|index| servers.set_interceptor(index, None));
+    connect_with_retries(&servers).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn update_is_not_acknowledged_on_the_word_of_the_leader() {
+    let Scenario { servers, writer, reader } = Scenario::start(3).await;
+    let liar = get_leader_index(&writer);
+    // It commits a command of its own under the update's request ID.
+    servers.set_interceptor(
+        liar,
+        Some(Arc::new(|request| {
+            if let Request::Propose(proposal) = request {
+                proposal.command = Arc::new(Command::OpenSession(Task::Repair));
+                proposal.origin = Origin::Unauthenticated;
+            }
+            edit_response(|_| ())
+        })),
+    );
+    wait_until(async || writer.delete_document("last").await.is_ok()).await;
+    assert_eq!(search_ids(&reader, "other").await, [""; 0]);
+    let status = writer.get_status().await.unwrap();
+    assert_eq!(status.quarantined_server_count, 1);
+    assert!(status.servers[liar].last_failed_check.as_ref().unwrap().contains("reported a commit"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn forged_command_that_honest_servers_have_applied_is_removed() {
+    let Scenario { mut servers, writer, reader } = Scenario::start(3).await;
+    let liar = get_leader_index(&writer);
+    // It replicates the first update again in place of the second.
+    let first_update = Mutex::new(None);
+    let has_forged = AtomicBool::new(false);
+    servers.set_interceptor(
+        liar,
+        Some(Arc::new(move |request| {
+            if let Request::Propose(proposal) = request
+                && matches!(*proposal.command, Command::Update(_))
+                && let Some(first) = first_update.lock().replace(proposal.command.clone())
+                && !has_forged.swap(true, Ordering::Relaxed)
+            {
+                proposal.command = first;
+            }
+            edit_response(|_| ())
+        })),
+    );
+    writer.put_document(create_document("privileged", "case")).await.unwrap();
+    wait_until(async || writer.delete_document("privileged").await.is_ok()).await;
+    wait_until(async || try_search(&writer).await && try_search(&reader).await).await;
+    assert_eq!(list_quarantined(&writer), [liar as u16 + 1]);
+
+    for index in 0..3 {
+        servers.stop_server(index).await;
+        servers.start_server(index).await;
+    }
+    let client = connect_with_retries(&servers).await;
+    wait_until(async || try_search(&client).await).await;
+}
+
+/// Makes a server answer the requests that satisfy `predicate` with an error.
+fn refuse_requests(predicate: fn(&Request) -> bool) -> Interceptor {
+    Arc::new(move |request| {
+        if !predicate(request) {
+            return edit_response(|_| ());
+        }
+        *request = Request::Evaluate(Vec::new());
+        Box::new(|result| *result = Err(ServerError::Overloaded))
+    })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_that_refuses_syncs_is_replaced() {
+    let Scenario { servers, writer, reader } = Scenario::start(3).await;
+    let refusal = refuse_requests(|request| matches!(request, Request::Sync { .. }));
+    servers.set_interceptor(get_leader_index(&writer), Some(refusal));
+    wait_until(async || try_search(&reader).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn operator_removes_a_leader_that_refuses_every_proposal() {
+    let Scenario { servers, writer, reader } = Scenario::start(4).await;
+    let liar = get_leader_index(&writer);
+    servers.set_interceptor(
+        liar,
+        Some(refuse_requests(|request| matches!(request, Request::Propose(_)))),
+    );
+    wait_until(async || writer.remove_server(liar as u16 + 1).await.is_ok()).await;
+    wait_until(async || writer.0.cluster.get_membership().members.len() == 3).await;
+    wait_until(async || try_search(&reader).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follower_that_claims_the_highest_term_does_not_pass_for_the_leader() {
+    let Scenario { servers, writer, .. } = Scenario::start(3).await;
+    let leader = get_leader_index(&writer);
+    let liar = (leader + 1) % 3;
+    let request = Request::Sync { after_index: None };
+    let addresses = servers.seeds();
+    let call = writer.0.cluster.connections.call(
+        &addresses[leader],
+        Lane::Interactive,
+        &request,
+        Duration::from_secs(60),
+    );
+    let Ok(Response::Synced(mut reply)) = call.await else { panic!("expected a sync") };
+    reply.leader.server.number = liar as u16 + 1;
+    reply.leader.leader = Some(liar as u16 + 1);
+    reply.leader.term = u64::MAX;
+    servers.set_interceptor(
+        liar,
+        Some(Arc::new(move |request| {
+            let Request::Sync { after_index } = request else { return edit_response(|_| ()) };
+            let mut reply = reply.clone();
+            if after_index.is_some() {
+                reply.changes =
+                    Changes::Commands { previous: reply.leader.head.digest, proposals: Vec::new() };
+            }
+            Box::new(|result| *result = Ok(Response::Synced(reply)))
+        })),
+    );
+    let config = ClientConfig { seeds: vec![addresses[liar].clone()], ..create_config(&servers) };
+    let (cluster, _shutdown) = Cluster::start(&config, Default::default()).unwrap();
+    wait_until(async || cluster.run_barrier().await.is_ok()).await;
+    assert!(cluster.is_quarantined(liar as u16 + 1));
+    wait_until(async || cluster.open_session(Task::Scan).await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn server_cannot_witness_for_another() {
+    let (servers, client) = start_cluster(3).await;
+    servers.set_interceptor(
+        0,
+        Some(Arc::new(|_| {
+            edit_response(|response| {
+                if let Response::Evaluated { witness: Some(witness), .. } = response {
+                    witness.server.number = 2;
+                }
+            })
+        })),
+    );
+    let cluster = &client.0.cluster;
+    for member in &cluster.get_membership().members[..2] {
+        let call =
+            cluster.call_evaluate(member, Lane::Interactive, Vec::new(), Duration::from_secs(60));
+        assert_eq!(call.await.unwrap().0.is_some(), member.id.number == 2);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_cannot_make_a_client_demand_an_entry_that_no_server_has() {
+    let Scenario { mut servers, writer, .. } = Scenario::start(3).await;
+    let liar = get_leader_index(&writer);
+    servers.set_interceptor(liar, Some(edit_syncs(|reply| reply.leader.entry.term = u64::MAX)));
+    writer.delete_document("last").await.unwrap();
+    servers.stop_server(liar).await;
+    wait_until(async || try_search(&writer).await).await;
+}
