@@ -39,7 +39,7 @@ fn parse_bytes(bytes: &[u8], format: Format, output: &mut Output) -> Result {
         Format::EarlyExcel => office::document::extract_early_excel(bytes, output)?,
         Format::Email => mail::extract_message(bytes, output)?,
         Format::TextWithHeaders => mail::extract_text_with_headers(bytes, output)?,
-        Format::Mbox => mail::extract_mbox(bytes, output),
+        Format::Mbox => mail::extract_mbox(bytes, output)?,
         Format::Calendar => mail::body::extract_calendar(bytes, None, output)?,
         Format::Image => output.request_ocr(bytes.to_vec(), ImageRole::Scan)?,
         Format::Metafile => metafile::extract_text(bytes, output)?,

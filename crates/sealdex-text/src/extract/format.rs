@@ -96,6 +96,7 @@ impl Format {
         }
         let extension = file_name.rsplit_once('.').unwrap_or_default().1.to_ascii_lowercase();
         let text = decode_file(head).unwrap_or_default().trim_start().to_ascii_lowercase();
+        let text = text.replace("\r\n", "\n").replace('\r', "\n");
         let is_markup = text.starts_with('<');
         let (first_line, other_lines) = text.split_once('\n').unwrap_or_default();
         match extension.as_str() {
@@ -108,7 +109,10 @@ impl Format {
             }
             "eml" | "emlx" | "mht" | "mhtml" => Self::Email,
             "txt" | "md" if has_mail_headers(&text, usize::MAX) => Self::TextWithHeaders,
-            _ if has_mail_headers(&text, usize::MAX) => Self::Email,
+            _ if has_mail_headers(&text, usize::MAX) => match text.contains('@') {
+                true => Self::Email,
+                false => Self::TextWithHeaders,
+            },
             _ if text.starts_with("begin:vcalendar") || text.starts_with("begin:vcard") => {
                 Self::Calendar
             }
@@ -180,8 +184,7 @@ impl Format {
 /// Whether `text` begins with header lines that include a transport header, or `min_count` of the
 /// headers that a person could also type.
 fn has_mail_headers(text: &str, min_count: usize) -> bool {
-    let lines = text.lines().flat_map(|line| line.split('\r'));
-    let names: Vec<&str> = (lines.filter(|line| !line.starts_with([' ', '\t'])))
+    let names: Vec<&str> = (text.lines().filter(|line| !line.starts_with([' ', '\t'])))
         .map_while(|line| Some(line.split_once(':')?.0))
         .take_while(|name| {
             name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.$".contains(&byte))

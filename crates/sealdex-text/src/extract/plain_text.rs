@@ -84,3 +84,15 @@ fn decode_chunk(bytes: &[u8]) -> Cow<'_, str> {
     };
     Cow::Owned(lines.map(decode_line).collect())
 }
+
+/// Undoes what an editor does to a line-based format: a byte order mark, UTF-16, bare CR line ends.
+pub(super) fn normalize_lines(bytes: &[u8]) -> io::Result<Cow<'_, [u8]>> {
+    let mut bytes = Cow::Borrowed(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes));
+    if matches!(*bytes, [0xff, 0xfe, ..] | [0xfe, 0xff, ..] | [0, ..] | [_, 0, ..]) {
+        bytes = decode_file(&bytes)?.into_bytes().into();
+    }
+    if !bytes.contains(&b'\n') {
+        bytes = bytes.iter().map(|&byte| if byte == b'\r' { b'\n' } else { byte }).collect();
+    }
+    Ok(bytes)
+}

@@ -28,6 +28,10 @@ fn message_is_recognized_in_every_form() {
         ("1734", MESSAGE.into()),
         ("saved.txt", MESSAGE.replace('\n', "\r\n").into()),
         ("old-mac.eml", MESSAGE.replace('\n', "\r").into()),
+        (
+            "old-mac",
+            format!("From - Thu Aug  1 22:00:00 2002\n{MESSAGE}").replace('\n', "\r").into(),
+        ),
         ("wide.eml", utf16),
         (
             "a.emlx",
@@ -152,4 +156,10 @@ fn reads_an_outlook_message_with_nested_attachments() {
     assert_eq!(extraction.fields.from, ["Zoë"]);
     assert_eq!(extraction.fields.to, ["eli@firm.example"]);
     assert_eq!(extraction.fields.dates[0].unix_seconds, 60);
+}
+
+#[test]
+fn typed_memo_keeps_its_heading_lines() {
+    let memo = "Received: March 3\nClient: Ostrel Bank\n\nCall back.";
+    assert_phrases(&extract_bytes("memo", memo), &["march 3", "ostrel bank", "call back"], &[]);
 }

@@ -6,6 +6,7 @@ mod archive;
 mod documents;
 mod download;
 mod error;
+mod extract;
 mod gateway;
 mod holds;
 mod import;
@@ -52,6 +53,8 @@ pub enum ClientCommand {
     Export(transfer::ExportArguments),
     #[command(flatten)]
     Access(access::AccessCommand),
+    /// Print the text that a gateway would index of a local file
+    Extract(extract::ExtractArguments),
     /// Parse one file for a gateway
     #[command(name = sealdex_text::WORKER_SUBCOMMAND, hide = true)]
     ExtractText { request: String },
@@ -73,6 +76,7 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Restore(arguments) => transfer::restore_backup(arguments).await,
         ClientCommand::Export(arguments) => transfer::export_documents(arguments).await,
         ClientCommand::Access(command) => access::run_access_command(command).await,
+        ClientCommand::Extract(arguments) => extract::print_text(arguments),
         ClientCommand::ExtractText { request } => {
             Ok(sealdex_text::run_extraction_worker(&request)?)
         }

@@ -9,7 +9,7 @@ use regex::{Regex, bytes};
 use crate::extract::error::{ExtractError, Result};
 use crate::extract::html;
 use crate::extract::output::Output;
-use crate::extract::plain_text::decode_labeled;
+use crate::extract::plain_text::{decode_labeled, normalize_lines};
 
 static UUENCODED_FILE: LazyLock<Regex> = LazyLock::new(|| {
     let classic = r"begin [0-7]{3,4} (.+)\r?\n((?:[ -`]*\r?\n)+)(?:end$)?";
@@ -86,7 +86,8 @@ pub(in crate::extract) fn extract_calendar(
     output: &mut Output,
 ) -> Result {
     // A line may be folded inside a character.
-    let text = decode_labeled(&FOLDED_LINE_END.replace_all(bytes, b""), charset)?;
+    let text =
+        decode_labeled(&FOLDED_LINE_END.replace_all(&normalize_lines(bytes)?, b""), charset)?;
     let mut lines = text.lines();
     while let Some(line) = lines.next() {
         let (heading, value) = line.split_once(':').unwrap_or(("", line));

@@ -18,14 +18,15 @@ use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
 use super::output::{Output, format_label};
-use super::plain_text::{decode_file, decode_labeled};
+use super::plain_text::{decode_file, decode_labeled, normalize_lines};
 
 /// A `From ` line that a header follows. Not every program escapes such lines in a body.
 static MBOX_SEPARATOR: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?m-u)^From (?:.*\d:\d\d.*|\S*\s?)\n([!-9;-~]+:)").expect("the pattern is valid")
 });
 
-pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) {
+pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) -> Result {
+    let bytes = &*normalize_lines(bytes)?;
     let mut start = 0;
     let mut messages = Vec::new();
     for captures in MBOX_SEPARATOR.captures_iter(bytes) {
@@ -40,16 +41,11 @@ pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) {
             extract_message(message, output)
         });
     }
+    Ok(())
 }
 
 pub(super) fn extract_message(bytes: &[u8], output: &mut Output) -> Result {
-    let mut bytes = Cow::Borrowed(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes));
-    if matches!(*bytes, [0xff, 0xfe, ..] | [0xfe, 0xff, ..] | [0, ..] | [_, 0, ..]) {
-        bytes = decode_file(&bytes)?.into_bytes().into();
-    }
-    if !bytes.contains(&b'\n') {
-        bytes = bytes.iter().map(|&byte| if byte == b'\r' { b'\n' } else { byte }).collect();
-    }
+    let bytes = normalize_lines(bytes)?;
     extract_entity(strip_emlx_framing(bytes.trim_ascii_start()), "text/plain", output)
 }
 
