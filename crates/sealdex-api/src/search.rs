@@ -37,6 +37,10 @@ pub struct SearchBody {
     /// If nothing matches, search for each required term by itself, to fill `unmatched_terms`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub explain: Option<bool>,
+    /// After an upgrade, search whole words among those that the older version read from each file,
+    /// instead of waiting until the files are indexed again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub allow_outdated: Option<bool>,
     /// Also return the messages that the servers saw.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trace: Option<bool>,

@@ -19,7 +19,7 @@ use crate::cluster::{Cluster, Layouts, Session, retry_operation, run_blocking, r
 use crate::document::validate_id;
 use crate::record::{ContentLocation, Record};
 use crate::snapshot::{CatalogView, Resolution};
-use crate::{BodyKind, Client, Result};
+use crate::{BodyKind, Client, Restriction, Result};
 
 const CONTENT_CHUNK_BYTES: u64 = 4 << 20;
 const READ_AHEAD_CHUNKS: usize = 6;
@@ -69,14 +69,6 @@ impl StoredDocument {
         self.record.matches(query)
     }
 
-    /// Like [`Self::matches`], but also true if that is unknown until it is indexed again.
-    pub fn may_match(&self, query: &Query) -> bool {
-        match self.record.is_outdated() {
-            true => self.matches(&query.remove_leaves(Query::needs_current_analyzer)),
-            false => self.matches(query),
-        }
-    }
-
     /// Returns what indexes a copy of this file as it is indexed now, together with its `words`.
     /// The text is normalized. An outdated document has none.
     pub fn get_extracted_text(&self) -> Option<ExtractedText> {
@@ -113,6 +105,13 @@ impl StoredDocument {
     }
 }
 
+impl Restriction {
+    /// Whether `document` is allowed.
+    pub fn allows_document(&self, document: &StoredDocument) -> bool {
+        self.allows_record(&document.record)
+    }
+}
+
 impl std::fmt::Debug for StoredDocument {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.debug_struct("StoredDocument").field("id", &self.id).finish_non_exhaustive()
@@ -140,20 +139,29 @@ impl Client {
     /// Returns the current version of the document `id`.
     pub async fn get_document(&self, id: &str) -> Result<Option<StoredDocument>> {
         validate_id(id)?;
-        let hashes = [self.0.cluster.keys.hash_document_id(id.as_bytes())];
-        let read_document = || async {
-            let Some(record) = self.read_records(&hashes).await?.records.pop() else {
-                return Ok(None);
-            };
-            let document = StoredDocument::decode(&self.0.cluster, record);
+        Ok(self.get_documents(&[id]).await?.pop())
+    }
+
+    /// Returns the current versions of those of `ids` that exist, in any order.
+    pub(crate) async fn get_documents(
+        &self,
+        ids: &[impl AsRef<[u8]>],
+    ) -> Result<Vec<StoredDocument>> {
+        let cluster = &self.0.cluster;
+        let hashes =
+            Vec::from_iter(ids.iter().map(|id| cluster.keys.hash_document_id(id.as_ref())));
+        let decode_record = |record| {
+            let document = StoredDocument::decode(cluster, record);
             // A merge may have moved the content since the snapshot's catalog.
             let extents = document.record.get_content_extents();
             let missing =
                 extents.iter_objects().find(|object| !document.layouts.contains_key(object));
-            missing
-                .map_or(Ok(Some(document)), |object| Err(Rejection::ObjectMissing(object).into()))
+            missing.map_or(Ok(document), |object| Err(Rejection::ObjectMissing(object).into()))
         };
-        self.0.snapshots.retry_read(read_document).await
+        let read_documents = || async {
+            self.read_records(&hashes).await?.records.into_iter().map(decode_record).collect()
+        };
+        self.0.snapshots.retry_read(read_documents).await
     }
 
     /// Streams the content of this version of `document`. The stream fails if the version is

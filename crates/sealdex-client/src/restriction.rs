@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::document::validate_keywords;
 use crate::record::Record;
-use crate::{Error, Result, StoredDocument};
+use crate::{Error, Result};
 
 /// Allows the documents that have every required keyword and no denied one. The default allows all.
 /// A clone is cheap.
@@ -66,11 +66,6 @@ impl Restriction {
     /// Returns the queries that it does not match. Their leaves are all terms.
     pub fn get_denied(&self) -> &[Query] {
         self.0.as_ref().map_or(&[], |rule| &rule.denied)
-    }
-
-    /// Whether `document` is allowed.
-    pub fn allows_document(&self, document: &StoredDocument) -> bool {
-        self.allows_record(&document.record)
     }
 
     /// Fails with [`Error::Forbidden`] unless all `records` are allowed.

@@ -18,6 +18,7 @@ pub mod limits;
 mod line_blocks;
 mod metrics;
 mod public_url;
+mod reindexer;
 mod request;
 mod reservation;
 mod response;

@@ -8,10 +8,12 @@ use std::time::Duration;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use sealdex_client::{Arrival, Client, ClientConfig, GatewayOptions};
+use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
 use crate::connection::{ArrivalTracker, Connection, ConnectionSlots};
@@ -19,6 +21,7 @@ use crate::context::GatewayState;
 use crate::head_exchange::HttpHeadTransport;
 use crate::limits::{MAX_CONNECTIONS, MIN_API_KEY_BYTES};
 use crate::public_url::build_public_url;
+use crate::reindexer::run_reindexer;
 use crate::router::build_router;
 
 const LISTEN_BACKLOG: u32 = 8192;
@@ -82,6 +85,9 @@ impl Gateway {
 
     /// Serves requests until `shutdown` is cancelled, then gives those in progress a few seconds.
     pub async fn serve(self, shutdown: CancellationToken) {
+        let reindexer =
+            shutdown.clone().run_until_cancelled_owned(run_reindexer(self.state.clone()));
+        let _reindexer = AbortOnDropHandle::new(get_bulk_runtime().spawn(reindexer));
         let mut slots = ConnectionSlots::new(MAX_CONNECTIONS, shutdown.clone());
         tokio::select! {
             () = shutdown.cancelled() => {}

@@ -22,6 +22,8 @@ pub const MAX_MISMATCHES_FOR_PAGE: usize = 100_000;
 pub const MAX_LIST_CACHE_BYTES: u64 = 512 << 20;
 /// Postings that the large searches of a client have requested and not yet decoded.
 pub const MAX_POSTINGS_IN_FLIGHT: usize = 32 << 20;
+/// How long a search waits for the outdated documents that it depends on to be indexed again.
+pub const REINDEXING_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 /// Operations in a batch.
 pub const MAX_BATCH_OPERATIONS: usize = 10_000;
 /// Bytes of IDs and keywords in a batch.

@@ -4,7 +4,6 @@ use indexmap::IndexSet;
 
 use crate::PART_SEPARATOR;
 use crate::compound::{is_word_or_compound, visit_compounds};
-use crate::extracted::FileFields;
 use crate::fold::{fold_words, is_unspaced};
 use crate::limits::{MAX_FIELD_WORDS, MAX_STREAM_BYTES};
 use crate::stream::{Symbol, iter_symbols};
@@ -56,15 +55,14 @@ impl Analyzer {
         }
     }
 
-    /// Adds the file `name`, as text and as a field, and the mailboxes of `fields`. They have a
+    /// Adds the file `name`, as text and as a field, and the mailboxes `from` and `to`. They have a
     /// limit of their own, so that a text at its limit does not displace them.
-    pub fn add_file_fields(&mut self, name: &str, fields: Option<&FileFields>) {
+    pub fn add_file_fields(&mut self, name: &str, from: &[String], to: &[String]) {
         self.max_words = self.max_words.saturating_add(MAX_FIELD_WORDS);
         self.remaining_word_bytes = usize::MAX;
         self.max_stream_bytes = usize::MAX;
         self.add_text(Field::Text, name);
         self.add_text(Field::Name, name);
-        let Some(FileFields { from, to, .. }) = fields else { return };
         from.iter().for_each(|mailbox| self.add_text(Field::From, mailbox));
         to.iter().for_each(|mailbox| self.add_text(Field::To, mailbox));
     }

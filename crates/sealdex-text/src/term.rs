@@ -16,8 +16,8 @@ pub const HAS_WARNING: &str = "M:warning";
 pub const HAS_SEVERAL_DATES: &str = "M:dates";
 /// The document's content has not been indexed by the current analyzer.
 pub const IS_OUTDATED: &str = "M:outdated";
-
-pub(crate) const LABEL_ONLY_TAG: &str = "L";
+/// That content is a file, so even its list of words may be incomplete.
+pub const IS_OUTDATED_FILE: &str = "M:outdated-file";
 
 /// The part of a document that a word comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,12 +48,17 @@ impl Field {
 ///
 /// Labels and words share one term, so that a plain keyword costs one list. This tells them apart.
 pub fn build_label_only_term(word: &str) -> Term {
-    build_tagged_term(LABEL_ONLY_TAG, word)
+    build_tagged_term("L", word)
 }
 
 /// Whether `term` is neither a label nor a word of the text.
 pub fn is_internal(term: &[u8]) -> bool {
     term.first().is_some_and(u8::is_ascii_uppercase)
+}
+
+/// Whether `term` is of a field, a date or a warning, which an outdated document lacks.
+pub(crate) fn is_extracted(term: &str) -> bool {
+    term.starts_with(['F', 'T', 'N']) || term == HAS_WARNING || term == HAS_SEVERAL_DATES
 }
 
 fn build_tagged_term(tag: &str, word: &str) -> Term {

@@ -190,14 +190,18 @@ class Client:
         count: bool = True,
         sort: Literal["date"] | None = None,
         explain: bool = False,
+        allow_outdated: bool = False,
     ) -> SearchResult:
         """Find documents with all `keywords`, one of each `any_of` group, and none of `exclude`.
 
         `query` adds conditions in the query language. Without `limit`, every ID is returned.
         `count=False` skips the total, `sort="date"` puts the newest first, and `explain` names the
-        terms that match nothing.
+        terms that match nothing. With `allow_outdated`, whole words do not wait for files that are
+        being indexed again after an upgrade.
         """
-        search = Search(keywords, any_of, exclude, query, limit, cursor, count, sort, explain)
+        search = Search(
+            keywords, any_of, exclude, query, limit, cursor, count, sort, explain, allow_outdated
+        )
         body = encode_search(search)
         response = self._transport.send_request("POST", "/v1/search", json=body)
         return decode_reply(SearchResult, response.json())
@@ -248,6 +252,7 @@ def encode_search(search: Search) -> dict[str, object]:
         "count": search.count,
         "sort": search.sort,
         "explain": search.explain,
+        "allow_outdated": search.allow_outdated,
     }
 
 

@@ -51,6 +51,7 @@ class Search:
     count: bool = True
     sort: Literal["date"] | None = None
     explain: bool = False
+    allow_outdated: bool = False
 
 
 @dataclass(frozen=True)

@@ -56,6 +56,21 @@ impl Record {
         Ok(parts.encode())
     }
 
+    /// Returns this version as indexed by `extracted`. It keeps its words, which an access rule may
+    /// deny and an import may have supplied.
+    pub fn replace_analysis(&self, extracted: &ExtractedText, content_hash: [u8; 32]) -> Self {
+        let mut parts = Parts::decode(self);
+        let mut analysis = match &parts.kind {
+            BodyKind::File { name, .. } => Analysis::from_file(name, Some(extracted)),
+            BodyKind::Text | BodyKind::Empty => Analysis::from_text(&extracted.text),
+        };
+        let words = parts.words.iter().filter(|word| !term::is_internal(word.as_bytes()));
+        words.for_each(|word| analysis.analyzer.add_unordered_word(word));
+        parts.details.content_hash = Some(content_hash);
+        parts.set_analysis(&analysis);
+        parts.encode()
+    }
+
     /// Returns this version in the current format, as far as that needs no content: its words are
     /// folded and its labels get their evident meaning. It stays outdated.
     pub fn upgrade(&self) -> Self {
@@ -112,7 +127,12 @@ impl<'a> Analysis<'a> {
         let (mut analyzer, warning) =
             extracted.map(ExtractedText::analyze_text).unwrap_or_default();
         let text_stream_bytes = analyzer.get_stream().len();
-        analyzer.add_file_fields(name, extracted.map(|extracted| &extracted.fields));
+        match extracted {
+            Some(ExtractedText { fields, .. }) => {
+                analyzer.add_file_fields(name, &fields.from, &fields.to)
+            }
+            None => analyzer.add_file_fields(name, &[], &[]),
+        }
         let analyzer_version = if extracted.is_some() { ANALYZER_VERSION } else { 0 };
         Self { analyzer, analyzer_version, text_stream_bytes, extracted, warning }
     }
@@ -219,11 +239,13 @@ impl<'a> Parts<'a> {
     fn append_markers(&self, terms: &mut PackedTerms) {
         let details = &self.details;
         let has_text = self.kind != BodyKind::Empty;
+        let is_outdated = has_text && details.analyzer_version < ANALYZER_VERSION;
         let markers = [
             has_text.then_some(term::HAS_TEXT),
             details.warning.map(|_| term::HAS_WARNING),
             (details.dates.len() > 1).then_some(term::HAS_SEVERAL_DATES),
-            (has_text && details.analyzer_version < ANALYZER_VERSION).then_some(term::IS_OUTDATED),
+            is_outdated.then_some(term::IS_OUTDATED),
+            (is_outdated && self.kind != BodyKind::Text).then_some(term::IS_OUTDATED_FILE),
         ];
         terms.append_terms(markers.into_iter().flatten());
         let source = details.source.unwrap_or_default();

@@ -145,8 +145,8 @@ impl Record {
 
     /// Whether the content has to be indexed again.
     pub fn is_outdated(&self) -> bool {
-        self.get_details().is_none_or(|details| details.analyzer_version < ANALYZER_VERSION)
-            && self.get_kind() != BodyKind::Empty
+        self.get_kind() != BodyKind::Empty
+            && self.get_details().is_none_or(|details| details.analyzer_version < ANALYZER_VERSION)
     }
 
     /// Returns the offset of `keyword`, which must be a slice from this record's header.

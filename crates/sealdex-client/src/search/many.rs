@@ -7,6 +7,7 @@ use futures::{Stream, StreamExt};
 use rand::seq::SliceRandom;
 
 use super::dispatch::MAX_BATCH_SEARCHES;
+use super::outdated::search_current_documents;
 use super::request::{PreparedSearch, SearchRequest};
 use super::results::SearchResults;
 use crate::{Client, Result};
@@ -35,11 +36,12 @@ async fn run_step(
     client: Client,
     searches: Vec<Arc<PreparedSearch>>,
 ) -> impl Stream<Item = Result<SearchResults>> {
+    let mut outcomes = Vec::from_iter(searches.iter().map(|_| Ok(None)));
+    let epoch = client.0.snapshots.get_current_epoch();
     // Servers see the order within a batch, and the caller's order is often that of the keywords.
     let mut indexes =
         Vec::from_iter((0..searches.len()).filter(|&index| !searches[index].runs_alone));
     indexes.shuffle(&mut rand::rng());
-    let mut outcomes = Vec::from_iter(searches.iter().map(|_| Ok(None)));
     if !indexes.is_empty() {
         let shuffled = Vec::from_iter(indexes.iter().map(|&index| searches[index].clone()));
         let mut batched = client.0.searcher.join_batch(&shuffled).await;
@@ -50,6 +52,9 @@ async fn run_step(
     }
     stream::iter(searches.into_iter().zip(outcomes)).then(move |(search, outcome)| {
         let client = client.clone();
-        async move { client.0.searcher.finish_search(&search, outcome?).await }
+        async move {
+            let first_attempt = client.0.searcher.finish_search(&search, outcome?);
+            search_current_documents(&client, &search, epoch, first_attempt).await
+        }
     })
 }

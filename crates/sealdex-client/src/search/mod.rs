@@ -1,6 +1,6 @@
 //! Searches. Each goes through these stages:
 //!
-//! 1. [`request`] validates it.
+//! 1. [`request`] validates it, and [`outdated`] delays it if documents are not indexed for it yet.
 //! 2. [`plan`] chooses its s-terms.
 //! 3. [`scan`] finds candidates in each run.
 //! 4. [`probe`] settles the remaining terms.
@@ -18,6 +18,7 @@ mod formula;
 mod list_cache;
 mod many;
 mod matches;
+mod outdated;
 mod page;
 mod plan;
 mod probe;
@@ -45,12 +46,8 @@ impl Client {
     /// before the call.
     pub async fn search(&self, request: SearchRequest) -> Result<SearchResults> {
         let search = Arc::new(PreparedSearch::new(&self.0.cluster.keys, request)?);
-        let batched = match search.runs_alone {
-            true => None,
-            false => {
-                self.0.searcher.join_batch(std::slice::from_ref(&search)).await?.swap_remove(0)
-            }
-        };
-        self.0.searcher.finish_search(&search, batched).await
+        let epoch = self.0.snapshots.get_current_epoch();
+        let first_attempt = self.0.searcher.run_search(&search);
+        outdated::search_current_documents(self, &search, epoch, first_attempt).await
     }
 }

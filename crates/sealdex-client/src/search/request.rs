@@ -38,6 +38,9 @@ pub struct SearchRequest {
     /// Whether [`SearchResults::count`](crate::SearchResults::count) covers only the returned IDs.
     /// A page of a phrase then reads only the records that it needs.
     pub skip_count: bool,
+    /// Whether whole words are searched among those that an older version read from a file, instead
+    /// of waiting until the file is indexed again.
+    pub allow_outdated: bool,
     /// Whether to record what the servers receive, for [`SearchResults::trace`](crate::SearchResults).
     pub trace: bool,
     /// An expensive search holds one of these while it runs, which limits those of one user.
@@ -52,6 +55,7 @@ pub(super) struct PreparedSearch {
     pub page: Option<Page>,
     /// Whether some candidates may need a check against their records.
     pub needs_checks: bool,
+    pub allows_outdated: bool,
     /// Whether the shape of the search, which servers see anyway, keeps it out of batches.
     pub runs_alone: bool,
     pub is_traced: bool,
@@ -116,6 +120,7 @@ impl PreparedSearch {
                 skip_count: request.skip_count,
             }),
             needs_checks,
+            allows_outdated: request.allow_outdated,
             runs_alone: leaf_count > MAX_BATCHED_TERMS || query.has_prefix() || request.trace,
             is_traced: request.trace,
             caller_permits: request.caller_permits,

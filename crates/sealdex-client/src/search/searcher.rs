@@ -38,6 +38,14 @@ impl Searcher {
         Self { context, queue, large_search_permits: Semaphore::new(MAX_CONCURRENT_LARGE_SEARCHES) }
     }
 
+    pub(super) async fn run_search(&self, search: &Arc<PreparedSearch>) -> Result<SearchResults> {
+        let batched = match search.runs_alone {
+            true => None,
+            false => self.join_batch(std::slice::from_ref(search)).await?.swap_remove(0),
+        };
+        self.finish_search(search, batched).await
+    }
+
     /// Runs `searches` in the next batch.
     pub(super) async fn join_batch(
         &self,

@@ -7,6 +7,7 @@ use sealdex_protocol::RunId;
 use sealdex_protocol::state::ClusterState;
 
 use super::refusals::get_refusals;
+use super::run::RunFormat;
 use super::tail::Tail;
 use super::{CatalogView, LoggedOperation, LoggedUpdate};
 use super::{clear_refused_updates, find_ordinals};
@@ -25,6 +26,16 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
+    /// Returns a value that identifies the runs and updates with outdated documents, if any exist.
+    /// Those documents may have been replaced since.
+    pub fn get_outdated_version(&self) -> Option<u64> {
+        let runs = self.catalog.runs.iter().filter(|run| {
+            !matches!(run.descriptor.format, RunFormat::WithTable { outdated_record_count: 0, .. })
+        });
+        let run_ids = runs.map(|run| u128::from_le_bytes(run.run.id.0) as u64);
+        run_ids.chain(self.tail.last_outdated_index).reduce(u64::wrapping_add)
+    }
+
     /// Whether the update at `index`, which this snapshot includes, was refused.
     pub fn is_update_refused(&self, cluster: &Cluster, index: u64) -> Result<bool> {
         match self.tail.updates.binary_search_by_key(&index, |(index, _)| *index) {

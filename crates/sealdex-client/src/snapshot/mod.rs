@@ -56,6 +56,8 @@ pub(crate) struct Snapshots {
     cached_catalog: parking_lot::Mutex<Arc<CatalogView>>,
     /// The lowest catalog version that a snapshot may keep.
     required_version: AtomicU64,
+    /// Counts the changes between snapshots without and with outdated documents.
+    outdated_change_count: AtomicU64,
     current: RwLock<Snapshot>,
 }
 
@@ -70,6 +72,7 @@ impl Snapshots {
             loaded_catalog: Mutex::default(),
             cached_catalog: parking_lot::Mutex::default(),
             required_version: AtomicU64::new(0),
+            outdated_change_count: AtomicU64::new(0),
             current: RwLock::default(),
         }
     }
@@ -86,6 +89,19 @@ impl Snapshots {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         });
+    }
+
+    /// Returns `None` if the last snapshot may have outdated documents. If two calls return the same
+    /// number, no snapshot between them had any.
+    pub fn get_current_epoch(&self) -> Option<u64> {
+        Some(self.outdated_change_count.load(Ordering::Acquire)).filter(|count| count % 2 == 0)
+    }
+
+    /// Call this with each new `snapshot`, before a search can read it.
+    pub(super) fn update_epoch(&self, snapshot: &Snapshot) {
+        if snapshot.get_outdated_version().is_some() == self.get_current_epoch().is_some() {
+            self.outdated_change_count.fetch_add(1, Ordering::Release);
+        }
     }
 
     /// Returns the catalog of the last snapshot, which may be out of date.
@@ -181,6 +197,7 @@ impl Snapshots {
             return Ok(());
         }
         snapshot.advance_to(&self.cluster, index, catalog.clone(), updates).await?;
+        self.update_epoch(snapshot);
         *self.cached_catalog.lock() = catalog;
         Ok(())
     }

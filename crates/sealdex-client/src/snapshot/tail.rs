@@ -19,6 +19,8 @@ pub(crate) struct Tail {
     /// Together they hold every put of `updates`, in order. None is empty.
     indexes: Vec<TailIndex>,
     hasher: RandomState,
+    /// The index of the last of `updates` that puts an outdated document.
+    pub(super) last_outdated_index: Option<u64>,
 }
 
 impl Tail {
@@ -29,6 +31,9 @@ impl Tail {
             for operation in &update.operations {
                 let Some(record) = &operation.record else { continue };
                 let put = Put::new(log_index, operation.get_hash(), record);
+                if record.is_outdated() {
+                    self.last_outdated_index = Some(log_index);
+                }
                 let put_weight = put.get_weight();
                 if weight + put_weight > MAX_INDEX_WEIGHT {
                     self.append_index(std::mem::take(&mut puts), std::mem::take(&mut weight));
@@ -57,6 +62,7 @@ impl Tail {
     pub(super) fn remove_sealed(&mut self, sealed_count: usize) {
         let sealed_updates = Vec::from_iter(self.updates.drain(..sealed_count));
         let Some(&(sealed_index, _)) = sealed_updates.last() else { return };
+        self.last_outdated_index.take_if(|log_index| *log_index <= sealed_index);
         self.versions.0.retain(|_, (log_index, _)| *log_index > sealed_index);
         let is_sealed = |put: &Put| put.log_index <= sealed_index;
         let removed_count = self.indexes.partition_point(|index| is_sealed(&index.puts[0]));

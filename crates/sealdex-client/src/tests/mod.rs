@@ -12,6 +12,7 @@ mod model;
 mod purges;
 mod queries;
 mod races;
+mod reindexing;
 mod retries;
 mod searches;
 mod transitions;

@@ -38,13 +38,15 @@ impl RequiredTerms {
             restriction: search.restriction.clone(),
             limit: Some(1),
             skip_count: true,
+            allow_outdated: search.allow_outdated,
             caller_permits: search.caller_permits.clone(),
             ..SearchRequest::default()
         }))?;
         let mut unmatched = Vec::new();
         for text in texts {
-            // A term can be too expensive by itself, which must not fail the search.
-            if matches!(results.next().await, Some(Ok(results)) if results.count() == 0) {
+            // By itself a term can be too expensive or outdated, which must not fail the search.
+            let Some(Ok(term_results)) = results.next().await else { break };
+            if term_results.count() == 0 {
                 unmatched.push(text);
             }
         }

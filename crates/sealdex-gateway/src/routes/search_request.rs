@@ -28,6 +28,7 @@ pub(crate) fn build_search_request(
         cursor: body.cursor,
         sort: body.sort.map_or(SortOrder::Hash, |SortKey::Date| SortOrder::Date),
         skip_count: body.count == Some(false),
+        allow_outdated: body.allow_outdated.unwrap_or_default(),
         trace: body.trace.unwrap_or_default(),
         caller_permits: None,
     };

@@ -4,7 +4,7 @@ use std::ops::{Not, RangeInclusive};
 
 use super::check::Check;
 use crate::fold::is_unspaced;
-use crate::term::{HAS_TEXT, LABEL_ONLY_TAG, Term, is_internal};
+use crate::term::{Term, is_extracted};
 
 /// A condition on a document.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -91,8 +91,7 @@ impl Query {
     /// Whether this leaf is unknown for a document that an older analyzer indexed.
     pub fn needs_current_analyzer(&self) -> bool {
         let Self::Term(term) = self else { return true };
-        term.contains(is_unspaced)
-            || is_internal(term.as_bytes()) && term != HAS_TEXT && !term.starts_with(LABEL_ONLY_TAG)
+        term.contains(is_unspaced) || is_extracted(term)
     }
 
     /// Returns a query for the documents that may match, whatever the unknown leaves' values are.

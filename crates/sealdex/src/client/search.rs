@@ -42,6 +42,10 @@ pub struct SearchArguments {
     /// If nothing matches, do not search for each term by itself to name those that match nothing
     #[arg(long)]
     no_explain: bool,
+    /// After an upgrade, search whole words as the older version read them, instead of waiting
+    /// until the files are indexed again
+    #[arg(long)]
+    allow_outdated: bool,
     /// Include the messages that the servers saw; implies --json
     #[arg(long)]
     trace: bool,
@@ -83,6 +87,7 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
         count: arguments.no_count.then_some(false),
         sort: arguments.sort.map(|_| SortKey::Date),
         explain: (!arguments.no_explain && !arguments.trace).then_some(true),
+        allow_outdated: arguments.allow_outdated.then_some(true),
         trace: arguments.trace.then_some(true),
         ..SearchBody::default()
     };

@@ -62,6 +62,9 @@ fn assert_searches(fixture: &Fixture) {
     assert_search(&["nestlé", "third-party"], |_| false, &["files/supply.txt"]);
     assert_search(&["counsel@example.com", "terminate"], |_| false, &["files/notice.eml"]);
     assert_search(&["müller", "client:c1"], |_| false, &["late.txt"]);
+    assert_search(&["nestle", "third party", "supply"], |_| false, &["files/supply.txt"]);
+    assert_search(&["from:counsel|to:counsel", "termin*"], |_| false, &["files/notice.eml"]);
+    assert_search(&["leas*", "w/20", "march"], |_| true, &[]);
 
     let [walled, word, revoked] = ["walled", "word", "revoked"]
         .map(|name| format!("--api-key={}", fixture.read_file(&format!("{name}.key")).trim()));

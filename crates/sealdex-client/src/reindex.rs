@@ -1,0 +1,71 @@
+//! Replaces the analysis of outdated documents. The caller reads their contents, because the file
+//! parsers are not part of this library.
+
+use foldhash::HashMap;
+use sealdex_text::ExtractedText;
+use sealdex_text::query::Query;
+use sealdex_text::term::IS_OUTDATED;
+
+use crate::snapshot::LoggedOperation;
+use crate::update::{ConditionalUpdate, Records};
+use crate::{Client, Restriction, Result, SearchRequest, StoredDocument};
+
+/// What was read from the content of an outdated document.
+pub struct Reindexing {
+    /// The version whose content was read.
+    pub document: StoredDocument,
+    /// The SHA-256 of that content.
+    pub content_hash: [u8; 32],
+    /// Its text.
+    pub extracted: ExtractedText,
+}
+
+impl Client {
+    /// Returns a value that changes when outdated documents may have been added, or `None` if there
+    /// were none a moment ago. It sends no message.
+    pub async fn get_outdated_version(&self) -> Option<u64> {
+        self.0.snapshots.lock_cached_snapshot().await.get_outdated_version()
+    }
+
+    /// Returns the IDs of up to `limit` outdated documents.
+    pub async fn list_outdated_ids(&self, limit: usize) -> Result<Vec<String>> {
+        let query = Some(Query::from_term(IS_OUTDATED));
+        let request = SearchRequest { query, limit: Some(limit), ..SearchRequest::default() };
+        self.search(request).await?.collect_ids().await
+    }
+
+    /// Returns those of `ids` that exist and are still outdated.
+    pub async fn get_outdated_documents(&self, ids: &[String]) -> Result<Vec<StoredDocument>> {
+        let mut documents = self.get_documents(ids).await?;
+        documents.retain(|document| document.record.is_outdated());
+        Ok(documents)
+    }
+
+    /// Indexes each document by its new text, under the labels that it has by then. Skips those that
+    /// were deleted, replaced or indexed since they were read, and returns the number of the others.
+    pub async fn reindex_documents(&self, reindexings: Vec<Reindexing>) -> Result<usize> {
+        let keys = &self.0.cluster.keys;
+        let reindexings = HashMap::from_iter(reindexings.into_iter().map(|reindexing| {
+            (keys.hash_document_id(reindexing.document.id.as_bytes()), reindexing)
+        }));
+        let update = ConditionalUpdate {
+            hashes: &Vec::from_iter(reindexings.keys().copied()),
+            attempt: &self.begin_attempt(None, None),
+            fingerprint: rand::random(),
+            restriction: &Restriction::default(),
+            streamed: &[],
+            ignores_holds: true,
+        };
+        let decide_operations = move |records: &Records| {
+            let operations = Vec::from_iter(records.iter().filter_map(|(hash, record)| {
+                let Reindexing { document, content_hash, extracted } = &reindexings[hash];
+                (record.is_outdated() && record.hash_content() == document.record.hash_content())
+                    .then(|| record.replace_analysis(extracted, *content_hash))
+                    .map(|record| LoggedOperation::new(*hash, Some(record)))
+            }));
+            let document_count = operations.len();
+            Ok((operations, document_count))
+        };
+        Ok(self.modify_records(update, decide_operations).await?.unwrap_or(0))
+    }
+}

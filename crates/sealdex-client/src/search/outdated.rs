@@ -1,0 +1,80 @@
+//! Delays a search whose answer depends on documents that are not indexed again yet.
+
+use std::sync::Arc;
+
+use sealdex_protocol::limits::REINDEXING_TIMEOUT;
+use sealdex_text::query::Query;
+use sealdex_text::term::{IS_OUTDATED, IS_OUTDATED_FILE};
+use tokio::time::{Instant, sleep};
+
+use super::request::{PreparedSearch, SearchRequest};
+use super::results::SearchResults;
+use crate::cluster::POLL_INTERVAL;
+use crate::{Client, Error, Result};
+
+/// Returns the results of `first_attempt` unless they may depend on an outdated document. Otherwise
+/// waits until none could match, and searches again. `epoch` was read before that attempt began.
+pub(super) async fn search_current_documents(
+    client: &Client,
+    search: &Arc<PreparedSearch>,
+    epoch: Option<u64>,
+    first_attempt: impl Future<Output = Result<SearchResults>>,
+) -> Result<SearchResults> {
+    let is_independent = || !search.query.has_leaf(|leaf| is_unknown_for_files(search, leaf));
+    if epoch.is_some() || is_independent() {
+        let results = first_attempt.await;
+        if client.0.snapshots.get_current_epoch() == epoch || is_independent() {
+            return results;
+        }
+    }
+    Box::pin(wait_for_reindexing(client, search)).await?;
+    Box::pin(client.0.searcher.run_search(search)).await
+}
+
+/// A new extraction can find words that the old one did not, but never a label with a colon.
+fn is_unknown_for_files(search: &PreparedSearch, leaf: &Query) -> bool {
+    leaf.needs_current_analyzer()
+        || !search.allows_outdated
+            && matches!(leaf, Query::Term(term) if !term.contains([':', ' ']))
+}
+
+async fn wait_for_reindexing(client: &Client, search: &PreparedSearch) -> Result<()> {
+    let deadline = Instant::now() + REINDEXING_TIMEOUT;
+    loop {
+        match Box::pin(count_outdated_candidates(client, search)).await? {
+            0 => return Ok(()),
+            _ if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            document_count => {
+                return Err(Error::Unavailable(format!(
+                    "the query depends on {document_count} documents that are being indexed again; \
+                     retry later, or search for whole words and labels with allow_outdated"
+                )));
+            }
+        }
+    }
+}
+
+async fn count_outdated_candidates(client: &Client, search: &PreparedSearch) -> Result<u64> {
+    let snapshots = &client.0.snapshots;
+    let outdated_version = snapshots.retry_read(|| async {
+        snapshots.cluster.run_barrier().await?;
+        Ok(snapshots.lock_snapshot().await?.get_outdated_version())
+    });
+    if outdated_version.await?.is_none() {
+        return Ok(0);
+    }
+    let files = search.query.remove_leaves(|leaf| is_unknown_for_files(search, leaf));
+    let mut candidates = vec![Query::all([Query::from_term(IS_OUTDATED_FILE), files])];
+    if search.query.has_leaf(Query::needs_current_analyzer) {
+        let texts = search.query.remove_leaves(Query::needs_current_analyzer);
+        candidates.push(Query::all([Query::from_term(IS_OUTDATED), texts]));
+    }
+    let request = SearchRequest {
+        query: Some(Query::any(candidates)),
+        restriction: search.restriction.clone(),
+        limit: Some(0),
+        ..SearchRequest::default()
+    };
+    let search = Arc::new(PreparedSearch::new(&snapshots.cluster.keys, request)?);
+    Ok(client.0.searcher.run_search(&search).await?.count())
+}

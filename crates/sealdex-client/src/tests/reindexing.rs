@@ -1,0 +1,101 @@
+//! Indexing outdated documents again, while they change.
+
+use bytes::Bytes;
+use sealdex_text::ExtractedText;
+use sealdex_text::query::parse_query;
+
+use super::*;
+
+fn create_outdated_file(id: &str, content: &str) -> Document {
+    let body = Body::File {
+        name: "letter.txt".into(),
+        media_type: "text/plain".into(),
+        words: split_words("legacy"),
+        content: Bytes::from(content.repeat(100)).into(),
+        source: None,
+        extracted: None,
+    };
+    Document { body, ..create_document(id, "client:a") }
+}
+
+fn create_query(query: &str) -> SearchRequest {
+    SearchRequest { query: Some(parse_query(query).unwrap()), ..SearchRequest::default() }
+}
+
+async fn query_ids(client: &Client, query: &str) -> Vec<String> {
+    Vec::from_iter(collect_matches(client, create_query(query)).await)
+}
+
+async fn read_reindexings(client: &Client) -> Vec<Reindexing> {
+    let ids = client.list_outdated_ids(100).await.unwrap();
+    let mut reindexings = Vec::new();
+    for document in client.get_outdated_documents(&ids).await.unwrap() {
+        let text = String::from_utf8(read_bytes(client, &document).await).unwrap();
+        let extracted = ExtractedText { text, ..ExtractedText::default() };
+        reindexings.push(Reindexing { content_hash: [0; 32], document, extracted });
+    }
+    reindexings
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reindexing_keeps_every_concurrent_update() {
+    let (_servers, client) = start_cluster(1).await;
+    let ids = ["deleted", "kept", "relabelled", "replaced"];
+    import_documents(&client, ids.map(|id| create_outdated_file(id, "old text ")).into()).await;
+    let reindexings = read_reindexings(&client).await;
+    let repeated = read_reindexings(&client).await;
+    assert_eq!(reindexings.len(), 4);
+
+    client.delete_document("deleted").await.unwrap();
+    client.put_document(create_outdated_file("replaced", "new text ")).await.unwrap();
+    let relabelled = create_outdated_file("relabelled", "old text ");
+    client
+        .put_document(Document { keywords: split_words("client:b"), ..relabelled })
+        .await
+        .unwrap();
+    client.compact().await.unwrap();
+    assert_eq!(client.reindex_documents(reindexings).await.unwrap(), 2);
+    assert_eq!(client.reindex_documents(repeated).await.unwrap(), 0);
+    assert_eq!(client.reindex_documents(read_reindexings(&client).await).await.unwrap(), 1);
+
+    for _ in 0..2 {
+        assert_eq!(query_ids(&client, "\"old text\"").await, ["kept", "relabelled"]);
+        assert_eq!(query_ids(&client, "\"new text\"").await, ["replaced"]);
+        assert_eq!(query_ids(&client, "client:a legacy").await, ["kept", "replaced"]);
+        let document = client.get_document("kept").await.unwrap().unwrap();
+        assert_eq!(read_bytes(&client, &document).await, "old text ".repeat(100).as_bytes());
+        client.compact().await.unwrap();
+    }
+    wait_until(async || client.get_outdated_version().await.is_none()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_queries_that_depend_on_an_outdated_document_are_refused() {
+    let (_servers, client) = start_cluster(1).await;
+    import_documents(&client, vec![create_outdated_file("sealed", "old text")]).await;
+    let unsealed = create_outdated_file("unsealed", "old text");
+    client.put_document(Document { keywords: split_words("client:b"), ..unsealed }).await.unwrap();
+    assert_eq!(query_ids(&client, "client:a").await, ["sealed"]);
+    let words = SearchRequest { allow_outdated: true, ..create_query("Légacy letter") };
+    assert_eq!(collect_matches(&client, words).await.len(), 2);
+    assert!(query_ids(&client, "client:c \"old text\"").await.is_empty());
+    let restriction = Restriction::new(&[], &["legacy".into()]).unwrap();
+    let walled = SearchRequest { restriction, ..create_query("old*") };
+    assert!(collect_matches(&client, walled).await.is_empty());
+
+    let queries = [
+        "client:a old*",
+        "client:b old*",
+        "old",
+        "legacy -\"old text\"",
+        "from:a",
+        "date:2002",
+        "has:warning",
+    ];
+    let searches = queries.map(|query| client.search(create_query(query)));
+    let mut several = client.search_many([create_query("old w/1 text")]).unwrap();
+    let (results, last) = tokio::join!(futures::future::join_all(searches), several.try_next());
+    for error in results.into_iter().map(Result::err).chain([last.err()]) {
+        assert!(error.unwrap().to_string().contains("being indexed again"));
+    }
+}

@@ -1,0 +1,131 @@
+//! Indexes outdated documents again from their stored contents, in the background.
+//!
+//! Every gateway does so, each in its own random order. The index itself lists what remains, so the
+//! work survives any crash, and two gateways that take one document only waste its extraction.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::seq::SliceRandom;
+use sealdex_client::{BodyKind, Reindexing, StoredDocument};
+use sealdex_text::{ExtractedText, Extraction, extract_file};
+use sha2::{Digest, Sha256};
+use tempfile::NamedTempFile;
+use tokio::io::AsyncWriteExt;
+use tokio::time::sleep;
+
+use crate::context::GatewayState;
+use crate::limits::MEMORY_PER_TEXT_BYTE;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// The documents of one pass. Gateways that shuffle this many seldom take the same one at once.
+const PASS_DOCUMENTS: usize = 65_536;
+/// The documents of one update, and the total size of their contents unless it has only one.
+const BATCH_DOCUMENTS: usize = 32;
+const BATCH_BYTES: u64 = 8 << 20;
+/// About the most text that is extracted from a file.
+const MAX_TEXT_BYTES: u64 = 80 << 20;
+const MAX_CONCURRENT_EXTRACTIONS: usize = 8;
+
+#[derive(Debug, thiserror::Error)]
+enum ReindexError {
+    #[error(transparent)]
+    Client(#[from] sealdex_client::Error),
+    #[error("cannot spool a content in the gateway's data directory: {0}")]
+    Spool(#[from] std::io::Error),
+    #[error("the extraction of a content failed: {0}")]
+    Extraction(#[from] tokio::task::JoinError),
+}
+
+pub(crate) async fn run_reindexer(state: Arc<GatewayState>) -> Infallible {
+    let mut finished_version = None;
+    loop {
+        let version = state.client.get_outdated_version().await;
+        if version.is_none() || version == finished_version {
+            sleep(POLL_INTERVAL).await;
+            continue;
+        }
+        match run_pass(&state).await {
+            Ok(0) => finished_version = version,
+            Ok(document_count) => tracing::info!(document_count, "indexed documents again"),
+            Err(error) => {
+                tracing::warn!(%error, "failed to index documents again");
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+/// Returns the number of outdated documents that it found. One's failure does not stop the others.
+async fn run_pass(state: &GatewayState) -> Result<usize, ReindexError> {
+    let mut ids = state.client.list_outdated_ids(PASS_DOCUMENTS).await?;
+    ids.shuffle(&mut rand::rng());
+    let mut result = Ok(ids.len());
+    for ids in ids.chunks(BATCH_DOCUMENTS) {
+        let mut documents = state.client.get_outdated_documents(ids).await?;
+        while !documents.is_empty() {
+            let mut byte_count = 0;
+            let fitting = documents.iter().take_while(|document| {
+                byte_count += document.content_length;
+                byte_count <= BATCH_BYTES
+            });
+            let document_count = fitting.count().max(1);
+            let batch = documents.drain(..document_count).collect();
+            result = reindex_batch(state, batch).await.and(result);
+        }
+    }
+    result
+}
+
+async fn reindex_batch(
+    state: &GatewayState,
+    documents: Vec<StoredDocument>,
+) -> Result<(), ReindexError> {
+    let content_bytes: u64 = documents.iter().map(|document| document.content_length).sum();
+    let memory = state.client.get_memory_budget().get_background_account();
+    let _reservation =
+        memory.reserve(content_bytes.min(MAX_TEXT_BYTES) as usize * MEMORY_PER_TEXT_BYTE).await;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let reads = documents.into_iter().map(|document| read_document(state, document));
+    let mut reads = stream::iter(Vec::from_iter(reads))
+        .buffer_unordered(core_count.div_ceil(2).min(MAX_CONCURRENT_EXTRACTIONS));
+    let mut reindexings = Vec::new();
+    let mut result = Ok(());
+    while let Some(read) = reads.next().await {
+        result = read.map(|reindexing| reindexings.push(reindexing)).and(result);
+    }
+    state.client.reindex_documents(reindexings).await?;
+    result
+}
+
+async fn read_document(
+    state: &GatewayState,
+    document: StoredDocument,
+) -> Result<Reindexing, ReindexError> {
+    let spool = NamedTempFile::new_in(&state.spool_directory)?;
+    let mut writer = tokio::fs::File::from(spool.as_file().try_clone()?);
+    let mut hasher = Sha256::new();
+    let mut content = state.client.read_content(&document);
+    while let Some(chunk) = content.try_next().await? {
+        hasher.update(&chunk);
+        writer.write_all(&chunk).await?;
+    }
+    writer.flush().await?;
+    let extracted = match document.kind.clone() {
+        BodyKind::File { name, .. } => {
+            let options = state.extract_options.clone();
+            let extract_text = move || extract_file(spool.path(), &name, &options);
+            let Extraction { text, fields, warning, .. } =
+                tokio::task::spawn_blocking(extract_text).await?;
+            ExtractedText { text, fields, warning }
+        }
+        BodyKind::Text | BodyKind::Empty => {
+            let text = tokio::fs::read_to_string(spool.path()).await?;
+            ExtractedText { text, ..ExtractedText::default() }
+        }
+    };
+    Ok(Reindexing { document, content_hash: hasher.finalize().into(), extracted })
+}
