@@ -65,6 +65,6 @@ class Access:
         """Remove the identity provider, and sign everyone out."""
         self._request_json("DELETE", "sign-on")
 
-    def _request_json(self, method: str, *segments: str, **body: object) -> Any:
+    def _request_json(self, method: str, *segments: str, **body: Any) -> Any:
         path = "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
         return self._transport.send_request(method, f"/v1/{path}", **body).json()

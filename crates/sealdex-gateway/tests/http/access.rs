@@ -19,14 +19,17 @@ async fn every_described_route_checks_the_key_and_its_scope() {
         for (method, operation) in operations.as_object().unwrap() {
             let route = format!("{} {path}", method.to_uppercase());
             let forbidden_keys: &[&Api] = match operation["operationId"].as_str().unwrap() {
-                "get_health" => {
+                "start_sign_in" | "finish_sign_in" => continue,
+                "get_health" | "get_sign_on_availability" => {
                     anonymous.request(&route).expect_json().await;
                     continue;
                 }
                 "search_documents" | "search_many" | "get_document" | "get_content"
-                | "export_documents" | "get_status" | "get_metrics" => &[],
+                | "export_documents" | "get_status" | "get_metrics" | "get_identity"
+                | "export_by_query" => &[],
                 "put_document" | "delete_document" | "apply_batch" | "import_documents"
-                | "get_import_buckets" => &[&reader],
+                | "get_import_buckets" | "patch_document" | "update_by_query"
+                | "delete_by_query" => &[&reader],
                 _ => &[&reader, &writer],
             };
             anonymous.request(&route).expect_error(401, "Authorization").await;

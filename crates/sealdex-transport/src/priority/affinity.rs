@@ -13,7 +13,7 @@ use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 
 use super::restriction::{Restriction, RestrictionPolicy};
-use super::{IS_ALWAYS_SEPARATED, READ_COUNT, ThreadPriority};
+use super::workload::{IS_ALWAYS_SEPARATED, READ_COUNT, ThreadPriority};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// Fewer reads than this in a sample end the restriction.

@@ -8,41 +8,17 @@
 mod affinity;
 #[cfg(target_os = "linux")]
 mod restriction;
+mod workload;
 
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
-/// The reads since the last sample.
-static READ_COUNT: AtomicU32 = AtomicU32::new(0);
-static IS_ALWAYS_SEPARATED: AtomicBool = AtomicBool::new(false);
-
-/// Counts a batch of searches or a get. While they are frequent, they get cores of their own.
-pub fn record_read() {
-    READ_COUNT.fetch_add(1, Ordering::Relaxed);
-}
-
-/// Separates the cores as if reads were always frequent. A server needs this, because it cannot
-/// count the reads of the other servers and gateways on its machine.
-pub fn separate_cores_permanently() {
-    IS_ALWAYS_SEPARATED.store(true, Ordering::Relaxed);
-}
+pub use workload::{ThreadPriority, record_read, separate_cores_permanently};
 
 /// Returns the number of cores of the process, even on a thread that is restricted to fewer.
 pub fn get_core_count() -> usize {
     static CORE_COUNT: LazyLock<usize> =
         LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
     *CORE_COUNT
-}
-
-/// The kind of work that a thread does.
-#[derive(Clone, Copy, Debug)]
-pub enum ThreadPriority {
-    /// Small searches, updates and consensus.
-    Interactive,
-    /// Expensive searches and streamed results.
-    Large,
-    /// File transfers and segment builds.
-    Bulk,
 }
 
 /// Gives `priority` to the calling thread. It never lowers an inherited nice value, and keeps a

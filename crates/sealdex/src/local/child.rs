@@ -14,11 +14,11 @@ use tokio::process::Command;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::POLL_INTERVAL;
 use crate::deployment::Address;
 use crate::deployment::bundle::DATA_DIRECTORY;
 use crate::deployment::key_file::{PASSPHRASE_VARIABLE, Passphrase};
 
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How to start a process.
 pub struct ChildOptions<'a> {
     /// `server` or `gateway`.

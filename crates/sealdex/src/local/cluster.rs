@@ -19,11 +19,13 @@ use serde::Serialize;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use super::arguments::{ClusterArguments, PortReservations};
 use super::child::{Child, ChildOptions};
-use super::{ClusterArguments, MANIFEST_FILE, PortReservations};
 use crate::deployment::bundle::{API_KEY_FILE, MASTER_KEY_FILE};
 use crate::deployment::{Inventory, KeyFile, get_gateway_bundle, get_server_bundle};
 
+/// Exists while the cluster is ready.
+pub(super) const MANIFEST_FILE: &str = "cluster.json";
 const LOCK_FILE: &str = "supervisor.lock";
 /// How long the processes of a supervisor that was just killed may take to exit.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
