@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{Cluster, Layouts, Session, retry_operation, run_blocking, run_concurrently};
 use crate::document::validate_id;
+use crate::holds::HoldTable;
 use crate::record::{ContentLocation, Record};
 use crate::snapshot::{CatalogView, Resolution};
 use crate::{BodyKind, Client, Restriction, Result};
@@ -270,11 +271,29 @@ impl Client {
 
     /// Returns the records that `hashes` have in a new snapshot.
     pub(crate) async fn read_records(&self, hashes: &[DocumentHash]) -> Result<CurrentRecords> {
+        self.read_held_records(hashes, None).await
+    }
+
+    /// Like [`Self::read_records`], but may omit the records that none of `holds` covers.
+    pub(crate) async fn read_held_records(
+        &self,
+        hashes: &[DocumentHash],
+        holds: Option<&HoldTable>,
+    ) -> Result<CurrentRecords> {
         let cluster = &self.0.cluster;
         let TailLookup { index, catalog, records, sealed } = self.search_tail(hashes).await?;
         let mut records = Vec::from_iter(records.into_iter().map(|(_, record)| record));
-        let live = catalog.find_live_documents(cluster, sealed).await?;
+        let mut live = catalog.find_live_documents(cluster, sealed).await?;
         let resolution = Resolution::new(&catalog, &live);
+        if let Some(holds) = holds {
+            let coverage = self
+                .0
+                .indexer
+                .hold_coverage
+                .load_coverage(&self.0.snapshots, holds, &catalog)
+                .await;
+            live.retain(|_, (run, ordinal)| coverage.may_cover(run.run.id, *ordinal));
+        }
         let reads =
             live.into_values().map(|(run, ordinal)| run.read_record(cluster, ordinal, Lane::Bulk));
         records.extend(run_concurrently(64, reads.collect()).await?);

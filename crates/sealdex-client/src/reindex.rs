@@ -7,7 +7,7 @@ use sealdex_text::query::Query;
 use sealdex_text::term::IS_OUTDATED;
 
 use crate::snapshot::LoggedOperation;
-use crate::update::{ConditionalUpdate, Records};
+use crate::update::{ConditionalUpdate, HoldCheck, Records};
 use crate::{Client, Restriction, Result, SearchRequest, StoredDocument};
 
 /// What was read from the content of an outdated document.
@@ -54,7 +54,7 @@ impl Client {
             fingerprint: rand::random(),
             restriction: &Restriction::default(),
             streamed: &[],
-            ignores_holds: true,
+            hold_check: HoldCheck::Skipped,
         };
         let decide_operations = move |records: &Records| {
             let operations = Vec::from_iter(records.iter().filter_map(|(hash, record)| {

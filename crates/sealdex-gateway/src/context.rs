@@ -110,6 +110,11 @@ impl RequestContext {
         Ok(importer)
     }
 
+    /// Returns the value for [`sealdex_client::SearchRequest::caller_permits`].
+    pub fn get_search_permits(&self) -> Option<Arc<tokio::sync::Semaphore>> {
+        self.state.admission.get_large_search_permits(self.permit.as_ref()?)
+    }
+
     pub fn get_permit(&mut self) -> &mut RequestPermit {
         self.permit.as_mut().expect("the response has not begun")
     }

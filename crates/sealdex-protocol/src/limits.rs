@@ -34,6 +34,8 @@ pub const MAX_MATCH_BATCH_DOCUMENTS: usize = 2000;
 pub const MAX_MATCH_BATCH_BYTES: usize = 8 << 20;
 /// How long a conditional update is repeated while other updates overtake it.
 pub const CONTENTION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
+/// How long an update waits for the search of the holds, before it reads the records instead.
+pub const HOLD_COVERAGE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 /// Bytes in the name of a hold.
 pub const MAX_HOLD_NAME_BYTES: usize = 128;
 /// Bytes in the names and queries of all holds.

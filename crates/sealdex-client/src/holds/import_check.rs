@@ -9,10 +9,10 @@ use futures::{StreamExt, TryStreamExt};
 use sealdex_protocol::RunId;
 use sealdex_protocol::proposal::SettingVersion;
 
+use super::coverage::CoverageCache;
 use super::table::HoldCache;
-use crate::cluster::Cluster;
 use crate::error::Result;
-use crate::snapshot::{CatalogView, HashedRecord};
+use crate::snapshot::{CatalogView, HashedRecord, Snapshots};
 
 const MAX_CONCURRENT_READS: usize = 32;
 
@@ -29,14 +29,20 @@ impl ImportHoldCheck {
     /// the version of the holds under which they may be published.
     pub async fn check_replacements(
         &mut self,
-        cluster: &Arc<Cluster>,
-        catalog: &CatalogView,
+        snapshots: &Arc<Snapshots>,
+        coverage: &CoverageCache,
+        catalog: &Arc<CatalogView>,
         deletions: &[(RunId, Vec<u32>)],
         records: &[HashedRecord],
     ) -> Result<SettingVersion> {
+        let cluster = &snapshots.cluster;
         let holds = &self.holds.load_table(cluster)?;
+        if holds.is_empty() {
+            return Ok(holds.get_required_setting());
+        }
+        let coverage = coverage.load_coverage(snapshots, holds, catalog).await;
         for (run_id, ordinals) in deletions {
-            if holds.is_empty() || self.checked_runs.contains(&(*run_id, holds.version)) {
+            if self.checked_runs.contains(&(*run_id, holds.version)) {
                 continue;
             }
             let run = catalog.get_run(*run_id).expect("deletions are computed from the catalog");
@@ -46,7 +52,9 @@ impl ImportHoldCheck {
                 let index = records.binary_search_by_key(&hash, |new| new.hash);
                 holds.check_replacement(&old, index.ok().map(|index| &records[index].record))
             };
-            let checks = futures::stream::iter(ordinals.clone()).map(Ok);
+            let mut ordinals = ordinals.clone();
+            ordinals.retain(|&ordinal| coverage.may_cover(*run_id, ordinal));
+            let checks = futures::stream::iter(ordinals).map(Ok);
             checks.try_for_each_concurrent(MAX_CONCURRENT_READS, check_ordinal).await?;
             self.checked_runs.insert((*run_id, holds.version));
         }

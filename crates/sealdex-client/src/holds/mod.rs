@@ -3,9 +3,11 @@
 //! Each update and import names the version of the holds that it was checked against, and the
 //! servers reject it under any other. So a hold binds every client from its index in the log.
 
+mod coverage;
 mod import_check;
 mod table;
 
+pub(crate) use coverage::CoverageCache;
 pub(crate) use import_check::ImportHoldCheck;
 use sealdex_protocol::limits::{MAX_HOLD_NAME_BYTES, MAX_HOLD_TABLE_BYTES};
 use table::HOLDS_SETTING;

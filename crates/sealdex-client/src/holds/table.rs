@@ -6,7 +6,6 @@ use parking_lot::Mutex;
 use sealdex_protocol::codec;
 use sealdex_protocol::proposal::SettingVersion;
 use sealdex_text::query::{Query, parse_query};
-use sealdex_text::term::is_internal;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
@@ -35,7 +34,7 @@ pub(crate) struct HoldTable {
     pub(super) holds: Vec<Hold>,
     queries: Vec<Query>,
     /// The disjunction of `queries`.
-    union: Query,
+    pub(super) union: Query,
 }
 
 /// The last table that was parsed.
@@ -83,8 +82,8 @@ impl HoldTable {
     }
 
     /// Whether a hold covers `record`.
-    pub fn covers_record(&self, record: &Record) -> bool {
-        !self.is_empty() && may_match(&record.upgrade(), &self.union)
+    fn covers_record(&self, record: &Record) -> bool {
+        !self.is_empty() && record.may_match(&self.union)
     }
 
     /// Fails unless each hold that covers `old` also covers `new`, with the same content.
@@ -95,7 +94,7 @@ impl HoldTable {
         let new = new.filter(|new| new.hash_content() == old.hash_content()).map(Record::upgrade);
         let old = old.upgrade();
         let is_violated = |query: &Query| {
-            may_match(&old, query) && !new.as_ref().is_some_and(|new| may_match(new, query))
+            old.may_match(query) && !new.as_ref().is_some_and(|new| new.may_match(query))
         };
         self.queries.iter().position(is_violated).map_or(Ok(()), |index| {
             Err(Error::OnHold { id: old.get_id(), hold: Some(self.holds[index].name.clone()) })
@@ -113,18 +112,4 @@ impl Hold {
             false => Err(refuse("needs a term that is not excluded".into())),
         }
     }
-}
-
-/// Whether `record` matches `query`, or might once its content is indexed again.
-fn may_match(record: &Record, query: &Query) -> bool {
-    if !record.is_outdated() {
-        return record.matches(query);
-    }
-    let mut evaluate_leaf = |leaf: &Query| match leaf {
-        Query::Term(term) if term.contains(':') && !is_internal(term.as_bytes()) => {
-            Some(record.matches(leaf))
-        }
-        _ => record.matches(leaf).then_some(true),
-    };
-    query.evaluate(&mut evaluate_leaf) != Some(false)
 }

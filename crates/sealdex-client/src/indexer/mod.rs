@@ -27,6 +27,7 @@ use tokio::sync::Semaphore;
 pub use watchdog::StalledTask;
 
 use crate::cluster::{Cluster, retry_operation};
+use crate::holds::CoverageCache;
 use crate::snapshot::{CatalogView, PurgePoint, RunView, Snapshots};
 use crate::{Error, MemoryReservation, Result};
 
@@ -60,6 +61,7 @@ pub(crate) struct Indexer {
     cluster: Arc<Cluster>,
     snapshots: Arc<Snapshots>,
     config: IndexerConfig,
+    pub hold_coverage: CoverageCache,
     workers: workers::BuildWorkers,
     pub watchdog: watchdog::Watchdog,
     /// Bound the concurrent merges and rebuilds: the small ones, and the large ones.
@@ -78,6 +80,7 @@ impl Indexer {
                 snapshots.cluster.memory.get_background_account().get_max_bytes(),
             )?,
             snapshots,
+            hold_coverage: CoverageCache::default(),
             watchdog: watchdog::Watchdog::default(),
             merge_permits: [3, 2].map(|count| Arc::new(Semaphore::new(count))),
         });

@@ -76,7 +76,8 @@ impl Indexer {
             let mut required_setting = None;
             if pending.fence.is_some() {
                 let check = hold_check.check_replacements(
-                    &self.cluster,
+                    &self.snapshots,
+                    &self.hold_coverage,
                     &catalog,
                     &deletions,
                     &pending.imported_records,

@@ -12,6 +12,14 @@ use super::layout::Record;
 const MAX_LINEAR_SEARCHES: usize = 8;
 
 impl Record {
+    /// Like [`Self::matches`], but also true if that is unknown until it is indexed again.
+    pub fn may_match(&self, query: &Query) -> bool {
+        match self.is_outdated() {
+            true => self.matches(&query.remove_leaves(Query::needs_current_analyzer)),
+            false => self.matches(query),
+        }
+    }
+
     /// Whether this version of the document matches `query`.
     pub fn matches(&self, query: &Query) -> bool {
         self.upgrade().matches_with(query, |_| None)

@@ -9,6 +9,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use sealdex_protocol::limits::MAX_POSTINGS_IN_FLIGHT;
 use sealdex_protocol::message::Witness;
+use sealdex_text::query::Query;
 use sealdex_transport::Lane;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
@@ -17,20 +18,20 @@ use super::list_cache::ListCache;
 use super::matches::Matches;
 use super::plan::Plan;
 use super::probe::{BranchMatches, probe_candidates};
-use super::request::PreparedSearch;
+use super::request::{PreparedSearch, SearchRequest};
 use super::round::Route;
 use super::scan::scan_runs;
 use super::tail::find_tail_matches;
 use super::trace::TraceMessage;
 use crate::cluster::{Assignment, SegmentIndexes};
-use crate::snapshot::{CatalogView, Snapshots};
+use crate::snapshot::{CatalogView, OrdinalSet, Snapshots};
 use crate::{Error, Result};
 
 /// With fewer scans in a batch, waking other threads costs more than it saves.
 const MIN_PARALLEL_SCANS: usize = 256;
 
 /// What all searches of a client share.
-pub(super) struct SearchContext {
+pub(crate) struct SearchContext {
     pub snapshots: Arc<Snapshots>,
     lists: ListCache,
     posting_permits: Semaphore,
@@ -69,7 +70,10 @@ impl SearchContext {
 
     /// Returns the matches of each plan, or `None` if it is too large for a batch. All searches must
     /// have started before the call.
-    pub async fn run_batch(self: &Arc<Self>, plans: &Arc<[Plan]>) -> Result<Vec<Option<Matches>>> {
+    pub(super) async fn run_batch(
+        self: &Arc<Self>,
+        plans: &Arc<[Plan]>,
+    ) -> Result<Vec<Option<Matches>>> {
         let cluster = &self.snapshots.cluster;
         let batch = Arc::new(Batch {
             context: self.clone(),
@@ -106,11 +110,47 @@ impl SearchContext {
     }
 
     /// Returns the matches of one search of any size. A barrier must have run since it started.
-    pub async fn run_alone(self: &Arc<Self>, search: &Arc<PreparedSearch>) -> Result<Matches> {
+    pub(super) async fn run_alone(
+        self: &Arc<Self>,
+        search: &Arc<PreparedSearch>,
+    ) -> Result<Matches> {
         let cluster = &self.snapshots.cluster;
         let (context, shared) = (self.clone(), search.clone());
         let reading = async move { context.read_snapshot(vec![&shared]).await };
-        let mut snapshot = cluster.run_in_foreground(reading).await?;
+        let snapshot = cluster.run_in_foreground(reading).await?;
+        let run_indexes = Vec::from_iter(0..snapshot.catalog.runs.len());
+        self.search_runs(search, snapshot, run_indexes).await
+    }
+
+    /// Returns a superset of the ordinals that match `query` in each run at `run_indexes`.
+    pub async fn find_candidates(
+        self: &Arc<Self>,
+        query: Query,
+        catalog: Arc<CatalogView>,
+        run_indexes: Vec<usize>,
+    ) -> Result<Vec<OrdinalSet>> {
+        let request = SearchRequest { query: Some(query), ..SearchRequest::default() };
+        let search = Arc::new(PreparedSearch::new(&self.snapshots.cluster.keys, request)?);
+        let hidden = catalog.runs.iter().map(|run| FixedBitSet::with_capacity(run.deleted.len()));
+        let hidden = Arc::new(hidden.map(Arc::new).collect());
+        let matches = vec![Matches {
+            catalog: catalog.clone(),
+            runs: Vec::new(),
+            tail: Vec::new(),
+            trace: Vec::new(),
+        }];
+        let snapshot = SnapshotView { catalog, hidden, matches };
+        let mut matches = self.search_runs(&search, snapshot, run_indexes.clone()).await?;
+        Ok(run_indexes.into_iter().map(|run_index| matches.take_possible(run_index)).collect())
+    }
+
+    async fn search_runs(
+        self: &Arc<Self>,
+        search: &Arc<PreparedSearch>,
+        mut snapshot: SnapshotView,
+        run_indexes: Vec<usize>,
+    ) -> Result<Matches> {
+        let cluster = &self.snapshots.cluster;
         snapshot.catalog.load_runs(cluster).await?;
         let mut expanded = None;
         if search.query.has_prefix() {
@@ -122,7 +162,6 @@ impl SearchContext {
         let plans = Arc::from([Plan::new(&cluster.keys, search, query, &snapshot.catalog)]);
         let trace = search.is_traced.then(Mutex::default);
         let batch = Arc::new(Batch { context: self.clone(), plans, lane: Lane::Large, trace });
-        let run_indexes = Vec::from_iter(0..snapshot.catalog.runs.len());
         batch.search_remaining_runs(&mut snapshot, run_indexes).await?;
         assert!(!batch.plans[0].is_too_large(), "the large lane has no size limit");
         let mut trace =

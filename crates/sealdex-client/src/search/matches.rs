@@ -69,6 +69,13 @@ impl Matches {
         }
     }
 
+    /// Removes and returns the possible matches in the run at `run_index` of the catalog.
+    pub fn take_possible(&mut self, run_index: usize) -> OrdinalSet {
+        let runs = self.runs.extract_if(.., |run| run.run_index == run_index);
+        let document_count = self.catalog.runs[run_index].descriptor.document_count;
+        OrdinalSet::from_union(runs.map(|run| run.possible), document_count)
+    }
+
     pub fn count_candidates(&self) -> usize {
         self.tail.len() + self.runs.iter().map(|run| run.possible.count_ordinals()).sum::<usize>()
     }

@@ -32,6 +32,7 @@ mod trace;
 
 use std::sync::Arc;
 
+pub(crate) use batch::SearchContext;
 pub use cursor::SortOrder;
 use request::PreparedSearch;
 pub use request::SearchRequest;

@@ -11,7 +11,7 @@ use sealdex_text::query::Query;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use super::conditional::{ConditionalUpdate, Records, check_operations};
+use super::conditional::{ConditionalUpdate, HoldCheck, Records, check_operations};
 use super::labels::LabelChange;
 use crate::cluster::POLL_INTERVAL;
 use crate::snapshot::LoggedOperation;
@@ -161,7 +161,7 @@ impl QueryUpdate {
             fingerprint: rand::random(),
             restriction: &self.selection.restriction,
             streamed: &[],
-            ignores_holds: false,
+            hold_check: HoldCheck::Included,
         };
         let decide_and_count = move |records: &Records| {
             let operations = decide(records)?;

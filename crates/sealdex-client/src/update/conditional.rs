@@ -31,8 +31,17 @@ pub(crate) struct ConditionalUpdate<'a> {
     pub restriction: &'a Restriction,
     /// The contents that were uploaded for the operations.
     pub streamed: &'a [Uploaded],
+    pub hold_check: HoldCheck,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum HoldCheck {
     /// For a new analysis of the same labels and content.
-    pub ignores_holds: bool,
+    Skipped,
+    /// Every record is read, and checked against the holds.
+    Included,
+    /// Nothing else needs the records, so those that no hold covers may be missing.
+    Only,
 }
 
 impl Client {
@@ -77,13 +86,24 @@ impl Client {
         decide: Arc<impl Fn(&Records) -> Result<(Vec<LoggedOperation>, T)> + Send + Sync + 'static>,
     ) -> Result<(Option<u64>, T)> {
         let cluster = &self.0.cluster;
-        let current = self.0.snapshots.retry_read(|| self.read_records(update.hashes)).await?;
-        let holds = self.0.holds.load_table(cluster)?;
+        let (current, holds) = loop {
+            let holds = self.0.holds.load_table(cluster)?;
+            let filter = (update.hold_check == HoldCheck::Only).then_some(&*holds);
+            let current = self
+                .0
+                .snapshots
+                .retry_read(|| self.read_held_records(update.hashes, filter))
+                .await?;
+            // The read's barrier may have placed or released a hold.
+            if Arc::ptr_eq(&holds, &self.0.holds.load_table(cluster)?) {
+                break (current, holds);
+            }
+        };
         let byte_count: usize = current.records.iter().map(|record| record.0.len()).sum();
         let (operations, output) = run_blocking(8 * byte_count + 256 * update.hashes.len(), {
             let cluster = cluster.clone();
             let restriction = update.restriction.clone();
-            let holds = (!update.ignores_holds).then(|| holds.clone());
+            let holds = (update.hold_check != HoldCheck::Skipped).then(|| holds.clone());
             move || {
                 let records = current.records.into_iter();
                 let records =

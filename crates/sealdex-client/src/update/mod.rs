@@ -12,7 +12,7 @@ mod uploader;
 pub use by_query::{MatchChange, QueryUpdate};
 use commit::Commit;
 pub use condition::{Condition, VersionSet};
-pub(crate) use conditional::{ConditionalUpdate, Records};
+pub(crate) use conditional::{ConditionalUpdate, HoldCheck, Records};
 pub use labels::LabelChange;
 use prepare::PreparedBatch;
 pub(crate) use prepare::hash_document;
@@ -98,7 +98,7 @@ impl Client {
             self.commit_batch(batch, restriction).await?;
         } else {
             let check = create_check(id, condition, restriction.clone());
-            self.commit_checked_batch(batch, restriction, check).await?;
+            self.commit_checked_batch(batch, restriction, HoldCheck::Included, check).await?;
         }
         Ok(version)
     }
@@ -136,7 +136,7 @@ impl Client {
             fingerprint,
             restriction,
             streamed: &[],
-            ignores_holds: false,
+            hold_check: HoldCheck::Included,
         };
         self.modify_records(update, relabel).await
     }
@@ -160,7 +160,10 @@ impl Client {
         };
         match retry_operation(commit_without_reading).await {
             Ok(None) | Err(Error::IdempotencyKeyReused) => {
-                Box::pin(self.commit_checked_batch(batch, restriction, |_| Ok(()))).await
+                let hold_check =
+                    if restriction.is_empty() { HoldCheck::Only } else { HoldCheck::Included };
+                Box::pin(self.commit_checked_batch(batch, restriction, hold_check, |_| Ok(())))
+                    .await
             }
             result => result.map(drop),
         }
@@ -170,6 +173,7 @@ impl Client {
         &self,
         batch: PreparedBatch,
         restriction: &Restriction,
+        hold_check: HoldCheck,
         check: impl Fn(&Records) -> Result<()> + Send + Sync + 'static,
     ) -> Result<()> {
         let update = ConditionalUpdate {
@@ -178,7 +182,7 @@ impl Client {
             fingerprint: batch.fingerprint,
             restriction,
             streamed: &batch.streamed,
-            ignores_holds: false,
+            hold_check,
         };
         let decide =
             move |records: &Records| check(records).map(|()| (batch.operations.clone(), ()));

@@ -119,7 +119,6 @@ impl Admission {
     }
 
     /// Returns what bounds the expensive searches of `permit`'s user, unless it is the only user.
-    #[expect(dead_code)]
     pub fn get_large_search_permits(&self, permit: &RequestPermit) -> Option<Arc<Semaphore>> {
         let change_time = self.users.lock().latest_change_time?;
         (change_time.elapsed() < limits::USER_ACTIVITY_PERIOD)
