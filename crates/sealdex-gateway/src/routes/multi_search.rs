@@ -49,8 +49,10 @@ pub(crate) async fn search_many(context: &mut RequestContext, request: Request) 
     let mut searches = Vec::with_capacity(search_count);
     for (index, search) in body.searches.into_iter().enumerate() {
         let search = prepare_search(search, &api_key);
-        searches
-            .push(search.map_err(|error| error.with_location(format_args!("searches[{index}]")))?);
+        let (mut search, options) =
+            search.map_err(|error| error.with_location(format_args!("searches[{index}]")))?;
+        search.caller_permits = context.get_search_permits();
+        searches.push((search, options));
     }
     let (searches, options): (Vec<_>, Vec<_>) = searches.into_iter().unzip();
     let replies = state.client.search_many(searches)?.zip(stream::iter(options));
