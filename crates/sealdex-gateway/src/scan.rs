@@ -35,8 +35,8 @@ impl DocumentScan {
         let memory_bytes =
             client.estimate_scan_memory() + prefetched_bytes + MAX_CONTENT_READ_MEMORY_BYTES;
         // A small budget allows fewer scans at once, but must never make a backup impossible.
-        // A quarter is what remains beside a user who holds its whole share.
-        permit.reserve_memory(memory_bytes.min(permit.get_memory_account().get_max_bytes() / 4))?;
+        // An eighth is half of what remains beside a user who holds its whole share.
+        permit.reserve_memory(memory_bytes.min(permit.get_memory_account().get_max_bytes() / 8))?;
         let (sender, documents) = mpsc::channel(MAX_PREFETCHED_DOCUMENTS);
         let task = tokio::spawn(async move {
             let mut scan = client.scan_documents();
