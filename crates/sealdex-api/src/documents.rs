@@ -13,6 +13,8 @@ pub struct DocumentResponse {
     /// The number of distinct words that were indexed from the content.
     pub word_count: usize,
     /// The value of the `ETag` header.
+    #[serde(default)]
+    #[schema(required)]
     pub etag: String,
     /// The SHA-256 of the content, in hexadecimal.
     #[serde(skip_serializing_if = "Option::is_none")]

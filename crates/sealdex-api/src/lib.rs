@@ -9,6 +9,7 @@ mod compression;
 mod documents;
 mod encode;
 mod error;
+mod import;
 mod parse;
 mod search;
 mod transfer;
@@ -18,6 +19,7 @@ pub use compression::{Decompressor, ZSTD_CODING, compress_chunk, is_loopback_hos
 pub use documents::*;
 pub use encode::ReplyEncoder;
 pub use error::*;
+pub use import::*;
 pub use parse::ReplyParser;
 pub use search::{ReplySummary, SearchBody, SearchResponse, SortKey};
 pub use transfer::{

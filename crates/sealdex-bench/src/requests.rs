@@ -1,9 +1,8 @@
 //! The requests and replies of the gateway's HTTP API that the benchmark uses.
 
 use hyper::Method;
-use sealdex_api::ReplyParser;
+use sealdex_api::{BatchBody, BatchOperation, PutBody, ReplyParser, SearchBody};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use serde_json::value::RawValue;
 
 use crate::RequestError;
@@ -13,29 +12,10 @@ use crate::http::Request;
 const MULTIPART_DELIMITER: &str = "--sealdex-bench-6f1c0a9d42e7";
 const MULTIPART_TYPE: &str = "multipart/form-data; boundary=sealdex-bench-6f1c0a9d42e7";
 
-#[derive(Serialize)]
-struct SearchBody<'a> {
-    keywords: &'a [&'a str],
-    #[serde(skip_serializing_if = "Option::is_none")]
-    limit: Option<usize>,
-}
-
 #[derive(Deserialize)]
 struct MultiSearchReply<'a> {
     #[serde(borrow)]
     results: Vec<&'a RawValue>,
-}
-
-#[derive(Serialize)]
-struct BatchBody<'a, K> {
-    operations: Vec<BatchOperation<'a, K>>,
-}
-
-#[derive(Serialize)]
-#[serde(tag = "op", rename_all = "lowercase")]
-enum BatchOperation<'a, K> {
-    Put { id: &'a str, keywords: &'a [K] },
-    Delete { id: &'a str },
 }
 
 /// Parses a search reply as it arrives, and translates each ID to a document number.
@@ -46,19 +26,28 @@ pub(crate) struct AnswerParser<F> {
 }
 
 pub(crate) fn build_search(keywords: &[&str], limit: Option<usize>) -> Request {
-    let body = serde_json::to_vec(&SearchBody { keywords, limit }).expect("strings serialize");
-    Request::new(Method::POST, "/v1/search", body)
+    let body =
+        SearchBody { keywords: Some(copy_strings(keywords)), limit, ..SearchBody::default() };
+    Request::new(Method::POST, "/v1/search", encode_json(&body))
 }
 
 /// Builds a search in the query syntax that skips the count.
 pub(crate) fn build_query_search(query: &str, limit: usize) -> Request {
-    let body = json!({ "query": query, "limit": limit, "count": false });
-    Request::new(Method::POST, "/v1/search", body.to_string())
+    let body = SearchBody {
+        query: Some(query.into()),
+        limit: Some(limit),
+        count: Some(false),
+        ..SearchBody::default()
+    };
+    Request::new(Method::POST, "/v1/search", encode_json(&body))
 }
 
-pub(crate) fn build_text_put(id: &str, keywords: &[&str], text: &str) -> Request {
-    let body = json!({ "keywords": keywords, "text": text });
-    Request::new(Method::PUT, get_document_path(id), body.to_string())
+fn copy_strings(strings: &[impl AsRef<str>]) -> Vec<String> {
+    strings.iter().map(|string| string.as_ref().to_owned()).collect()
+}
+
+fn encode_json(body: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(body).expect("strings serialize")
 }
 
 /// Combines requests from [`build_search`].
@@ -87,8 +76,15 @@ pub(crate) fn build_get(id: &str) -> Request {
     Request::new(Method::GET, get_document_path(id), "")
 }
 
-pub(crate) fn build_put(id: &str, keywords: &[impl Serialize]) -> Request {
-    Request::new(Method::PUT, get_document_path(id), json!({ "keywords": keywords }).to_string())
+pub(crate) fn build_put(id: &str, keywords: &[impl AsRef<str>]) -> Request {
+    let body = PutBody { keywords: Some(copy_strings(keywords)), ..PutBody::default() };
+    Request::new(Method::PUT, get_document_path(id), encode_json(&body))
+}
+
+pub(crate) fn build_text_put(id: &str, keywords: &[&str], text: &str) -> Request {
+    let body =
+        PutBody { id: None, keywords: Some(copy_strings(keywords)), text: Some(text.into()) };
+    Request::new(Method::PUT, get_document_path(id), encode_json(&body))
 }
 
 pub(crate) fn build_file_put(id: &str, keywords: &[&str], content: &[u8]) -> Request {
@@ -111,15 +107,15 @@ pub(crate) fn build_delete(id: &str) -> Request {
 }
 
 /// Builds a batch from IDs and their new keywords. `None` deletes the document.
-pub(crate) fn build_batch<'a, K: Serialize + 'a>(
+pub(crate) fn build_batch<'a, K: AsRef<str> + 'a>(
     updates: impl Iterator<Item = (&'a str, Option<&'a [K]>)>,
 ) -> Request {
     let operations = updates.map(|(id, keywords)| match keywords {
-        Some(keywords) => BatchOperation::Put { id, keywords },
-        None => BatchOperation::Delete { id },
+        Some(keywords) => BatchOperation::new_put(id.into(), copy_strings(keywords), None),
+        None => BatchOperation::new_delete(id.into()),
     });
-    let body = serde_json::to_vec(&BatchBody { operations: operations.collect() });
-    Request::new(Method::POST, "/v1/batch", body.expect("strings serialize"))
+    let body = BatchBody { operations: operations.collect(), report_missing: false };
+    Request::new(Method::POST, "/v1/batch", encode_json(&body))
 }
 
 impl<F: Fn(&str) -> Option<u32>> AnswerParser<F> {

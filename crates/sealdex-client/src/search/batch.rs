@@ -135,13 +135,13 @@ impl SearchContext {
         let hidden = Arc::new(hidden.map(Arc::new).collect());
         let matches = vec![Matches {
             catalog: catalog.clone(),
-            runs: Vec::new(),
+            runs: Default::default(),
             tail: Vec::new(),
             trace: Vec::new(),
         }];
         let snapshot = SnapshotView { catalog, hidden, matches };
-        let mut matches = self.search_runs(&search, snapshot, run_indexes.clone()).await?;
-        Ok(run_indexes.into_iter().map(|run_index| matches.take_possible(run_index)).collect())
+        let matches = self.search_runs(&search, snapshot, run_indexes.clone()).await?;
+        Ok(run_indexes.into_iter().map(|run_index| matches.get_possible(run_index)).collect())
     }
 
     async fn search_runs(

@@ -69,11 +69,11 @@ impl Matches {
         }
     }
 
-    /// Removes and returns the possible matches in the run at `run_index` of the catalog.
-    pub fn take_possible(&mut self, run_index: usize) -> OrdinalSet {
-        let runs = self.runs.extract_if(.., |run| run.run_index == run_index);
+    /// Returns the possible matches in the run at `run_index` of the catalog.
+    pub fn get_possible(&self, run_index: usize) -> OrdinalSet {
+        let runs = self.runs.iter().filter(|run| run.run_index == run_index);
         let document_count = self.catalog.runs[run_index].descriptor.document_count;
-        OrdinalSet::from_union(runs.map(|run| run.possible), document_count)
+        OrdinalSet::from_union(runs.map(|run| &run.possible), document_count)
     }
 
     pub fn count_candidates(&self) -> usize {

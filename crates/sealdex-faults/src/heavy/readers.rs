@@ -4,7 +4,7 @@ use anyhow::{Context as _, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use reqwest::Method;
-use serde::Deserialize;
+use sealdex_api::{DocumentLine, SearchResponse};
 use serde_json::json;
 use tokio::task::block_in_place;
 
@@ -14,25 +14,6 @@ use crate::checker::ViolationKind;
 use crate::cluster::Cluster;
 use crate::gateway_client::GatewayClient;
 
-#[derive(Deserialize)]
-struct SearchReply {
-    ids: Vec<String>,
-    count: usize,
-}
-
-#[derive(Deserialize)]
-struct ExportLine {
-    id: String,
-    keywords: Vec<String>,
-    text: Option<String>,
-    file: Option<ExportedFile>,
-}
-
-#[derive(Deserialize)]
-struct ExportedFile {
-    content_base64: String,
-}
-
 impl Context {
     pub(super) async fn check_search(&self, gateway: &GatewayClient, tags: u8) -> Result<bool> {
         let start_time = self.registers.lock().advance_time();
@@ -40,7 +21,8 @@ impl Context {
         let request = request.json(&json!({"keywords": format_tags(tags)}));
         let Some(reply) = self.send_read("LargeSearch", request).await? else { return Ok(false) };
         block_in_place(|| {
-            let SearchReply { ids, count } = serde_json::from_slice(&reply)?;
+            let SearchResponse { ids, summary } = serde_json::from_slice(&reply)?;
+            let count = summary.count.context("the reply has no count")? as usize;
             ensure!(count == ids.len(), "a search has count {count} and {} IDs", ids.len());
             let mut is_found = vec![false; self.corpus.files.end];
             for id in ids {
@@ -115,10 +97,10 @@ impl Context {
     fn check_lines(&self, start_time: u32, lines: &[u8]) -> Result<()> {
         let mut versions = vec![ABSENT; self.corpus.files.end];
         for line in serde_json::Deserializer::from_slice(lines).into_iter() {
-            let ExportLine { id, keywords, text, file } = line?;
+            let DocumentLine { id, keywords, text, file } = line?;
             let Some(number) = parse_id(&id) else { continue };
             ensure!(versions.get(number) == Some(&ABSENT), "{id} is foreign or repeats");
-            let version = identify_version(number, keywords);
+            let version = identify_version(number, keywords.unwrap_or_default());
             versions[number] = version.with_context(|| format!("{id} has wrong keywords"))?;
             let content = match file {
                 Some(file) => BASE64_STANDARD.decode(file.content_base64)?,

@@ -6,26 +6,13 @@ use anyhow::{Context as _, Result, ensure};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use reqwest::Method;
-use serde::Deserialize;
+use sealdex_api::{DocumentResponse, SearchResponse};
 use serde_json::Value;
 
 use super::Context;
 use crate::gateway_client::{RequestError, send_request};
 use crate::history::{Access, Operation, RequestKind};
 use crate::model::{DocumentSet, Filter, GROUP_SIZE, TAG_COUNT, TagSet, Version};
-
-#[derive(Deserialize)]
-struct DocumentReply {
-    id: String,
-    keywords: Vec<String>,
-}
-
-#[derive(Deserialize)]
-struct SearchReply {
-    count: u64,
-    ids: Vec<String>,
-    cursor: Option<String>,
-}
 
 /// A well-formed search reply, with an entry for each group that was searched.
 #[derive(Default)]
@@ -87,7 +74,7 @@ impl Context {
                 Err(error) if error.status == Some(404) => Ok(observe_version(Version::ABSENT)),
                 Err(error) => return self.record_operation(operation, Err(error)),
                 Ok(body) if kind == RequestKind::Get => {
-                    (serde_json::from_slice::<DocumentReply>(&body).ok())
+                    (serde_json::from_slice::<DocumentResponse>(&body).ok())
                         .filter(|reply| reply.id == id)
                         .and_then(|mut reply| {
                             self.namespace.identify_keywords(group, document, &mut reply.keywords)
@@ -176,7 +163,9 @@ impl Context {
     }
 
     fn parse_page(&self, body: &[u8], group: Option<usize>, limit: Option<u64>) -> Result<Page> {
-        let SearchReply { count, ids, cursor } = serde_json::from_slice(body)?;
+        let SearchResponse { ids, summary } = serde_json::from_slice(body)?;
+        let count = summary.count.context("the reply has no count")?;
+        let cursor = summary.cursor;
         let id_count = ids.len() as u64;
         let is_consistent = limit
             .map_or(id_count == count && cursor.is_none(), |limit| id_count <= limit.min(count));

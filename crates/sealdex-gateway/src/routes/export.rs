@@ -6,9 +6,9 @@ use axum::extract::Request;
 use base64::prelude::BASE64_STANDARD;
 use base64::write::EncoderWriter;
 use futures::TryStreamExt;
+use sealdex_api::DocumentLine;
 use sealdex_client::{BodyKind, StoredDocument};
 
-use super::import::DocumentLine;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};

@@ -6,13 +6,12 @@ use std::sync::Arc;
 use axum::extract::Request;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
+use sealdex_api::{BucketsBody, BucketsResponse, DocumentLine, FileField, ImportResponse};
 use sealdex_client::{
     Body, Document, EncodedDocuments, MemoryAccount, MemoryReservation, Operation,
 };
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
-use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
-use utoipa::ToSchema;
 
 use super::updates::{apply_operations, build_document};
 use crate::context::{GatewayState, RequestContext};
@@ -32,52 +31,6 @@ const BLOCK_BYTES: usize = 1 << 20;
 const MAX_PARALLEL_BLOCKS: usize = 16;
 const CHECKED_BATCH_OPERATIONS: usize = 1000;
 const CHECKED_BATCH_BYTES: usize = 4 << 20;
-
-/// One line of an import or an export. It has `text`, `file` or neither.
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub(super) struct DocumentLine {
-    id: String,
-    keywords: Option<Vec<String>>,
-    text: Option<String>,
-    file: Option<FileField>,
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct FileField {
-    name: String,
-    media_type: String,
-    /// Words to index besides those of the text.
-    #[serde(default)]
-    words: Vec<String>,
-    /// Where the file came from.
-    source: Option<String>,
-    /// The text, fields and warning, as an export writes them. Without it, a gateway extracts them
-    /// after the import.
-    #[schema(value_type = Option<Object>)]
-    extracted: Option<sealdex_text::ExtractedText>,
-    content_base64: String,
-}
-
-#[derive(Serialize, ToSchema)]
-struct ImportResponse {
-    /// The number of documents that were read.
-    imported: u64,
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct BucketsBody {
-    ids: Vec<String>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct BucketsResponse {
-    /// From 0 to 255.
-    #[schema(value_type = Vec<u16>)]
-    buckets: Vec<u8>,
-}
 
 /// Add or replace any number of documents, one JSON object a line
 #[utoipa::path(post, path = "/v1/import",

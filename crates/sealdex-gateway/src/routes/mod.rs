@@ -1,4 +1,4 @@
-//! Request handlers, each with its request and response types and its OpenAPI description.
+//! Request handlers, each with its OpenAPI description.
 
 pub(crate) mod archive;
 pub(crate) mod backup;

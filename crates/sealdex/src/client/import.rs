@@ -10,7 +10,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use reqwest::{Body, Method, RequestBuilder, Response, header};
-use serde::Deserialize;
+use sealdex_api::ImportResponse;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
@@ -43,11 +43,6 @@ pub struct ImportArguments {
     batch_mib: Option<u16>,
     #[command(flatten)]
     connection: ConnectionArguments,
-}
-
-#[derive(Deserialize)]
-struct ImportReply {
-    imported: u64,
 }
 
 struct Import {
@@ -163,7 +158,7 @@ impl Import {
         &self,
         batch: &Arc<PartitionedBatch>,
         index: usize,
-    ) -> Result<(ImportReply, u64)> {
+    ) -> Result<(ImportResponse, u64)> {
         let (outcome_sender, mut outcomes) = mpsc::unbounded_channel();
         let attach_body = |request: RequestBuilder| {
             let body = self.stream_partition(batch.clone(), index, outcome_sender.clone());

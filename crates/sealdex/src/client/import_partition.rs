@@ -7,9 +7,9 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use reqwest::Method;
+use sealdex_api::{BucketsBody, BucketsResponse};
 use sealdex_protocol::limits::MAX_ID_BYTES;
 use serde::Deserialize;
-use serde_json::json;
 use tokio::sync::{OnceCell, mpsc};
 use tokio::task::spawn_blocking;
 
@@ -66,9 +66,10 @@ impl PartitionedBatch {
         // A line without a valid ID goes to any gateway, which names its defect.
         let ids =
             block.iter_lines().map(|line| parse_id(line).filter(|id| id.len() <= MAX_ID_BYTES));
-        let body = json!({ "ids": Vec::from_iter(ids.map(Option::unwrap_or_default)) });
-        let request = self.gateway.request_json(Method::POST, "/v1/import/buckets", Some(&body));
-        Ok(serde_json::from_value(request.await?["buckets"].take())?)
+        let body = BucketsBody { ids: ids.map(Option::unwrap_or_default).collect() };
+        let BucketsResponse { buckets } =
+            self.gateway.send_json(Method::POST, "/v1/import/buckets", &body).await?;
+        Ok(buckets)
     }
 }
 

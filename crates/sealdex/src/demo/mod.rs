@@ -8,8 +8,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use reqwest::{Method, RequestBuilder, Response};
-use serde::Deserialize;
-use serde_json::json;
+use sealdex_api::{SearchBody, SearchResponse};
 
 use self::case_files::generate_case_files;
 use crate::client::GatewayClient;
@@ -32,12 +31,6 @@ pub struct DemoArguments {
     /// Port of the gateway. 0 picks a free port [default: 7700 if it is free]
     #[arg(long)]
     port: Option<u16>,
-}
-
-#[derive(Deserialize)]
-struct SearchReply {
-    count: u64,
-    ids: Vec<String>,
 }
 
 pub async fn run_demo(arguments: DemoArguments) -> Result<()> {
@@ -101,10 +94,12 @@ async fn import_case_files(gateway: &GatewayClient, document_count: u32) -> Resu
 async fn run_searches(gateway: &GatewayClient) -> Result<()> {
     println!("\n{:<52} {:>7} {:>9}  First ID", "Search", "Matches", "Time");
     for query in EXAMPLE_QUERIES {
-        let (body, start_time) = (json!({ "query": query }), Instant::now());
-        let reply = gateway.request_json(Method::POST, "/v1/search", Some(&body)).await?;
+        let body = SearchBody { query: Some(query.into()), ..SearchBody::default() };
+        let start_time = Instant::now();
+        let SearchResponse { ids, summary } =
+            gateway.send_json(Method::POST, "/v1/search", &body).await?;
         let milliseconds = start_time.elapsed().as_secs_f64() * 1e3;
-        let SearchReply { count, ids } = serde_json::from_value(reply)?;
+        let count = summary.count.unwrap_or_default();
         let first_id = ids.into_iter().min().unwrap_or_default();
         println!("{query:<52} {count:>7} {milliseconds:>6.1} ms  {first_id}");
     }

@@ -1,0 +1,50 @@
+//! Imports and exports.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// One line of an import or an export. It has `text`, `file` or neither.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DocumentLine {
+    pub id: String,
+    pub keywords: Option<Vec<String>>,
+    pub text: Option<String>,
+    pub file: Option<FileField>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FileField {
+    pub name: String,
+    pub media_type: String,
+    /// Words to index besides those of the text.
+    #[serde(default)]
+    pub words: Vec<String>,
+    /// Where the file came from.
+    pub source: Option<String>,
+    /// The text, fields and warning, as an export writes them. Without it, a gateway extracts them
+    /// after the import.
+    #[schema(value_type = Option<Object>)]
+    pub extracted: Option<sealdex_text::ExtractedText>,
+    pub content_base64: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ImportResponse {
+    /// The number of documents that were read.
+    pub imported: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BucketsBody {
+    pub ids: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct BucketsResponse {
+    /// From 0 to 255.
+    #[schema(value_type = Vec<u16>)]
+    pub buckets: Vec<u8>,
+}
