@@ -1,4 +1,4 @@
-//! Imports and exports.
+//! Imports, exports and restores.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -47,4 +47,12 @@ pub struct BucketsResponse {
     /// From 0 to 255.
     #[schema(value_type = Vec<u16>)]
     pub buckets: Vec<u8>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct RestoreResponse {
+    /// The number of documents.
+    pub restored: u64,
+    /// The names of the API keys that were added.
+    pub api_keys: Vec<String>,
 }

@@ -58,6 +58,7 @@ pub(crate) enum Entry {
     Manifest(Vec<VersionHash>),
     /// An API key, a group, a wall or the sign-on settings, as JSON.
     Directory(String),
+    Hold(sealdex_client::Hold),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -67,6 +67,9 @@ async fn stream_backup(
     let produce = async move |mut writer: BodyWriter| {
         let mut backup = BackupWriter::start(&state.master_key, &mut writer.buffer);
         backup.write_entry(&Entry::Generation(generation), &mut writer.buffer);
+        for hold in state.client.list_holds().await? {
+            backup.write_entry(&Entry::Hold(hold), &mut writer.buffer);
+        }
         for entry in state.access.directory.list_entries().await? {
             let json = serde_json::to_string(&entry).expect("an entry serializes");
             backup.write_entry(&Entry::Directory(json), &mut writer.buffer);

@@ -5,11 +5,10 @@ use std::sync::Arc;
 
 use axum::extract::Request;
 use bytes::Bytes;
-use sealdex_client::{Body, Content, Document, EncodedDocuments, Importer, MemoryAccount};
-use serde::Serialize;
+use sealdex_api::RestoreResponse;
+use sealdex_client::{Body, Content, Document, EncodedDocuments, Hold, Importer, MemoryAccount};
 use tempfile::SpooledTempFile;
 use tokio_util::io::ReaderStream;
-use utoipa::ToSchema;
 
 use crate::access::DirectoryEntry;
 use crate::backup_format::{BackupReader, Entry, EntryKind, FRAME_BYTES, build_error};
@@ -24,20 +23,13 @@ use crate::version_set::VersionSet;
 /// A larger content waits for its document in the spool directory.
 const MAX_BUFFERED_CONTENT_BYTES: usize = 4 << 20;
 
-#[derive(Serialize, ToSchema)]
-struct RestoreResponse {
-    /// The number of documents.
-    restored: u64,
-    /// The names of the API keys that were added.
-    api_keys: Vec<String>,
-}
-
 struct Restore {
     state: Arc<GatewayState>,
     account: MemoryAccount,
     reader: BackupReader,
     importer: Importer,
     directory_entries: Vec<DirectoryEntry>,
+    holds: Vec<Hold>,
     /// The content of the next document, which can span many frames.
     content: SpooledTempFile,
     /// The documents that end in the current frame.
@@ -61,6 +53,7 @@ pub(crate) async fn restore_backup(
         reader: BackupReader::open(&state.master_key, request.into_body(), &account).await?,
         importer: context.begin_import().await?,
         directory_entries: Vec::new(),
+        holds: Vec::new(),
         content: SpooledTempFile::new_in(MAX_BUFFERED_CONTENT_BYTES, &state.spool_directory),
         documents: Vec::new(),
         reservation: account.try_reserve(0)?,
@@ -96,6 +89,9 @@ impl Restore {
         }
         match self.importer.publish_documents().await? {
             true => {
+                for hold in std::mem::take(&mut self.holds) {
+                    self.state.client.add_hold(hold).await?;
+                }
                 self.state
                     .access
                     .directory
@@ -115,6 +111,7 @@ impl Restore {
             for entry in entries {
                 match entry {
                     Entry::Generation(number) => generation = number,
+                    Entry::Hold(hold) => self.holds.push(hold),
                     Entry::ApiKeys(api_keys) => {
                         self.directory_entries.extend(api_keys.into_iter().map(Into::into))
                     }

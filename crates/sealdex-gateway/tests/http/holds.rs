@@ -52,8 +52,14 @@ async fn hold_binds_every_route_on_every_gateway_until_released() {
     let writer = api.create_key(json!({"name": "w", "scope": "write", "deny": ["x:y"]})).await;
     writer.request("DELETE /v1/documents/free").expect_error(409, "is on hold:").await;
     writer.request("DELETE /v1/holds/Acme%20v.%20B").expect_error(403, "admin").await;
+    let backup = api.request("GET /v1/backup").expect_bytes().await;
     admin.request("DELETE /v1/holds/Acme%20v.%20B").expect_json().await;
     writer.request("POST /v1/batch").json(&deletes).expect_json().await;
+
+    for _ in 0..2 {
+        admin.request("POST /v1/restore").body(backup.clone()).expect_json().await;
+        writer.request("DELETE /v1/documents/held").expect_error(409, "on hold").await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

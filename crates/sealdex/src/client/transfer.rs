@@ -10,8 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use reqwest::{Body, Method, RequestBuilder, Response};
-use sealdex_api::{BACKUP_TRAILER_BYTES, BackupTrailer, decode_backup_trailer};
-use serde::Deserialize;
+use sealdex_api::{BACKUP_TRAILER_BYTES, BackupTrailer, RestoreResponse, decode_backup_trailer};
 use tokio_util::io::ReaderStream;
 
 use super::ConnectionArguments;
@@ -49,12 +48,6 @@ pub struct RestoreArguments {
     files: Vec<PathBuf>,
     #[command(flatten)]
     connection: ConnectionArguments,
-}
-
-#[derive(Deserialize)]
-struct RestoreReply {
-    restored: u64,
-    api_keys: Vec<String>,
 }
 
 pub(super) async fn create_backup(arguments: BackupArguments) -> Result<()> {
@@ -124,7 +117,7 @@ pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
             progress.inc(chunk.len() as u64);
         })))
     };
-    let reply: RestoreReply =
+    let reply: RestoreResponse =
         gateway.send_request(0, Method::POST, "/v1/restore", attach_body, Response::json).await?;
     progress.finish_and_clear();
     write_output(format!(
