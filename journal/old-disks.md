@@ -30,11 +30,14 @@ it had forgotten the index of its own acknowledgment, and served the fork.
 | Peers relay the heads that they have heard | A partitioned peer's report can be an hour old. Instead a reply names the peers, and the gateway calls them. |
 | Vote as soon as every listed gateway has reported | Written and removed: the list comes from the old disk, and may lack the gateway that matters. The wait is always 2 s. |
 
-Two cases were missing from the first sketch:
+Three cases were missing from the first sketch:
 
 - "Heard from a leader" is not enough. If C was the leader and was only partitioned, it still believes
   that it leads, and B has forgotten its vote for A. So the leader must be confirmed by a majority without B,
   and B refuses entries of a term below a head.
+- B may also have forgotten elections in which no command was committed, so that no head has their terms. B and C then
+  elect a leader of a lower term than A's, and A overwrites its entries later. So a server that starts without
+  all peers skips about a million terms.
 - A start is counted only after the log is verified. Counted earlier, a few restarts of an old disk
   would make up for its lost writes.
 

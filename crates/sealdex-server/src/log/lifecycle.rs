@@ -280,7 +280,10 @@ impl Log {
         loop {
             let reports = Reports::collect_for_replica(replica, &self.list_seeds()).await;
             match reports.verify_replica(replica) {
-                Verdict::Intact => {
+                verdict @ (Verdict::Intact | Verdict::IntactExceptVotes) => {
+                    if verdict == Verdict::IntactExceptVotes {
+                        replica.skip_terms().await;
+                    }
                     replica.activate(reports.find_longest_log());
                     replica.spawn_task(election::run_elections(replica.clone()));
                     replica.spawn_task(failure_detector::run_failure_detection(replica.clone()));

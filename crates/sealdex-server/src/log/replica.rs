@@ -3,8 +3,10 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::UNIX_EPOCH;
 
 use openraft::async_runtime::WatchReceiver;
+use openraft::raft::VoteRequest;
 use openraft::{EntryPayload, SnapshotPolicy};
 use parking_lot::Mutex;
 use sealdex_protocol::membership::Membership;
@@ -27,6 +29,10 @@ use super::types::{
     to_server_id,
 };
 use crate::LogOptions;
+
+const SKIPPED_TERMS: u64 = 1 << 20;
+/// Servers are numbered from 1.
+const NO_NODE: NodeId = 0;
 
 type Raft = openraft::Raft<Types, Arc<StateMachine>>;
 
@@ -137,6 +143,19 @@ impl Replica {
         self.timer.record_leader_contact();
         self.timer.prefer_log(longest_log);
         self.is_verified.store(true, Ordering::SeqCst);
+    }
+
+    /// Raises the term beyond any in which an old disk may have voted. Otherwise an absent server's
+    /// entries of such a term would equal or outrank those of the next leader.
+    pub async fn skip_terms(&self) {
+        let term = self.store.get_term();
+        // The clock usually outranks a forgotten skip too. The random part keeps skips distinct.
+        let seconds = UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+        let term = term
+            .max(seconds * SKIPPED_TERMS)
+            .saturating_add(rand::random_range(SKIPPED_TERMS / 2..SKIPPED_TERMS));
+        let request = VoteRequest::new(Vote::new(term, NO_NODE), self.store.get_last_log_id());
+        _ = tokio::time::timeout(self.network.call_timeout, self.raft.vote(request)).await;
     }
 
     /// Runs `task` until the replica stops.

@@ -55,8 +55,10 @@ impl Report {
 #[derive(PartialEq, Eq)]
 pub(super) enum Verdict {
     /// No peer knows of a write that the log lacks, and every acknowledged entry is known: from a
-    /// confirmed leader, from all peers, or from a quorum and the gateways.
+    /// confirmed leader or from all peers.
     Intact,
+    /// The same from a quorum and the gateways. An absent server may know of votes that the log lacks.
+    IntactExceptVotes,
     /// The log has lost writes, or its incarnation has been replaced.
     Stale,
     /// Too few peers or gateways have answered.
@@ -142,10 +144,10 @@ impl Reports {
             || member.is_some_and(|member| to_node_id(member) != replica.node)
         {
             Verdict::Stale
-        } else if self.find_confirmed_term().is_some() || self.has_enough_reporters(replica) {
+        } else if self.find_confirmed_term().is_some() {
             Verdict::Intact
         } else {
-            Verdict::Unknown
+            self.verify_without_leader(replica)
         }
     }
 
@@ -159,12 +161,15 @@ impl Reports {
         leader.leader_term.filter(|_| is_confirmed)
     }
 
-    /// Whether all voters of the newest configuration have answered, or a quorum and the gateways.
-    fn has_enough_reporters(&self, replica: &Replica) -> bool {
+    /// Requires all voters of the newest configuration, or a quorum and the gateways.
+    fn verify_without_leader(&self, replica: &Replica) -> Verdict {
         let newest = &replica.get_newest_configuration();
         let has_answered = |node| node == replica.node || self.find_report(node).is_some();
-        has_quorum(newest, has_answered)
-            && (newest.voter_ids().all(has_answered) || replica.has_gateway_heads())
+        match has_quorum(newest, has_answered) {
+            true if newest.voter_ids().all(has_answered) => Verdict::Intact,
+            true if replica.has_gateway_heads() => Verdict::IntactExceptVotes,
+            _ => Verdict::Unknown,
+        }
     }
 
     fn find_report(&self, node: NodeId) -> Option<&Report> {

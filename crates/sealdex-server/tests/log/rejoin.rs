@@ -197,3 +197,42 @@ async fn deleted_log_shows_in_the_status_until_it_is_rewritten() {
     cluster.servers.start_server(0).await;
     cluster.check_updates().await;
 }
+
+/// No command is committed in the forgotten terms, so no gateway's head has them.
+#[tokio::test]
+async fn terms_that_an_old_disk_forgot_do_not_overwrite_later_updates() {
+    let mut cluster = Cluster::start(3).await;
+    let directory = cluster.get_log_directory(1);
+    cluster.servers.stop_server(2).await;
+    let mut old_files = None;
+    for _ in 0..3 {
+        restart_servers(&mut cluster, [0, 1], [0, 1], || {
+            _ = old_files.get_or_insert_with(|| read_files(&directory))
+        })
+        .await;
+    }
+    restart_servers(&mut cluster, [0, 1], [1, 2], || {
+        replace_files(&directory, &old_files.unwrap())
+    })
+    .await;
+    cluster.write_updates(3).await;
+    restart_servers(&mut cluster, [1, 2], [0, 2], || ()).await;
+    cluster.check_updates().await;
+}
+
+/// Runs `action` while no server is running, and returns when the `started` ones have a leader.
+async fn restart_servers(
+    cluster: &mut Cluster,
+    stopped: [usize; 2],
+    started: [usize; 2],
+    action: impl FnOnce(),
+) {
+    for index in stopped {
+        cluster.servers.stop_server(index).await;
+    }
+    action();
+    for index in started {
+        cluster.servers.start_server(index).await;
+    }
+    cluster.find_leader().await;
+}
