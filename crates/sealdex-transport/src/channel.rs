@@ -305,6 +305,25 @@ mod tests {
     }
 
     #[test]
+    fn fuzz_transport_frames() {
+        let stream = [encode_header(3, 7), vec![1; 3], encode_header(0, 0)].concat();
+        sealdex_fuzz::fuzz_decoder(&[stream], |input| {
+            let mut decoder = FrameDecoder::default();
+            let mut decoded = Vec::new();
+            for mut chunk in input.chunks(1 + input.len() % 17) {
+                while !chunk.is_empty() {
+                    let Ok(event) = decoder.decode(&mut chunk) else { return };
+                    if let Some(Event::Frame { call_id, payload }) = event {
+                        decoded.extend([encode_header(payload.len(), call_id), payload]);
+                    }
+                }
+            }
+            decoded.extend([decoder.header, decoder.payload]);
+            assert_eq!(decoded.concat(), input);
+        });
+    }
+
+    #[test]
     fn an_oversize_length_is_rejected_before_allocation() {
         let mut decoder = FrameDecoder::default();
         assert!(decoder.decode(&mut encode_header(MAX_FRAME_BYTES + 1, 1).as_slice()).is_err());

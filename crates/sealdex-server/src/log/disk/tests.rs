@@ -234,3 +234,17 @@ fn formatting_refuses_an_existing_log() {
     format().unwrap();
     assert!(format().unwrap_err().to_string().contains("already holds a log"));
 }
+
+#[test]
+fn fuzz_log_records() {
+    use super::frame::{decode_frame, encode_frame};
+
+    let frame = encode_frame(&[7u8; 20]).unwrap();
+    sealdex_fuzz::fuzz_decoder(&[frame.repeat(2), vec![0; 96]], |input| {
+        if let Ok(Some((_, length))) = decode_frame::<u8>(input, 0) {
+            assert!(super::frame::are_frames_intact(&input[..length]));
+        }
+        // A mutation fails the checksum, so payloads are decoded directly too.
+        _ = sealdex_protocol::codec::decode::<(u64, super::wal::Record)>(input);
+    });
+}
