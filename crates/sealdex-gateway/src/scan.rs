@@ -31,13 +31,16 @@ impl DocumentScan {
         mut is_selected: impl FnMut(&StoredDocument) -> bool + Send + 'static,
         permit: &mut RequestPermit,
     ) -> Result<Self, ApiError> {
-        let prefetched_bytes = MAX_PREFETCHED_DOCUMENTS * MAX_PREFETCHED_CONTENT_BYTES as usize;
+        let max_bytes = permit.get_memory_account().get_max_bytes();
+        let prefetch_count = (max_bytes / 32 / MAX_PREFETCHED_CONTENT_BYTES as usize)
+            .clamp(1, MAX_PREFETCHED_DOCUMENTS);
+        let prefetched_bytes = prefetch_count * MAX_PREFETCHED_CONTENT_BYTES as usize;
         let memory_bytes =
             client.estimate_scan_memory() + prefetched_bytes + MAX_CONTENT_READ_MEMORY_BYTES;
         // A small budget allows fewer scans at once, but must never make a backup impossible.
         // An eighth is half of what remains beside a user who holds its whole share.
-        permit.reserve_memory(memory_bytes.min(permit.get_memory_account().get_max_bytes() / 8))?;
-        let (sender, documents) = mpsc::channel(MAX_PREFETCHED_DOCUMENTS);
+        permit.reserve_memory(memory_bytes.min(max_bytes / 8))?;
+        let (sender, documents) = mpsc::channel(prefetch_count);
         let task = tokio::spawn(async move {
             let mut scan = client.scan_documents();
             while let Some(document) = scan.try_next().await? {
