@@ -8,7 +8,7 @@ pub(super) const BUILD_BYTES_PER_WEIGHT: u64 = 56;
 /// Bytes of the vectors that refer to one record.
 const BYTES_PER_DOCUMENT: u64 = 256;
 /// The objects that a task is reading, filling, encoding or sending.
-const MAX_CONTENT_BYTES: u64 = 16 * OBJECT_BYTES as u64;
+const MAX_CONTENT_BYTES: u64 = 24 * OBJECT_BYTES as u64;
 
 /// What a task reads.
 #[derive(Clone, Copy, Default)]
@@ -37,10 +37,12 @@ impl InputSize {
         2 * self.record_bytes + BYTES_PER_DOCUMENT * self.document_count
     }
 
+    /// The phases of a build add up, because the allocator returns their memory late.
     pub fn estimate_build_memory(self) -> u64 {
         self.estimate_record_memory()
-            + (BUILD_BYTES_PER_WEIGHT * self.weight)
-                .max(MAX_CONTENT_BYTES.min(3 * self.content_bytes))
+            + self.record_bytes
+            + BUILD_BYTES_PER_WEIGHT * self.weight
+            + MAX_CONTENT_BYTES.min(3 * self.content_bytes)
     }
 }
 
