@@ -202,6 +202,11 @@ impl BackupReader {
         Ok(reader)
     }
 
+    /// Returns the memory that is reserved for the entries of the last frame.
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.input.reservation.get_bytes()
+    }
+
     /// After the end of a file, opens the next one if there is any.
     pub async fn open_next_file(&mut self) -> Result<bool, ApiError> {
         let has_next_file = self.input.fill_buffer(1).await?;

@@ -1,14 +1,18 @@
 //! `POST /v1/restore`: a full backup, or an incremental one followed by its bases.
 
+use std::collections::VecDeque;
 use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 
 use axum::extract::Request;
 use bytes::Bytes;
 use sealdex_api::RestoreResponse;
-use sealdex_client::{Body, Content, Document, EncodedDocuments, Hold, Importer, MemoryAccount};
+use sealdex_client::{
+    Body, Content, Document, EncodedDocuments, Hold, Importer, MemoryAccount, MemoryReservation,
+};
 use tempfile::SpooledTempFile;
 use tokio_util::io::ReaderStream;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::access::DirectoryEntry;
 use crate::backup_format::{BackupReader, Entry, EntryKind, FRAME_BYTES, build_error};
@@ -22,6 +26,12 @@ use crate::version_set::VersionSet;
 
 /// A larger content waits for its document in the spool directory.
 const MAX_BUFFERED_CONTENT_BYTES: usize = 4 << 20;
+/// The memory for the entries of an ordinary frame.
+const FRAME_MEMORY_BYTES: usize = 2 * FRAME_BYTES * MEMORY_PER_TEXT_BYTE;
+/// The memory of the frames that are tokenized at once.
+const MAX_WINDOW_BYTES: usize = 96 << 20;
+
+type EncodingTask = AbortOnDropHandle<Result<EncodedDocuments, ApiError>>;
 
 struct Restore {
     state: Arc<GatewayState>,
@@ -35,7 +45,9 @@ struct Restore {
     /// The documents that end in the current frame.
     documents: Vec<Document>,
     /// Covers `documents`.
-    reservation: sealdex_client::MemoryReservation,
+    reservation: MemoryReservation,
+    /// The documents of earlier frames, in order.
+    encodings: VecDeque<(EncodingTask, MemoryReservation)>,
 }
 
 /// Add the documents and API keys of a backup that has this cluster's master key
@@ -56,6 +68,7 @@ pub(crate) async fn restore_backup(
         holds: Vec::new(),
         content: SpooledTempFile::new_in(MAX_BUFFERED_CONTENT_BYTES, &state.spool_directory),
         documents: Vec::new(),
+        encodings: VecDeque::new(),
         reservation: account.try_reserve(0)?,
         state,
         account,
@@ -127,8 +140,9 @@ impl Restore {
                     entry => self.add_document_entry(entry).await?,
                 }
             }
-            self.import_documents().await?;
+            self.encode_documents().await?;
         }
+        self.import_encoded(0).await?;
         let mut missing = manifest.into_sorted().await?;
         let subtract = move || {
             included.iter_versions().for_each(|version| _ = missing.remove_version(version));
@@ -157,8 +171,9 @@ impl Restore {
                     _ => {}
                 }
             }
-            self.import_documents().await?;
+            self.encode_documents().await?;
         }
+        self.import_encoded(0).await?;
         Ok(())
     }
 
@@ -215,8 +230,7 @@ impl Restore {
 
     /// Reserves `memory_bytes` more, and returns the rewound content.
     async fn take_content(&mut self, memory_bytes: usize) -> Result<SpooledTempFile, ApiError> {
-        let total_bytes = self.reservation.get_bytes() + memory_bytes;
-        resize_reservation(&mut self.reservation, total_bytes).await?;
+        self.reserve_memory(memory_bytes).await?;
         let empty =
             SpooledTempFile::new_in(MAX_BUFFERED_CONTENT_BYTES, &self.state.spool_directory);
         let mut spool = std::mem::replace(&mut self.content, empty);
@@ -224,16 +238,43 @@ impl Restore {
         Ok(spool)
     }
 
-    async fn import_documents(&mut self) -> Result<(), ApiError> {
+    /// Starts to tokenize the documents of the current frame, beside those of earlier frames.
+    async fn encode_documents(&mut self) -> Result<(), ApiError> {
         if self.documents.is_empty() {
             return Ok(());
         }
+        self.reserve_memory(FRAME_MEMORY_BYTES).await?;
+        let reservation = std::mem::replace(&mut self.reservation, self.account.try_reserve(0)?);
         let documents = std::mem::take(&mut self.documents);
         let encode = move || {
             let mut encoded = EncodedDocuments::default();
             documents.into_iter().try_for_each(|document| encoded.push(document)).map(|()| encoded)
         };
-        self.importer.add_documents(self.state.admission.run_blocking(encode).await??).await?;
-        Ok(self.reservation.try_resize(0)?)
+        let state = self.state.clone();
+        let task = tokio::spawn(async move { Ok(state.admission.run_blocking(encode).await??) });
+        self.encodings.push_back((AbortOnDropHandle::new(task), reservation));
+        // The reader covers the entries of a large frame only until it reads the next one.
+        if self.reader.get_reserved_bytes() > FRAME_MEMORY_BYTES {
+            self.import_encoded(0).await?;
+        }
+        Ok(())
+    }
+
+    /// Grows `reservation` by `bytes`, after it has made room among the earlier frames.
+    async fn reserve_memory(&mut self, bytes: usize) -> Result<(), ApiError> {
+        let total_bytes = self.reservation.get_bytes() + bytes;
+        let window_bytes = MAX_WINDOW_BYTES.min(self.account.get_max_bytes() / 16);
+        self.import_encoded(window_bytes.saturating_sub(total_bytes)).await?;
+        Ok(resize_reservation(&mut self.reservation, total_bytes).await?)
+    }
+
+    /// Passes the oldest frames to the importer, until the others hold at most `max_bytes`.
+    async fn import_encoded(&mut self, max_bytes: usize) -> Result<(), ApiError> {
+        while self.encodings.iter().map(|(_, memory)| memory.get_bytes()).sum::<usize>() > max_bytes
+            && let Some((task, _reservation)) = self.encodings.pop_front()
+        {
+            self.importer.add_documents(task.await??).await?;
+        }
+        Ok(())
     }
 }
