@@ -141,3 +141,38 @@ process share. No timeout was raised, and no run gave a wrong answer.
 `sealdex-faults clients --seed 1501 --duration 330 --rate 1000` ran against a development build with 5 servers and
 2 gateways on separate machines. Of 33 power losses that dropped unsynced writes, 18 hit all servers at once.
 301,701 successful operations had no violation, and no server had to discard its log.
+
+## The campaigns of version 0.1
+
+Release builds, except where stated. No run had a violation.
+
+| Arguments of `sealdex-faults` | Commit | Successful operations | Faults |
+|---|---|--:|--:|
+| `run --seed 2321 --faults 120` | `7b289c6` | 170,696 | 123 |
+| `run --seed 2322 --faults 100 --servers 9` | `7b289c6` | 80,188 | 106 |
+| `clients --seed 924 --duration 330 --rate 1500` | `a4cc942` | 430,266 | 33 |
+| `clients --seed 1501 --duration 330 --rate 1000` | a development build with log format 5 | 301,701 | 33 |
+| Total | | 982,851 | 295 |
+
+The `clients` runs had 5 servers and 2 gateways on separate machines. The first had 9 partitions
+and 24 power losses that dropped unsynced writes, 15 of them on all servers at once. The second had
+only power losses, 18 of them on all servers at once.
+
+## Large data
+
+Those campaigns had 8,192 small documents, and missed a merge that deadlocked on 12 files of 20 MB.
+
+Scaling up the ordinary workload was rejected: its history holds one access for each group that a search
+covers, and its checker tries the orders of unresolved imports. The heavy workload runs beside it instead.
+Each document has one writer, which retries until it is acknowledged, so the versions that a read may
+return are a range and each reply is checked at once. A backup of the whole cluster cannot be restored
+into it without undoing the other clients' writes. So backups are checked in a new cluster, and restores
+come from a third one that holds only the restorer's documents.
+
+The first run (105 faults, 80,847 operations, a development build) failed where no fault was injected:
+a read in the one-server reference cluster got "the server sent nothing for 5s". **A wrong guess:** that
+the low-priority threads starved, as the machine's load average was 80. But every such failure was a large
+read. A server stops reading a connection while 8 MiB of responses are unwritten, and looked again only at
+its next timer tick. After a tick without input it scheduled no other, so a response that took over half a
+second to drain hung the connection. The channel now reports when its queue has drained. Some of the
+failures under overload above, which were put down to starvation, may have had this cause.

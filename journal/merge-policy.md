@@ -38,3 +38,25 @@ An amplification of 25 is 11,000 documents built a second, about one gateway cor
   at a depth that no split leads to always moves down. The simulation found this.
 - Later chunks of an import were small relative to the index, so they went to inner shards and were
   written three times or more. They now go straight to the leaves.
+
+## Staggering the largest merges
+
+All shards grow at the same rate. At 50,000,000 documents the eight inner shards split together, and all 64 leaves
+were then due at once, two on each gateway. A simulated day, in which a leaf's merge takes 40 s and one runs at a time:
+
+| Option | Most merges that wait | Mean segments |
+|---|--:|--:|
+| Each inner shard splits at its own threshold, from 1 to 1.44 times the usual | 32 | 78.4 |
+| Splits wait in the same queue, behind the leaves' merges (chosen) | 15 | 77.0 |
+| For comparison: all at once, taking no time | | 74.9 |
+
+Different thresholds gave different periods, which coincided again. The queue needs no coordination: every gateway
+picks the heaviest waiting merge, and competes for its claim. A merge skips the queue if it purges, or adds more
+than a quarter to its leaf, so imports still settle in parallel. The effect on search latency was not measured.
+
+## Keeping the deletion checkpoint
+
+The change with no measured gain was a publication of its own for each checkpoint, and that was already
+reverted. The checkpoint itself is what bounds the replicated state: every publication appends a delta, and nothing
+else removes one. By calculation, 800 updates a second add 32 KB with each seal, or 276 MB a day, and the state must
+stay below 256 MiB. It stays.
