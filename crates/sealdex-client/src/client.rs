@@ -3,9 +3,6 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use sealdex_protocol::{ClusterId, ServerAddress};
-use sealdex_scheme::keys::MasterKey;
-use sealdex_transport::tls::TlsIdentity;
 use tokio::sync::watch;
 use tokio_util::sync::DropGuard;
 
@@ -16,26 +13,10 @@ use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
 use crate::search::Searcher;
+use crate::settings::{Setting, get_setting, put_setting};
 use crate::snapshot::Snapshots;
 use crate::update::Uploader;
-use crate::{IndexerConfig, Result};
-
-/// Everything that a client needs to use a cluster.
-#[derive(Clone)]
-pub struct ClientConfig {
-    /// The cluster's ID, which is an input of every key.
-    pub cluster_id: ClusterId,
-    /// Some of the servers. The client learns the others from them.
-    pub seeds: Vec<ServerAddress>,
-    /// A gateway certificate of the cluster.
-    pub tls: TlsIdentity,
-    /// The memory for requests and background work. `None` is 60% of what the process may use.
-    pub memory_budget_bytes: Option<usize>,
-    /// The key under which the cluster's data is encrypted.
-    pub master_key: MasterKey,
-    /// Settings of the background seals and merges.
-    pub indexer: IndexerConfig,
-}
+use crate::{ClientConfig, IndexerConfig, Result};
 
 /// What a long-running client adds to its [`ClientConfig`].
 #[derive(Clone)]
@@ -132,6 +113,39 @@ impl Client {
     /// Answers a message that the [`HeadTransport`] of another gateway has sent.
     pub fn answer_head_message(&self, message: &[u8]) -> Result<Vec<u8>> {
         self.0.cluster.answer_head_message(message)
+    }
+
+    /// Reads a setting from this client's replica of the log, which follows the servers within
+    /// about 100 ms. Call [`Client::synchronize`] first for the latest value.
+    pub fn get_setting(&self, name: &str) -> Result<Option<Setting>> {
+        get_setting(&self.0.cluster, name)
+    }
+
+    /// Returns the version that [`Client::get_setting`] would return, or 0 for an absent setting.
+    pub fn get_setting_version(&self, name: &str) -> u64 {
+        self.0.cluster.read_state(|state| state.get_setting_version(name))
+    }
+
+    /// Returns a number that increases with every write to any setting.
+    pub fn count_setting_writes(&self) -> u64 {
+        self.0.cluster.read_state(|state| state.setting_write_count)
+    }
+
+    /// Returns a keyed hash of `key`, for dividing a table among settings whose names servers see.
+    pub fn hash_setting_key(&self, key: &[u8]) -> u64 {
+        // No document ID starts with this byte, because it is not UTF-8.
+        self.0.cluster.keys.hash_document_id(&[&[0xff], key].concat()).0 as u64
+    }
+
+    /// Writes a setting, and returns `false` instead if its version is not `expected_version`.
+    /// Servers see `name`, but not `value`.
+    pub async fn put_setting(
+        &self,
+        name: &str,
+        expected_version: u64,
+        value: &[u8],
+    ) -> Result<bool> {
+        put_setting(&self.0.cluster, name, expected_version, value).await
     }
 
     /// Waits until this client has seen every change that was acknowledged before the call.

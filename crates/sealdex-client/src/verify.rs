@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use sealdex_protocol::command::Task;
+use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::{Request, Response};
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::Lane;
@@ -66,6 +67,10 @@ impl Client {
             }
         }
 
+        let get_checks = |member: &Member| cluster.get_failed_checks(member.id.number);
+        let earlier_counts = Vec::from_iter(
+            members.iter().map(|member| get_checks(member).map(|checks| checks.count)),
+        );
         let objects = Vec::from_iter(state.objects.iter_range(..).map(|(object, _)| object));
         let mut reads = futures::stream::iter(objects)
             .map(|object| async move { (object, cluster.read_whole_object(object).await.err()) })
@@ -73,6 +78,15 @@ impl Client {
         while let Some((object, error)) = reads.next().await {
             report.object_count += 1;
             report.problems.extend(error.map(|error| format!("object {object}: {error}")));
+        }
+        for (member, earlier_count) in members.iter().zip(earlier_counts) {
+            if let Some(checks) =
+                get_checks(member).filter(|checks| Some(checks.count) > earlier_count)
+            {
+                report
+                    .problems
+                    .push(format!("server {}: {}", member.id.number, checks.last_reason));
+            }
         }
         Ok(report)
     }

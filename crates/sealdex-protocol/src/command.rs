@@ -176,7 +176,7 @@ pub struct Publication {
     /// The ordinals that become deleted.
     pub deletions: Envelope,
     /// Whether `deletions` also contains all earlier deltas.
-    pub is_checkpoint: bool,
+    pub is_cumulative: bool,
     /// The new objects that `runs` and `deletions` reference.
     pub uploads: Vec<Upload>,
 }

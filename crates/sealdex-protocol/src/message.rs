@@ -54,9 +54,13 @@ impl Request {
             | Self::ReportHead(_)
             | Self::GetDigest { .. }
             | Self::DeposeLeader(_)
-            | Self::Storage(StorageRequest::ListGarbage { .. } | StorageRequest::DeleteFiles(_)) => {
-                role == Role::Gateway
-            }
+            | Self::Storage(
+                StorageRequest::ListGarbage { .. }
+                | StorageRequest::DeleteFiles(_)
+                | StorageRequest::Verify
+                | StorageRequest::WriteChunk { .. }
+                | StorageRequest::FinishSegment(_),
+            ) => role == Role::Gateway,
             Self::Propose(proposal) => {
                 let is_origin_allowed = match proposal.origin {
                     Origin::Format5 => false,

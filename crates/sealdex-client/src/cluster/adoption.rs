@@ -29,11 +29,12 @@ impl Cluster {
     }
 
     /// Makes one attempt to adopt the `log` of server `number`. Returns why it may have failed: only
-    /// the next sync tells.
+    /// the next sync tells. `is_adoption_known` says that a checkpoint existed before `log` was sent.
     pub(super) async fn adopt_log(
         &self,
         number: u16,
         log: &CheckpointedLog,
+        is_adoption_known: bool,
         deadline: Instant,
     ) -> Result<String> {
         let violation = Violation::NoCheckpoint { index: log.base.index };
@@ -48,8 +49,8 @@ impl Cluster {
         }
         let has_head = self.head_file.get_head().seen.index > 0;
         if has_own_key || has_head || !precedes_adoption(&log.base) {
-            // Another client may have adopted the cluster after the first such reply was sent.
-            if self.has_refused_adoption.swap(true, std::sync::atomic::Ordering::Relaxed) {
+            self.has_refused_adoption.store(true, std::sync::atomic::Ordering::Relaxed);
+            if is_adoption_known {
                 return Ok(self.describe_and_report(number, &violation));
             }
             return Ok(violation.to_string());

@@ -3,12 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_transport::{CallError, Lane};
-use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Cluster;
@@ -16,37 +14,6 @@ use super::Cluster;
 /// While a request waits for the leader, other servers are asked for a newer one this often.
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(25);
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(2);
-
-#[derive(Default)]
-pub(super) struct LeaderLocator {
-    /// The term and address of the last server that answered as the leader.
-    current: watch::Sender<Option<(u64, Arc<ServerAddress>)>>,
-    discovery_requested: Notify,
-    /// The servers whose claims of leadership are ignored, and until when.
-    avoided: Mutex<foldhash::HashMap<u16, Instant>>,
-}
-
-impl LeaderLocator {
-    pub fn request_discovery(&self) {
-        self.discovery_requested.notify_one();
-    }
-
-    /// Stops treating server `number` as the leader for `period`.
-    pub fn avoid_server(&self, number: u16, period: Duration) {
-        self.avoided.lock().insert(number, Instant::now() + period);
-        self.current.send_if_modified(|leader| {
-            leader.take_if(|leader| leader.1.number == number).is_some()
-        });
-    }
-
-    fn is_avoided(&self, number: u16) -> bool {
-        self.avoided.lock().get(&number).is_some_and(|&end_time| Instant::now() < end_time)
-    }
-
-    pub fn get_leader_number(&self) -> Option<u16> {
-        self.current.borrow().as_ref().map(|(_, address)| address.number)
-    }
-}
 
 impl Cluster {
     /// Makes one attempt, which ends early when another server becomes the leader. Also returns

@@ -5,19 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::chain::ChainHead;
 use sealdex_protocol::limits::{DEPOSITION_PERIOD, DIGEST_WAIT};
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::{DigestReply, Request, Response, Witness};
 use sealdex_transport::Lane;
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::quorum::has_majority;
-use super::verified_sync::Violation;
-use super::{Cluster, POLL_INTERVAL};
+use super::verified_sync::{VerifiedSync, Violation};
+use super::{Cluster, OPERATION_TIMEOUT, POLL_INTERVAL};
 use crate::Result;
 
 const CALL_TIMEOUT: Duration = DIGEST_WAIT.saturating_mul(2);
@@ -25,26 +23,16 @@ const CALL_TIMEOUT: Duration = DIGEST_WAIT.saturating_mul(2);
 /// Silence proves nothing, so it costs the other gateways at most one election in this time.
 const SILENCE_INTERVAL: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
-pub(super) struct LeaderAudit {
-    requested: Notify,
-    findings: Mutex<Findings>,
-}
+/// A slow disk or a stalled thread can resemble a lie for a moment, so a finding must persist.
+const COMPARISON_COUNT: usize = 4;
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(200);
 
-#[derive(Default)]
-struct Findings {
-    /// A leader that has failed a check, and the end of the invalid command in its chain.
-    reported: Option<(u16, Option<ChainHead>)>,
-    /// The end of an invalid command that honest servers have too.
-    replicated: Option<ChainHead>,
-    /// When a leader was last deposed for its silence.
-    silence_time: Option<Instant>,
-}
-
-impl LeaderAudit {
-    pub fn request_audit(&self) {
-        self.requested.notify_one();
-    }
+/// Why the servers do not confirm a reply of the leader.
+enum Disagreement {
+    /// A majority has a later or different chain, or follows another leader.
+    Contradicted,
+    /// This proves nothing about the leader, but another one may be confirmed.
+    Unconfirmed,
 }
 
 impl Cluster {
@@ -57,6 +45,7 @@ impl Cluster {
         }
         findings.reported = Some((number, invalid));
         self.audit.request_audit();
+        self.audit.has_report.notify_waiters();
     }
 
     /// Makes the other servers ignore server `number` as a leader and as a candidate for
@@ -77,10 +66,14 @@ impl Cluster {
     pub(super) async fn run_audits(self: Arc<Self>) {
         loop {
             self.audit.requested.notified().await;
+            let next_report = self.audit.has_report.notified();
             let reported = self.audit.findings.lock().reported.take();
             let result = match reported {
                 Some((number, invalid)) => self.replace_leader(number, invalid).await,
-                None => self.audit_leader().await,
+                None => tokio::select! {
+                    () = self.audit_leader() => Ok(()),
+                    () = next_report => continue,
+                },
             };
             if let Err(error) = result {
                 tracing::debug!(%error, "the audit of the leader has no result");
@@ -115,38 +108,61 @@ impl Cluster {
         }
     }
 
-    /// Compares a reply of the leader with what the others state before and after it.
-    async fn audit_leader(&self) -> Result<()> {
-        let mut before = self.poll_digests(&self.get_membership(), 0).await;
-        let Ok(sync) = self.fetch_changes(Instant::now() + CALL_TIMEOUT).await else {
-            self.depose_silent_leader(&before).await;
-            return Ok(());
-        };
+    /// Deposes a leader that stays silent, or whose replies the other servers keep disputing.
+    async fn audit_leader(&self) {
+        let before = self.poll_digests(&self.get_membership(), 0).await;
+        let mut audited = None;
+        for remaining_count in (0..COMPARISON_COUNT).rev() {
+            let Ok(sync) = self.fetch_changes(Instant::now() + OPERATION_TIMEOUT).await else {
+                return self.depose_silent_leader(&before).await;
+            };
+            let Witness { server, head, .. } = sync.leader;
+            if *audited.get_or_insert(server.number) != server.number {
+                return;
+            }
+            match self.find_disagreement(&sync, &before).await {
+                None => return,
+                Some(_) if remaining_count > 0 => sleep(COMPARISON_INTERVAL).await,
+                Some(Disagreement::Contradicted) => {
+                    self.report_leader(
+                        server.number,
+                        &Violation::Contradicted { index: head.index },
+                    );
+                }
+                Some(Disagreement::Unconfirmed) => self.depose_leader(server.number).await,
+            }
+        }
+    }
+
+    /// Compares `sync` with what the servers stated `before` it, and with what they state now.
+    async fn find_disagreement(
+        &self,
+        sync: &VerifiedSync,
+        before: &[DigestReply],
+    ) -> Option<Disagreement> {
         let Witness { server, term, head, .. } = sync.leader;
         let membership = sync.predict_membership(&self.state.read());
         let mut after = self.poll_digests(&membership, head.index).await;
         // A server in a later term knows a later leader, which is not this one's fault.
-        before.retain(|reply| reply.witness.term <= term && reply.witness.head.index > head.index);
         after.retain(|reply| reply.witness.term <= term && reply.witness.leader.is_some());
-
-        let mut contradicting = list_numbers(&before);
-        contradicting.extend(list_numbers(after.iter().filter(|reply| {
+        let ahead = before
+            .iter()
+            .filter(|reply| reply.witness.term <= term && reply.witness.head.index > head.index);
+        let differing = after.iter().filter(|reply| {
             reply.witness.leader != Some(server.number)
                 || reply.digest.is_some_and(|digest| digest != head.digest)
-        })));
+        });
+        let contradicting = list_numbers(ahead.chain(differing));
         let lagging = list_numbers(after.iter().filter(|reply| reply.digest.is_none()));
         let answering = list_numbers(&after);
         let disagrees = |number| contradicting.contains(&number) || lagging.contains(&number);
         let agrees = |number| answering.contains(&number) && !disagrees(number);
         if has_majority(&membership, |number| contradicting.contains(&number)) {
-            self.report_leader(server.number, &Violation::Contradicted { index: head.index });
-        } else if has_majority(&membership, disagrees)
-            || !(contradicting.is_empty() || has_majority(&membership, agrees))
-        {
-            // This proves nothing about the leader, but another one may be confirmed.
-            self.depose_leader(server.number).await;
+            return Some(Disagreement::Contradicted);
         }
-        Ok(())
+        let is_unconfirmed = has_majority(&membership, disagrees)
+            || !(contradicting.is_empty() || has_majority(&membership, agrees));
+        is_unconfirmed.then_some(Disagreement::Unconfirmed)
     }
 
     /// Deposes the server that a majority has followed both `before` and after a failed sync.

@@ -14,6 +14,7 @@ mod head_reports;
 mod health;
 mod leader;
 mod leader_audit;
+mod leader_state;
 pub(crate) mod log_key;
 mod object_audit;
 mod objects;
@@ -26,6 +27,7 @@ mod sessions;
 mod sync;
 pub(crate) mod verified_sync;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
@@ -39,14 +41,15 @@ pub(crate) use objects::{Layouts, OBJECT_BYTES, ObjectWriter};
 use parking_lot::{Mutex, RwLock};
 pub use peers::HeadTransport;
 use sealdex_protocol::chain::LogState;
+use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::{KeyFingerprint, ServerAddress, ServerId};
+use sealdex_protocol::{KeyFingerprint, ObjectId, ServerAddress, ServerId};
 use sealdex_scheme::keys::Keys;
 use sealdex_transport::Connections;
 pub(crate) use sessions::Session;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
@@ -58,6 +61,16 @@ use crate::{ClientConfig, Error, Result};
 pub(crate) const OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often background tasks look at the log.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// All servers answer a read at once. More bytes in flight than this overflow the network's queues.
+const MAX_TRANSFER_BYTES: usize = 64 << 20;
+
+/// Barriers that run one after another for all waiting writers.
+#[derive(Default)]
+struct SharedBarriers {
+    requested: Notify,
+    /// Each is woken when the replica has its index, or after a barrier that began later.
+    waiters: Mutex<Vec<(u64, oneshot::Sender<()>)>>,
+}
 
 pub(crate) struct Cluster {
     pub keys: Keys,
@@ -73,9 +86,14 @@ pub(crate) struct Cluster {
     log_key: log_key::LogKey,
     /// Whether a leader has sent a state without a checkpoint, although the cluster has one.
     has_refused_adoption: AtomicBool,
-    object_audits: object_audit::ObjectAudits,
-    audit: leader_audit::LeaderAudit,
-    shared_barriers: proposals::SharedBarriers,
+    /// Held during a sync for the first state, so that large replies do not compete.
+    first_download: tokio::sync::Mutex<()>,
+    /// Objects with a verified layout, of which a holder has returned wrong bytes.
+    suspect_objects: Mutex<BTreeSet<ObjectId>>,
+    /// Bytes of the objects whose fragments may all be in memory.
+    checked_bytes: Semaphore,
+    audit: leader_state::LeaderAudit,
+    shared_barriers: SharedBarriers,
     pub peers: peers::Peers,
     /// The voters that confirmed the last barrier.
     voter_sets: Mutex<Arc<Vec<Vec<ServerId>>>>,
@@ -84,7 +102,7 @@ pub(crate) struct Cluster {
     head_file: HeadFile,
     /// Notified by a barrier that finds no confirmed leader.
     report_requested: Notify,
-    leader: leader::LeaderLocator,
+    leader: leader_state::LeaderLocator,
     health: health::ServerHealth,
     /// The runtime on which the client was created.
     runtime: Handle,
@@ -109,15 +127,17 @@ impl Cluster {
             state: RwLock::default(),
             member_count: AtomicU32::new(0),
             has_refused_adoption: AtomicBool::new(false),
-            object_audits: Default::default(),
+            first_download: Default::default(),
+            suspect_objects: Mutex::default(),
+            checked_bytes: Semaphore::new(MAX_OBJECT_BYTES),
             audit: Default::default(),
             shared_barriers: Default::default(),
             peers: Default::default(),
             voter_sets: Mutex::default(),
-            transfer_bytes: Semaphore::new(objects::MAX_TRANSFER_BYTES),
+            transfer_bytes: Semaphore::new(MAX_TRANSFER_BYTES),
             head_file,
             report_requested: Notify::new(),
-            leader: leader::LeaderLocator::default(),
+            leader: leader_state::LeaderLocator::default(),
             health: health::ServerHealth::default(),
             runtime: Handle::current(),
             shutdown: CancellationToken::new(),

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures::StreamExt;
-use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::{Command, LayoutVerification, Task};
@@ -15,7 +14,7 @@ use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::ObjectCipher;
 use sealdex_storage::{read_fragments, rewrite_object};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep};
 
 use super::{Cluster, run_blocking};
@@ -25,28 +24,6 @@ const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_AUDITS: usize = 16;
 
-pub(super) struct ObjectAudits {
-    /// Objects with a verified layout, of which a holder has returned wrong bytes.
-    suspects: Mutex<BTreeSet<ObjectId>>,
-    /// Bytes of the objects whose fragments may all be in memory.
-    object_bytes: Semaphore,
-}
-
-impl Default for ObjectAudits {
-    fn default() -> Self {
-        Self { suspects: Mutex::default(), object_bytes: Semaphore::new(MAX_OBJECT_BYTES) }
-    }
-}
-
-impl ObjectAudits {
-    pub async fn reserve_bytes(&self, layout: &ObjectLayout) -> Result<SemaphorePermit<'_>> {
-        Ok(self
-            .object_bytes
-            .acquire_many(layout.length.min(MAX_OBJECT_BYTES as u64) as u32)
-            .await?)
-    }
-}
-
 /// An authentic object, and the fragments of one layout that equal its encoding.
 struct CheckedLayout {
     object_bytes: Bytes,
@@ -54,6 +31,14 @@ struct CheckedLayout {
 }
 
 impl Cluster {
+    /// Waits until all fragments of `layout` may be in memory.
+    pub(super) async fn reserve_check(&self, layout: &ObjectLayout) -> Result<SemaphorePermit<'_>> {
+        Ok(self
+            .checked_bytes
+            .acquire_many(layout.length.min(MAX_OBJECT_BYTES as u64) as u32)
+            .await?)
+    }
+
     /// Returns the authentic ciphertext of `object` from one of `layouts`, and schedules its audit.
     pub(super) async fn recover_object(
         &self,
@@ -63,7 +48,7 @@ impl Cluster {
         for layout in layouts.iter().rev() {
             if let Some(checked) = self.check_layout(object, layout, None).await? {
                 if checked.intact != **layout {
-                    self.object_audits.suspects.lock().insert(object);
+                    self.suspect_objects.lock().insert(object);
                 }
                 return Ok(checked.object_bytes);
             }
@@ -76,7 +61,7 @@ impl Cluster {
         loop {
             sleep(AUDIT_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
             retry_times.retain(|_, time| Instant::now() < *time);
-            let suspects = std::mem::take(&mut *self.object_audits.suspects.lock());
+            let suspects = std::mem::take(&mut *self.suspect_objects.lock());
             let mut objects = Vec::from_iter(suspects.iter().copied());
             self.read_state(|state| objects.extend(state.unverified_changes.keys()));
             objects.retain(|object| !retry_times.contains_key(object));
@@ -109,7 +94,7 @@ impl Cluster {
             })
         };
         let Some((layout, _)) = read_layout() else { return Ok(()) };
-        let _permit = self.object_audits.reserve_bytes(&layout).await?;
+        let _permit = self.reserve_check(&layout).await?;
         let Some((expected, change)) = read_layout() else { return Ok(()) };
         let repair_session = change.as_ref().and_then(|change| change.session);
         let checked = self.check_layout(object, &expected, repair_session).await?;

@@ -19,8 +19,6 @@ use crate::{Error, Result};
 /// Plaintext bytes in a full object.
 pub(crate) const OBJECT_BYTES: usize = 32 << 20;
 const MAX_CONCURRENT_TRANSFERS: usize = 3;
-/// All servers answer a read at once. More bytes in flight than this overflow the network's queues.
-pub(super) const MAX_TRANSFER_BYTES: usize = 2 * OBJECT_BYTES;
 /// Smaller transfers, such as those of updates, never wait for larger ones.
 const MAX_UNCOUNTED_BYTES: usize = 5 << 20;
 const MAX_TRIED_LAYOUTS: usize = 8;
@@ -219,7 +217,7 @@ impl Cluster {
     ) -> Result<Vec<u8>> {
         let Extent { object, range } = extent.clone();
         let layout = layouts.last().expect("an object has a layout");
-        let _permit = self.object_audits.reserve_bytes(layout).await?;
+        let _permit = self.reserve_check(layout).await?;
         // An earlier holder of the permit may have quarantined those holders.
         if let Ok(plaintext) = self.read_from_layout(extent, layout, Lane::Large).await {
             return Ok(plaintext);

@@ -2,25 +2,16 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_transport::CallError;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::verified_sync::Violation;
-use super::{Cluster, OPERATION_TIMEOUT};
+use super::{Cluster, OPERATION_TIMEOUT, SharedBarriers};
 use crate::{Error, Result};
-
-/// Barriers that run one after another for all waiting writers.
-#[derive(Default)]
-pub(super) struct SharedBarriers {
-    requested: Notify,
-    /// Each is woken when the replica has its index, or after a barrier that began later.
-    waiters: Mutex<Vec<(u64, oneshot::Sender<()>)>>,
-}
 
 /// A leader's unverified statement that it has applied a proposal.
 #[derive(Debug, PartialEq)]
@@ -44,6 +35,7 @@ impl Cluster {
         loop {
             let claim = match self.send_proposal(&proposal, may_apply, deadline).await? {
                 Ok(claim) => claim,
+                Err(Rejection::RequestIdReused) => return self.confirm_reuse(&proposal).await,
                 Err(rejection) => return Ok(Err(rejection)),
             };
             let Ok(found) =
@@ -153,7 +145,20 @@ impl Cluster {
             self.shared_barriers.requested.notify_one();
             _ = dropped.await;
         }
-        self.state.read().find_gateway_index(proposal)
+        self.state.read().find_gateway_index(proposal).ok()?
+    }
+
+    /// Checks the claim that the request ID of `proposal` was used with another fingerprint. Callers
+    /// conclude from it that an earlier attempt has applied.
+    async fn confirm_reuse(&self, proposal: &Proposal) -> Result<Result<u64, Rejection>> {
+        Box::pin(self.run_barrier()).await?;
+        if self.state.read().find_gateway_index(proposal) != Err(Rejection::RequestIdReused) {
+            return Err(Error::OutcomeUnknown(
+                "the log lacks the request that the leader has reported".into(),
+            ));
+        }
+        self.record_acknowledgment().await?;
+        Ok(Err(Rejection::RequestIdReused))
     }
 
     /// Makes the replica's head outlive this process, and known to the other gateways.

@@ -17,6 +17,11 @@ impl Cluster {
     /// Returns a verified reply of a server that considers itself the leader.
     pub(super) async fn fetch_changes(&self, deadline: Instant) -> Result<VerifiedSync> {
         loop {
+            let _download = match self.has_state() {
+                true => None,
+                false => Some(self.first_download.lock().await),
+            };
+            let is_adoption_known = self.has_refused_adoption.load(Ordering::Relaxed);
             let after_index = self.has_state().then(|| self.get_index());
             let cause = match self.call_leader(&Request::Sync { after_index }, deadline).await {
                 Ok((number, Response::Synced(reply))) => {
@@ -24,7 +29,7 @@ impl Cluster {
                         && let Changes::State(log) = &reply.changes
                         && !self.is_adopted(log)
                     {
-                        Box::pin(self.adopt_log(number, log, deadline)).await?
+                        Box::pin(self.adopt_log(number, log, is_adoption_known, deadline)).await?
                     } else {
                         match self.verify_reply(number, after_index, reply).await? {
                             Ok(sync) => {

@@ -22,40 +22,13 @@ pub use import::{EncodedDocuments, Importer};
 pub(crate) use policy::MergePlan;
 use policy::RunSummary;
 use sealdex_protocol::RunId;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 pub use watchdog::StalledTask;
 
 use crate::cluster::{Cluster, retry_operation};
 use crate::holds::CoverageCache;
 use crate::snapshot::{CatalogView, PurgePoint, RunView, Snapshots};
-use crate::{Error, MemoryReservation, Result};
-
-/// Settings of the background work.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct IndexerConfig {
-    /// Whether this client seals, merges and rebuilds by itself. At least one client must.
-    pub enabled: bool,
-    /// A deleted or replaced document leaves the servers' files within this time.
-    pub purge_deadline_seconds: u64,
-    /// An import spools up to this many bytes to the disk before it builds and publishes them.
-    pub import_chunk_bytes: u64,
-    /// A seal, merge or import of fewer keyword-document pairs builds no segment. Every client
-    /// indexes its documents in memory instead.
-    pub min_segment_pairs: u64,
-}
-
-impl Default for IndexerConfig {
-    fn default() -> Self {
-        Self {
-            enabled: true,
-            purge_deadline_seconds: 24 * 3600,
-            import_chunk_bytes: 64 << 30,
-            min_segment_pairs: 1_000_000,
-        }
-    }
-}
+use crate::{Error, IndexerConfig, MemoryReservation, Result};
 
 pub(crate) struct Indexer {
     cluster: Arc<Cluster>,

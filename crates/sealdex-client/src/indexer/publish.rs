@@ -19,7 +19,7 @@ use crate::holds::ImportHoldCheck;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{encode_run_identity, find_ordinals};
 
-/// After this many deltas, the next one is a checkpoint that replaces them.
+/// After this many deltas, the next one is cumulative and replaces them.
 const MAX_DELTAS: usize = 64;
 const MAX_LOOKUP_FAILURES: usize = 5;
 const MAX_INLINE_DELTA_BYTES: usize = 32 << 10;
@@ -108,7 +108,7 @@ impl Indexer {
         deletions: Vec<(RunId, Vec<u32>)>,
     ) -> Result<Publication> {
         let (session, version) = (pending.session.id, catalog.source.version + 1);
-        let (delta, is_checkpoint) = encode_delta(pending, catalog, deletions).await?;
+        let (delta, is_cumulative) = encode_delta(pending, catalog, deletions).await?;
         let mut writer = ObjectWriter::new(&self.cluster, session);
         let payload = match delta.len() {
             ..=MAX_INLINE_DELTA_BYTES => Payload::Inline(delta.into()),
@@ -148,7 +148,7 @@ impl Indexer {
             version,
             runs: runs.collect(),
             deletions,
-            is_checkpoint,
+            is_cumulative,
             uploads,
         })
     }
@@ -177,16 +177,16 @@ fn translate_deletions(
 }
 
 /// Encodes `deletions` in a form whose size depends only on public sizes. Also returns whether it
-/// is a checkpoint.
+/// is cumulative.
 async fn encode_delta(
     pending: &PendingPublication,
     catalog: &CatalogView,
     deletions: Vec<(RunId, Vec<u32>)>,
 ) -> Result<(Vec<u8>, bool)> {
-    let mut is_checkpoint = catalog.source.deletions.len() >= MAX_DELTAS;
+    let mut is_cumulative = catalog.source.deletions.len() >= MAX_DELTAS;
     if let Replaced::Documents(hashes) = &pending.replaces {
-        is_checkpoint |= hashes.len() as u64 * SPARSE_ENTRY_BITS >= catalog.stored_document_count;
-        if !is_checkpoint {
+        is_cumulative |= hashes.len() as u64 * SPARSE_ENTRY_BITS >= catalog.stored_document_count;
+        if !is_cumulative {
             return Ok((
                 codec::encode(&DeletionDelta::from_lists(&deletions, hashes.len())),
                 false,
@@ -197,7 +197,7 @@ async fn encode_delta(
     for run in &pending.runs {
         sets.insert(run.id, Arc::new(FixedBitSet::with_capacity(run.manifest.len())));
     }
-    if is_checkpoint {
+    if is_cumulative {
         sets.extend(catalog.runs.iter().map(|run| (run.run.id, run.deleted.clone())));
     }
     run_blocking(usize::MAX, move || {
@@ -206,7 +206,7 @@ async fn encode_delta(
             Arc::make_mut(set).extend(ordinals.into_iter().map(|ordinal| ordinal as usize));
         }
         let delta = DeletionDelta::from_sets(sets.iter().map(|(run, set)| (*run, &**set)));
-        (codec::encode(&delta), is_checkpoint)
+        (codec::encode(&delta), is_cumulative)
     })
     .await
 }

@@ -36,8 +36,8 @@ fn create_update(session: SessionId, read_index: Option<u64>) -> Command {
 }
 
 fn create_publication(session: SessionId, version: u64) -> Command {
-    let (runs, deletions, is_checkpoint, uploads) = Default::default();
-    Command::Publish(Publication { session, version, runs, deletions, is_checkpoint, uploads })
+    let (runs, deletions, is_cumulative, uploads) = Default::default();
+    Command::Publish(Publication { session, version, runs, deletions, is_cumulative, uploads })
 }
 
 #[test]

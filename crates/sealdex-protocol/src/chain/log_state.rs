@@ -118,9 +118,9 @@ impl LogState {
         self.requests.find_index(proposal)
     }
 
-    /// Returns the index at which the request of `proposal` was applied with an authenticator.
-    pub fn find_gateway_index(&self, proposal: &Proposal) -> Option<u64> {
-        self.requests.find_key((proposal.request_id, true), proposal).ok()?
+    /// Like [`Self::find_index`], as if `proposal` had an authenticator.
+    pub fn find_gateway_index(&self, proposal: &Proposal) -> Result<Option<u64>, Rejection> {
+        self.requests.find_key((proposal.request_id, true), proposal)
     }
 
     /// Returns the head after the last command of `author`.

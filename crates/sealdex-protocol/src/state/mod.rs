@@ -3,24 +3,23 @@
 //! Each command is checked completely before it changes anything.
 
 mod format5;
-pub(crate) mod members;
+mod members;
+mod object_table;
 mod objects;
 mod permissions;
 mod publication;
 mod repair;
 mod sessions;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use format5::Format5State;
-pub use objects::ObjectTable;
-pub use repair::UnverifiedChange;
+pub use object_table::ObjectTable;
 use serde::{Deserialize, Serialize};
-pub use sessions::Session;
 
-use crate::catalog::{Catalog, Envelope, FileId};
-use crate::command::{Command, Rejection, Update};
+use crate::catalog::{Catalog, Envelope, FileId, ObjectLayout};
+use crate::command::{Command, Rejection, Task, Update};
 use crate::limits::MAX_TAIL_BYTES;
 use crate::membership::Membership;
 use crate::proposal::{Origin, Proposal};
@@ -55,6 +54,26 @@ pub struct ClusterState {
     pub purge_index: u64,
     /// The index at which the last seal began or the last import committed.
     min_read_index: u64,
+}
+
+/// An open session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Session {
+    /// What the session is for.
+    pub task: Task,
+    /// The objects that stay in the catalog at least until the session closes.
+    pub pinned_objects: BTreeSet<ObjectId>,
+}
+
+/// What is kept of an object whose layout a server has changed, until a gateway has checked that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnverifiedChange {
+    /// The last layout that a gateway wrote or checked. Its fragments are not garbage.
+    pub verified_layout: Arc<ObjectLayout>,
+    /// The index of the last change.
+    pub index: u64,
+    /// The session that wrote the current generation, unless only holders were dropped.
+    pub session: Option<SessionId>,
 }
 
 /// An update in the tail.

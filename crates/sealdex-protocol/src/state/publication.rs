@@ -29,7 +29,7 @@ impl ClusterState {
             removed.push(FileId::Segment(run.segment.id));
         }
         catalog.runs.extend(publication.runs.iter().cloned());
-        if publication.is_checkpoint {
+        if publication.is_cumulative {
             for delta in catalog.deletions.drain(..) {
                 self.objects.release_references(&delta.objects, removed);
             }

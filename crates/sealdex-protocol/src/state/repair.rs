@@ -2,24 +2,11 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
-use super::ClusterState;
+use super::{ClusterState, UnverifiedChange};
 use crate::catalog::{FileId, ObjectLayout};
 use crate::command::{LayoutVerification, Rejection, RepairCommand};
 use crate::storage_message::FileKey;
 use crate::{ObjectId, ServerId, SessionId};
-
-/// What is kept of an object whose layout a server has changed, until a gateway has checked that.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UnverifiedChange {
-    /// The last layout that a gateway wrote or checked. Its fragments are not garbage.
-    pub verified_layout: Arc<ObjectLayout>,
-    /// The index of the last change.
-    pub index: u64,
-    /// The session that wrote the current generation, unless only holders were dropped.
-    pub session: Option<SessionId>,
-}
 
 impl ClusterState {
     /// Returns the current layout of `object`, and then the verified one if that differs.

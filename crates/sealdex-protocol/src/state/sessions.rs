@@ -2,22 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
-use super::ClusterState;
+use super::{ClusterState, Session};
 use crate::catalog::FileId;
 use crate::command::{Rejection, Task};
 use crate::limits::MAX_SESSIONS;
-use crate::{ObjectId, RunId, SessionId};
-
-/// An open session.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Session {
-    /// What the session is for.
-    pub task: Task,
-    /// The objects that stay in the catalog at least until the session closes.
-    pub pinned_objects: BTreeSet<ObjectId>,
-}
+use crate::{RunId, SessionId};
 
 impl ClusterState {
     /// Whether `session` has ended. No later command can add a file that was stored under it.

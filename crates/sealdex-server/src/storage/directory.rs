@@ -3,22 +3,21 @@
 //! A file's name is `<ID>-<generation>-<session>.<kind>`. It holds all that garbage collection
 //! needs, so there is no metadata to fsync or to read at startup.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Bound;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
+use memmap2::Mmap;
 use parking_lot::{Mutex, RwLock};
 use sealdex_protocol::SessionId;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{FileKey, NewFile};
-
-use super::convert_io_error;
-use super::segment_file::SegmentState;
+use sealdex_segment::Segment;
 
 /// Writes leave this much of the disk to the log, or a twentieth of a smaller disk.
 const RESERVE_BYTES: u64 = 1 << 30;
@@ -37,6 +36,17 @@ pub struct FileEntry {
     pub is_partial: bool,
     /// Present for segments.
     pub segment: Option<Arc<SegmentState>>,
+}
+
+/// The in-memory state of a segment file.
+#[derive(Default)]
+pub struct SegmentState {
+    /// Set when the complete file is first mapped.
+    pub mapping: OnceLock<Segment<Mmap>>,
+    pub is_preloaded: AtomicBool,
+    pub is_locked: AtomicBool,
+    /// The chunks of a partial file that have been written.
+    pub written_chunks: Mutex<BTreeSet<u64>>,
 }
 
 /// The stored files. Methods that return a `Result` block on I/O, and the others never do.
@@ -216,4 +226,16 @@ fn parse_name(name: &str) -> Option<(FileKey, SessionId)> {
         _ => return None,
     };
     Some((FileKey { id, generation: generation.parse().ok()? }, SessionId(session.parse().ok()?)))
+}
+
+/// Classifies an I/O error. Only `NotFound` and `Corrupt` make a server give up a file.
+pub fn convert_io_error(error: io::Error) -> ServerError {
+    use io::ErrorKind::{FileTooLarge, NotFound, QuotaExceeded, StorageFull, UnexpectedEof};
+    let is_media_error = error.raw_os_error() == Some(nix::errno::Errno::EIO as i32);
+    match error.kind() {
+        NotFound => ServerError::NotFound,
+        StorageFull | QuotaExceeded | FileTooLarge => ServerError::DiskFull,
+        kind if kind == UnexpectedEof || is_media_error => ServerError::Corrupt(error.to_string()),
+        _ => ServerError::Internal(error.to_string()),
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,41 +13,15 @@ use sealdex_protocol::storage_message::FileKey;
 use sealdex_segment::Segment;
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
-use tokio::sync::Notify;
 
+use super::Storage;
 use super::segment_file::convert_index_error;
-use super::{BlockingPool, MAX_QUEUED_READS, Storage};
 
-/// Evaluations that wait for the disk at once, which is the queue depth of their reads.
-const PAGING_THREADS: usize = 128;
 const FAULT_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// More major page faults than this in one sample mean that segments are not in memory.
 const MAX_FAULTS_PER_SAMPLE: i64 = 16;
 /// How long evaluation stays off the runtime's threads after such a sample.
 const PAGING_PERIOD: Duration = Duration::from_secs(5);
-
-/// The threads for evaluations that must not run on the runtime's own.
-pub struct EvaluationPools {
-    /// For expensive requests while segments are in memory.
-    compute_pool: BlockingPool,
-    /// For all requests while they are not.
-    paging_pool: BlockingPool,
-    is_paging: AtomicBool,
-    /// Keeps an idle server from sampling its page faults.
-    has_evaluated: Notify,
-}
-
-impl EvaluationPools {
-    pub fn new() -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        Self {
-            compute_pool: BlockingPool::new(core_count.div_ceil(2), MAX_QUEUED_READS),
-            paging_pool: BlockingPool::new(PAGING_THREADS, MAX_QUEUED_READS),
-            is_paging: AtomicBool::new(false),
-            has_evaluated: Notify::new(),
-        }
-    }
-}
 
 impl Storage {
     /// Returns the reply to each of `requests`, in order.

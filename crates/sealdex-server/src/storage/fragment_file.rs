@@ -16,8 +16,7 @@ use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{CHUNK_BYTES, FileKey, NewFile};
 use sealdex_protocol::{ObjectId, SegmentId};
 
-use super::convert_io_error;
-use super::directory::Directory;
+use super::directory::{Directory, convert_io_error};
 
 const MAGIC: &[u8; 6] = b"SDXFRG";
 const VERSION: u16 = 1;

@@ -6,12 +6,15 @@ mod directory;
 mod evaluation;
 mod fragment_file;
 mod garbage;
+mod locked_memory;
 mod object_repair;
+mod pools;
 mod repair_session;
 mod residency;
 mod scrub;
 mod segment_file;
 mod segment_repair;
+mod suspect_files;
 
 use std::io;
 use std::ops::Range;
@@ -20,6 +23,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use directory::Directory;
+use pools::{BlockingPool, EvaluationPools, MAX_QUEUED_READS};
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::message::ServerError;
@@ -28,7 +32,7 @@ use sealdex_protocol::storage_message::{
 };
 use sealdex_transport::runtimes::get_bulk_runtime;
 use sealdex_transport::{Connections, Lane};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use suspect_files::SuspectFiles;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -36,8 +40,6 @@ use crate::log::LogHandle;
 
 /// Reads that run at once, and likewise writes. Concurrent fsyncs share a file system commit.
 const FILE_THREADS: usize = 64;
-/// Reads, or evaluations, that may wait for a thread.
-const MAX_QUEUED_READS: usize = 4096;
 /// Writes that may wait for a thread. Small fragments share a connection with searches, and this
 /// keeps those that wait for a slow disk from exhausting the connection's request budget.
 const MAX_QUEUED_WRITES: usize = 512;
@@ -50,29 +52,11 @@ pub struct Storage {
     read_pool: BlockingPool,
     /// Also runs maintenance.
     write_pool: BlockingPool,
-    evaluation: evaluation::EvaluationPools,
-    suspect_files: scrub::SuspectFiles,
+    evaluation: EvaluationPools,
+    suspect_files: SuspectFiles,
     /// The files that the catalog has not listed for a grace period.
     expired_files: parking_lot::Mutex<Vec<FileKey>>,
     tasks: TaskTracker,
-}
-
-/// A bounded share of the runtime's blocking threads.
-struct BlockingPool {
-    threads: Arc<Semaphore>,
-    queue: Semaphore,
-}
-
-impl BlockingPool {
-    fn new(thread_count: usize, queue_length: usize) -> Self {
-        let threads = Arc::new(Semaphore::new(thread_count));
-        Self { threads, queue: Semaphore::new(queue_length) }
-    }
-
-    async fn reserve_thread(&self) -> Result<OwnedSemaphorePermit, ServerError> {
-        let _queue_permit = self.queue.try_acquire().map_err(|_| ServerError::Overloaded)?;
-        Ok(self.threads.clone().acquire_owned().await.expect("the semaphore is never closed"))
-    }
 }
 
 impl Storage {
@@ -89,8 +73,8 @@ impl Storage {
             connections,
             read_pool: BlockingPool::new(FILE_THREADS, MAX_QUEUED_READS),
             write_pool: BlockingPool::new(FILE_THREADS, MAX_QUEUED_WRITES),
-            evaluation: evaluation::EvaluationPools::new(),
-            suspect_files: scrub::SuspectFiles::default(),
+            evaluation: EvaluationPools::new(),
+            suspect_files: SuspectFiles::default(),
             expired_files: Default::default(),
             tasks: TaskTracker::new(),
         });
@@ -237,17 +221,5 @@ impl Storage {
             operation(&storage)
         });
         task.await.map_err(|error| ServerError::Internal(error.to_string()))?
-    }
-}
-
-/// Classifies an I/O error. Only `NotFound` and `Corrupt` make a server give up a file.
-fn convert_io_error(error: io::Error) -> ServerError {
-    use io::ErrorKind::{FileTooLarge, NotFound, QuotaExceeded, StorageFull, UnexpectedEof};
-    let is_media_error = error.raw_os_error() == Some(nix::errno::Errno::EIO as i32);
-    match error.kind() {
-        NotFound => ServerError::NotFound,
-        StorageFull | QuotaExceeded | FileTooLarge => ServerError::DiskFull,
-        kind if kind == UnexpectedEof || is_media_error => ServerError::Corrupt(error.to_string()),
-        _ => ServerError::Internal(error.to_string()),
     }
 }

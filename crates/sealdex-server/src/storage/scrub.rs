@@ -1,18 +1,15 @@
 //! Finds the missing and corrupt files of this server and removes them from the catalog, which
 //! starts their repair.
 
-use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use sealdex_protocol::ObjectId;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::command::{Command, RepairCommand};
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{FileKey, StorageResponse};
-use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::{Storage, fragment_file, segment_file};
@@ -27,33 +24,6 @@ const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(30);
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// Objects visited under one acquisition of the state lock.
 const PAGE_OBJECT_COUNT: usize = 1024;
-/// Further reports are ignored. A damaged file is reported again by its next use or scrub.
-const MAX_SUSPECT_FILES: usize = 4096;
-
-/// The files that must be verified soon.
-#[derive(Default)]
-pub struct SuspectFiles {
-    keys: Mutex<BTreeSet<FileKey>>,
-    added: Notify,
-}
-
-impl SuspectFiles {
-    pub fn add_key(&self, key: FileKey) {
-        let mut keys = self.keys.lock();
-        if keys.len() < MAX_SUSPECT_FILES && keys.insert(key) {
-            self.added.notify_one();
-        }
-    }
-
-    async fn take_key(&self) -> FileKey {
-        loop {
-            if let Some(key) = self.keys.lock().pop_last() {
-                return key;
-            }
-            self.added.notified().await;
-        }
-    }
-}
 
 impl Storage {
     /// Schedules the verification of `key` if `error` suggests that the file is damaged.

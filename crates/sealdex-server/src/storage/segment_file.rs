@@ -1,15 +1,13 @@
 //! Receives, maps and verifies segment files. `sealdex-segment` defines their format and checksums.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use memmap2::{Advice, Mmap};
-use parking_lot::Mutex;
 use sealdex_protocol::SegmentId;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{FileKey, NewFile};
@@ -17,20 +15,8 @@ use sealdex_segment::format::blocks::BLOCK_BYTES;
 use sealdex_segment::format::layout::FORMAT_VERSION;
 use sealdex_segment::{IndexError, Segment};
 
-use super::convert_io_error;
-use super::directory::Directory;
-use super::residency::MemoryReservation;
-
-/// The in-memory state of a segment file.
-#[derive(Default)]
-pub struct SegmentState {
-    /// Set when the complete file is first mapped.
-    pub mapping: OnceLock<Segment<Mmap>>,
-    is_preloaded: AtomicBool,
-    is_locked: AtomicBool,
-    /// The chunks of a partial file that have been written.
-    written_chunks: Mutex<BTreeSet<u64>>,
-}
+use super::directory::{Directory, SegmentState, convert_io_error};
+use super::locked_memory::MemoryReservation;
 
 impl SegmentState {
     /// Whether the whole file is in memory and stays there.

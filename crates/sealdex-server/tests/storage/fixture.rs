@@ -132,7 +132,7 @@ impl Fixture {
         let (version, deletions) =
             (self.get_state().await.catalog.version + 1, Envelope::default());
         let publication =
-            Publication { session, version, runs, deletions, is_checkpoint: true, uploads };
+            Publication { session, version, runs, deletions, is_cumulative: true, uploads };
         self.commit_command(Command::Publish(publication)).await;
     }
 

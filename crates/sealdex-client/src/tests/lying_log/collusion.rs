@@ -3,9 +3,11 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
+use sealdex_protocol::limits::DIGEST_WINDOW;
 use sealdex_scheme::keys::Purpose;
 
 use super::*;
+use crate::cluster::log_key::LogKey;
 
 /// Makes the leader tell `lie`, and every server confirm it and deny that it has a checkpoint.
 /// Returns whether a client has proposed a checkpoint since.
@@ -98,4 +100,41 @@ async fn altered_state_is_not_adopted_as_that_of_an_earlier_release() {
     });
     assert!(Client::connect(create_config(&servers)).await.is_err());
     assert!(!has_checkpoint.load(Ordering::Relaxed));
+}
+
+/// Makes the servers show a branch that lacks the writer's last deletion, and that a client which is
+/// cut off from the writer has extended by `command_count` commands.
+async fn check_long_fork(command_count: usize) {
+    let Scenario { servers, writer, reader } = Scenario::start(3).await;
+    writer.put_document(create_document("privileged", "case")).await.unwrap();
+    let Changes::State(log) = fetch_whole_state(&servers, &writer).await.changes else {
+        panic!("expected the whole state")
+    };
+    writer.delete_document("privileged").await.unwrap();
+    assert!(try_search(&reader).await);
+
+    let mut base = log.replay_unverified().unwrap();
+    let filler = HashedProposal::new(Proposal::new(Command::RequestPurge, 0));
+    (0..command_count).for_each(|_| _ = base.append_proposal(&filler).unwrap());
+    let proposals = vec![LogKey::new(&writer.0.cluster.keys, 0).create_checkpoint(&base)];
+    let fork_index = base.index;
+    let fork = Arc::new(CheckpointedLog { base, proposals });
+    start_collusion(&servers, move |reply| {
+        reply.changes = Changes::State(Box::new(CheckpointedLog::clone(&fork)));
+        edit_proposals(reply, |_| ());
+    });
+    // Beyond the window of digests, only the writer has evidence.
+    let client = if command_count > DIGEST_WINDOW { &writer } else { &reader };
+    assert!(!try_search(client).await);
+    assert!(client.0.cluster.get_index() < fork_index);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reader_refuses_the_checkpoint_of_another_branch() {
+    check_long_fork(10).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writer_refuses_the_checkpoint_of_another_branch_of_any_length() {
+    check_long_fork(DIGEST_WINDOW + 10).await;
 }

@@ -40,7 +40,7 @@ fn create_log(key: &LogKey) -> (Vec<LogState>, Vec<Proposal>) {
                 version: state.catalog.version + 1,
                 runs: Vec::new(),
                 deletions: value,
-                is_checkpoint: false,
+                is_cumulative: false,
                 uploads: Vec::new(),
             }),
             _ => Command::clone(&key.create_checkpoint(&state).command),

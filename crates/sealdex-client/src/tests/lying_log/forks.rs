@@ -6,7 +6,6 @@ use std::path::Path;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use sealdex_transport::Lane;
 use tempfile::TempDir;
 
 use super::*;
@@ -114,15 +113,7 @@ async fn gateway_without_a_head_learns_from_another_that_all_servers_are_stale()
     let first = gateways.start_gateway(&servers, "first").await.unwrap();
     gateways.make_reachable("first", &first);
     first.put_document(create_document("deleted", "case")).await.unwrap();
-    let leader = &servers.seeds()[get_leader_index(&first)];
-    let request = Request::Sync { after_index: None };
-    let call = first.0.cluster.connections.call(
-        leader,
-        Lane::Interactive,
-        &request,
-        Duration::from_secs(60),
-    );
-    let Ok(Response::Synced(stale)) = call.await else { panic!("expected a sync") };
+    let stale = fetch_whole_state(&servers, &first).await;
     first.delete_document("deleted").await.unwrap();
 
     let head = stale.leader.head;

@@ -3,7 +3,6 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use sealdex_transport::Lane;
 
 use super::*;
 
@@ -163,15 +162,8 @@ async fn follower_that_claims_the_highest_term_does_not_pass_for_the_leader() {
     let Scenario { servers, writer, .. } = Scenario::start(3).await;
     let leader = get_leader_index(&writer);
     let liar = (leader + 1) % 3;
-    let request = Request::Sync { after_index: None };
     let addresses = servers.seeds();
-    let call = writer.0.cluster.connections.call(
-        &addresses[leader],
-        Lane::Interactive,
-        &request,
-        Duration::from_secs(60),
-    );
-    let Ok(Response::Synced(mut reply)) = call.await else { panic!("expected a sync") };
+    let mut reply = fetch_whole_state(&servers, &writer).await;
     reply.leader.server.number = liar as u16 + 1;
     reply.leader.leader = Some(liar as u16 + 1);
     reply.leader.term = u64::MAX;
@@ -223,4 +215,20 @@ async fn leader_cannot_make_a_client_demand_an_entry_that_no_server_has() {
     writer.delete_document("last").await.unwrap();
     servers.stop_server(liar).await;
     wait_until(async || try_search(&writer).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_does_not_count_as_applied_on_the_word_of_the_leader() {
+    let (servers, client) = start_cluster(1).await;
+    servers.set_interceptor(
+        0,
+        Some(Arc::new(|_| {
+            Box::new(|result| {
+                if let Err(ServerError::Rejected(rejection)) = result {
+                    *rejection = sealdex_protocol::command::Rejection::RequestIdReused;
+                }
+            })
+        })),
+    );
+    assert!(client.begin_attempt(Some("unused"), None).is_applied().await.is_err());
 }

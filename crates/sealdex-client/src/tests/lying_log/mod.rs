@@ -15,10 +15,13 @@ use sealdex_protocol::message::{Changes, Request, Response, ServerError, SyncRep
 use sealdex_protocol::proposal::{Origin, Proposal};
 use sealdex_protocol::state::ClusterState;
 use sealdex_testkit::{Interceptor, ResultEditor};
+use sealdex_transport::Lane;
 
 use super::*;
 use crate::cluster::Cluster;
 use crate::snapshot::Snapshots;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A cluster in which only `kept` has the keyword `case`, and a reader that lacks the last updates.
 struct Scenario {
@@ -64,6 +67,14 @@ fn list_quarantined(client: &Client) -> Vec<u16> {
 
 fn get_leader_index(client: &Client) -> usize {
     usize::from(client.0.cluster.get_leader_number().unwrap()) - 1
+}
+
+async fn fetch_whole_state(servers: &InProcessCluster, client: &Client) -> SyncReply {
+    let leader = &servers.seeds()[get_leader_index(client)];
+    let request = Request::Sync { after_index: None };
+    let call = client.0.cluster.connections.call(leader, Lane::Interactive, &request, CALL_TIMEOUT);
+    let Ok(Response::Synced(reply)) = call.await else { panic!("expected a sync") };
+    reply
 }
 
 fn edit_response(edit: impl FnOnce(&mut Response) + Send + 'static) -> ResultEditor {

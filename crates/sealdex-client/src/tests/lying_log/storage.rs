@@ -8,12 +8,11 @@ use sealdex_protocol::storage_message::{FileKey, NewFile, StorageRequest, Storag
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::keys::Purpose;
 use sealdex_storage::read_file;
-use sealdex_transport::{Connections, Lane};
+use sealdex_transport::Connections;
 
 use super::*;
 use crate::cluster::{Extents, ObjectWriter};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const PLAINTEXT: &[u8] = &[7; 100_000];
 
 /// Servers that all hold a fragment of one object.

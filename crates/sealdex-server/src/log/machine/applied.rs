@@ -144,3 +144,63 @@ fn list_voter_sets(configuration: &Configuration) -> Arc<Vec<Vec<ServerId>>> {
     let sets = configuration.get_joint_config().iter();
     Arc::new(sets.map(|voters| voters.iter().copied().map(to_server_id).collect()).collect())
 }
+
+#[cfg(test)]
+mod tests {
+    use sealdex_protocol::ServerAddress;
+    use sealdex_protocol::command::{MembershipCommand, Task};
+    use sealdex_protocol::ids::RequestId;
+    use sealdex_protocol::state::ClusterState;
+
+    use super::*;
+
+    /// Converts `state` through a snapshot of format 5, in which command `n` has the request ID `n`.
+    fn upgrade_snapshot(state: &ClusterState) -> Applied {
+        let members = state.membership.members.iter();
+        let members = Vec::from_iter(
+            members.map(|member| (member.id, &member.address, member.state, member.is_down)),
+        );
+        let requests =
+            Vec::from_iter((0..state.index as u8).map(|byte| (RequestId([byte; 16]), 0u64)));
+        let ClusterState { index, catalog, tail, tail_bytes, objects, sessions, settings, .. } =
+            state;
+        let membership = (state.membership.epoch, members);
+        let state =
+            (index, 7u64, membership, catalog, tail, tail_bytes, objects, sessions, settings, 0u64);
+        let bytes = codec::encode(&(SnapshotMeta::default(), state, requests, WriteCounts::new()));
+        Applied::from_image(Image::decode_format5(&bytes).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn servers_reach_the_same_state_whatever_the_index_of_their_format5_snapshot() {
+        let create_address = |number| ServerAddress { number, address: String::new() };
+        let commands = [
+            Command::OpenSession(Task::Upload),
+            Command::Membership(MembershipCommand::AddServer(create_address(2))),
+            Command::PutSetting {
+                name: "keys".into(),
+                expected_version: 0,
+                value: Default::default(),
+            },
+            Command::Membership(MembershipCommand::RemoveServer(2)),
+            Command::Membership(MembershipCommand::AddServer(create_address(2))),
+            Command::CloseSession(SessionId(1)),
+        ];
+        let format5 = (0..).zip(&commands).map(|(byte, command)| {
+            codec::decode(&codec::encode(&(RequestId([byte; 16]), 0u64, 0u64, command))).unwrap()
+        });
+        let proposals =
+            Vec::from_iter(format5.chain([Proposal::new(Command::OpenSession(Task::Repair), 0)]));
+        let apply_proposals = |mut applied: Applied, proposals: &[Proposal]| {
+            proposals.iter().for_each(|proposal| _ = applied.apply_proposal(proposal).unwrap());
+            applied.state
+        };
+        let hashes = Vec::from_iter((0..=commands.len()).map(|snapshot_index| {
+            let (earlier, later) = proposals.split_at(snapshot_index);
+            let founded = upgrade_snapshot(&ClusterState::new(&[create_address(1)]));
+            apply_proposals(upgrade_snapshot(&apply_proposals(founded, earlier)), later)
+                .compute_hash()
+        }));
+        assert_eq!(hashes, vec![hashes[0]; hashes.len()]);
+    }
+}

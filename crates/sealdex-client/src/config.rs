@@ -1,0 +1,49 @@
+//! The configuration of a client.
+
+use sealdex_protocol::{ClusterId, ServerAddress};
+use sealdex_scheme::keys::MasterKey;
+use sealdex_transport::tls::TlsIdentity;
+use serde::{Deserialize, Serialize};
+
+/// Everything that a client needs to use a cluster.
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// The cluster's ID, which is an input of every key.
+    pub cluster_id: ClusterId,
+    /// Some of the servers. The client learns the others from them.
+    pub seeds: Vec<ServerAddress>,
+    /// A gateway certificate of the cluster.
+    pub tls: TlsIdentity,
+    /// The memory for requests and background work. `None` is 60% of what the process may use.
+    pub memory_budget_bytes: Option<usize>,
+    /// The key under which the cluster's data is encrypted.
+    pub master_key: MasterKey,
+    /// Settings of the background seals and merges.
+    pub indexer: IndexerConfig,
+}
+
+/// Settings of the background work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct IndexerConfig {
+    /// Whether this client seals, merges and rebuilds by itself. At least one client must.
+    pub enabled: bool,
+    /// A deleted or replaced document leaves the servers' files within this time.
+    pub purge_deadline_seconds: u64,
+    /// An import spools up to this many bytes to the disk before it builds and publishes them.
+    pub import_chunk_bytes: u64,
+    /// A seal, merge or import of fewer keyword-document pairs builds no segment. Every client
+    /// indexes its documents in memory instead.
+    pub min_segment_pairs: u64,
+}
+
+impl Default for IndexerConfig {
+    fn default() -> Self {
+        Self {
+            enabled: true,
+            purge_deadline_seconds: 24 * 3600,
+            import_chunk_bytes: 64 << 30,
+            min_segment_pairs: 1_000_000,
+        }
+    }
+}
