@@ -36,7 +36,7 @@ pub struct ClusterStatus {
     pub pair_count: u64,
     /// Documents whose last update is not sealed yet.
     pub tail_operations: usize,
-    /// Segments that each search reads.
+    /// Segments that each search reads. A small collection has none: gateways index it in memory.
     pub segment_count: usize,
     /// Bytes in one copy of every segment.
     pub index_bytes: u64,
@@ -171,7 +171,7 @@ impl Client {
                 document_count: document_count as u64,
                 pair_count: catalog.runs.iter().map(|run| run.descriptor.pair_count).sum(),
                 tail_operations,
-                segment_count: catalog.runs.len(),
+                segment_count: catalog.source.iter_segment_runs().count(),
                 index_bytes: catalog.runs.iter().map(|run| run.run.segment.length).sum(),
                 object_count: state.objects.count_objects(),
                 object_bytes: state.objects.iter_range(..).map(|(_, layout)| layout.length).sum(),

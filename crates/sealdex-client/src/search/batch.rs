@@ -62,8 +62,8 @@ struct SnapshotView {
 impl SearchContext {
     pub fn new(snapshots: Arc<Snapshots>) -> Self {
         Self {
+            lists: ListCache::new(&snapshots.cluster.memory),
             snapshots,
-            lists: ListCache::new(),
             posting_permits: Semaphore::new(MAX_POSTINGS_IN_FLIGHT),
         }
     }
@@ -282,7 +282,7 @@ impl Batch {
             trace: self.trace.as_ref(),
         };
         // A trace shows all that a search can send, whatever earlier searches have cached.
-        let empty_cache = self.trace.as_ref().map(|_| ListCache::new());
+        let empty_cache = self.trace.as_ref().map(|_| ListCache::new(&snapshots.cluster.memory));
         let lists = empty_cache.as_ref().unwrap_or(lists);
         let runs = Vec::from_iter(group.run_indexes.iter().map(|&index| &catalog.runs[index]));
         let candidates = scan_runs(&route, lists, &runs, &self.plans).await?;

@@ -11,6 +11,7 @@ use sealdex_protocol::RunId;
 use sealdex_protocol::limits::MAX_LIST_CACHE_BYTES;
 use sealdex_scheme::keys::KeywordDigest;
 
+use crate::memory::MemoryBudget;
 use crate::snapshot::{OrdinalSet, RunView};
 
 /// The memory of an entry besides its ordinals.
@@ -29,8 +30,9 @@ impl<K> Weighter<K, Arc<OrdinalSet>> for ListWeighter {
 }
 
 impl ListCache {
-    pub fn new() -> Self {
-        Self(Cache::with_weighter(EXPECTED_ENTRIES, MAX_LIST_CACHE_BYTES, ListWeighter))
+    pub fn new(memory: &MemoryBudget) -> Self {
+        let max_bytes = MAX_LIST_CACHE_BYTES.min(memory.get_total_bytes() as u64 / 8);
+        Self(Cache::with_weighter(EXPECTED_ENTRIES, max_bytes, ListWeighter))
     }
 
     pub fn get_list(&self, run: &RunView, key: KeywordDigest) -> Option<Arc<OrdinalSet>> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use smallvec::SmallVec;
 
 use super::matches::{Candidate, Matches};
 use super::request::PreparedSearch;
@@ -12,7 +13,7 @@ use crate::cluster::Cluster;
 use crate::{Error, Result};
 
 /// A larger result without a page is streamed in batches of this many candidates.
-const MAX_BATCH_IDS: usize = 8192;
+pub(super) const MAX_BATCH_IDS: usize = 8192;
 
 /// Some of the matching IDs.
 #[derive(Clone, Default)]
@@ -41,7 +42,9 @@ impl IdBatch {
 
     fn new(matches: &Matches, candidates: &[Candidate]) -> Result<Self> {
         // Locating all IDs before copying any lets the cache misses of each pass overlap.
-        let ids = Vec::from_iter(candidates.iter().map(|&candidate| matches.get_id(candidate)));
+        let ids = SmallVec::<[_; 16]>::from_iter(
+            candidates.iter().map(|&candidate| matches.get_id(candidate)),
+        );
         let mut bytes = Vec::with_capacity(ids.iter().map(|id| id.len()).sum());
         let ends = Vec::from_iter(ids.into_iter().map(|id| {
             bytes.extend_from_slice(id);
@@ -132,16 +135,15 @@ impl SearchResults {
         })
     }
 
-    /// Returns every match.
-    pub(super) async fn from_matches(
+    /// Returns every match. Checks run as the IDs are read.
+    pub(super) fn from_matches(
         cluster: &Arc<Cluster>,
         search: &Arc<PreparedSearch>,
         mut matches: Matches,
     ) -> Result<Self> {
         let candidate_count = matches.count_candidates();
-        if candidate_count <= MAX_BATCH_IDS {
-            let mut all = matches.list_candidates(Candidate::default(), candidate_count);
-            matches.retain_matches(cluster, &search.query, &mut all).await?;
+        if candidate_count <= MAX_BATCH_IDS && matches.count_unchecked() == 0 {
+            let all = matches.list_candidates(Candidate::default(), candidate_count);
             return Self::from_page(matches, &all, all.len(), None);
         }
         let trace = std::mem::take(&mut matches.trace);

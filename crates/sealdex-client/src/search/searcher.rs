@@ -14,9 +14,9 @@ use super::matches::Matches;
 use super::page::select_page;
 use super::plan::Plan;
 use super::request::{Page, PreparedSearch};
-use super::results::SearchResults;
+use super::results::{MAX_BATCH_IDS, SearchResults};
 use crate::cluster::{Cluster, OPERATION_TIMEOUT};
-use crate::snapshot::Snapshots;
+use crate::snapshot::{CatalogView, Snapshots};
 use crate::{Error, Result};
 
 const MAX_QUEUED_CALLS: usize = 4096;
@@ -51,19 +51,26 @@ impl Searcher {
         &self,
         searches: &[Arc<PreparedSearch>],
     ) -> Result<BatchOutcomes> {
-        let snapshots = &self.context.snapshots;
-        let catalog = snapshots.get_searchable_catalog().await?;
-        let keys = &snapshots.cluster.keys;
+        let catalog = self.context.snapshots.get_searchable_catalog().await?;
+        let outcomes = self.queue_plans(searches, catalog)?;
+        outcomes.await?
+    }
+
+    fn queue_plans(
+        &self,
+        searches: &[Arc<PreparedSearch>],
+        catalog: Arc<CatalogView>,
+    ) -> Result<oneshot::Receiver<Result<BatchOutcomes>>> {
+        let keys = &self.context.snapshots.cluster.keys;
         let plans = searches
             .iter()
             .map(|search| Plan::new(keys, search, &search.query, &catalog))
             .collect();
-        drop(catalog);
         let (reply, receiver) = oneshot::channel();
         if self.queue.try_send(QueuedPlans { plans, reply }).is_err() {
             return Err(Error::Overloaded(format!("{MAX_QUEUED_CALLS} searches are waiting")));
         }
-        receiver.await?
+        Ok(receiver)
     }
 
     /// Returns the results of `search`. Unless it runs alone, `batched` is its outcome in a batch.
@@ -72,10 +79,12 @@ impl Searcher {
         search: &Arc<PreparedSearch>,
         batched: Option<Matches>,
     ) -> Result<SearchResults> {
+        let cluster = &self.context.snapshots.cluster;
         match batched {
-            Some(matches) if is_quick(search, &matches) => {
-                build_results(&self.context.snapshots.cluster, search, matches).await
-            }
+            Some(matches) if is_quick(search, &matches) => match search.page {
+                Some(page) => Box::pin(select_page(cluster, &search.query, page, matches)).await,
+                None => SearchResults::from_matches(cluster, search, matches),
+            },
             _ => Box::pin(self.finish_large_search(search.clone(), batched)).await,
         }
     }
@@ -134,10 +143,13 @@ fn is_quick(search: &PreparedSearch, matches: &Matches) -> bool {
 async fn build_results(
     cluster: &Arc<Cluster>,
     search: &Arc<PreparedSearch>,
-    matches: Matches,
+    mut matches: Matches,
 ) -> Result<SearchResults> {
-    match search.page {
-        Some(page) => Box::pin(select_page(cluster, &search.query, page, matches)).await,
-        None => SearchResults::from_matches(cluster, search, matches).await,
+    if let Some(page) = search.page {
+        return select_page(cluster, &search.query, page, matches).await;
+    } else if matches.count_unchecked() <= MAX_BATCH_IDS {
+        // A failed read is retried here, but ends a stream.
+        matches.check_all(cluster, &search.query).await?;
     }
+    SearchResults::from_matches(cluster, search, matches)
 }

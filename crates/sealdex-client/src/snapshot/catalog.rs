@@ -13,6 +13,7 @@ use sealdex_transport::Lane;
 
 use super::deletions::DeletionDelta;
 use super::run::{MAX_CONCURRENT_LOADS, RunView};
+use super::table_store::TableStore;
 use crate::cluster::{Cluster, run_blocking, run_concurrently};
 use crate::{Error, Result};
 
@@ -31,9 +32,13 @@ impl CatalogView {
     pub(super) async fn advance_to(
         &self,
         cluster: &Arc<Cluster>,
+        table_store: &Arc<TableStore>,
         source: Arc<Catalog>,
     ) -> Result<Self> {
-        let runs = source.runs.iter().map(|run| RunView::open(cluster, run, self.get_run(run.id)));
+        let runs = source
+            .runs
+            .iter()
+            .map(|run| RunView::open(cluster, table_store, run, self.get_run(run.id)));
         let runs = runs.collect::<Result<Vec<_>>>()?;
 
         let new_versions = (self.source.version + 1..=source.version).rev();

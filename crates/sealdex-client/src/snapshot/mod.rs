@@ -10,11 +10,13 @@ mod own_updates;
 mod refusals;
 mod run;
 mod run_table;
+mod table_store;
 mod tail;
 mod tail_index;
 mod transition;
 mod updates;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -31,6 +33,7 @@ pub(crate) use run::{
 };
 pub(crate) use run_table::{HashedRecord, RecordLocation, RunTable, get_hash_prefix};
 use sealdex_transport::Lane;
+use table_store::TableStore;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedUpdate};
 
@@ -46,6 +49,7 @@ pub(crate) struct Snapshots {
     /// When a batch last succeeded. Failed searches do not count, because they may need a rebuild.
     last_search: parking_lot::Mutex<Option<Instant>>,
     pub own_updates: OwnUpdates,
+    table_store: Arc<TableStore>,
     /// Held while a transition to a new catalog runs.
     pub transition: Arc<Mutex<()>>,
     /// Held while the runs of the current catalog are loaded in the background.
@@ -62,8 +66,12 @@ pub(crate) struct Snapshots {
 }
 
 impl Snapshots {
+    /// Tables beyond a third of the memory budget are kept in files in `table_directory`.
     pub fn new(cluster: Arc<Cluster>) -> Self {
+        let table_directory: PathBuf = std::env::temp_dir();
+        let max_table_bytes = cluster.memory.get_total_bytes() / 3;
         Self {
+            table_store: Arc::new(TableStore::new(table_directory, max_table_bytes)),
             cluster,
             last_search: parking_lot::Mutex::default(),
             own_updates: OwnUpdates::default(),
@@ -141,7 +149,7 @@ impl Snapshots {
         let mut loaded = self.loaded_catalog.lock().await;
         let source = self.cluster.read_state(|state| state.catalog.clone());
         if !Arc::ptr_eq(&loaded.source, &source) {
-            *loaded = Arc::new(loaded.advance_to(&self.cluster, source).await?);
+            *loaded = Arc::new(loaded.advance_to(&self.cluster, &self.table_store, source).await?);
         }
         Ok(loaded.clone())
     }

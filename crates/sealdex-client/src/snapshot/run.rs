@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::memory_index::MemoryIndex;
 use super::run_table::{HashedRecord, RecordLocation, RunTable};
+use super::table_store::TableStore;
 use crate::cluster::{Cluster, Extents, Fanout, Layouts, run_blocking};
 use crate::record::Record;
 use crate::{Error, Result};
@@ -82,6 +83,7 @@ pub(crate) struct RunView {
     /// The ordinals of the documents that a seal or an import deleted or replaced.
     pub deleted: Arc<FixedBitSet>,
     pub deleted_count: u32,
+    table_store: Arc<TableStore>,
     table: Arc<OnceCell<Arc<RunTable>>>,
     index: Arc<OnceCell<RunIndex>>,
     vocabulary: Arc<OnceCell<Vocabulary>>,
@@ -94,7 +96,12 @@ pub(crate) fn encode_run_identity(id: RunId, shard: Shard, version: u64) -> Vec<
 
 impl RunView {
     /// Opens `run`, reusing what is still valid of its view at an earlier catalog version.
-    pub(super) fn open(cluster: &Cluster, run: &Arc<Run>, earlier: Option<&Self>) -> Result<Self> {
+    pub(super) fn open(
+        cluster: &Cluster,
+        table_store: &Arc<TableStore>,
+        run: &Arc<Run>,
+        earlier: Option<&Self>,
+    ) -> Result<Self> {
         if let Some(earlier) = earlier {
             let is_rebuilt = earlier.run.segment.id != run.segment.id;
             let index = if is_rebuilt { Arc::default() } else { earlier.index.clone() };
@@ -109,6 +116,7 @@ impl RunView {
             descriptor,
             deleted,
             deleted_count: 0,
+            table_store: table_store.clone(),
             table: Arc::default(),
             index: Arc::default(),
             vocabulary: Arc::default(),
@@ -196,6 +204,7 @@ impl RunView {
                 run_blocking(usize::MAX, move || RunTable::encode(&records).into()).await?
             }
         };
+        let bytes = run_blocking(bytes.len(), move || self.table_store.store_table(bytes)).await?;
         RunTable::open(&bytes).map(Arc::new)
     }
 
