@@ -125,7 +125,7 @@ impl Client {
     pub async fn get_status(&self) -> Result<ClusterStatus> {
         let (cluster, snapshots) = (&self.0.cluster, &self.0.snapshots);
         let has_leader = matches!(timeout(STATUS_TIMEOUT, cluster.run_barrier()).await, Ok(Ok(())));
-        snapshots.require_latest_catalog();
+        snapshots.adopt_latest_catalog(STATUS_TIMEOUT / 2).await;
         _ = timeout(STATUS_TIMEOUT, snapshots.lock_snapshot()).await;
         let catalog = snapshots.get_cached_catalog();
         let (document_count, tail_operations) =

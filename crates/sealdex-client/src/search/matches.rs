@@ -27,7 +27,7 @@ pub(super) struct Matches {
 }
 
 pub(super) struct RunMatches {
-    run_index: usize,
+    pub run_index: usize,
     pub possible: OrdinalSet,
     /// Those of `possible` that need no check, or `None` for all.
     certain: Option<OrdinalSet>,

@@ -146,6 +146,8 @@ impl SearchResults {
             let all = matches.list_candidates(Candidate::default(), candidate_count);
             return Self::from_page(matches, &all, all.len(), None);
         }
+        // The newest runs are merged soonest, after which their records cannot be checked for long.
+        matches.runs.sort_unstable_by_key(|run| std::cmp::Reverse(run.run_index));
         let trace = std::mem::take(&mut matches.trace);
         let state = (cluster.clone(), search.clone(), matches, Candidate::default());
         let batches = stream::try_unfold(state, |(cluster, search, matches, start)| async move {

@@ -6,11 +6,20 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use sealdex_scheme::keys::{Keys, KeywordDigest};
 use sealdex_scheme::segment::Ordinals;
+use sealdex_transport::runtimes::get_large_runtime;
 
 use super::ordinal_set::OrdinalSet;
 use super::run_table::{HashedRecord, RecordLocation};
 
 pub(crate) struct MemoryIndex(HashMap<KeywordDigest, Arc<OrdinalSet>>);
+
+/// The last reference is often that of a search, whose thread must not free all the lists.
+impl Drop for MemoryIndex {
+    fn drop(&mut self) {
+        let lists = std::mem::take(&mut self.0);
+        get_large_runtime().spawn_blocking(move || drop(lists));
+    }
+}
 
 impl MemoryIndex {
     pub fn build(keys: &Keys, records: &[(HashedRecord, RecordLocation)]) -> Self {

@@ -120,7 +120,11 @@ impl Snapshots {
     /// Returns a recent catalog whose runs are loaded.
     pub async fn get_searchable_catalog(self: &Arc<Self>) -> Result<Arc<CatalogView>> {
         let catalog = self.get_cached_catalog();
-        if catalog.is_loaded() {
+        // Usually the runs of a new catalog are already being loaded, and no barrier is needed.
+        if catalog.is_loaded()
+            || (!catalog.runs.is_empty()
+                && Box::pin(catalog.load_runs(&self.cluster)).await.is_ok())
+        {
             return Ok(catalog);
         }
         Box::pin(self.retry_read(|| async {

@@ -83,6 +83,8 @@ pub(crate) struct RunView {
     /// The ordinals of the documents that a seal or an import deleted or replaced.
     pub deleted: Arc<FixedBitSet>,
     pub deleted_count: u32,
+    /// The layouts of the data when the run was opened.
+    layouts: Arc<Layouts>,
     table_store: Arc<TableStore>,
     table: Arc<OnceCell<Arc<RunTable>>>,
     index: Arc<OnceCell<RunIndex>>,
@@ -113,6 +115,7 @@ impl RunView {
         let deleted = Arc::new(FixedBitSet::with_capacity(descriptor.document_count as usize));
         Ok(Self {
             run: run.clone(),
+            layouts: Arc::new(cluster.get_layouts(descriptor.data.iter_objects())),
             descriptor,
             deleted,
             deleted_count: 0,
@@ -272,7 +275,9 @@ impl RunView {
         lane: Lane,
     ) -> Result<Bytes> {
         let extents = self.descriptor.data.slice(offset, length);
-        cluster.read_extents_with(&extents, &Layouts::default(), lane).await
+        // A search goes on after a merge has replaced the run. Other readers move to the new run.
+        let earlier = if lane == Lane::Large { &self.layouts } else { &Layouts::default() };
+        cluster.read_extents_with(&extents, earlier, lane).await
     }
 }
 

@@ -11,22 +11,30 @@ use std::time::Duration;
 use futures::TryFutureExt;
 
 use sealdex_transport::runtimes::get_large_runtime;
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Snapshots;
 use crate::Result;
 use crate::cluster::{POLL_INTERVAL, retry_operation};
 
-/// The least duration of a transition. Updates that a client resolves against the new catalog end
-/// the transitions of all other clients, so those get this long to prepare.
+/// A transition lasts this long, and at least twice as long as its loads. Updates that a client
+/// resolves against the new catalog end the transitions of all others, which may load more slowly.
 const MIN_TRANSITION_TIME: Duration = Duration::from_millis(100);
 /// After this long, reads wait for whatever is still missing.
-const MAX_TRANSITION_TIME: Duration = Duration::from_secs(1);
+const MAX_TRANSITION_TIME: Duration = Duration::from_secs(5);
 
 impl Snapshots {
     /// Makes later snapshots use the replica's catalog or a newer one.
     pub fn require_latest_catalog(&self) {
         self.required_version.fetch_max(self.get_latest_version(), Ordering::Relaxed);
+    }
+
+    /// Like [`Self::require_latest_catalog`], but first gives the new runs up to `max_wait` to load,
+    /// so that searches need not wait for them.
+    pub async fn adopt_latest_catalog(self: &Arc<Self>, max_wait: Duration) {
+        let loading = async { self.load_catalog().await?.load_runs(&self.cluster).await };
+        _ = timeout(max_wait, loading).await;
+        self.require_latest_catalog();
     }
 
     /// Like [`retry_operation`], for a read that may fail because a merge has replaced its files.
@@ -68,12 +76,12 @@ impl Snapshots {
 
     /// Loads the deletion deltas and the new runs, again if another publication comes in between.
     async fn prepare_catalog(self: &Arc<Self>) -> Result<()> {
-        let earliest_end = tokio::time::Instant::now() + MIN_TRANSITION_TIME;
-
+        let earliest_end = Instant::now() + MIN_TRANSITION_TIME;
         loop {
+            let started = Instant::now();
             let catalog = self.load_catalog().await?;
             catalog.load_runs(&self.cluster).await?;
-            sleep_until(earliest_end).await;
+            sleep_until(earliest_end.max(started + 2 * started.elapsed())).await;
             if catalog.source.version == self.get_latest_version() {
                 return Ok(());
             }

@@ -163,3 +163,17 @@ async fn scan_of_a_segment_is_discarded_when_the_barrier_reveals_its_rebuild() {
     reader.0.snapshots.require_latest_catalog();
     assert_eq!(search_ids(reader, "rare").await, ["x"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn streamed_phrase_is_still_checked_after_a_merge_has_replaced_its_run() {
+    let (_servers, client) = start_cluster(1).await;
+    let add_text = |document| Document { body: Body::Text("act of god".into()), ..document };
+    import_documents(&client, create_corpus(8200).into_iter().map(add_text).collect()).await;
+    let query = Some(sealdex_text::query::parse_query("\"act of god\"").unwrap());
+    let mut results = client.search(SearchRequest { query, ..Default::default() }).await.unwrap();
+    assert!(!results.is_complete());
+    let first_count = results.next_ids().await.unwrap().unwrap().len();
+    assert!(client.0.indexer.merge_runs(&plan_full_merge(&client, 0).await).await.unwrap());
+    let remaining_count = results.collect_ids().await.unwrap().len();
+    assert!(remaining_count > 0 && first_count + remaining_count == 8200);
+}
