@@ -41,6 +41,9 @@ pub(crate) struct LoadArguments {
     /// This process's share of the corpus, as INDEX/COUNT with INDEX from 0
     #[arg(long, default_value = "0/1")]
     pub partition: Partition,
+    /// Write the documents to this JSONL file, for `sealdex import`, instead of sending them
+    #[arg(long, conflicts_with_all = ["wait_for_merges", "report"])]
+    pub output: Option<PathBuf>,
     /// Concurrent import requests for each gateway
     #[arg(long, default_value = "1")]
     pub streams_per_gateway: NonZeroU32,

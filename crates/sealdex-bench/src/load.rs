@@ -1,6 +1,9 @@
 //! `sealdex bench load`: generates the corpus and streams it to `POST /v1/import`.
 
+use std::fs::File;
+use std::io::Write;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -12,6 +15,7 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::Method;
 use hyper::body::Frame;
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use serde::Serialize;
 use tokio::time::sleep;
@@ -69,6 +73,11 @@ pub(crate) async fn load_corpus(
     let numbers = get_partition_range(corpus.document_count, arguments.partition);
     let passages = arguments.text_file.as_deref().map(Passages::read_file).transpose()?;
     let importer = Importer { passages: passages.map(Arc::new), ..Importer::new(corpus, "") };
+    if let Some(path) = &arguments.output {
+        importer.write_file(path, numbers).map_err(BenchError::for_file(path))?;
+        pool.send_control_request(&state.build_put()).await?;
+        return Ok(());
+    }
     let initial_sample = fetch_status_with_retries(&pool).await?;
     let start = Instant::now();
     importer.import_in_parallel(&pool, numbers.clone(), arguments).await?;
@@ -152,6 +161,14 @@ impl Importer {
                 result => return result,
             }
         }
+    }
+
+    fn write_file(&self, path: &Path, numbers: Range<u32>) -> std::io::Result<()> {
+        let file = Mutex::new(File::create(path)?);
+        split_range(numbers, DOCUMENTS_PER_FRAME).par_bridge().try_for_each(|numbers| {
+            let lines = self.encode_documents(numbers);
+            file.lock().write_all(&lines)
+        })
     }
 
     /// Encodes JSON lines directly: generated IDs and keywords need no escaping.
