@@ -23,7 +23,7 @@ use sealdex_process::{Allocator, ServiceArguments, run_main};
 use sealdex_server::bundle::run_server_from_bundle;
 use sealdex_transport::priority::ThreadPriority;
 
-use crate::deployment::commands::{run_bundle, run_init};
+use crate::deployment::commands::{run_bundle, run_init, run_protect_key};
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
@@ -42,6 +42,8 @@ enum Command {
     Init(deployment::commands::InitArguments),
     /// Create the bundle of an additional server or gateway
     Bundle(deployment::commands::BundleArguments),
+    /// Encrypt existing master key files under a passphrase or through a KMS
+    ProtectKey(deployment::commands::ProtectKeyArguments),
     /// Run a server, which stores and searches encrypted data without the master key
     Server(ServiceArguments),
     /// Run a gateway, which holds the master key and serves the HTTP API
@@ -80,6 +82,7 @@ fn main() -> ExitCode {
         Command::Local(arguments) => run_management(local::run_local(arguments)),
         Command::Init(arguments) => run_management(async { run_init(arguments) }),
         Command::Bundle(arguments) => run_management(async { run_bundle(arguments) }),
+        Command::ProtectKey(arguments) => run_management(async { run_protect_key(arguments) }),
         Command::Node(command) => run_management(node::run_node_command(command)),
         Command::Completions { shell } => run_management(async { print_completions(shell) }),
     }

@@ -9,6 +9,7 @@ use sealdex_scheme::keys::MasterKey;
 
 use super::bundle::{API_KEY_FILE, MASTER_KEY_FILE};
 use super::key_file::request_new_passphrase;
+use super::kms::WrappedKey;
 use super::{Address, CA_FILE, Deployment, KeyFile, get_server_bundle};
 
 #[derive(clap::Args)]
@@ -36,26 +37,75 @@ pub struct KeyArguments {
     /// Reuse this master key file, so that the new cluster can restore the old one's backups
     #[arg(long, value_name = "FILE")]
     pub master_key: Option<PathBuf>,
+    #[command(flatten)]
+    protection: ProtectionArguments,
+}
+
+#[derive(clap::Args, Default)]
+struct ProtectionArguments {
     /// Encrypt the master key file. Reads SEALDEX_PASSPHRASE or SEALDEX_PASSPHRASE_FILE, or prompts
-    #[arg(long)]
-    pub passphrase: bool,
+    #[arg(long, conflicts_with = "wrap_command")]
+    passphrase: bool,
+    /// Let a KMS encrypt the master key: this shell command reads the key and prints its ciphertext
+    #[arg(long, value_name = "COMMAND", requires = "unwrap_command")]
+    wrap_command: Option<String>,
+    /// The reverse of --wrap-command. Each gateway runs it when it starts
+    #[arg(long, value_name = "COMMAND", requires = "wrap_command")]
+    unwrap_command: Option<String>,
+}
+
+impl ProtectionArguments {
+    fn is_requested(&self) -> bool {
+        self.passphrase || self.wrap_command.is_some()
+    }
+
+    fn protect_key(&self, key: &MasterKey) -> Result<KeyFile> {
+        match self.wrap_command.as_ref().zip(self.unwrap_command.as_ref()) {
+            Some((wrap, unwrap)) => Ok(KeyFile::Kms(WrappedKey::new(key, wrap, unwrap)?)),
+            None => KeyFile::new(
+                key,
+                self.passphrase.then(request_new_passphrase).transpose()?.as_ref(),
+            ),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ProtectKeyArguments {
+    /// The copies of master.key to replace
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    protection: ProtectionArguments,
+}
+
+pub fn run_protect_key(arguments: ProtectKeyArguments) -> Result<()> {
+    ensure!(arguments.protection.is_requested(), "give --passphrase or --wrap-command");
+    for path in &arguments.files {
+        arguments.protection.protect_key(&KeyFile::read(path)?.unlock_key()?)?.write(path)?;
+    }
+    Ok(())
 }
 
 impl KeyArguments {
     pub fn build_key_file(&self) -> Result<KeyFile> {
         let key = match self.master_key.as_deref().map(KeyFile::read).transpose()? {
-            Some(file) if !self.passphrase => return Ok(file),
+            Some(file) if !self.protection.is_requested() => return Ok(file),
             Some(file) => file.unlock_key()?,
             None => MasterKey::generate(),
         };
-        KeyFile::new(&key, self.passphrase.then(request_new_passphrase).transpose()?.as_ref())
+        self.protection.protect_key(&key)
     }
 
     /// Fails if these arguments ask for another key or protection than `existing` has.
     pub fn check_existing_key(&self, existing: &KeyFile) -> Result<()> {
         ensure!(
-            existing.is_protected() || !self.passphrase,
+            existing.is_protected() || !self.protection.passphrase,
             "--passphrase applies only to a new cluster, and this one was created without it"
+        );
+        ensure!(
+            matches!(existing, KeyFile::Kms(_)) || self.protection.wrap_command.is_none(),
+            "--wrap-command applies only to a new cluster; use `sealdex protect-key`"
         );
         if let Some(path) = &self.master_key {
             ensure!(

@@ -1,4 +1,4 @@
-//! The master key file, optionally encrypted under a passphrase.
+//! The master key file, optionally encrypted under a passphrase or by a key management service.
 
 use std::io::IsTerminal;
 use std::path::Path;
@@ -11,6 +11,8 @@ use sealdex_process::files::{read_json_file, write_json_file};
 use sealdex_scheme::keys::MasterKey;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use super::kms::WrappedKey;
 
 /// Holds the passphrase of the master key file.
 pub const PASSPHRASE_VARIABLE: &str = "SEALDEX_PASSPHRASE";
@@ -35,6 +37,7 @@ pub enum KeyFile {
         #[serde(with = "hex")]
         encrypted_key: Vec<u8>,
     },
+    Kms(#[zeroize(skip)] WrappedKey),
 }
 
 /// The inputs of Argon2id other than the passphrase.
@@ -95,6 +98,7 @@ impl KeyFile {
     pub fn decrypt_key(&self, passphrase: Option<&Passphrase>) -> Result<MasterKey> {
         match self {
             Self::None { key } => Ok(MasterKey::from_bytes(*key)),
+            Self::Kms(wrapped_key) => wrapped_key.unwrap_key(),
             Self::Passphrase { argon2id, encrypted_key } => {
                 let passphrase = passphrase.context("the master key needs a passphrase")?;
                 let mut buffer = Zeroizing::new(encrypted_key.clone());

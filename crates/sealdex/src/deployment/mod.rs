@@ -4,6 +4,7 @@
 pub mod bundle;
 pub mod commands;
 pub mod key_file;
+mod kms;
 
 use std::collections::BTreeMap;
 use std::fs::File;
