@@ -382,6 +382,25 @@ mod tests {
         read_all.await.map_err(|error: ApiError| error.code)
     }
 
+    #[test]
+    fn fuzz_backups() {
+        let key = MasterKey::from_bytes([1; 32]);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let file = write_parts(&key).concat();
+        let expected = runtime.block_on(read_file(&key, file.clone())).unwrap();
+        sealdex_fuzz::fuzz_decoder(&[file, vec![0; 64]], move |input| {
+            if let Ok(entries) = runtime.block_on(read_file(&key, input.to_vec())) {
+                assert_eq!(entries, expected);
+            }
+            // As the plaintext of an authentic frame, the input reaches the decoder of entries.
+            let mut file = Vec::new();
+            let mut writer = BackupWriter::start(&key, &mut file);
+            writer.plaintext = input.to_vec();
+            writer.write_frame(&mut file);
+            assert!(runtime.block_on(read_file(&key, file)).is_err());
+        });
+    }
+
     #[tokio::test]
     async fn every_truncation_and_flipped_byte_is_rejected() {
         let key = MasterKey::from_bytes([1; 32]);
