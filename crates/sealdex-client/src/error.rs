@@ -99,8 +99,8 @@ impl From<Rejection> for Error {
                 Self::Overloaded(rejection.to_string())
             }
             Rejection::RequestIdReused => Self::IdempotencyKeyReused,
-            Rejection::Invalid(reason) => {
-                Self::from_input("request", format!("is invalid: {reason}"))
+            Rejection::Invalid(_) | Rejection::Membership(_) => {
+                Self::from_input("request", format!("is invalid: {rejection}"))
             }
             _ => Self::Unavailable(rejection.to_string()),
         }

@@ -9,6 +9,7 @@ use crate::catalog::{Envelope, ObjectLayout, Run, SegmentLayout};
 use crate::chain::{ChainHead, Digest};
 use crate::ids::Role;
 pub use crate::membership::MembershipCommand;
+use crate::membership::MembershipError;
 use crate::{ObjectId, RunId, SegmentId, ServerId, SessionId};
 
 /// One atomic change to the [`ClusterState`](crate::state::ClusterState).
@@ -206,4 +207,6 @@ pub enum Rejection {
     UnknownHead,
     #[error("{0}")]
     Invalid(String),
+    #[error(transparent)]
+    Membership(#[from] MembershipError),
 }

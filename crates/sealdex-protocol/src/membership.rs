@@ -189,3 +189,16 @@ impl Membership {
         numbers.len()
     }
 }
+
+/// Why a [`MembershipCommand`] of an operator is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum MembershipError {
+    #[error("server {number} is already a member at {address}")]
+    NumberInUse { number: u16, address: String },
+    #[error("server {number} is not a member")]
+    NotAMember { number: u16 },
+    #[error("server {number} is the last server")]
+    LastServer { number: u16 },
+    #[error("the cluster already lists {limit} gateways")]
+    TooManyGateways { limit: usize },
+}

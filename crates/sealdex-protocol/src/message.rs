@@ -201,6 +201,10 @@ pub enum ServerError {
     Overloaded,
     #[error("the server is not ready: {0}")]
     NotReady(String),
+    #[error("this is server {actual}, not {expected}")]
+    WrongIncarnation { actual: ServerId, expected: ServerId },
+    #[error("the server's log has write count {actual}, but has reported {expected}")]
+    LostWrites { actual: u64, expected: u64 },
     #[error("the sender's log lacks {required}")]
     LogTooOld { required: EntryId },
     #[error("the server's disk is full")]

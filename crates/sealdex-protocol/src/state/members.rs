@@ -6,7 +6,9 @@ use std::sync::Arc;
 use super::ClusterState;
 use crate::command::Rejection;
 use crate::limits::{MAX_GATEWAYS, SEGMENT_REPLICAS};
-use crate::membership::{GatewayMember, Member, MemberState, Membership, MembershipCommand};
+use crate::membership::{
+    GatewayMember, Member, MemberState, Membership, MembershipCommand, MembershipError,
+};
 use crate::replica_groups::assign_groups;
 use crate::zone::Zone;
 use crate::{KeyFingerprint, ServerAddress, ServerId};
@@ -63,9 +65,8 @@ impl ClusterState {
                         members.insert(index, Member::new(address.clone(), MemberState::Learner));
                     }
                     Ok(index) if members[index].address != *address => {
-                        let ServerAddress { number, address } = &members[index].address;
-                        let reason = format!("server {number} is already a member at {address}");
-                        return Err(Rejection::Invalid(reason));
+                        let ServerAddress { number, address } = members[index].address.clone();
+                        return Err(MembershipError::NumberInUse { number, address }.into());
                     }
                     Ok(index) if members[index].state == MemberState::Leaving => {
                         members[index].state = MemberState::Active;
@@ -81,7 +82,7 @@ impl ClusterState {
                     members.remove(index);
                 }
                 if !members.iter().any(|member| member.state.is_target()) {
-                    return Err(Rejection::Invalid(format!("server {number} is the last server")));
+                    return Err(MembershipError::LastServer { number: *number }.into());
                 }
             }
             MembershipCommand::PromoteLearner(id) => {
@@ -121,8 +122,7 @@ impl ClusterState {
             MembershipCommand::RegisterGateway { key, url } => {
                 // A revocation is accepted beyond the limit, so that a full list cannot prevent it.
                 if gateways.len() >= MAX_GATEWAYS && self.membership.get_gateway(*key).is_none() {
-                    let reason = format!("the cluster already lists {MAX_GATEWAYS} gateways");
-                    return Err(Rejection::Invalid(reason));
+                    return Err(MembershipError::TooManyGateways { limit: MAX_GATEWAYS }.into());
                 }
                 insert_gateway(&mut gateways, *key).url = url.clone();
             }
@@ -138,7 +138,7 @@ impl ClusterState {
 
     fn require_member(&self, number: u16) -> Result<usize, Rejection> {
         let index = self.membership.find_index(number);
-        index.map_err(|_| Rejection::Invalid(format!("server {number} is not a member")))
+        index.map_err(|_| MembershipError::NotAMember { number }.into())
     }
 
     fn replace_membership(&mut self, mut members: Vec<Member>, gateways: Vec<GatewayMember>) {

@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 use super::disk::LogStore;
 use super::evidence::Evidence;
 use super::rpc::{AppendRefusal, Message, RaftCall, Stamp};
-use super::types::{NodeId, Snapshot, Types, Vote};
+use super::types::{NodeId, RaftSnapshot, Types, Vote};
 
 /// What the clients of all peers share.
 pub(super) struct Network {
@@ -146,7 +146,7 @@ impl RaftNetworkV2<Types> for PeerClient {
     async fn full_snapshot(
         &mut self,
         vote: Vote,
-        Snapshot { meta, snapshot }: Snapshot,
+        RaftSnapshot { meta, snapshot }: RaftSnapshot,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {

@@ -25,7 +25,7 @@ use super::network::Network;
 use super::proposal_queue::ProposalQueue;
 use super::rpc::{AppendRefusal, RaftCall, Stamp};
 use super::types::{
-    Configuration, LogId, Metrics, NodeId, Snapshot, Types, Vote, to_entry_id, to_node_id,
+    Configuration, LogId, Metrics, NodeId, RaftSnapshot, Types, Vote, to_entry_id, to_node_id,
     to_server_id,
 };
 use crate::LogOptions;
@@ -50,8 +50,8 @@ impl ReplicaFiles {
         store.align_with_snapshot(machine.applied.read().meta.last_log_id);
         // Evidence is valid whether or not its entry is committed.
         store.visit_entries(|entry| {
-            if let EntryPayload::Normal(batch) = &entry.payload {
-                machine.evidence.record_counts(&batch.write_counts);
+            if let EntryPayload::Normal(data) = &entry.payload {
+                machine.evidence.record_counts(&data.write_counts);
             }
         });
         Ok(Self { store, machine })
@@ -288,11 +288,12 @@ impl Replica {
         self.machine.evidence.record_count(sender.node, sender.write_count);
         if receiver.node != self.node {
             let (actual, expected) = (to_server_id(self.node), to_server_id(receiver.node));
-            return Err(ServerError::NotReady(format!("this is server {actual}, not {expected}")));
+            return Err(ServerError::WrongIncarnation { actual, expected });
         }
-        if receiver.write_count > self.store.get_write_count() {
+        let actual = self.store.get_write_count();
+        if receiver.write_count > actual {
             self.stop.cancel();
-            return Err(ServerError::NotReady("its log has lost writes".into()));
+            return Err(ServerError::LostWrites { actual, expected: receiver.write_count });
         }
         if let Some((number, end_time)) = *self.deposed_leader.lock()
             && number == to_server_id(sender.node).number
@@ -333,7 +334,7 @@ impl Replica {
             }
             RaftCall::InstallSnapshot { vote, meta, snapshot } => {
                 self.check_leader(&vote)?;
-                let snapshot = Snapshot { meta, snapshot };
+                let snapshot = RaftSnapshot { meta, snapshot };
                 self.encode_reply(self.raft.install_full_snapshot(vote, snapshot).await)
             }
         }

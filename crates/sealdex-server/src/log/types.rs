@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 openraft::declare_raft_types!(
     /// Standard Raft: the read barrier relies on at most one leader in each term.
     pub(super) Types:
-        D = Batch,
+        D = EntryData,
         R = Vec<Result<u64, Rejection>>,
         Node = ServerAddress,
         LeaderId = openraft::impls::leader_id_std::LeaderId<u64, NodeId>,
@@ -28,7 +28,7 @@ pub(super) type Metrics = openraft::RaftMetrics<Types>;
 pub(super) type Entry = alias::EntryOf<Types>;
 pub(super) type LogId = alias::LogIdOf<Types>;
 pub(super) type Vote = alias::VoteOf<Types>;
-pub(super) type Snapshot = alias::SnapshotOf<Types, Bytes>;
+pub(super) type RaftSnapshot = alias::SnapshotOf<Types, Bytes>;
 pub(super) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 /// Raft's voters and learners. The leader makes them follow the state's `Membership`.
 pub(super) type Configuration = alias::StoredMembershipOf<Types>;
@@ -66,20 +66,20 @@ pub(super) fn has_quorum(
 
 /// The application data of one Raft entry.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Batch {
+pub(super) struct EntryData {
     pub proposals: Arc<[Proposal]>,
     /// The leader's evidence, which becomes durable on every server this way.
     pub write_counts: WriteCounts,
 }
 
 // openraft logs entries, so neither format may print a command.
-impl fmt::Display for Batch {
+impl fmt::Display for EntryData {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} proposals", self.proposals.len())
     }
 }
 
-impl fmt::Debug for Batch {
+impl fmt::Debug for EntryData {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, formatter)
     }

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 use super::is_corruption;
 use super::tests::create_entry;
-use super::wal::{Metadata, Record, Wal};
+use super::wal::{Metadata, Wal, WalRecord};
 use crate::log::types::{LogId, Vote};
 
 type Files = BTreeMap<OsString, Vec<u8>>;
@@ -19,14 +19,14 @@ type Files = BTreeMap<OsString, Vec<u8>>;
 type Contents = (u64, Metadata, Vec<LogId>);
 
 /// Returns a record with a vote and the entries `indexes` of `term`. `purged` is a term and an index.
-fn create_record(term: u64, indexes: Range<u64>, purged: Option<(u64, u64)>) -> Record {
+fn create_record(term: u64, indexes: Range<u64>, purged: Option<(u64, u64)>) -> WalRecord {
     let purged = purged.map(|(term, index)| create_entry(term, index).log_id);
     let metadata = Metadata { vote: Some(Vote::new(term, 1)), purged, end_index: indexes.end };
-    Record { metadata, entries: indexes.map(|index| create_entry(term, index)).collect() }
+    WalRecord { metadata, entries: indexes.map(|index| create_entry(term, index)).collect() }
 }
 
 /// Returns the records of a log, each with its `must_rotate` argument.
-fn list_writes() -> [(Record, bool); 8] {
+fn list_writes() -> [(WalRecord, bool); 8] {
     [
         (create_record(1, 0..2, None), false),
         (create_record(1, 2..4, None), false),
@@ -41,7 +41,7 @@ fn list_writes() -> [(Record, bool); 8] {
     ]
 }
 
-fn apply_to_model((write_count, metadata, log_ids): &Contents, record: &Record) -> Contents {
+fn apply_to_model((write_count, metadata, log_ids): &Contents, record: &WalRecord) -> Contents {
     let Metadata { vote, purged, end_index } = record.metadata;
     let is_counted = vote != metadata.vote || !record.entries.is_empty();
     let all_ids = log_ids.iter().chain(record.entries.iter().map(|entry| &entry.log_id));
@@ -62,7 +62,7 @@ fn write_files(files: &Files) -> TempDir {
 }
 
 fn open_wal(directory: &TempDir) -> io::Result<(Wal, Contents)> {
-    let (wal, Record { metadata, entries }) = Wal::open(directory.path().into())?;
+    let (wal, WalRecord { metadata, entries }) = Wal::open(directory.path().into())?;
     let write_count = wal.get_write_count();
     Ok((wal, (write_count, metadata, entries.iter().map(|entry| entry.log_id).collect())))
 }
@@ -169,7 +169,7 @@ fn crash_after_any_subset_of_the_deletions_leaves_the_new_contents() {
             check_recovery(&files, new_contents);
 
             let directory = write_files(&files);
-            let unchanged = Record { metadata: new_contents.1, ..Record::default() };
+            let unchanged = WalRecord { metadata: new_contents.1, ..WalRecord::default() };
             open_wal(&directory).unwrap().0.write_record(&unchanged, false).unwrap();
             assert_eq!(&read_files(directory.path()), new_files, "mask {mask}");
         }

@@ -245,6 +245,6 @@ fn fuzz_log_records() {
             assert!(super::frame::are_frames_intact(&input[..length]));
         }
         // A mutation fails the checksum, so payloads are decoded directly too.
-        _ = sealdex_protocol::codec::decode::<(u64, super::wal::Record)>(input);
+        _ = sealdex_protocol::codec::decode::<(u64, super::wal::WalRecord)>(input);
     });
 }

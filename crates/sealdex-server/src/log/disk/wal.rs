@@ -33,7 +33,7 @@ pub(super) struct Metadata {
 
 /// The contents of a log, or a change to one.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Record {
+pub(super) struct WalRecord {
     pub metadata: Metadata,
     /// The last entries of the log. They replace any earlier ones with the same indexes.
     pub entries: VecDeque<Entry>,
@@ -66,7 +66,7 @@ struct Chunk {
 impl Wal {
     /// Reads the log in the existing `directory` and returns it with its contents, which are then
     /// durable. A corrupt log is left unchanged.
-    pub fn open(directory: PathBuf) -> io::Result<(Self, Record)> {
+    pub fn open(directory: PathBuf) -> io::Result<(Self, WalRecord)> {
         let offsets = list_chunk_offsets(&directory)?;
         let open_chunk =
             Chunk { offset: offsets.first().copied().unwrap_or(0), ..Chunk::default() };
@@ -98,7 +98,7 @@ impl Wal {
         }
         // After a crash of the process, the last record may be in the page cache only.
         wal.file = Some(wal.take_file()?);
-        let contents = Record { metadata: wal.metadata, entries };
+        let contents = WalRecord { metadata: wal.metadata, entries };
         Ok((wal, contents))
     }
 
@@ -112,7 +112,7 @@ impl Wal {
 
     /// Makes `record` durable, in a new chunk if `must_rotate`, and deletes the earlier chunks whose
     /// entries are all purged. After an error, a later record must include this one's changes.
-    pub fn write_record(&mut self, record: &Record, must_rotate: bool) -> io::Result<()> {
+    pub fn write_record(&mut self, record: &WalRecord, must_rotate: bool) -> io::Result<()> {
         let mut file = self.take_file()?;
         if must_rotate || self.open_chunk.byte_count >= MAX_CHUNK_BYTES {
             self.start_chunk(self.get_end_offset());
@@ -202,7 +202,7 @@ impl Wal {
     }
 
     /// Accounts for a record that occupies the next `frame_bytes` of the open chunk.
-    fn apply_record(&mut self, write_count: u64, record: &Record, frame_bytes: usize) {
+    fn apply_record(&mut self, write_count: u64, record: &WalRecord, frame_bytes: usize) {
         (self.write_count, self.metadata) = (write_count, record.metadata);
         self.open_chunk.byte_count += frame_bytes as u64;
         self.open_chunk.end_index = record.metadata.end_index;
@@ -227,7 +227,7 @@ impl Wal {
     }
 }
 
-impl Record {
+impl WalRecord {
     fn get_first_index(&self) -> u64 {
         self.entries.front().map_or(self.metadata.end_index, |entry| entry.log_id.index)
     }

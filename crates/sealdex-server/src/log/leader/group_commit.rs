@@ -11,7 +11,7 @@ use sealdex_protocol::proposal::Proposal;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::log::replica::Replica;
-use crate::log::types::Batch;
+use crate::log::types::EntryData;
 
 /// Rounds are this far apart for each follower while proposals are concurrent, because each round
 /// costs every follower two calls and an fsync. A single sequential writer does not wait.
@@ -51,8 +51,8 @@ pub(super) async fn run_rounds(replica: Arc<Replica>) {
         let (start_time, proposal_count) = (Instant::now(), queued.len());
         let (proposals, replies): (Vec<_>, Vec<_>) =
             queued.into_iter().map(|queued| (queued.proposal, queued.reply)).unzip();
-        let batch = Batch { proposals: proposals.into(), ..Batch::default() };
-        let results = commit_batch(&replica, batch).await;
+        let data = EntryData { proposals: proposals.into(), ..EntryData::default() };
+        let results = commit_entry(&replica, data).await;
         for (index, reply) in replies.into_iter().enumerate() {
             _ = reply.send(match &results {
                 Ok(results) => results[index].clone().map_err(ServerError::Rejected),
@@ -66,15 +66,15 @@ pub(super) async fn run_rounds(replica: Arc<Replica>) {
     }
 }
 
-async fn commit_batch(
+async fn commit_entry(
     replica: &Replica,
-    batch: Batch,
+    data: EntryData,
 ) -> Result<Vec<Result<u64, Rejection>>, ServerError> {
     loop {
         let term = check_leadership(replica)?;
         let result = tokio::select! {
             biased;
-            result = replica.raft.client_write(batch.clone()) => result,
+            result = replica.raft.client_write(data.clone()) => result,
             () = wait_for_leadership_loss(replica, term) => return Err(ServerError::OutcomeUnknown),
         };
         match result {

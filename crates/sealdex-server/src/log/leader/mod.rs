@@ -16,7 +16,7 @@ pub(super) use self::transfer::measure_latency;
 use super::network::Network;
 use super::replica::Replica;
 use super::rpc::Message;
-use super::types::{Batch, WriteCounts};
+use super::types::{EntryData, WriteCounts};
 
 const EVIDENCE_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -64,8 +64,8 @@ async fn replicate_evidence(replica: Arc<Replica>) {
         let is_new =
             |(node, &count): (_, &u64)| count > replicated.get(node).map_or(0, |old| old + 1);
         if write_counts.iter().any(is_new) {
-            let batch = Batch { write_counts: write_counts.clone(), ..Batch::default() };
-            if replica.raft.client_write(batch).await.is_ok() {
+            let data = EntryData { write_counts: write_counts.clone(), ..EntryData::default() };
+            if replica.raft.client_write(data).await.is_ok() {
                 replicated = write_counts;
             }
         }

@@ -84,8 +84,8 @@ impl Applied {
                 self.voter_sets = list_voter_sets(&self.meta.last_membership);
                 Vec::new()
             }
-            EntryPayload::Normal(batch) => {
-                batch.proposals.iter().map(|proposal| self.apply_proposal(proposal)).collect()
+            EntryPayload::Normal(data) => {
+                data.proposals.iter().map(|proposal| self.apply_proposal(proposal)).collect()
             }
         }
     }

@@ -24,7 +24,7 @@ use tokio::task::spawn_blocking;
 use self::applied::{Applied, Image};
 use super::disk::{CheckDepth, check_file, decode_payload, read_file, upgrade_file, write_file};
 use super::evidence::Evidence;
-use super::types::{Configuration, LogId, Snapshot, SnapshotMeta, Types, to_node_id};
+use super::types::{Configuration, LogId, RaftSnapshot, SnapshotMeta, Types, to_node_id};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -47,7 +47,7 @@ pub(super) struct StateMachine {
     pub index: watch::Sender<u64>,
     pub evidence: Arc<Evidence>,
     /// Equals the file. Followers are served from here, so damage to the file cannot spread.
-    snapshot: Mutex<Option<Snapshot>>,
+    snapshot: Mutex<Option<RaftSnapshot>>,
     /// `None` once closed. Locked during a write.
     snapshot_path: Mutex<Option<PathBuf>>,
 }
@@ -62,7 +62,7 @@ impl StateMachine {
             })?;
             let snapshot = read_file(&snapshot_path)?;
             let meta = machine.restore_image(&snapshot)?;
-            *machine.snapshot.lock() = Some(Snapshot { meta, snapshot });
+            *machine.snapshot.lock() = Some(RaftSnapshot { meta, snapshot });
         }
         *machine.snapshot_path.lock() = Some(snapshot_path);
         Ok(Arc::new(machine))
@@ -117,7 +117,7 @@ impl StateMachine {
     }
 
     /// Makes `snapshot`, or a newer one, durable. Retries, because an error would stop Raft.
-    fn save_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
+    fn save_snapshot(&self, snapshot: &RaftSnapshot) -> io::Result<()> {
         loop {
             let guard = self.snapshot_path.lock();
             let path = guard.as_ref().ok_or_else(|| io::Error::other("the log is closed"))?;
@@ -139,12 +139,13 @@ impl StateMachine {
 impl RaftSnapshotBuilder<Types> for Arc<StateMachine> {
     type SnapshotData = Bytes;
 
-    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+    async fn build_snapshot(&mut self) -> io::Result<RaftSnapshot> {
         let machine = self.clone();
         spawn_blocking(move || {
             machine.applied.write().bytes_since_snapshot = 0;
             let image = machine.applied.read().to_image(machine.evidence.get_counts());
-            let snapshot = Snapshot { snapshot: codec::encode(&image).into(), meta: image.meta };
+            let snapshot =
+                RaftSnapshot { snapshot: codec::encode(&image).into(), meta: image.meta };
             machine.save_snapshot(&snapshot)?;
             Ok(snapshot)
         })
@@ -166,8 +167,8 @@ impl RaftStateMachine<Types> for Arc<StateMachine> {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            if let EntryPayload::Normal(batch) = &entry.payload {
-                self.evidence.record_counts(&batch.write_counts);
+            if let EntryPayload::Normal(data) = &entry.payload {
+                self.evidence.record_counts(&data.write_counts);
             }
             let results = self.applied.write().apply_entry(entry);
             self.publish_index();
@@ -184,7 +185,7 @@ impl RaftStateMachine<Types> for Arc<StateMachine> {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
-        let (machine, snapshot) = (self.clone(), Snapshot { meta: meta.clone(), snapshot });
+        let (machine, snapshot) = (self.clone(), RaftSnapshot { meta: meta.clone(), snapshot });
         spawn_blocking(move || {
             machine.restore_image(&snapshot.snapshot)?;
             machine.save_snapshot(&snapshot)
@@ -192,7 +193,7 @@ impl RaftStateMachine<Types> for Arc<StateMachine> {
         .await?
     }
 
-    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot>> {
         Ok(self.snapshot.lock().clone())
     }
 }

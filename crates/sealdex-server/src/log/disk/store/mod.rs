@@ -23,7 +23,7 @@ use sealdex_transport::priority::{ThreadPriority, set_thread_priority};
 
 use super::file::{CheckDepth, create_corruption_error, is_disk_full};
 use super::frame::are_frames_intact;
-use super::wal::{Metadata, Record, Wal, count_entries_before};
+use super::wal::{Metadata, Wal, WalRecord, count_entries_before};
 use crate::log::types::{Entry, LogId, Types, Vote};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -65,7 +65,8 @@ struct PendingWrite {
 impl LogStore {
     /// Reads the log in the directory `path` and starts the writer thread. Blocks.
     pub fn open(path: PathBuf) -> io::Result<Arc<Self>> {
-        let (wal, Record { metadata: Metadata { vote, purged, .. }, entries }) = Wal::open(path)?;
+        let (wal, WalRecord { metadata: Metadata { vote, purged, .. }, entries }) =
+            Wal::open(path)?;
         let store = Arc::new(Self::default());
         store.term.store(vote.map_or(0, |vote| vote.leader_id.term), Ordering::SeqCst);
         store.publish_counters(&wal);
@@ -212,7 +213,7 @@ impl LogStore {
         self.disk_bytes.store(wal.get_disk_bytes(), Ordering::Relaxed);
     }
 
-    fn write_record(&self, record: &Record, write: &PendingWrite) -> io::Result<()> {
+    fn write_record(&self, record: &WalRecord, write: &PendingWrite) -> io::Result<()> {
         let mut wal = self.wal.lock();
         let wal = wal.as_mut().ok_or_else(create_closed_error)?;
         wal.must_count |= write.is_start;
@@ -242,7 +243,7 @@ impl LogStore {
     }
 
     /// Returns the record that makes the files equal to the memory, or `None` once the store is closed.
-    fn wait_for_work(&self) -> Option<(Record, PendingWrite)> {
+    fn wait_for_work(&self) -> Option<(WalRecord, PendingWrite)> {
         let mut memory = self.memory.lock();
         self.has_work.wait_while(&mut memory, |memory| {
             memory.pending.callbacks.is_empty() && !memory.is_closed
@@ -255,7 +256,7 @@ impl LogStore {
         let end_index = memory.get_last_log_id().next_index();
         let metadata = Metadata { vote: memory.vote, purged: memory.purged, end_index };
         let entries = memory.iter_entries(write.first_index.unwrap_or(end_index)..);
-        Some((Record { metadata, entries: entries.cloned().collect() }, write))
+        Some((WalRecord { metadata, entries: entries.cloned().collect() }, write))
     }
 
     fn record_success(&self) {
