@@ -48,13 +48,14 @@ pub(crate) struct Components {
 impl Client {
     /// Connects to the cluster and checks the master key. A majority of the servers must answer.
     pub async fn connect(config: ClientConfig) -> Result<Self> {
-        Self::connect_with_head(config, HeadFile::default()).await
+        Self::connect_with_head(config, HeadFile::default(), std::env::temp_dir()).await
     }
 
     /// Like [`Self::connect`], for a gateway.
     pub async fn connect_gateway(config: ClientConfig, options: GatewayOptions) -> Result<Self> {
+        let table_directory = options.head_file.with_file_name(".");
         let head_file = HeadFile::open(options.head_file, config.cluster_id);
-        let client = Self::connect_with_head(config, head_file).await?;
+        let client = Self::connect_with_head(config, head_file, table_directory).await?;
         let cluster = &client.0.cluster;
         cluster.start_head_exchange(options.head_transport).await;
         cluster.run_barrier().await?;
@@ -62,10 +63,14 @@ impl Client {
         Ok(client)
     }
 
-    async fn connect_with_head(config: ClientConfig, head_file: HeadFile) -> Result<Self> {
+    async fn connect_with_head(
+        config: ClientConfig,
+        head_file: HeadFile,
+        table_directory: PathBuf,
+    ) -> Result<Self> {
         let (cluster, shutdown) = Cluster::start(&config, head_file)?;
         cluster.run_barrier().await?;
-        let snapshots = Arc::new(Snapshots::new(cluster));
+        let snapshots = Arc::new(Snapshots::new(cluster, table_directory));
         snapshots.start_following();
         Self::assemble(snapshots, config.indexer, shutdown)
     }

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use sealdex_protocol::catalog::SegmentLayout;
-use sealdex_protocol::membership::Member;
+use sealdex_protocol::limits::SEGMENT_REPLICAS;
+use sealdex_protocol::membership::{Member, Membership};
 use sealdex_protocol::message::{Request, Response, SegmentRequest, ServerError, Witness};
 use sealdex_scheme::segment::SchemeError;
 use sealdex_transport::{CallError, Lane};
@@ -83,39 +84,41 @@ impl<'a> Fanout<'a> {
                 )));
             }
             tokio::select! {
-                biased;
-                Some((server_number, indexes, result)) = calls.next() => {
-                    let (witness, replies) = result.unwrap_or_else(|error| {
-                        last_error = Some(error.to_string());
-                        (None, Vec::new())
-                    });
-                    if let Some((sender, witness)) = self.witnesses.zip(witness) {
-                        _ = sender.try_send(witness);
-                    }
-                    for (&index, reply) in indexes.iter().zip(replies) {
-                        if self.items[index].is_answered {
-                            continue;
-                        }
-                        match reply.map(|body| check_reply(index, &SegmentReply { server_number, body })) {
-                            Ok(Ok(value)) => {
-                                checked[index] = Some(value);
-                                self.items[index].is_answered = true;
+                            biased;
+                            Some((server_number, indexes, result)) = calls.next() => {
+                                let (witness, replies) = result.unwrap_or_else(|error| {
+                                    last_error = Some(error.to_string());
+                                    (None, Vec::new())
+                                });
+                                if let Some((sender, witness)) = self.witnesses.zip(witness) {
+                                    _ = sender.try_send(witness);
+                                }
+                                for (&index, reply) in indexes.iter().zip(replies) {
+                                    if self.items[index].is_answered {
+                                        continue;
+                                    }
+                                    match reply.map(|body| check_reply(index, &SegmentReply { server_number, body })) {
+                                        Ok(Ok(value)) => {
+                                            checked[index] = Some(value);
+                                            self.items[index].is_answered = true;
+                                        }
+                                        Ok(Err(error)) => {
+                                            cluster.quarantine_server(server_number, error);
+            let segment = self.items[index].segment.id;
+            cluster.health.invalid_replicas.add_replica(segment, server_number);
+                                            last_error = Some(format!("server {server_number} failed a check: {error}"));
+                                        }
+                                        Err(error) => last_error = Some(error.to_string()),
+                                    }
+                                }
+                                self.assign_replicas(indexes, &mut assignment);
                             }
-                            Ok(Err(error)) => {
-                                cluster.quarantine_server(server_number, error);
-                                last_error = Some(format!("server {server_number} failed a check: {error}"));
+                            () = &mut hedge_timer => {
+                                self.assign_replicas(0..self.items.len(), &mut assignment);
+                                hedge_delay *= 4;
+                                hedge_timer.as_mut().reset(Instant::now() + hedge_delay);
                             }
-                            Err(error) => last_error = Some(error.to_string()),
                         }
-                    }
-                    self.assign_replicas(indexes, &mut assignment);
-                }
-                () = &mut hedge_timer => {
-                    self.assign_replicas(0..self.items.len(), &mut assignment);
-                    hedge_delay *= 4;
-                    hedge_timer.as_mut().reset(Instant::now() + hedge_delay);
-                }
-            }
         }
         Ok(checked.into_iter().map(|value| value.expect("all are answered")).collect())
     }
@@ -136,6 +139,34 @@ impl<'a> Fanout<'a> {
 }
 
 impl Cluster {
+    /// Whether a replica of `segment` is up and has failed no check. Honest servers can hold a false
+    /// copy too, if they repaired it from a server that lies.
+    pub fn has_usable_replica(&self, segment: &SegmentLayout) -> bool {
+        let membership = self.get_membership();
+        let invalid = &self.health.invalid_replicas;
+        let mut members = segment.replicas.iter().filter_map(|&id| membership.get_member(id));
+        members.any(|member| {
+            !member.is_down && !invalid.contains_replica(segment.id, member.id.number)
+        })
+    }
+
+    /// Returns the membership for a new segment, in which quarantined servers count as down if
+    /// enough others are up.
+    pub fn get_upload_membership(&self) -> Membership {
+        let mut membership = Membership::clone(&self.get_membership());
+        let is_quarantined = |member: &Member| self.is_quarantined(member.id.number);
+        let members = membership
+            .members
+            .iter_mut()
+            .filter(|member| !member.is_down && member.state.is_target());
+        let (quarantined, others): (Vec<_>, Vec<_>) =
+            members.partition(|member| is_quarantined(member));
+        if others.len() >= SEGMENT_REPLICAS {
+            quarantined.into_iter().for_each(|member| member.is_down = true);
+        }
+        membership
+    }
+
     /// Sends one `Evaluate` message and records the server's health.
     pub async fn call_evaluate(
         &self,

@@ -9,7 +9,7 @@ use sealdex_transport::Lane;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use super::quarantine::Quarantine;
+use super::quarantine::{InvalidReplicas, Quarantine};
 
 /// How long a server is used only as a last resort after it failed.
 const AVOIDANCE_PERIOD: Duration = Duration::from_millis(500);
@@ -24,6 +24,7 @@ const QUANTILE_STEP: f32 = 0.04;
 pub(super) struct ServerHealth {
     measurements: Mutex<Measurements>,
     pub quarantine: Quarantine,
+    pub invalid_replicas: InvalidReplicas,
 }
 
 struct Measurements {

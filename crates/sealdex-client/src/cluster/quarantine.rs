@@ -3,19 +3,40 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::RwLock;
+use sealdex_protocol::SegmentId;
 use tokio::time::Instant;
 
 /// The first quarantine is short, because a flipped bit in memory also fails a check.
 const FIRST_PERIOD: Duration = Duration::from_secs(60);
 const MAX_PERIOD: Duration = Duration::from_secs(24 * 3600);
+const MAX_INVALID_REPLICAS: usize = 65_536;
 const PERIOD_FACTOR: u32 = 4;
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The failed checks of each server, by the number in its certificate.
 #[derive(Default)]
 pub(crate) struct Quarantine(RwLock<HashMap<u16, FailedChecks>>);
+
+/// The segments and server numbers of the replicas whose replies failed a check.
+#[derive(Default)]
+pub(crate) struct InvalidReplicas(RwLock<HashSet<(SegmentId, u16)>>);
+
+impl InvalidReplicas {
+    pub fn add_replica(&self, segment: SegmentId, number: u16) {
+        let mut replicas = self.0.write();
+        // Most entries are then of replaced segments, and the next searches restore the others.
+        if replicas.len() >= MAX_INVALID_REPLICAS {
+            replicas.clear();
+        }
+        replicas.insert((segment, number));
+    }
+
+    pub fn contains_replica(&self, segment: SegmentId, number: u16) -> bool {
+        self.0.read().contains(&(segment, number))
+    }
+}
 
 /// What one server has failed since this client started.
 #[derive(Clone)]

@@ -167,7 +167,8 @@ impl Indexer {
         let bytes =
             self.workers.run_build(weight, self.snapshots.has_recent_search(), build).await?;
         let _upload = self.workers.reserve_upload(weight).await?;
-        let (length, membership) = (bytes.len() as u64, self.cluster.get_membership());
+        let length = bytes.len() as u64;
+        let membership = self.cluster.get_upload_membership();
         let connections = &self.cluster.connections;
         let write = sealdex_storage::write_segment(
             connections,

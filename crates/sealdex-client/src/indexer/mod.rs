@@ -164,11 +164,9 @@ impl Indexer {
     }
 
     fn is_segment_lost(&self, run: &RunView) -> bool {
-        let membership = self.cluster.get_membership();
-        let replicas = run.run.segment.replicas.iter();
         run.run.has_segment()
             && !run.is_outdated()
-            && replicas.filter_map(|&id| membership.get_member(id)).all(|member| member.is_down)
+            && !self.cluster.has_usable_replica(&run.run.segment)
     }
 
     fn get_merge_permits(&self, weight: u64) -> &Arc<Semaphore> {

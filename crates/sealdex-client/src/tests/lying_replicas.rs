@@ -205,3 +205,26 @@ async fn no_answer_is_wrong_when_all_servers_lie() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn segment_is_rebuilt_when_every_replica_is_false() {
+    let (servers, _writer) = start_cluster_with_documents().await;
+    let mut config = create_config(&servers);
+    config.indexer.enabled = true;
+    let client = Client::connect(config).await.unwrap();
+    let run = client.0.indexer.load_latest_catalog().await.unwrap().runs[0].run.clone();
+    let segment = run.segment.id;
+    let interceptor: Interceptor = Arc::new(move |request| {
+        let Request::Evaluate(requests) = request else { return Box::new(|_| {}) };
+        let index = requests.iter().position(|request| request.segment == segment);
+        Box::new(move |response| {
+            if let (Ok(Response::Evaluated { replies, .. }), Some(index)) = (response, index) {
+                replies[index] = Ok(Bytes::new());
+            }
+        })
+    });
+    (0..5).for_each(|index| servers.set_interceptor(index, Some(interceptor.clone())));
+    wait_until(async || check_search(&client, 0).await.is_ok()).await;
+    let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
+    assert_ne!(catalog.get_run(run.id).unwrap().run.segment.id, segment);
+}

@@ -157,7 +157,7 @@ async fn search_includes_a_seal_and_a_merge_that_only_its_barrier_reveals() {
     import_documents(&writer, create_corpus(2)).await;
     // This reader does not follow the log, so round 1 always runs on outdated segments.
     let (cluster, shutdown) = Cluster::start(&create_config(&servers), Default::default()).unwrap();
-    let snapshots = Arc::new(Snapshots::new(cluster));
+    let snapshots = Arc::new(Snapshots::new(cluster, std::env::temp_dir()));
     let reader = Client::assemble(snapshots, create_config(&servers).indexer, shutdown).unwrap();
     assert_eq!(search_ids(&reader, "all").await, ["d0", "d1"]);
 

@@ -44,8 +44,12 @@ impl Scenario {
         // This client syncs only when it reads.
         let config = create_config(&servers);
         let (cluster, shutdown) = Cluster::start(&config, Default::default()).unwrap();
-        let reader =
-            Client::assemble(Arc::new(Snapshots::new(cluster)), config.indexer, shutdown).unwrap();
+        let reader = Client::assemble(
+            Arc::new(Snapshots::new(cluster, std::env::temp_dir())),
+            config.indexer,
+            shutdown,
+        )
+        .unwrap();
         assert_eq!(search_ids(&reader, "case").await, ["kept"]);
         writer.put_document(create_document("deleted", "case")).await.unwrap();
         writer.delete_document("deleted").await.unwrap();
