@@ -33,3 +33,31 @@ async fn last_version_wins_across_spills_and_chunks_and_without_a_disk() {
         assert!(read_bytes(&client, &document).await == create_text(50).as_bytes());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shard_with_more_content_than_fits_in_memory_becomes_one_run() {
+    let (_servers, client) = start_cluster(1).await;
+    let mut importer = client.begin_import().await.unwrap();
+    let create_content = |number: u8| vec![number; 15 << 20];
+    for number in 0..18 {
+        let body = Body::File {
+            name: "scan".into(),
+            media_type: "image/png".into(),
+            words: Vec::new(),
+            content: bytes::Bytes::from(create_content(number)).into(),
+            source: None,
+            extracted: None,
+        };
+        let mut encoded = EncodedDocuments::default();
+        encoded
+            .push(Document { body, ..create_document(&format!("d{}", number % 16), "") })
+            .unwrap();
+        importer.add_documents(encoded).await.unwrap();
+    }
+    importer.finish().await.unwrap();
+    assert_eq!(plan_full_merge(&client, 0).await.inputs.len(), 1);
+    for number in 2..18 {
+        let document = client.get_document(&format!("d{}", number % 16)).await.unwrap().unwrap();
+        assert!(read_bytes(&client, &document).await == create_content(number), "{number}");
+    }
+}
