@@ -43,6 +43,19 @@ pub(super) enum Replaced {
     Runs(Vec<(RunView, Vec<DocumentHash>)>),
 }
 
+impl PendingPublication {
+    pub(super) fn new(session: Session, runs: Vec<BuiltRun>, replaces: Replaced) -> Self {
+        Self {
+            session,
+            runs,
+            other_uploads: Vec::new(),
+            replaces,
+            fence: None,
+            imported_records: Vec::new(),
+        }
+    }
+}
+
 impl Indexer {
     /// Commits `pending`. If another publication comes first, only the deletions are recomputed.
     pub(super) async fn publish_runs(&self, pending: PendingPublication) -> Result<()> {

@@ -67,14 +67,7 @@ impl Indexer {
         let purged = get_purge_point(&catalog);
         let runs = self.build_runs(session.id, records, depth, Repacking::Never, purged).await?;
         let replaces = Replaced::Documents(Arc::new(hashes));
-        Ok(PendingPublication {
-            session,
-            runs,
-            other_uploads: Vec::new(),
-            replaces,
-            fence: None,
-            imported_records: Vec::new(),
-        })
+        Ok(PendingPublication::new(session, runs, replaces))
     }
 
     /// Builds runs from the documents of the plan's inputs that are not deleted.
@@ -115,14 +108,7 @@ impl Indexer {
             run.descriptor.purged = oldest;
         }
         let replaces = Replaced::Runs(inputs);
-        Ok(Some(PendingPublication {
-            session,
-            runs,
-            other_uploads: Vec::new(),
-            replaces,
-            fence: None,
-            imported_records: Vec::new(),
-        }))
+        Ok(Some(PendingPublication::new(session, runs, replaces)))
     }
 
     pub(super) async fn seal_tail(&self) -> Result<bool> {
