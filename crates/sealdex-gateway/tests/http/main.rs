@@ -9,6 +9,7 @@ mod holds;
 mod invalid_input;
 mod labels;
 mod large_replies;
+mod log_integrity;
 mod multi_search;
 mod operation;
 mod queries;

@@ -135,7 +135,7 @@ fn forged_reply_leaves_the_contents_of_a_prefix_of_the_log() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes half a minute"]
 fn million_forged_replies_leave_the_contents_of_a_prefix_of_the_log() {
     check_forged_replies(1_000_000);
 }

@@ -232,3 +232,16 @@ async fn request_does_not_count_as_applied_on_the_word_of_the_leader() {
     );
     assert!(client.begin_attempt(Some("unused"), None).is_applied().await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_does_not_change_a_log_that_lacks_the_invalid_command() {
+    let Scenario { servers, writer, reader } = Scenario::start(1).await;
+    let Changes::State(log) = fetch_whole_state(&servers, &writer).await.changes else {
+        panic!("expected the whole state")
+    };
+    let invalid = ChainHead { index: log.base.index + 1, ..ChainHead::default() };
+    let log = codec::encode(&CheckpointedLog { base: log.base, proposals: Vec::new() }).into();
+    let result = writer.0.cluster.propose_command(Command::Restore { invalid, log }).await;
+    assert_eq!(result.unwrap(), Err(sealdex_protocol::command::Rejection::Conflict));
+    assert!(try_search(&reader).await);
+}
