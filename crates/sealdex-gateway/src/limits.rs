@@ -47,7 +47,16 @@ pub const MAX_RUNNING_READS: usize = 512;
 pub const MAX_CONCURRENT_UPDATES: usize = 4096;
 /// How many of those run.
 pub const MAX_RUNNING_UPDATES: usize = 1024;
-/// One user's multipart uploads in progress. Each one spools its file to the data directory.
+/// The readable text that one request returns of a document.
+pub const MAX_DISPLAYED_TEXT_BYTES: usize = 4 << 20;
+
+/// The excerpt of a larger file comes from its indexed words, so that the file is not read.
+pub const MAX_EXCERPTED_FILE_BYTES: u64 = 4 << 20;
+
+/// How long a reader waits for the OCR of a scan, before getting its indexed words instead.
+pub const READING_OCR_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// One user's multipart uploads and text reads in progress. Each one spools a file to the data directory.
 pub const MAX_CONCURRENT_UPLOADS: usize = 64;
 /// One user's imports, exports and changes by query in progress; also its backups and restores.
 pub const MAX_CONCURRENT_TRANSFERS: usize = 8;

@@ -7,17 +7,16 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use sealdex_client::{BodyKind, Reindexing, StoredDocument};
 use sealdex_text::{ExtractedText, Extraction, extract_file};
 use sha2::{Digest, Sha256};
-use tempfile::NamedTempFile;
-use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
 use crate::context::GatewayState;
 use crate::limits::MEMORY_PER_TEXT_BYTE;
+use crate::routes::extraction::spool_content;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -105,15 +104,8 @@ async fn read_document(
     state: &GatewayState,
     document: StoredDocument,
 ) -> Result<Reindexing, ReindexError> {
-    let spool = NamedTempFile::new_in(&state.spool_directory)?;
-    let mut writer = tokio::fs::File::from(spool.as_file().try_clone()?);
     let mut hasher = Sha256::new();
-    let mut content = state.client.read_content(&document);
-    while let Some(chunk) = content.try_next().await? {
-        hasher.update(&chunk);
-        writer.write_all(&chunk).await?;
-    }
-    writer.flush().await?;
+    let spool = spool_content(state, &document, |chunk| hasher.update(chunk)).await??;
     let extracted = match document.kind.clone() {
         BodyKind::File { name, .. } => {
             let options = state.extract_options.clone();

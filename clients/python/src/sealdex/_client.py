@@ -178,6 +178,11 @@ class Client:
         path = build_document_path(document_id) + "/content"
         return self._transport.send_request("GET", path).content
 
+    def get_text(self, document_id: str) -> str:
+        """Return up to 4 MiB of the readable text of a document in any indexed format."""
+        path = build_document_path(document_id) + "/text"
+        return "".join(self._transport.send_request("POST", path, json={}).json()["text"])
+
     def search_documents(
         self,
         keywords: Iterable[str] = (),

@@ -95,7 +95,7 @@ pub(crate) async fn get_content(context: &mut RequestContext, request: Request) 
 }
 
 /// A document outside the API key's rule gets the same error as an absent one.
-async fn find_permitted_document(
+pub(super) async fn find_permitted_document(
     context: &mut RequestContext,
     mut request: Request,
 ) -> Result<StoredDocument, ApiError> {

@@ -8,7 +8,7 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
     archive, backup, by_query, cluster, directory, documents, export, holds, import, membership,
-    multi_search, restore, search, sign_on, updates,
+    multi_search, restore, search, sign_on, text, updates,
 };
 use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
 
@@ -20,6 +20,7 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         multi_search::search_many,
         documents::get_document,
         documents::get_content,
+        text::get_text,
         updates::put_document,
         updates::delete_document,
         updates::patch_document,

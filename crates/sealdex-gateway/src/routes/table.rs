@@ -5,7 +5,7 @@ use sealdex_api::access::Permission;
 
 use super::{
     archive, backup, by_query, cluster, directory, documents, export, holds, import, membership,
-    multi_search, restore, search, sign_on, updates,
+    multi_search, restore, search, sign_on, text, updates,
 };
 use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
@@ -28,6 +28,7 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/multi-search", Read, Read, multi_search::search_many),
     endpoint!(GET "/v1/documents/{id}", Read, Read, documents::get_document),
     endpoint!(GET "/v1/documents/{id}/content", Read, Read, documents::get_content),
+    endpoint!(POST "/v1/documents/{id}/text", Read, Read, text::get_text),
     endpoint!(GET "/v1/export", Export, Transfer, export::export_documents),
     endpoint!(GET "/v1/status", Read, Read, cluster::get_status),
     endpoint!(GET "/metrics", Read, Read, cluster::get_metrics),

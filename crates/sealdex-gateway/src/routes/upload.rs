@@ -14,6 +14,7 @@ use tokio::io::{AsyncWriteExt, BufWriter};
 use tokio_util::io::ReaderStream;
 use utoipa::ToSchema;
 
+use super::extraction::run_extraction;
 use crate::admission::RequestClass;
 use crate::context::{GatewayState, RequestContext};
 use crate::error::ApiError;
@@ -100,7 +101,7 @@ pub(super) async fn receive_upload(
         (media_type, extracted, analyzer.iter_words().len(), warning)
     };
     let (extraction, content) = tokio::join!(
-        state.admission.run_blocking(extract_text),
+        run_extraction(extract_text),
         state.client.upload_content(ReaderStream::with_capacity(reader, SPOOL_BUFFER_BYTES)),
     );
     let (media_type, extracted, word_count, warning) = extraction?;

@@ -8,10 +8,27 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
     connect-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'";
 
+macro_rules! script {
+    ($name:literal) => {
+        (
+            concat!("/", $name),
+            "text/javascript; charset=utf-8",
+            include_str!(concat!("../../web/", $name)),
+        )
+    };
+}
+
 /// The path, media type and content of each file.
-const ASSETS: [(&str, &str, &str); 3] = [
+const ASSETS: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
-    ("/app.js", "text/javascript; charset=utf-8", include_str!("../../web/app.js")),
+    script!("address.js"),
+    script!("api.js"),
+    script!("app.js"),
+    script!("cluster.js"),
+    script!("dom.js"),
+    script!("reader.js"),
+    script!("results.js"),
+    script!("upload.js"),
     ("/style.css", "text/css; charset=utf-8", include_str!("../../web/style.css")),
 ];
 

@@ -1,16 +1,19 @@
-"""The web page in headless Chromium, with the fixtures of the Python client's tests."""
+"""The web page in headless Chromium and Firefox, with the fixtures of the Python client's tests."""
 
 import os
 import shutil
 import signal
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from sealdex import Put
+from sealdex import Client, Put, SealdexError
 
 CASE_IDS = [f"case-{index:02}" for index in range(30)]
+FIXTURE_DIRECTORY = Path(__file__).parents[3] / "sealdex-text/tests/fixtures"
 expect.set_options(timeout=30_000)
 
 
@@ -21,16 +24,40 @@ def run_command(cluster, *arguments):
 
 
 @pytest.fixture(scope="module")
-def browser(cluster, client):
+def download_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("downloads")
+
+
+@pytest.fixture(scope="module")
+def browser(cluster, client, download_directory):
     client.apply_batch(
         Put(case_id, [f"year:{2000 + index}"], "Litigation notes")
         for index, case_id in enumerate(CASE_IDS)
     )
+    # Servers see a search only once the collection has a million pairs.
+    filler_keywords = [f"filler{index}" for index in range(1000)]
+    client.apply_batch(Put(f"filler-{index}", filler_keywords) for index in range(1000))
     run_command(cluster, "compact")
-    path = os.environ.get("CHROMIUM") or shutil.which("chromium")
-    assert path, "install chromium, or set CHROMIUM to the path of a Chrome binary"
+    name = os.environ.get("SEALDEX_BROWSER", "chromium")
+    path = os.environ.get(name.upper()) or shutil.which(name)
+    assert path, f"install {name}, or set {name.upper()} to the path of its binary"
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=path, args=["--disable-quic"])
+        if name == "firefox":
+            # This channel drives an unpatched Firefox through WebDriver BiDi.
+            preferences: dict[str, str | float | bool] = {
+                "browser.download.folderList": 2,
+                "browser.download.dir": str(download_directory),
+            }
+            yield playwright.firefox.launch(
+                channel="moz-firefox",
+                executable_path=path,
+                downloads_path=download_directory,
+                firefox_user_prefs=preferences,
+            )
+        else:
+            yield playwright.chromium.launch(
+                executable_path=path, downloads_path=download_directory, args=["--disable-quic"]
+            )
 
 
 @pytest.fixture
@@ -47,6 +74,10 @@ def page(browser, cluster):
     assert errors == []
     assert [message for message in messages if "Content Security Policy" in message] == []
     assert [url for url in urls if not url.removeprefix("blob:").startswith(cluster["url"])] == []
+
+
+def list_finished_downloads(directory):
+    return [path for path in directory.iterdir() if path.suffix not in (".part", ".crdownload")]
 
 
 def submit_search(page, query):
@@ -79,11 +110,11 @@ def test_paging_lists_every_result_once(page, cluster):
         if ids:
             page.click("#next-page")
         expect(page.locator("#page-range")).to_contain_text(f"{last} of 30")
-        ids += page.locator("#results button").all_text_contents()
+        ids += page.locator("#results a").all_text_contents()
     assert sorted(ids) == CASE_IDS
     expect(page.locator("#next-page")).to_be_disabled()
     page.click("#previous-page")
-    expect(page.locator("#results button")).to_have_text(ids[12:24])
+    expect(page.locator("#results a")).to_have_text(ids[12:24])
 
 
 def test_failed_search_replaces_results_and_trace(page):
@@ -95,28 +126,35 @@ def test_failed_search_replaces_results_and_trace(page):
     expect(page.locator("#results li, #trace li")).to_have_count(0)
 
 
-def test_upload_open_download_and_delete(page, client):
+def test_upload_open_download_and_delete(page, client, download_directory):
     content = "Zoë's sublease".encode()
     page.click("#show-upload")
     page.fill("#upload-keywords", "client:acme, force majeure,")
     upload_files(page, {"memo #1.txt": content, "scan.bin": bytes(range(256))})
     expect(page.locator("#upload-report .warning")).to_contain_text("scan.bin: saved, but no text")
-    page.once("dialog", lambda dialog: dialog.dismiss())
-    upload_files(page, {"memo #1.txt": b"a replacement that is declined"})
-    expect(page.locator("#upload-report")).to_have_text("memo #1.txt: skipped")
+    expect(page.locator("#upload-progress")).to_have_text("Saved 2 of 2 files.")
+    expect(page.locator("#upload-report .chips li").first).to_have_text("client:acme")
+    expect(page.locator("#upload-keywords")).to_have_value("")
+    upload_files(page, {"memo #1.txt": b"a replacement that is declined", "scan.bin": b"too"})
+    expect(page.locator("#conflict-list > li")).to_have_count(2)
+    assert not page.evaluate("dispatchEvent(new Event('beforeunload', {cancelable: true}))")
+    page.click("#skip-existing")
+    expect(page.locator("#upload-report")).to_have_text("memo #1.txt: skippedscan.bin: skipped")
     page.fill("#upload-keywords", "second")
-    page.once("dialog", lambda dialog: dialog.accept())
     upload_files(page, {"memo #1.txt": content})
+    page.click("#replace-existing")
     expect(page.locator("#upload-report")).to_contain_text("memo #1.txt: saved")
     assert client.get_document("memo #1.txt").keywords == ["client:acme", "force majeure", "second"]
     page.click("#close-upload")
 
     submit_search(page, 'zoë "force majeure"')
-    page.get_by_role("button", name="memo #1.txt").click()
+    open_hit(page, "memo #1.txt")
     expect(page.locator("#document-content")).to_have_text("Zoë's sublease")
-    with page.expect_download() as download:
-        page.click("#download")
-    assert download.value.path().read_bytes() == content
+    page.click("#download")
+    deadline = time.monotonic() + 30
+    while content not in map(Path.read_bytes, list_finished_downloads(download_directory)):
+        assert time.monotonic() < deadline, "the file was not downloaded"
+        page.wait_for_timeout(100)
     page.once("dialog", lambda dialog: dialog.accept())
     page.click("#delete")
     expect(page.locator("#result-count")).to_have_text("0 documents")
@@ -127,7 +165,7 @@ def test_markup_is_shown_as_text(page, client):
     markup = "<img src=x><b>bold</b>"
     client.put_document(markup, [markup], markup)
     submit_search(page, f'"{markup}"')
-    page.get_by_role("button", name=markup).click()
+    open_hit(page, markup)
     for part in ["id", "keywords", "content"]:
         expect(page.locator(f"#document-{part}")).to_have_text(markup)
     expect(page.locator("img, b")).to_have_count(0)
@@ -140,8 +178,86 @@ def test_invalid_and_restricted_keys(page, cluster):
     api_key = run_command(cluster, "api-key", "create", "guest", "--require", "year:2007")
     submit_api_key(page, api_key)
     submit_search(page, "litigation")
-    expect(page.locator("#results button")).to_have_text(["case-07"])
-    expect(page.locator("#sidebar")).to_be_hidden()
+    expect(page.locator("#results a")).to_have_text(["case-07"])
+    expect(page.locator("#identity")).to_have_text("guest (read only)")
+    with Client(cluster["url"], api_key) as guest, pytest.raises(SealdexError, match="case-08"):
+        guest.get_text("case-08")
+    open_hit(page, "case-07")
+    expect(page.locator("#download")).to_be_visible()
+    for selector in ["#sidebar", "#show-upload", "#delete"]:
+        expect(page.locator(selector)).to_be_hidden()
+
+
+def open_hit(page, name):
+    page.get_by_role("link", name=name).click()
+
+
+def test_hits_have_details_and_open_as_marked_text(page, client, tmp_path):
+    for day in [1, 9, 5]:
+        path = tmp_path / f"mail-{day}.eml"
+        path.write_text(
+            f"From: ada@firm.example\nDate: {day} Aug 2002 23:00:00 -0500\n"
+            "Content-Transfer-Encoding: quoted-printable\n\n"
+            + "Filler text.\n" * 200
+            + "The Land=\nlord claims force majeure, not force."
+        )
+        client.upload_file(f"mail/{day}", path, ["matter:17"])
+    submit_search(page, 'matter:17 landlord "force majeure"')
+    page.select_option("#sort", "date")
+    expect(page.locator("#results a")).to_have_text(["mail-9.eml", "mail-5.eml", "mail-1.eml"])
+    hit = page.locator("#results > li").first
+    expect(hit.locator("time")).to_have_text("Aug 9, 2002")
+    expect(hit.locator(".chips")).to_have_text("matter:17")
+    expect(hit.locator("mark")).to_have_text(["Landlord", "force majeure"])
+    open_hit(page, "mail-9.eml")
+    expect(page.locator("mark.current")).to_be_in_viewport()
+    expect(page.locator("#document-content")).not_to_contain_text("quoted-printable")
+    page.click("#next-match")
+    expect(page.locator("mark.current")).to_have_text("force majeure")
+
+
+def test_scan_has_an_excerpt_and_opens_as_text(page, client):
+    client.upload_file("scan", FIXTURE_DIRECTORY / "scan.pdf")
+    submit_search(page, '"thirty days"')
+    expect(page.locator("#results mark")).to_have_text("thirty days")
+    open_hit(page, "scan.pdf")
+    expect(page.locator("#document-content")).to_contain_text("Notice of default")
+
+
+def test_address_restores_search_page_and_document(page):
+    submit_search(page, "litigation")
+    page.click("#next-page")
+    expect(page.locator("#page-range")).to_contain_text("24 of 30")
+    expect(page.locator("#result-count")).to_be_focused()
+    link = page.locator("#results a").last
+    case_id = link.text_content()
+    link.press("Enter")
+    expect(page.locator("#document-content")).to_have_text("Litigation notes")
+    page.keyboard.press("Escape")
+    expect(link).to_be_focused()
+    expect(link).to_be_in_viewport()
+    page.wait_for_function("() => !location.hash.includes('document=')")
+    page.evaluate("history.back()")
+    expect(page.locator("#document-id")).to_have_text(case_id)
+    page.reload()
+    expect(page.locator("#document-id")).to_have_text(case_id)
+    expect(page.locator("#page-range")).to_contain_text("24 of 30")
+
+
+def test_waiting_or_failed_search_shows_no_old_state(page):
+    submit_search(page, "litigation")
+    expect(page.locator("#results a")).to_have_count(12)
+    expect(page.locator("#health")).to_have_text("Healthy")
+    held_routes = []
+    page.route("**/v1/search", lambda route: held_routes.append(route))
+    submit_search(page, "notes")
+    expect(page.locator("#results a")).to_have_count(0)
+    expect(page.locator("#health")).to_have_text("Search waiting")
+    error = {"code": "unavailable", "message": "server s1.example:7701 is unreachable"}
+    held_routes[0].fulfill(status=503, json={"error": error})
+    expect(page.locator("#search-error")).to_contain_text("temporarily unavailable")
+    expect(page.locator("#health")).to_have_text("Search failed")
+    expect(page.locator("body")).not_to_contain_text("s1.example")
 
 
 def test_killed_server_is_shown(page, cluster):

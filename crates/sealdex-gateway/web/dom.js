@@ -1,0 +1,101 @@
+// DOM and formatting helpers. Text from users and documents enters the DOM only as text nodes.
+
+const MAX_LIST_ITEMS = 200;
+
+/** @param {string} id */
+export const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+/** @param {string} id */
+export const getInput = (id) => /** @type {HTMLInputElement} */ (getElement(id));
+/** @param {string} id */
+export const getDialog = (id) => /** @type {HTMLDialogElement} */ (getElement(id));
+
+/** @param {string} id @param {string} text */
+export function setText(id, text) {
+  getElement(id).textContent = text;
+}
+
+/** @param {number} number */
+export const formatNumber = (number) => number.toLocaleString("en-US");
+/** @param {number} count @param {string} noun */
+export const formatCount = (count, noun) =>
+  `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+/** @param {number} bytes */
+export function formatBytes(bytes) {
+  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
+  const unit = ["B", "KiB", "MiB", "GiB", "TiB"][exponent];
+  return `${(bytes / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${unit}`;
+}
+
+/** Formats the day as the document states it, whatever the reader's time zone.
+ * @param {string | null | undefined} date */
+export const formatDate = (date) =>
+  date
+    ? new Date(date.slice(0, 10)).toLocaleDateString("en-US", {
+        dateStyle: "medium",
+        timeZone: "UTC",
+      })
+    : "";
+
+/** @param {number} milliseconds */
+export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
+ * @param {(Node | string)[]} children
+ */
+export function createElement(tag, properties, ...children) {
+  const element = document.createElement(tag);
+  Object.assign(element, properties).append(...children);
+  return element;
+}
+
+/** @template T @param {T[]} values @param {(value: T) => HTMLElement} createItem */
+export function createListItems(values, createItem) {
+  const items = values.slice(0, MAX_LIST_ITEMS).map(createItem);
+  const omittedCount = values.length - items.length;
+  if (omittedCount) items.push(createElement("li", {}, `${formatNumber(omittedCount)} more`));
+  return items;
+}
+
+/** @param {string[]} labels */
+export const createChips = (labels) =>
+  createListItems(labels, (label) => createElement("li", {}, label));
+
+/** @param {string[]} spans Unmatched and matched text in turn. */
+export function createMarkedText(spans) {
+  const fragment = new DocumentFragment();
+  for (const [index, span] of spans.entries())
+    fragment.append(index % 2 ? createElement("mark", {}, span) : span);
+  return fragment;
+}
+
+/** @param {string} id @param {() => unknown} action */
+export function handleSubmit(id, action) {
+  getElement(id).onsubmit = (event) => {
+    event.preventDefault();
+    action();
+  };
+}
+
+/** @param {unknown} error */
+export const describeError = (error) => (error instanceof Error ? error.message : String(error));
+
+/** @type {Map<string, AbortController>} */
+const controllers = new Map();
+
+/** Runs `action` and shows its failure in `errorId`. Aborts the previous action of that ID.
+ * @param {string} errorId @param {(signal: AbortSignal) => unknown} action */
+export async function runAction(errorId, action) {
+  controllers.get(errorId)?.abort();
+  const controller = new AbortController();
+  controllers.set(errorId, controller);
+  setText(errorId, "");
+  try {
+    await action(controller.signal);
+  } catch (error) {
+    if (!controller.signal.aborted) setText(errorId, describeError(error));
+  }
+}
