@@ -1,0 +1,60 @@
+# Prometheus alert rules for a job named `sealdex` that scrapes every gateway.
+groups:
+  - name: sealdex
+    rules:
+      - alert: SealdexGatewayDown
+        expr: up{job="sealdex"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "The gateway does not answer." }
+      - alert: SealdexNoLeader
+        expr: sealdex_has_leader == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The gateway reaches no majority of the servers." }
+      - alert: SealdexLogForked
+        expr: sealdex_log_forked == 1
+        labels: { severity: critical }
+        annotations: { summary: "Servers showed two gateways different logs." }
+      - alert: SealdexNoServerCanBeLost
+        expr: sealdex_tolerated_server_losses == 0 and sealdex_server_count > 2
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "One more lost server would lose data or the majority." }
+      - alert: SealdexServerDown
+        expr: sealdex_reachable_server_count < sealdex_server_count
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "A server does not answer. `sealdex status` names it." }
+      - alert: SealdexNoZoneCanBeLost
+        expr: sealdex_tolerates_zone_loss == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "Losing one zone would stop searches." }
+      - alert: SealdexServerFailedCheck
+        expr: increase(sealdex_server_failed_checks_total[1h]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "Server {{ $labels.server }} sent a false or corrupt reply." }
+      - alert: SealdexGatewaysCutOff
+        expr: sealdex_unreachable_gateway_count > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "Gateways cannot compare their logs." }
+      - alert: SealdexTaskRestarted
+        expr: delta(sealdex_restarted_task_count[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "A seal, merge or rebuild made no progress and was restarted." }
+      - alert: SealdexRequestsFail
+        expr: >-
+          sum by (instance) (rate(sealdex_request_duration_seconds_count{status=~"429|5.."}[5m]))
+          > 0.01 * sum by (instance) (rate(sealdex_request_duration_seconds_count[5m]))
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "More than 1% of the requests fail." }
+      - alert: SealdexSearchesSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (instance, le)
+          (rate(sealdex_request_duration_seconds_bucket{operation="search_documents"}[5m]))) > 0.5
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "The p99 of searches is above 500 ms." }
