@@ -1,4 +1,4 @@
-//! Round 2 on the server: adds up the cross-tag cells at each candidate's addresses.
+//! Round 2 on the server: adds up the cross-tag cells at each address.
 
 use crate::IndexError;
 use crate::format::bits::decode_integer;
@@ -7,7 +7,7 @@ use crate::format::cross_tags::{
     ADDRESS_BYTES, ADDRESS_CELLS, BLOCK_CELLS, CELL_BYTES, decode_cell, encode_cell, locate_cells,
 };
 use crate::format::loops::prefetch_ahead;
-use crate::format::modular::{CELL_PRIME, reduce_value};
+use crate::format::modular::CELL_PRIME;
 use crate::format::wire::MalformedMessage;
 use crate::request::ProbeRequest;
 use crate::view::{SegmentView, check_reply_length};
@@ -17,7 +17,7 @@ use crate::view::{SegmentView, check_reply_length};
 pub(crate) struct ProbeEvaluator {
     /// The cell indexes of each address of each request.
     cells: Vec<[u32; ADDRESS_CELLS]>,
-    /// The reply for each candidate of each request.
+    /// The reply for each of those addresses.
     sums: Vec<[u8; CELL_BYTES]>,
     /// The number of `sums` that are in a reply already.
     written_count: usize,
@@ -47,34 +47,29 @@ impl ProbeEvaluator {
         }
         let first_block = table.cells.start / PAYLOAD_BYTES;
         let get_block = |cell: u32| first_block + cell as usize / BLOCK_CELLS;
-        let mut prefetched_cells = prefetch_ahead(
+        let prefetched_cells = prefetch_ahead(
             file,
             &self.cells,
             #[inline(always)]
             |cells| file.prefetch_blocks(cells.into_iter().map(get_block)),
         );
-        for request in requests {
-            for _ in 0..request.addresses.len() / request.term_count {
-                let (mut value_sum, mut mac_sum) = (0, 0);
-                for cells in prefetched_cells.by_ref().take(request.term_count) {
-                    let blocks = file.read_blocks(cells.map(get_block))?;
-                    for (block, cell) in blocks.into_iter().zip(cells) {
-                        let (value, mac) =
-                            decode_cell(&block.as_chunks().0[cell as usize % BLOCK_CELLS]);
-                        value_sum += u128::from(value);
-                        mac_sum += u128::from(mac);
-                    }
-                }
-                let [value, mac] = [value_sum, mac_sum].map(reduce_value::<CELL_PRIME>);
-                self.sums.push(encode_cell(value, mac));
+        self.sums.resize(self.cells.len(), [0; _]);
+        for (cells, sum) in prefetched_cells.zip(&mut self.sums) {
+            let blocks = file.read_blocks(cells.map(get_block))?;
+            let (mut value_sum, mut mac_sum) = (0, 0);
+            for (block, cell) in blocks.into_iter().zip(cells) {
+                let (value, mac) = decode_cell(&block.as_chunks().0[cell as usize % BLOCK_CELLS]);
+                value_sum += value;
+                mac_sum += mac;
             }
+            *sum = encode_cell(value_sum % CELL_PRIME, mac_sum % CELL_PRIME);
         }
         Ok(())
     }
 
     pub fn write_reply(&mut self, request: &ProbeRequest, reply: &mut Vec<u8>) {
         let start = self.written_count;
-        self.written_count += request.addresses.len() / request.term_count;
+        self.written_count += request.addresses.len();
         reply.extend_from_slice(self.sums[start..self.written_count].as_flattened());
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::format::cross_tags::ADDRESS_BYTES;
 use crate::format::wire::{
-    MAX_PROBE_TERMS, MalformedMessage, PairTerm, opcode, take_array, take_bytes, take_varint,
+    MalformedMessage, PairTerm, opcode, take_array, take_bytes, take_varint,
 };
 
 pub(crate) enum Request<'a> {
@@ -53,18 +53,12 @@ impl<'a> ScanRequest<'a> {
 }
 
 pub(crate) struct ProbeRequest<'a> {
-    pub term_count: usize,
-    /// By candidate, then by term.
     pub addresses: &'a [[u8; ADDRESS_BYTES]],
 }
 
 impl<'a> ProbeRequest<'a> {
     fn parse(input: &mut &'a [u8]) -> Result<Self, MalformedMessage> {
-        let term_count = take_varint(input)? as usize;
-        if !(1..=MAX_PROBE_TERMS).contains(&term_count) {
-            return Err(MalformedMessage("a probe's term count is not between 1 and 65,536"));
-        }
-        let length = take_varint(input)? as usize * term_count * ADDRESS_BYTES;
-        Ok(Self { term_count, addresses: take_bytes(input, length)?.as_chunks().0 })
+        let length = take_varint(input)? as usize * ADDRESS_BYTES;
+        Ok(Self { addresses: take_bytes(input, length)?.as_chunks().0 })
     }
 }

@@ -1,5 +1,5 @@
 //! Runs a mix of searches phase by phase, as a gateway and its servers do. It ends at the verified
-//! ordinals of the matches, without the lookup of their IDs.
+//! replies, before the outcomes of probes are combined and IDs are looked up.
 
 use std::array::from_fn;
 use std::time::{Duration, Instant};
@@ -66,7 +66,7 @@ struct Totals {
     /// Requests and replies of the two rounds.
     bytes: [usize; 4],
     candidate_count: usize,
-    match_count: usize,
+    address_count: usize,
 }
 
 pub fn measure_mix(
@@ -96,12 +96,12 @@ pub fn measure_mix(
         from_fn(|phase| get_mean(&|totals| totals.phases[phase].as_nanos() as usize) / 1000.0);
     let bytes: [_; 4] = from_fn(|index| get_mean(&|totals| totals.bytes[index]));
     println!(
-        "  {} x{batch_size}: {:.2} us {phases:.2?}, {:.0} bytes {bytes:.0?}, {:.1} candidates, {:.1} matches",
+        "  {} x{batch_size}: {:.2} us {phases:.2?}, {:.0} bytes {bytes:.0?}, {:.1} candidates, {:.1} addresses",
         mix.name,
         phases.iter().sum::<f64>(),
         bytes.iter().sum::<f64>(),
         get_mean(&|totals| totals.candidate_count),
-        get_mean(&|totals| totals.match_count),
+        get_mean(&|totals| totals.address_count),
     );
     Ok(())
 }
@@ -116,7 +116,6 @@ fn run_batch(
     let mut scans = Vec::with_capacity(state_count);
     let mut candidates = Vec::with_capacity(state_count);
     let mut probes = Vec::with_capacity(state_count);
-    let mut open_keywords = Vec::with_capacity(8);
     let mut phase_start = Instant::now();
     let mut end_phase = |phase: usize| {
         let now = Instant::now();
@@ -149,36 +148,32 @@ fn run_batch(
     }
     end_phase(2);
     let mut candidates = candidates.into_iter();
-    for (searcher, (request, _)) in searchers.iter().zip(&mut *messages) {
+    for (index, (searcher, (request, _))) in searchers.iter().zip(&mut *messages).enumerate() {
         for (query, candidates) in queries.iter().zip(&mut candidates) {
             totals.candidate_count += candidates.ordinals().len();
             if candidates.is_exact() {
-                totals.match_count += candidates.ordinals().len();
-                probes.push(None);
                 continue;
             }
-            let open_terms = query[1..]
-                .iter()
-                .enumerate()
-                .filter(|&(index, _)| !candidates.is_clause_settled(index));
-            open_keywords.clear();
-            open_keywords.extend(open_terms.map(|(_, term)| term.keyword));
-            probes.push(Some(searcher.reader().begin_probe(
-                candidates.ordinals(),
-                &open_keywords,
-                request,
-            )));
+            for (clause, term) in query[1..].iter().enumerate() {
+                if !candidates.is_clause_settled(clause) {
+                    let ordinals = candidates.ordinals().iter().copied();
+                    totals.address_count += ordinals.len();
+                    probes.push((
+                        index,
+                        searcher.reader().begin_probe(ordinals, term.keyword, request),
+                    ));
+                }
+            }
         }
     }
     end_phase(3);
     evaluate_requests(searchers, messages, &mut totals.bytes[2..])?;
     end_phase(4);
-    let mut probes = probes.iter();
-    for (searcher, (_, reply)) in searchers.iter().zip(&*messages) {
-        let reply = &mut reply.as_slice();
-        for probe in probes.by_ref().take(queries.len()).flatten() {
-            let outcomes = searcher.reader().read_outcomes(probe, reply)?;
-            totals.match_count += outcomes.as_slice().iter().filter(|&&is_match| is_match).count();
+    for probes in probes.chunk_by(|left, right| left.0 == right.0) {
+        let (index, _) = probes[0];
+        let reply = &mut messages[index].1.as_slice();
+        for (_, probe) in probes {
+            std::hint::black_box(searchers[index].reader().read_outcomes(probe, reply)?);
         }
     }
     end_phase(5);

@@ -6,10 +6,9 @@
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use rand::seq::SliceRandom;
 use sealdex_protocol::RunId;
 use sealdex_scheme::keys::KeywordDigest;
-use sealdex_scheme::segment::{Ordinals, SegmentReader};
+use sealdex_scheme::segment::SegmentReader;
 use smallvec::SmallVec;
 
 use super::formula::{Digests, Facts, KnownLists, Terms};
@@ -43,8 +42,6 @@ pub(super) struct BranchMatches {
 
 struct OpenBranch<'a> {
     candidates: BranchCandidates<'a>,
-    /// All candidates of the scans, in the random order of their probes.
-    probed: Ordinals,
     /// The lists of the terms in the open parts.
     lists: KnownLists,
 }
@@ -76,8 +73,7 @@ pub(super) async fn probe_candidates(
     let empty_list = Arc::default();
     for candidates in all_candidates {
         let plan = &plans[candidates.plan_index];
-        let mut item =
-            OpenBranch { candidates, probed: Ordinals::new(), lists: KnownLists::default() };
+        let mut item = OpenBranch { candidates, lists: KnownLists::default() };
         if !plan.is_too_large() && item.add_requests(cache, &empty_list, &mut round, items.len()) {
             items.push(item);
         } else {
@@ -85,7 +81,7 @@ pub(super) async fn probe_candidates(
         }
     }
     let replies = round.send_requests(|&Label { item_index, digest, is_required }, reply| {
-        let OpenBranch { candidates, probed, lists } = &mut items[item_index];
+        let OpenBranch { candidates, lists } = &mut items[item_index];
         let document_count = candidates.run.descriptor.document_count;
         let list = match reply {
             Reply::TooLarge => return plans[candidates.plan_index].mark_too_large(),
@@ -94,10 +90,7 @@ pub(super) async fn probe_candidates(
                 cache.insert_list(candidates.run, digest, list)
             }
             Reply::Outcomes(outcomes) => {
-                let outcomes = probed.iter().zip(outcomes.as_slice());
-                let hits: Ordinals =
-                    outcomes.filter_map(|(&ordinal, is_hit)| is_hit.then_some(ordinal)).collect();
-                let hits = OrdinalSet::from_ordinals(&hits, document_count);
+                let hits = OrdinalSet::from_ordinals(outcomes.ordinals(), document_count);
                 if is_required {
                     return candidates.ordinals = candidates.ordinals.intersect_set(&hits);
                 }
@@ -174,18 +167,14 @@ impl<'a> OpenBranch<'a> {
             && (probe_count > MAX_BATCHED_PROBES || list_count > MAX_BATCHED_LISTS)
         {
             return false;
-        } else if probe_count > 0 {
-            self.probed = self.candidates.ordinals.iter_from(0).collect();
-            self.probed.shuffle(&mut rand::rng());
         }
         for (requests, is_required) in [(&required, true), (&others, false)] {
             let create_label = |digest| Label { item_index, digest, is_required };
             for &digest in &requests.listed {
                 round.add_scan(create_label(digest), run, digest, &[], list_count);
             }
-            // One probe tests all required terms together.
-            for digests in requests.probed.chunks(if is_required { usize::MAX } else { 1 }) {
-                round.add_probe(create_label(digests[0]), run, &self.probed, digests);
+            for &digest in &requests.probed {
+                round.add_probe(create_label(digest), run, &self.candidates.ordinals, digest);
             }
         }
         for list in required_lists {

@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, mpsc};
 use super::trace::TraceMessage;
 use crate::Result;
 use crate::cluster::{Cluster, Fanout, SegmentReply};
-use crate::snapshot::RunView;
+use crate::snapshot::{OrdinalSet, RunView};
 
 /// The postings that one message on the large lane asks for, unless a single list has more.
 const MAX_MESSAGE_POSTINGS: usize = 1 << 20;
@@ -104,17 +104,17 @@ impl<'a, L> Round<'a, L> {
         });
     }
 
-    /// Asks which of `ordinals` have all of `keywords`.
+    /// Asks which of `ordinals` have `keyword`.
     pub fn add_probe(
         &mut self,
         label: L,
         run: &'a RunView,
-        ordinals: &[u32],
-        keywords: &[KeywordDigest],
+        ordinals: &OrdinalSet,
+        keyword: KeywordDigest,
     ) {
-        let probe_count = if self.route.is_batched() { 0 } else { ordinals.len() * keywords.len() };
+        let probe_count = if self.route.is_batched() { 0 } else { ordinals.count_ordinals() };
         self.add_operation(label, run, probe_count * POSTINGS_PER_PROBE, |request| {
-            Pending::Probe(get_reader(run).begin_probe(ordinals, keywords, request))
+            Pending::Probe(get_reader(run).begin_probe(ordinals.iter_from(0), keyword, request))
         });
     }
 

@@ -1,15 +1,12 @@
 //! Runs both sides of the protocol in one process, for tests and benchmarks.
 
+use fixedbitset::FixedBitSet;
 use sealdex_segment::format::loops::compact_values;
 use sealdex_segment::{IndexError, Segment};
-use smallvec::SmallVec;
 
 use super::error::SchemeError;
-use super::reader::{Candidates, Ordinals, Outcomes, Role, SegmentReader, XTerm, list_clauses};
+use super::reader::{Candidates, Ordinals, Probe, Role, SegmentReader, XTerm, list_clauses};
 use crate::keys::{Keys, KeywordDigest};
-
-/// A value for each candidate.
-type Flags = SmallVec<[bool; 32]>;
 
 /// An error of either side.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +23,10 @@ pub enum InProcessError {
 pub struct InProcessSearcher<B> {
     reader: SegmentReader,
     channel: Channel<B>,
+    /// Reused between searches.
+    probes: Vec<Probe>,
+    /// Whether each remaining candidate satisfies the current clause. Other bits are arbitrary.
+    hits: FixedBitSet,
 }
 
 struct Channel<B> {
@@ -56,7 +57,8 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
         SegmentReader::write_summary_request(&mut channel.request);
         let reader = SegmentReader::open(keys, segment_id, channel.exchange_messages()?)?;
         channel.transferred_bytes = 0;
-        Ok(Self { reader, channel })
+        let hits = FixedBitSet::with_capacity(reader.document_count() as usize);
+        Ok(Self { reader, channel, probes: Vec::new(), hits })
     }
 
     /// Returns the server's side.
@@ -80,21 +82,10 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
         s_term: KeywordDigest,
         x_terms: &[XTerm],
     ) -> Result<Candidates, InProcessError> {
-        let Self { reader, channel } = self;
+        let Self { reader, channel, .. } = self;
         let scan = reader.begin_scan(s_term, x_terms, None, &mut channel.request);
         let candidates = reader.read_candidates(&scan, &mut channel.exchange_messages()?)?;
         Ok(candidates.expect("the scan has no max_reply_bytes"))
-    }
-
-    /// Tests whether each of `ordinals` holds all of `keywords`.
-    pub fn probe_keywords(
-        &mut self,
-        ordinals: &[u32],
-        keywords: &[KeywordDigest],
-    ) -> Result<Outcomes, InProcessError> {
-        let Self { reader, channel } = self;
-        let probe = reader.begin_probe(ordinals, keywords, &mut channel.request);
-        Ok(reader.read_outcomes(&probe, &mut channel.exchange_messages()?)?)
     }
 
     /// Returns the documents that hold `s_term` and satisfy `x_terms`, in no particular order.
@@ -107,45 +98,29 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
         if candidates.is_exact() {
             return Ok(candidates.into_ordinals());
         }
-        let ordinals = candidates.ordinals();
-        let mut is_match = Flags::from_elem(true, ordinals.len());
-        let mut require_flags = |flags: &[bool], expected: bool| {
-            is_match
-                .iter_mut()
-                .zip(flags)
-                .for_each(|(is_match, &flag)| *is_match &= flag == expected);
-        };
-        let mut required = SmallVec::<[_; 4]>::new();
-        for (index, clause) in list_clauses(x_terms).enumerate() {
-            match *clause {
-                _ if candidates.is_clause_settled(index) => {}
-                [XTerm { keyword, role: Role::Required }] => required.push(keyword),
-                _ => require_flags(
-                    &self.probe_clause(ordinals, clause)?,
-                    clause[0].role != Role::Excluded,
-                ),
+        let Self { reader, channel, probes, hits } = self;
+        let open_clauses = list_clauses(x_terms)
+            .enumerate()
+            .filter_map(|(index, clause)| (!candidates.is_clause_settled(index)).then_some(clause));
+        probes.clear();
+        for term in open_clauses.clone().flatten() {
+            let ordinals = candidates.ordinals().iter().copied();
+            probes.push(reader.begin_probe(ordinals, term.keyword, &mut channel.request));
+        }
+        let reply = &mut channel.exchange_messages()?;
+        let mut matches = Ordinals::from_slice(candidates.ordinals());
+        let mut probes = probes.iter();
+        for clause in open_clauses {
+            matches.iter().for_each(|&ordinal| hits.remove(ordinal as usize));
+            for probe in probes.by_ref().take(clause.len()) {
+                let outcomes = reader.read_outcomes(probe, reply)?;
+                outcomes.ordinals().iter().for_each(|&ordinal| hits.insert(ordinal as usize));
             }
+            let is_excluded = clause[0].role == Role::Excluded;
+            let match_count =
+                compact_values(&mut matches, |ordinal| hits[ordinal as usize] != is_excluded);
+            matches.truncate(match_count);
         }
-        if !required.is_empty() {
-            require_flags(self.probe_keywords(ordinals, &required)?.as_slice(), true);
-        }
-        let (mut ordinals, mut is_match) = (candidates.into_ordinals(), is_match.iter());
-        let match_count = compact_values(&mut ordinals, |_| is_match.next() == Some(&true));
-        ordinals.truncate(match_count);
-        Ok(ordinals)
-    }
-
-    /// Tests whether each of `ordinals` holds any keyword of `clause`.
-    fn probe_clause(
-        &mut self,
-        ordinals: &[u32],
-        clause: &[XTerm],
-    ) -> Result<Flags, InProcessError> {
-        let mut holds_any = Flags::from_elem(false, ordinals.len());
-        for term in clause {
-            let outcomes = self.probe_keywords(ordinals, &[term.keyword])?;
-            holds_any.iter_mut().zip(outcomes.as_slice()).for_each(|(any, holds)| *any |= holds);
-        }
-        Ok(holds_any)
+        Ok(matches)
     }
 }

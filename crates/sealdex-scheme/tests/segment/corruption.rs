@@ -112,11 +112,7 @@ fn malformed_requests_neither_panic_nor_blame_the_file() {
         let (_, scan_request, _) = PlainQuery::generate(rng, 100).exchange_scan(&searcher);
         let segment = searcher.segment();
         let (_, probe_request, _) = exchange_messages(segment, |request| {
-            searcher.reader().begin_probe(
-                &[1, 2, 3],
-                &[digest_keyword(rng.random_range(0..100))],
-                request,
-            )
+            searcher.reader().begin_probe(1..=3, digest_keyword(rng.random_range(0..100)), request)
         });
         for request in [scan_request, probe_request] {
             let mut reply = vec![7];

@@ -16,7 +16,7 @@ use sealdex_segment::format::modular::{CELL_PRIME, TAG_BYTES};
 use sealdex_segment::format::table::BUCKET_BYTES;
 use sealdex_segment::format::wire::{PairTerm, take_varint, write_varint};
 
-use crate::corpus::{Corpus, PlainQuery, Searcher, digest_keyword, exchange_messages};
+use crate::corpus::{Corpus, PlainQuery, Searcher, exchange_messages};
 use crate::pair_matrices::{self, S_TERMS, X_TERMS};
 
 /// The offset of the first x-term in a scan request without a reply limit.
@@ -230,12 +230,11 @@ impl Rejections {
 
         let mut ordinals = query.find_candidates(&mut server.searcher).into_ordinals();
         ordinals.truncate(20);
-        let keywords = Vec::from_iter(query.groups.iter().map(|group| digest_keyword(group[0])));
-        if ordinals.is_empty() || keywords.is_empty() {
+        let Some(term) = query.list_x_terms().pop().filter(|_| !ordinals.is_empty()) else {
             return;
-        }
+        };
         let (probe, request, reply) = exchange_messages(server.searcher.segment(), |request| {
-            server.searcher.reader().begin_probe(&ordinals, &keywords, request)
+            server.searcher.reader().begin_probe(ordinals, term.keyword, request)
         });
         let lies = server.forge_probe_replies(&request, &reply);
         self.check_lies(&reply, lies, |reply| {

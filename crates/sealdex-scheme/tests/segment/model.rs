@@ -212,7 +212,7 @@ fn concatenated_and_split_requests_equal_the_model() {
     let corpus = Corpus::generate(3, 3000, 200, 30);
     let searcher = corpus.open_searcher(1, 1);
     let (reader, segment) = (searcher.reader(), searcher.segment());
-    let keywords = Vec::from_iter((0..100).map(|index| [index * 3, index % 7, index % 3]));
+    let keywords = Vec::from_iter((0..100).map(|index| [index * 3, index % 7]));
     let queries = Vec::from_iter(keywords.iter().copied().map(PlainQuery::from_keywords));
 
     let (scans, _, reply) = exchange_messages(segment, |request| {
@@ -223,19 +223,18 @@ fn concatenated_and_split_requests_equal_the_model() {
         for (index, scan) in scans.iter().enumerate() {
             let candidates = reader.read_candidates(scan, &mut input).unwrap().unwrap();
             for part in candidates.ordinals().chunks(100).chain([&[][..]]) {
-                let probe = reader.begin_probe(part, &keywords[index].map(digest_keyword), request);
-                probes.push((index, part.to_vec(), probe));
+                let probe =
+                    reader.begin_probe(part.to_vec(), digest_keyword(keywords[index][1]), request);
+                probes.push((index, probe));
             }
         }
     });
     assert!(input.is_empty());
 
     let (mut input, mut matches) = (reply.as_slice(), vec![Vec::new(); queries.len()]);
-    for (index, part, probe) in probes {
+    for (index, probe) in probes {
         let outcomes = reader.read_outcomes(&probe, &mut input).unwrap();
-        let outcomes = part.into_iter().zip(outcomes.as_slice());
-        matches[index]
-            .extend(outcomes.filter_map(|(ordinal, is_match)| is_match.then_some(ordinal)));
+        matches[index].extend_from_slice(outcomes.ordinals());
     }
     assert!(input.is_empty());
     for (query, mut ordinals) in queries.iter().zip(matches) {

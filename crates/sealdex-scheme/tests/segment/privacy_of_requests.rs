@@ -1,5 +1,7 @@
 //! Requests reveal no more than `docs/scheme.md` states. Each check is also run on a planted leak.
 
+use std::collections::HashMap;
+
 use sealdex_scheme::segment::{FailedCheck, Probe};
 use sealdex_segment::format::cross_tags::{ADDRESS_BYTES, CELL_BYTES};
 
@@ -19,10 +21,19 @@ fn create_corpus() -> Corpus {
 
 /// Returns the state, the request and the reply of a probe of every document for `keyword`.
 fn exchange_probe(searcher: &Searcher, keyword: u32) -> (Probe, Vec<u8>, Vec<u8>) {
-    let ordinals = Vec::from_iter(0..DOCUMENT_COUNT);
     exchange_messages(searcher.segment(), |request| {
-        searcher.reader().begin_probe(&ordinals, &[digest_keyword(keyword)], request)
+        searcher.reader().begin_probe(0..DOCUMENT_COUNT, digest_keyword(keyword), request)
     })
+}
+
+/// Returns the address and the sum of each document for `keyword`, by ordinal.
+fn probe_singly(searcher: &Searcher, keyword: u32) -> (Vec<u8>, Vec<u8>) {
+    let (reader, keyword) = (searcher.reader(), digest_keyword(keyword));
+    let ((), requests, sums) = exchange_messages(searcher.segment(), |request| {
+        (0..DOCUMENT_COUNT).for_each(|ordinal| _ = reader.begin_probe([ordinal], keyword, request));
+    });
+    let addresses = requests.chunks(2 + ADDRESS_BYTES).flat_map(|request| &request[2..]);
+    (addresses.copied().collect(), sums)
 }
 
 /// Tests Pearson's correlation coefficient at 5 standard deviations.
@@ -56,6 +67,24 @@ fn positions_and_ordinals_are_independent() {
 }
 
 #[test]
+fn order_of_a_probe_links_its_addresses_to_no_position_and_no_other_probe() {
+    let searcher = create_corpus().open_searcher(1, 0);
+    let mut orders = vec![Vec::from_iter(0..DOCUMENT_COUNT)];
+    for keyword in [3, 3, 4] {
+        let (addresses, _) = probe_singly(&searcher, keyword);
+        let ordinals = HashMap::<_, u32>::from_iter(addresses.chunks(ADDRESS_BYTES).zip(0..));
+        let find_order = |request: &[u8]| {
+            Vec::from_iter(request.rchunks_exact(ADDRESS_BYTES).map(|address| ordinals[address]))
+        };
+        let order = find_order(&exchange_probe(&searcher, keyword).1);
+        assert!(!orders.iter().any(|other| are_correlated(&order, other)), "keyword {keyword}");
+        orders.push(order);
+        // Planted leak: addresses in the order of the candidates.
+        assert!(are_correlated(&find_order(&addresses), &orders[0]));
+    }
+}
+
+#[test]
 fn requests_for_one_segment_find_nothing_in_another() {
     let corpus = create_corpus();
     let searcher = corpus.open_searcher(1, 0);
@@ -76,12 +105,11 @@ fn requests_for_one_segment_find_nothing_in_another() {
 #[test]
 fn no_bit_of_an_address_or_a_sum_shows_whether_a_probe_hit() {
     let searcher = create_corpus().open_searcher(1, 0);
-    let (probe, request, mut reply) = exchange_probe(&searcher, 3);
-    let outcomes = searcher.reader().read_outcomes(&probe, &mut &*reply).unwrap();
-    let hits = Vec::from_iter(outcomes.as_slice().iter().copied().map(u32::from));
+    let (request, mut reply) = probe_singly(&searcher, 3);
+    let hits = Vec::from_iter((0..DOCUMENT_COUNT).map(|ordinal| ordinal % 2));
     let shows_hits = |fields: &[u8], field_bytes: usize| {
         (0..8 * field_bytes).any(|bit| {
-            let fields = fields.rchunks_exact(field_bytes).rev();
+            let fields = fields.chunks(field_bytes);
             let bits = fields.map(|field| u32::from(field[bit / 8] >> (bit % 8) & 1));
             are_correlated(&Vec::from_iter(bits), &hits)
         })

@@ -60,8 +60,6 @@ impl PairTerm {
 pub const MAX_SCAN_CLAUSES: usize = 32;
 /// Replaces the list length in the reply to a scan that exceeds its limit, and ends that reply.
 pub const REPLY_TOO_LARGE: u32 = u32::MAX;
-/// The most addresses that a probe adds up for one candidate.
-pub const MAX_PROBE_TERMS: usize = 1 << 16;
 
 /// A request or reply that violates the grammar. The payload names the violation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

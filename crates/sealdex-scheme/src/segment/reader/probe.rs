@@ -1,13 +1,15 @@
-//! Round 2: tests candidates for keywords, without showing the server the outcome.
+//! Round 2: tests candidates for a keyword, without showing the server the outcome.
 
+use rand::seq::SliceRandom;
 use sealdex_segment::format::cipher::BATCH_BLOCKS;
 use sealdex_segment::format::cross_tags::{
     ADDRESS_BYTES, ADDRESS_CELLS, CELL_BYTES, decode_cell, locate_cells,
 };
 use sealdex_segment::format::modular::{CELL_PRIME, reduce_value};
-use sealdex_segment::format::wire::{MAX_PROBE_TERMS, opcode, take_bytes, write_varint};
+use sealdex_segment::format::wire::{opcode, take_bytes, write_varint};
 use smallvec::SmallVec;
 
+use super::candidates::Ordinals;
 use super::state::SegmentReader;
 use crate::keys::KeywordDigest;
 use crate::segment::ciphers::Keyword;
@@ -18,67 +20,72 @@ use crate::segment::scratch::with_scratch_blocks;
 /// An address needs an AES block for its target, and one for the MAC mask of each cell.
 const ADDRESS_BLOCKS: usize = 1 + ADDRESS_CELLS;
 
+type ExpectedSums = SmallVec<[ExpectedSum; 4]>;
+
 /// A probe request that awaits its reply.
-pub struct Probe(SmallVec<[ExpectedSums; 4]>);
+pub struct Probe {
+    /// In the order of the request.
+    ordinals: Ordinals,
+    expected: ExpectedSums,
+}
 
 #[derive(Clone, Copy, Default)]
-struct ExpectedSums {
-    /// What a candidate's values add up to if it holds every keyword.
+struct ExpectedSum {
+    /// What the values at a candidate's address add up to if it holds the keyword.
     target: u64,
-    /// The sum of the masks of its cells' MACs.
+    /// The sum of the masks of those cells' MACs.
     mac_mask: u64,
 }
 
 /// The verified result of a probe.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Outcomes(SmallVec<[bool; 24]>);
+pub struct Outcomes(Ordinals);
 
 impl Outcomes {
-    /// Returns, for each probed ordinal in order, whether its document holds every keyword.
+    /// Returns the probed ordinals whose documents hold the keyword, in random order.
     #[inline]
-    pub fn as_slice(&self) -> &[bool] {
+    pub fn ordinals(&self) -> &[u32] {
         &self.0
     }
 }
 
 impl SegmentReader {
-    /// Appends a request that tests whether each of `ordinals` holds all of `keywords`.
+    /// Appends a request that tests which of `ordinals` hold `keyword`.
     ///
-    /// # Panics
-    /// Unless there are between 1 and 65,536 `keywords`.
+    /// Each request has its own random order. Otherwise a server could link a document's addresses
+    /// for different keywords (`journal/keyword-recovery.md`).
     pub fn begin_probe(
         &self,
-        ordinals: &[u32],
-        keywords: &[KeywordDigest],
+        ordinals: impl IntoIterator<Item = u32>,
+        keyword: KeywordDigest,
         request: &mut Vec<u8>,
     ) -> Probe {
-        let term_count = keywords.len();
-        assert!((1..=MAX_PROBE_TERMS).contains(&term_count), "cannot probe {term_count} keywords");
+        let keyword = Keyword::from(keyword);
+        let mut ordinals = Ordinals::from_iter(ordinals);
+        ordinals.shuffle(&mut rand::rng());
         request.push(opcode::PROBE);
-        write_varint(term_count as u32, request);
         write_varint(ordinals.len() as u32, request);
-        let mut sums = SmallVec::from_elem(ExpectedSums::default(), ordinals.len());
-        let batch_length = BATCH_BLOCKS.min((4 * BATCH_BLOCKS).div_ceil(term_count));
-        with_scratch_blocks(batch_length * term_count * (1 + ADDRESS_BLOCKS), |blocks| {
-            for (ordinals, sums) in ordinals.chunks(batch_length).zip(sums.chunks_mut(batch_length))
+        let mut expected = ExpectedSums::from_elem(ExpectedSum::default(), ordinals.len());
+        with_scratch_blocks(BATCH_BLOCKS * (1 + ADDRESS_BLOCKS), |blocks| {
+            for (ordinals, expected) in
+                ordinals.chunks(BATCH_BLOCKS).zip(expected.chunks_mut(BATCH_BLOCKS))
             {
-                let (seeds, blocks) = blocks.split_at_mut(ordinals.len() * term_count);
-                for (term_index, &keyword) in keywords.iter().enumerate() {
-                    for (index, &ordinal) in ordinals.iter().enumerate() {
-                        seeds[index * term_count + term_index] =
-                            Keyword::from(keyword).get_cross_tag_input(ordinal);
-                    }
+                let (seeds, blocks) = blocks.split_at_mut(ordinals.len());
+                for (seed, &ordinal) in seeds.iter_mut().zip(ordinals) {
+                    *seed = keyword.get_cross_tag_input(ordinal);
                 }
                 self.ciphers.cross_tag.encrypt_blocks(seeds);
                 let blocks = &mut blocks.as_chunks_mut().0[..seeds.len()];
                 self.write_addresses(seeds, blocks, request);
                 self.ciphers.cell.encrypt_blocks(blocks.as_flattened_mut());
-                for (index, sums) in sums.iter_mut().enumerate() {
-                    *sums = sum_blocks(&blocks[index * term_count..][..term_count]);
+                for (sum, blocks) in expected.iter_mut().zip(blocks) {
+                    let [target, first, second, third] = blocks.map(convert_to_summand);
+                    sum.target = reduce_value::<CELL_PRIME>(target);
+                    sum.mac_mask = reduce_value::<CELL_PRIME>(first + second + third);
                 }
             }
         });
-        Probe(sums)
+        Probe { ordinals, expected }
     }
 
     /// Appends the address of each of `seeds`, and sets its `inputs` to the seed and the cell indexes.
@@ -108,33 +115,23 @@ impl SegmentReader {
 
     /// Consumes the reply to `probe` from `reply`, and verifies it.
     pub fn read_outcomes(&self, probe: &Probe, reply: &mut &[u8]) -> Result<Outcomes, SchemeError> {
-        let sums = take_bytes(reply, probe.0.len() * CELL_BYTES)?.as_chunks().0;
+        let sums = take_bytes(reply, probe.ordinals.len() * CELL_BYTES)?.as_chunks().0;
         let factor = u128::from(self.ciphers.mac_factor);
-        let mut outcomes = SmallVec::from_elem(false, sums.len());
+        let mut hits = Ordinals::from_slice(&probe.ordinals);
+        let (ordinals, mut hit_count) = (&mut hits[..], 0);
         let mut is_authentic = true;
-        for ((sum, expected), outcome) in sums.iter().zip(&probe.0).zip(&mut outcomes) {
+        for (index, (sum, expected)) in sums.iter().zip(&probe.expected).enumerate() {
             let (value, mac) = decode_cell(sum);
             let expected_mac = factor * u128::from(value) + u128::from(expected.mac_mask);
             is_authentic &=
                 (value < CELL_PRIME) & (mac == reduce_value::<CELL_PRIME>(expected_mac));
-            *outcome = value == expected.target;
+            ordinals[hit_count] = ordinals[index];
+            hit_count += usize::from(value == expected.target);
         }
         if !is_authentic {
             return Err(FailedCheck::ProbeTag.into());
         }
-        Ok(Outcomes(outcomes))
+        hits.truncate(hit_count);
+        Ok(Outcomes(hits))
     }
-}
-
-/// Adds up the encrypted blocks of one candidate's addresses.
-#[inline(always)]
-fn sum_blocks(addresses: &[[u128; ADDRESS_BLOCKS]]) -> ExpectedSums {
-    let (mut target_sum, mut mask_sum) = (0, 0);
-    for blocks in addresses {
-        let [target, first, second, third] = blocks.map(convert_to_summand);
-        target_sum += target;
-        mask_sum += first + second + third;
-    }
-    let [target, mac_mask] = [target_sum, mask_sum].map(reduce_value::<CELL_PRIME>);
-    ExpectedSums { target, mac_mask }
 }
