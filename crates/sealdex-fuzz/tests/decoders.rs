@@ -41,7 +41,7 @@ fn fuzz_segment_requests() {
         let x_terms = x_terms.map(|(divisor, role)| XTerm { keyword: digest(divisor), role });
         let mut request = Vec::new();
         searcher.reader().begin_scan(digest(divisor), &x_terms, None, &mut request);
-        searcher.reader().begin_probe(&[0, 1], &[digest(divisor)], &mut request);
+        searcher.reader().begin_probe([0, 1], digest(divisor), &mut request);
         request
     });
     fuzz_decoder(&seeds, move |request| _ = searcher.segment().evaluate(request, &mut Vec::new()));
@@ -55,7 +55,7 @@ fn fuzz_segment_replies() {
     let rounds = [4, 7, 50, 199].map(|divisor| {
         let mut request = Vec::new();
         let scan = searcher.reader().begin_scan(digest(divisor), &x_terms, None, &mut request);
-        let probe = searcher.reader().begin_probe(&[3, 4], &[digest(3)], &mut request);
+        let probe = searcher.reader().begin_probe([3, 4], digest(3), &mut request);
         searcher.segment().evaluate(&request, seeds.push_mut(Vec::new())).unwrap();
         (divisor, scan, probe)
     });
@@ -71,7 +71,7 @@ fn fuzz_segment_replies() {
             let expected = (0..DOCUMENT_COUNT).step_by(3 * usize::from(*divisor));
             assert_eq!(matches, Vec::from_iter(expected.filter(|_| DIVISORS.contains(divisor))));
             if let Ok(outcomes) = searcher.reader().read_outcomes(probe, &mut reply) {
-                assert_eq!(outcomes.as_slice(), [true, false]);
+                assert_eq!(outcomes.ordinals(), [3]);
             }
         }
     });
