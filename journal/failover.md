@@ -52,3 +52,22 @@ one run. No search failed.
 
 A leader that cannot receive needs no mechanism of its own. It has one heartbeat in flight to each
 follower and waits 1 s for the reply, so the followers hear nothing and elect another.
+
+## Detecting a failure before the timeout
+
+The target became a search p99 of 150 ms while the leader fails. A shorter election timeout would need more
+heartbeats, and would break clusters whose round trip is near half of it. Instead followers ping the leader when its
+connection ends or a gateway reports a stalled barrier. The ping's timeout follows the measured round trips.
+
+The slowest search around each of 10 failures, with one client that searches and one that writes, on `sealdex local`.
+The machine was shared, at a load average of 70 to 90 on 32 cores. 0.1.0 is a release build; the other is a dev build
+from before the authenticated log. No search failed, and no leader changed between the failures.
+
+| Servers | The leader | 0.1.0: median, worst, ms | With pings: median, worst, ms |
+|--:|---|--:|--:|
+| 5 | is killed | 282, 299 | 55, 88 |
+| 5 | is paused | 314, 330 | 152, 176 |
+| 40 | is killed | 316, 538 | 195, 301 |
+| 40 | is paused | 380, 446 | 288, 325 |
+
+The 40-server rows miss the target, and were not repeated on an idle machine.
