@@ -38,16 +38,47 @@ impl Symbol {
 }
 
 pub(crate) fn iter_symbols(mut stream: &[u8]) -> impl Iterator<Item = Symbol> {
+    std::iter::from_fn(move || split_symbol(&mut stream))
+}
+
+/// Like [`iter_symbols`], but skips most words that are not among `word_indexes`. Each symbol comes
+/// with the number of words that were skipped before it.
+///
+/// Decoding mispredicts the length of many numbers, so this tests only their first bytes.
+pub(crate) fn iter_selected_symbols(
+    mut stream: &[u8],
+    word_indexes: impl Iterator<Item = u32>,
+) -> impl Iterator<Item = (u64, Symbol)> {
+    let mut is_selected = [false; 256];
+    for number in (0..FIRST_WORD).chain(word_indexes.map(|word_index| FIRST_WORD + word_index)) {
+        is_selected[usize::from(number as u8 | u8::from(number >= 0x80) << 7)] = true;
+    }
     std::iter::from_fn(move || {
-        Some(match split_number(&mut stream)? {
-            PART_END => Symbol::PartEnd,
-            GAP => Symbol::Gap,
-            JOINED_WORD => Symbol::JoinedWord {
-                word_index: split_number(&mut stream)?,
-                token_count: split_number(&mut stream)?,
-            },
-            number => Symbol::Word(number - FIRST_WORD),
-        })
+        let mut skipped_count = 0;
+        let mut is_first_byte = true;
+        let offset = stream.iter().position(|&byte| {
+            if is_first_byte & is_selected[usize::from(byte)] {
+                return true;
+            }
+            is_first_byte = byte < 0x80;
+            skipped_count += u64::from(is_first_byte);
+            false
+        })?;
+        stream = &stream[offset..];
+        Some((skipped_count, split_symbol(&mut stream)?))
+    })
+}
+
+#[inline]
+fn split_symbol(stream: &mut &[u8]) -> Option<Symbol> {
+    Some(match split_number(stream)? {
+        PART_END => Symbol::PartEnd,
+        GAP => Symbol::Gap,
+        JOINED_WORD => Symbol::JoinedWord {
+            word_index: split_number(stream)?,
+            token_count: split_number(stream)?,
+        },
+        number => Symbol::Word(number - FIRST_WORD),
     })
 }
 

@@ -1,10 +1,10 @@
 //! The words that a text is indexed under.
 
 use rand::prelude::*;
-use sealdex_text::limits::MAX_TERM_BYTES;
+use sealdex_text::limits::{MAX_FILE_WORDS, MAX_TERM_BYTES};
 use sealdex_text::query::Query;
 use sealdex_text::term::{Field, HAS_TEXT};
-use sealdex_text::{Analyzer, extract_words, normalize_keyword, restore_text};
+use sealdex_text::{Analyzer, ExtractedText, extract_words, normalize_keyword, restore_text};
 
 #[test]
 fn words_are_found_as_people_type_them() {
@@ -85,4 +85,14 @@ fn terms_of_every_character_are_pinned() {
             .for_each(|byte| hash = (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
     }
     assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (2, 6_793_498_722_064_629_677));
+}
+
+#[test]
+fn words_beyond_the_limit_of_a_file_are_reported() {
+    let text = String::from_iter((0..=MAX_FILE_WORDS).map(|number| format!("{number} ")));
+    let extracted = ExtractedText { text, warning: Some("damaged".into()), ..Default::default() };
+    let (mut analyzer, warning) = extracted.analyze_text();
+    assert_eq!(warning.unwrap(), "damaged; only the first 900000 distinct words are indexed");
+    analyzer.add_file_fields("ledger", &[], &[]);
+    assert_eq!(analyzer.iter_words().nth(MAX_FILE_WORDS), Some("ledger"));
 }

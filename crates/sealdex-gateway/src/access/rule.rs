@@ -89,3 +89,14 @@ fn normalize_keywords(field: &str, keywords: &[String]) -> Result<Vec<String>, A
     });
     checked.collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_rule_with_a_wildcard_permits_nothing() {
+        let rule = AccessRule::from_stored(Vec::new(), vec!["matter:a*".into()]);
+        assert!(matches!(rule.to_restriction(), Err(ApiError { code: ErrorCode::Forbidden, .. })));
+    }
+}

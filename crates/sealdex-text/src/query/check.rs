@@ -6,7 +6,7 @@ use foldhash::HashMap;
 
 use super::pattern::Pattern;
 use crate::date::DocumentDate;
-use crate::stream::{Symbol, iter_symbols};
+use crate::stream::{Symbol, iter_selected_symbols};
 
 /// A condition that the index cannot decide.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -81,7 +81,9 @@ impl<'a> Occurrences<'a> {
             occurrences.list_indexes.get(word).map(|&list_index| list_index as u32)
         }));
         let mut position = 0;
-        for symbol in iter_symbols(document.stream) {
+        let selected = (0..).zip(&list_indexes).filter_map(|(index, list)| list.map(|_| index));
+        for (skipped_count, symbol) in iter_selected_symbols(document.stream, selected) {
+            position += skipped_count;
             let mut add_span = |word_index: u32, token_count: u32| {
                 if let Some(list_index) = list_indexes[word_index as usize] {
                     let span = Span { start: position, end: position + u64::from(token_count) };
@@ -151,26 +153,43 @@ impl<'a> Occurrences<'a> {
         spans
     }
 
+    /// Joins chunks of `parts` of doubling length. Equal chunks are joined once, and unequal ones
+    /// seldom start at the same token, so each level is linear in the text, even a repetitive one.
     fn find_sequence(&self, parts: &[Pattern]) -> Vec<Span> {
-        let mut spans = self.find_spans(&parts[0]);
-        for part in &parts[1..] {
-            if spans.is_empty() {
-                break;
-            }
-            let following = match part {
-                Pattern::Word(word) => self.get_word_spans(word),
-                _ => &self.find_spans(part),
-            };
-            let extend_span = |span: Span| {
-                let first_index = following.partition_point(|next| next.start < span.end);
-                let adjacent =
-                    following[first_index..].iter().take_while(move |next| next.start == span.end);
-                adjacent.map(move |next| Span { start: span.start, end: next.end })
-            };
-            spans = spans.into_iter().flat_map(extend_span).collect();
+        let mut level = HashMap::default();
+        for chunk in parts.chunks(1) {
+            level.entry(chunk).or_insert_with(|| self.find_spans(&chunk[0]));
         }
-        spans
+        let mut half_length = 1;
+        while half_length < parts.len() {
+            let halves = std::mem::take(&mut level);
+            for chunk in parts.chunks(2 * half_length) {
+                level.entry(chunk).or_insert_with(|| {
+                    match chunk.split_at(half_length.min(chunk.len())) {
+                        (only, []) => halves[only].clone(),
+                        (first, second) => concatenate_spans(&halves[first], &halves[second]),
+                    }
+                });
+            }
+            half_length *= 2;
+        }
+        level.remove(parts).unwrap_or_default()
     }
+}
+
+/// Extends each of `first` by those of `second` that start at its end. All ascend by start.
+fn concatenate_spans(first: &[Span], mut second: &[Span]) -> Vec<Span> {
+    let min_length = first.iter().map(|span| span.end - span.start).min().unwrap_or(0);
+    let mut spans = Vec::new();
+    for span in first {
+        while second.first().is_some_and(|next| next.start < span.start + min_length) {
+            second = &second[1..];
+        }
+        let reachable = second.iter().take_while(|next| next.start <= span.end);
+        let adjacent = reachable.filter(|next| next.start == span.end);
+        spans.extend(adjacent.map(|next| Span { start: span.start, end: next.end }));
+    }
+    spans
 }
 
 struct Proximity {
