@@ -32,6 +32,7 @@ pub use extract::{
 pub use extracted::{ExtractedText, FileDate, FileFields};
 pub use label::{list_implied_labels, may_imply_labels};
 pub use normalize::normalize_keyword;
+pub use stream::visit_adjacent_words;
 pub use vocabulary::Vocabulary;
 
 /// Separates the parts of an extracted text, such as a message and its attachment. No phrase spans it.

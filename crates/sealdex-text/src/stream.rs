@@ -41,6 +41,33 @@ pub(crate) fn iter_symbols(mut stream: &[u8]) -> impl Iterator<Item = Symbol> {
     std::iter::from_fn(move || split_symbol(&mut stream))
 }
 
+/// Calls `on_pair` with the indexes of any two words of `stream` that a phrase can match in a row.
+pub fn visit_adjacent_words(stream: &[u8], mut on_pair: impl FnMut(u32, u32)) {
+    // The word and the joined word that end here.
+    let mut previous = [None; 2];
+    // A joined word that has begun, and the number of its tokens that remain.
+    let mut joined: Option<(u32, u32)> = None;
+    for symbol in iter_symbols(stream) {
+        if let Symbol::Word(word_index) | Symbol::JoinedWord { word_index, .. } = symbol {
+            previous.into_iter().flatten().for_each(|first| on_pair(first, word_index));
+        }
+        match symbol {
+            Symbol::Word(word_index) => {
+                let ended = joined.take_if(|(_, remaining_count)| {
+                    *remaining_count -= 1;
+                    *remaining_count == 0
+                });
+                previous = [Some(word_index), ended.map(|(word_index, _)| word_index)];
+            }
+            Symbol::JoinedWord { word_index, token_count } => {
+                joined = Some((word_index, token_count))
+            }
+            Symbol::Gap => {}
+            Symbol::PartEnd => previous = [None; 2],
+        }
+    }
+}
+
 /// Like [`iter_symbols`], but skips most words that are not among `word_indexes`. Each symbol comes
 /// with the number of words that were skipped before it.
 ///

@@ -16,7 +16,7 @@ use super::{Indexer, policy};
 use crate::Result;
 use crate::cluster::{ObjectWriter, run_blocking};
 use crate::snapshot::{
-    HashedRecord, PurgePoint, RecordLocation, RunDescriptor, RunFormat, RunTable,
+    HashedRecord, PairFilter, PurgePoint, RecordLocation, RunDescriptor, RunFormat, RunTable,
 };
 
 const MAX_CONCURRENT_RUNS: usize = 10;
@@ -198,15 +198,18 @@ fn serialize_records(records: Vec<HashedRecord>) -> (Bytes, RunFormat, LocatedRe
     let mut data = RunTable::encode(&located);
     let iter_records = || located.iter().map(|(hashed, _)| &hashed.record);
     let vocabulary = Vocabulary::build(iter_records().flat_map(|record| record.iter_vocabulary()));
+    let (pair_filter, filter_rows) = PairFilter::build(iter_records());
     let format = RunFormat::WithTable {
+        pair_filter,
         table_bytes: data.len() as u64,
         vocabulary_bytes: vocabulary.len() as u64,
         outdated_record_count: iter_records().filter(|record| record.is_outdated()).count() as u32,
     };
-    let records_start = data.len() + pad_length(vocabulary.len());
+    let records_start = data.len() + pad_length(vocabulary.len()) + filter_rows.len();
     data.reserve_exact(records_start - data.len() + offset as usize);
     data.extend(vocabulary);
-    data.resize(records_start, 0);
+    data.resize(records_start - filter_rows.len(), 0);
+    data.extend(filter_rows);
     order.iter().for_each(|&ordinal| data.extend_from_slice(&located[ordinal].0.record.0));
     // This frees the input buffers of a merge, so that a build holds each record only once.
     let data = Bytes::from(data);

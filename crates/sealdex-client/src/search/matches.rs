@@ -30,7 +30,7 @@ pub(super) struct RunMatches {
     pub run_index: usize,
     pub possible: OrdinalSet,
     /// Those of `possible` that need no check, or `None` for all.
-    certain: Option<OrdinalSet>,
+    pub certain: Option<OrdinalSet>,
 }
 
 /// A possible match.

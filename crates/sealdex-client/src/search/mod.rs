@@ -4,7 +4,8 @@
 //! 2. [`plan`] chooses its s-terms.
 //! 3. [`scan`] finds candidates in each run.
 //! 4. [`probe`] settles the remaining terms.
-//! 5. [`matches`](mod@matches) drops deleted documents, adds the [`tail`], and checks phrases.
+//! 5. [`matches`](mod@matches) drops deleted documents, adds the [`tail`], and checks the phrases that
+//!    [`prefilter`] leaves open.
 //! 6. [`page`] selects a page.
 //! 7. [`results`] looks up the IDs.
 //!
@@ -21,6 +22,7 @@ mod matches;
 mod outdated;
 mod page;
 mod plan;
+mod prefilter;
 mod probe;
 mod request;
 mod results;

@@ -13,6 +13,7 @@ use super::dispatch::{BatchOutcomes, QueuedPlans, dispatch_batches};
 use super::matches::Matches;
 use super::page::select_page;
 use super::plan::Plan;
+use super::prefilter::apply_pair_filters;
 use super::request::{Page, PreparedSearch};
 use super::results::{MAX_BATCH_IDS, SearchResults};
 use crate::cluster::{Cluster, OPERATION_TIMEOUT};
@@ -145,6 +146,9 @@ async fn build_results(
     search: &Arc<PreparedSearch>,
     mut matches: Matches,
 ) -> Result<SearchResults> {
+    if search.needs_checks {
+        Box::pin(apply_pair_filters(cluster, &search.query, &mut matches)).await?;
+    }
     if let Some(page) = search.page {
         return select_page(cluster, &search.query, page, matches).await;
     } else if matches.count_unchecked() <= MAX_BATCH_IDS {

@@ -7,6 +7,7 @@ mod lookup;
 mod memory_index;
 mod ordinal_set;
 mod own_updates;
+mod pair_filter;
 mod refusals;
 mod run;
 mod run_table;
@@ -27,6 +28,7 @@ pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 pub(crate) use lookup::{Resolution, find_ordinals};
 pub(crate) use ordinal_set::{OrdinalSet, OrdinalUnion};
 pub(crate) use own_updates::{OwnUpdates, load_updates};
+pub(crate) use pair_filter::{PROBES_PER_PAIR, PairFilter, Probe, count_columns};
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use run::{
     PurgePoint, RunDescriptor, RunFormat, RunIndex, RunView, encode_run_identity,

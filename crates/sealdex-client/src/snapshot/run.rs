@@ -17,6 +17,7 @@ use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::memory_index::MemoryIndex;
+use super::pair_filter::PairFilter;
 use super::run_table::{HashedRecord, RecordLocation, RunTable};
 use super::table_store::TableStore;
 use crate::cluster::{Cluster, Extents, Fanout, Layouts, run_blocking};
@@ -46,13 +47,14 @@ pub(crate) enum RunFormat {
     /// Written by version 0.1: the data starts with the document hashes, and the segment cannot be
     /// verified. A merge rewrites the run, and searches fail until then.
     Outdated,
-    /// The data starts with the run's table and its vocabulary, which are padded.
+    /// The data starts with the run's table and its vocabulary, which are padded, and its pair filter.
     WithTable {
         table_bytes: u64,
         /// Without the padding.
         vocabulary_bytes: u64,
         /// The number of records that an older analyzer indexed.
         outdated_record_count: u32,
+        pair_filter: PairFilter,
     },
 }
 
@@ -255,8 +257,25 @@ impl RunView {
         self.read_data(cluster, offset, location.length.into(), lane).await.map(Record)
     }
 
+    /// Returns `None` if no document has text.
+    pub fn get_pair_filter(&self) -> Option<PairFilter> {
+        let RunFormat::WithTable { pair_filter, .. } = self.descriptor.format else { return None };
+        (pair_filter.count_bytes() > 0).then_some(pair_filter)
+    }
+
+    pub async fn read_pair_filter_row(&self, cluster: &Arc<Cluster>, row: u64) -> Result<Bytes> {
+        let row_bytes = self.get_pair_filter().map_or(0, |filter| filter.get_row_bytes());
+        let offset = self.get_pair_filter_start() + row * row_bytes;
+        self.read_data(cluster, offset, row_bytes, Lane::Large).await
+    }
+
     /// Returns the offset in the data from which record locations count.
     fn get_records_start(&self) -> u64 {
+        self.get_pair_filter_start()
+            + self.get_pair_filter().map_or(0, |filter| filter.count_bytes())
+    }
+
+    fn get_pair_filter_start(&self) -> u64 {
         match self.descriptor.format {
             RunFormat::Outdated => {
                 u64::from(self.descriptor.document_count) * size_of::<DocumentHash>() as u64

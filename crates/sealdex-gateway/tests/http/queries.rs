@@ -85,3 +85,19 @@ async fn a_paragraph_a_long_list_and_a_wide_prefix_are_exact() {
     assert_eq!(api.search_ids("bates*").await.len(), 1000);
     assert_eq!(api.search_ids("end -bates9*").await.len(), 889);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rare_phrase_of_common_words_is_counted_without_reading_every_candidate() {
+    let (_system, api) = start_single_server().await;
+    let filler = ["w", "x", "y", "z"].map(|letter| letter.repeat(200)).join(" ");
+    let lines = (0..=sealdex_protocol::limits::MAX_CHECKS_FOR_COUNT).map(|number| {
+        let words = if number % 1000 == 7 { "a b" } else { "b a" };
+        json!({"id": number.to_string(), "text": format!("{words} {filler}")})
+    });
+    api.import_lines(lines).expect_json().await;
+    let count_matches =
+        |query| api.request("POST /v1/search").json(&json!({"query": query, "limit": 0}));
+    assert_eq!(count_matches("\"a b\"").expect_json().await["count"], 20);
+    assert_eq!(count_matches("a -\"a b\"").expect_json().await["count"], 19_981);
+    count_matches("a pre/1 b").expect_error(400, "count").await;
+}

@@ -57,10 +57,13 @@ impl ModelDocument {
     }
 
     fn format_line(&self, id: &str, random: &mut StdRng) -> Value {
-        let text = String::from_iter(self.words.iter().map(|word| {
+        let mut text = String::from_iter(self.words.iter().map(|word| {
             let spellings = [word.to_string(), word.to_uppercase(), word.replace('e', "é")];
             spellings.choose(random).unwrap().clone() + SEPARATORS.choose(random).unwrap()
         }));
+        // Only a longer text has a pair filter. No query has these words.
+        let filler_count = if text.is_empty() { 0 } else { random.random_range(0..600) };
+        text.extend((0..filler_count).map(|number| format!("z{number} ")));
         let mut line = json!({"id": id, "keywords": self.labels});
         if let Some(sender) = self.sender {
             let extracted = json!({"text": text, "fields": {"from": [sender]}});
@@ -217,8 +220,8 @@ async fn compare_with_model(seed: u64, min_segment_pairs: u64) {
         if round % 4 == 2 {
             admin.request("POST /v1/compact").expect_json().await;
         }
-        for _ in 0..80 {
-            let expression = Expression::generate(random, 3);
+        for query_index in 0..80 {
+            let expression = Expression::generate(random, query_index % 4);
             let is_walled = random.random_bool(0.2);
             let expected = Vec::from_iter(model.iter().filter_map(|(id, document)| {
                 let is_denied =

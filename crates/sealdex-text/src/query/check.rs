@@ -30,6 +30,16 @@ pub struct DocumentText<'a> {
 }
 
 impl Check {
+    /// Returns pairs of adjacent words that every match has, the longest first.
+    pub fn list_required_pairs(&self) -> Vec<[&str; 2]> {
+        let Condition::Pattern(pattern) = &self.0 else { return Vec::new() };
+        let mut pairs = pattern.list_required_pairs();
+        pairs
+            .sort_unstable_by_key(|&pair| (std::cmp::Reverse(pair[0].len() + pair[1].len()), pair));
+        pairs.dedup();
+        pairs
+    }
+
     /// Whether the condition holds for `document`.
     pub fn matches(&self, document: DocumentText) -> bool {
         match &self.0 {

@@ -53,6 +53,26 @@ impl Pattern {
         }
     }
 
+    pub fn list_required_pairs(&self) -> Vec<[&str; 2]> {
+        match self {
+            Self::Sequence(parts) => {
+                let pairs = parts.windows(2);
+                pairs.filter_map(|pair| Some([pair[0].get_word()?, pair[1].get_word()?])).collect()
+            }
+            Self::Near { operands, .. } => {
+                operands.iter().flat_map(Self::list_required_pairs).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn get_word(&self) -> Option<&str> {
+        match self {
+            Self::Word(word) | Self::Attached { word, .. } => Some(word),
+            _ => None,
+        }
+    }
+
     /// Returns the most proximity operators on one path from the root.
     pub fn get_proximity_depth(&self) -> usize {
         let nested_depth = self.get_parts().iter().map(Self::get_proximity_depth).max();

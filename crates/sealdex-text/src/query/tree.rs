@@ -71,6 +71,21 @@ impl Query {
         }
     }
 
+    /// Returns each check, and whether it is negated.
+    pub fn list_checks(&self) -> Vec<(&Check, bool)> {
+        match self {
+            Self::All(parts) | Self::Any(parts) => {
+                parts.iter().flat_map(Self::list_checks).collect()
+            }
+            Self::Not(part) => {
+                let checks = part.list_checks().into_iter();
+                checks.map(|(check, is_negated)| (check, !is_negated)).collect()
+            }
+            Self::Check(check) => vec![(check, false)],
+            _ => Vec::new(),
+        }
+    }
+
     /// Whether `predicate` holds for any leaf.
     pub fn has_leaf(&self, predicate: impl Fn(&Self) -> bool) -> bool {
         let mut is_found = false;
