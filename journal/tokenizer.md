@@ -39,3 +39,19 @@ One core of a busy 32-core machine, release build, the opinions above:
 
 94% of the bytes are in opinions with at least one non-ASCII character, so a fast path for whole ASCII
 texts would rarely apply. The choice is made for each whitespace-separated chunk.
+
+## Version 2
+
+Queries now go through the analyzer, which also folds accents and records positions. Compounds stay, so that a keyword
+or an access rule such as `non-compete` is still one list.
+
+- **ICU's segmenter is gone.** It cut a query and a text differently, and cut Thai words at the vowel sara am. Each character of an
+  unspaced script is a token, pairs of them are terms, and a longer word is a phrase. Korean is treated so too, for its particles.
+- **Two readings.** `L.L.C.`, a zero-width space and a hyphenated line end give both the separate tokens and the joined word. Dropping
+  zero-width spaces would have been simpler, but version 1 split there, and a rule may deny either half. A query for `U.S.` does not
+  take the joined reading, or it would find `us`.
+- **Rules do not weaken.** For every word that version 1 gives, I tested that denying it hides the same text under version 2. That
+  held for all 614,027 words of the contracts. On synthetic text it failed for bare combining marks, for marks on a letter of another
+  script, for `ŉ`, for fragments cut at sara am, and beside letters that the compiler's Unicode tables lacked. Stored documents keep their old words.
+- **Cost.** The contracts, 27 MB, take 0.46 to 0.79 s against 0.51 s for version 1, on a loaded machine. They have 0.15% more terms, and
+  token streams of 6.4 MB.
