@@ -43,7 +43,7 @@ That neither the prefetch distance nor the arithmetic helps agrees with that. A 
 | Bytes a pair: 1,000,000 documents; `real` | 42.3; 47.0 | 53.0; 55.9 |
 | Peak memory of a build of 781,250 documents | 2,100 MiB | 2,580 MiB |
 | Bytes of a `common` search in that segment | 25,200 | 37,700 |
-| Speed relative to Tantivy, one run: `firm`; `common`; `real` | 2.55; 18.1; 1.47 | 2.05; 19.2; 1.01 |
+| Speed relative to Tantivy, worst of three seeds: `firm`; `common`; `real` | 2.13; 17.5; 1.22 | 1.83; 17.1; 0.96 |
 
 ## Does the lying-server test detect a missing check?
 
