@@ -1,5 +1,6 @@
 //! One round of requests to segments: replica choice, one message a server, hedges and retries.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -165,6 +166,21 @@ impl Cluster {
             quarantined.into_iter().for_each(|member| member.is_down = true);
         }
         membership
+    }
+
+    /// Passes a witness of server `number` to `witnesses` in the background, if it answers.
+    pub fn request_witness(self: &Arc<Self>, number: u16, witnesses: mpsc::Sender<Witness>) {
+        let cluster = self.clone();
+        tokio::spawn(async move {
+            let membership = cluster.get_membership();
+            let member = membership.get_member_by_number(number)?;
+            let call =
+                cluster.call_evaluate(member, Lane::Interactive, Vec::new(), OPERATION_TIMEOUT);
+            tokio::select! {
+               result = call => witnesses.try_send(result.ok()?.0?).ok(),
+               () = witnesses.closed() => None,
+            }
+        });
     }
 
     /// Sends one `Evaluate` message and records the server's health.

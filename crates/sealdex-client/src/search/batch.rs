@@ -285,8 +285,13 @@ impl Batch {
         let empty_cache = self.trace.as_ref().map(|_| ListCache::new(&snapshots.cluster.memory));
         let lists = empty_cache.as_ref().unwrap_or(lists);
         let runs = Vec::from_iter(group.run_indexes.iter().map(|&index| &catalog.runs[index]));
-        let candidates = scan_runs(&route, lists, &runs, &self.plans).await?;
-        route.witnesses = None;
+        let (candidates, has_scans) = scan_runs(&route, lists, &runs, &self.plans).await?;
+        // The barrier counts on a witness from the server, also if all lists were cached.
+        if let (Some(witnesses), Some(server), false) =
+            (route.witnesses.take(), group.server, has_scans)
+        {
+            snapshots.cluster.request_witness(server, witnesses);
+        }
         Ok((group.run_indexes, probe_candidates(&route, lists, &self.plans, candidates).await?))
     }
 }

@@ -21,13 +21,15 @@ pub(super) struct BranchCandidates<'a, S = OrdinalSet> {
     pub settled_clauses: u32,
 }
 
-/// Returns the sets of candidates that are not empty, by run and then by plan.
+/// Returns the sets of candidates that are not empty, by run and then by plan, and whether any
+/// server was asked.
 pub(super) async fn scan_runs<'a>(
     route: &Route<'_>,
     cache: &ListCache,
     runs: &[&'a RunView],
     plans: &'a [Plan],
-) -> Result<Vec<BranchCandidates<'a>>> {
+) -> Result<(Vec<BranchCandidates<'a>>, bool)> {
+    let mut has_scans = false;
     let mut items = Vec::with_capacity(runs.len() * plans.len());
     let mut round = Round::new(route, 1, items.capacity());
     for (&run, (plan_index, plan)) in itertools::iproduct!(runs, plans.iter().enumerate()) {
@@ -56,6 +58,7 @@ pub(super) async fn scan_runs<'a>(
                             item.ordinals.add_set(&list);
                             item.settled_clauses = 0;
                         } else {
+                            has_scans = true;
                             let label = (items.len(), s_term);
                             round.add_scan(label, run, s_term, &branch.x_terms, s_terms.len());
                         }
@@ -89,5 +92,5 @@ pub(super) async fn scan_runs<'a>(
         let ordinals = Some(item.ordinals.into_set()).filter(|set| !set.is_empty())?;
         Some(BranchCandidates { plan_index, branch, run, ordinals, settled_clauses })
     });
-    Ok(items.collect())
+    Ok((items.collect(), has_scans))
 }

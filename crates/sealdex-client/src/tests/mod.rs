@@ -43,6 +43,14 @@ async fn connect_client(servers: &InProcessCluster) -> Client {
     Client::connect(create_config(servers)).await.unwrap()
 }
 
+/// Returns a client that does not follow the log, and so syncs only when it reads.
+fn create_passive_client(servers: &InProcessCluster) -> Client {
+    let config = create_config(servers);
+    let (cluster, shutdown) = cluster::Cluster::start(&config, Default::default()).unwrap();
+    let snapshots = snapshot::Snapshots::new(cluster, std::env::temp_dir());
+    Client::assemble(snapshots.into(), config.indexer, shutdown).unwrap()
+}
+
 async fn start_cluster(server_count: usize) -> (InProcessCluster, Client) {
     let servers = InProcessCluster::start(server_count).await;
     let client = connect_client(&servers).await;

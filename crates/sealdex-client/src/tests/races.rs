@@ -1,14 +1,12 @@
 //! One fixed schedule for each race between updates, indexing, repair and searches.
 
-use std::sync::Arc;
-
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::{Command, Rejection, Task, Update};
 use sealdex_protocol::placement::get_preferred_replicas;
 
 use super::*;
-use crate::cluster::{Cluster, ObjectWriter, Payload};
-use crate::snapshot::{LoggedOperation, LoggedUpdate, Snapshots};
+use crate::cluster::{ObjectWriter, Payload};
+use crate::snapshot::{LoggedOperation, LoggedUpdate};
 
 /// Stops every server that holds the only segment. A majority of the 7 servers keeps running.
 async fn stop_replicas(servers: &mut InProcessCluster, client: &Client) {
@@ -156,9 +154,7 @@ async fn search_includes_a_seal_and_a_merge_that_only_its_barrier_reveals() {
     let (servers, writer) = start_cluster(3).await;
     import_documents(&writer, create_corpus(2)).await;
     // This reader does not follow the log, so round 1 always runs on outdated segments.
-    let (cluster, shutdown) = Cluster::start(&create_config(&servers), Default::default()).unwrap();
-    let snapshots = Arc::new(Snapshots::new(cluster, std::env::temp_dir()));
-    let reader = Client::assemble(snapshots, create_config(&servers).indexer, shutdown).unwrap();
+    let reader = create_passive_client(&servers);
     assert_eq!(search_ids(&reader, "all").await, ["d0", "d1"]);
 
     writer.put_document(create_document("new", "all")).await.unwrap();

@@ -1,5 +1,11 @@
 //! Walls, exclusions and common keywords are exact, and are read from the servers only once.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use sealdex_protocol::message::Request;
+use sealdex_testkit::Interceptor;
+
 use super::*;
 
 const DOCUMENT_COUNT: usize = 30_000;
@@ -86,4 +92,25 @@ async fn deleting_a_candidate_does_not_change_the_size_of_any_message() {
     assert!(sizes.iter().any(|&(round, ..)| round == 2));
     client.delete_document("d7").await.unwrap();
     assert_eq!(measure_messages().await, (count - 1, sizes));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn barrier_of_a_search_of_cached_lists_needs_no_retry() {
+    let (servers, _writer) = start_parted_cluster().await;
+    let reader = create_passive_client(&servers);
+    let search = SearchRequest { limit: Some(1), ..create_search("all") };
+    reader.search(search.clone()).await.unwrap();
+    let sync_count = Arc::new(AtomicUsize::new(0));
+    let shared_count = sync_count.clone();
+    let interceptor: Interceptor = Arc::new(move |request| {
+        shared_count.fetch_add(matches!(request, Request::Sync { .. }).into(), Ordering::Relaxed);
+        Box::new(|_| {})
+    });
+    (0..5).for_each(|index| servers.set_interceptor(index, Some(interceptor.clone())));
+    // A busy machine can cause some retries, but a missing witness causes one every time.
+    wait_until(async || {
+        reader.search(search.clone()).await.unwrap();
+        sync_count.swap(0, Ordering::Relaxed) == 1
+    })
+    .await;
 }

@@ -19,7 +19,6 @@ use sealdex_transport::Lane;
 
 use super::*;
 use crate::cluster::Cluster;
-use crate::snapshot::Snapshots;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -41,15 +40,7 @@ impl Scenario {
         writer.put_setting("keys", 0, b"revoked").await.unwrap();
         writer.0.cluster.commit_checkpoint().await.unwrap();
 
-        // This client syncs only when it reads.
-        let config = create_config(&servers);
-        let (cluster, shutdown) = Cluster::start(&config, Default::default()).unwrap();
-        let reader = Client::assemble(
-            Arc::new(Snapshots::new(cluster, std::env::temp_dir())),
-            config.indexer,
-            shutdown,
-        )
-        .unwrap();
+        let reader = create_passive_client(&servers);
         assert_eq!(search_ids(&reader, "case").await, ["kept"]);
         writer.put_document(create_document("deleted", "case")).await.unwrap();
         writer.delete_document("deleted").await.unwrap();
