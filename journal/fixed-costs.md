@@ -32,3 +32,9 @@ A comparison on the cluster failed. Its four variants took 3.4 to 3.9 cores, wit
 because the machine was saturated. Neither change has a measured gain on a whole cluster.
 
 Not tried: sending each round to only a majority, which would slow the barriers that ask the others; longer batch intervals.
+
+## The longer interval was undone
+
+On 40 separate machines with 10,000,000 documents, the servers used 10.4 cores with 0.1.0 and 10.1 with both changes and the
+authenticated log, in one run each. The median update went from 22 to 41 ms. With a visible cost and no gain of its own
+shown, the interval is back at 250 µs for each follower.

@@ -15,8 +15,8 @@ use crate::log::types::EntryData;
 
 /// Rounds are this far apart for each follower while proposals are concurrent, because each round
 /// costs every follower two calls and an fsync. A single sequential writer does not wait.
-const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(500);
-const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(10);
+const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(250);
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
 /// Bytes that one round sends to all followers together, unless a single proposal is larger.
 const MAX_ROUND_BYTES: usize = 8 << 20;
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(20);
