@@ -1,7 +1,7 @@
 # Text extraction
 
 A file whose text is read wrongly is missing from results, so silent misreads matter more than errors.
-Times are single runs on a busy 32-core machine.
+Times are single runs on a busy 32-core machine. `file-formats.md` continues this entry.
 
 ## PDF library
 

@@ -129,7 +129,8 @@ def main() -> None:
         lines = list(read_lines(arguments.text_directory, word_count))
         expected = {phrase for line in lines for phrase in list_phrases(line)}
         for path in write_files(lines, arguments.output_directory / str(word_count)):
-            seconds, text = min(measure_extraction(command, path) for _ in range(REPEAT_COUNT))
+            repeat_count = 1 if path.suffix == ".scan" else REPEAT_COUNT
+            seconds, text = min(measure_extraction(command, path) for _ in range(repeat_count))
             recall = len(expected & list_phrases(text)) / len(expected)
             size = f"{word_count:,} | {path.stat().st_size >> 10:,}"
             print(
