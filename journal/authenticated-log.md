@@ -46,6 +46,26 @@ Measured in the development profile on a shared machine with a load average of 7
 | Copying a state of 13 MB for a checkpoint, under the replica's read lock | 2.8 to 11.7 ms |
 | Hashing that copy on a blocking thread | 30 to 33 ms |
 
+### The rounds after a commit
+
+A writer runs a barrier, and then fsyncs its head while it tells the other gateways. Witnesses that had not applied
+the commit yet forced a second round trip in that barrier. Measured with 21 servers in one process on one disk, sequential
+puts, the variants interleaved; ranges of three runs of 200 puts each, on the same shared machine:
+
+| Witnesses | Puts with a second round | Witness calls for each put | Median ms |
+|---|--:|--:|--:|
+| answer at once | 133 to 143 | 15.7 to 16.5 | 7.1 to 8.5 |
+| wait for the writer's index (chosen) | 1 to 8 | 12.4 to 13.0 | 7.3 to 8.3 |
+| are those that the leader names as having stored the entry | 80 to 98 | 14.1 to 14.8 | 6.9 to 8.4 |
+| both | 4 to 7 | 12.2 to 13.1 | 6.5 to 8.4 |
+
+Over loopback the times are within the noise. The leader's hint adds nothing measurable to waiting, but it should with separate disks: 20 of 23
+arbitrary witnesses wait for about the 87th percentile of their fsyncs. It is in `experiments/replica-hints.patch`, together with an unmeasured
+change that skips the exchange with a gateway that has already reported the head.
+
+Rejected on paper: storing and sending the leader's claimed head during the barrier. One false claim would then stop the
+other gateways, and after a crash the writer too.
+
 ## Do the tests notice a missing check?
 
 `cargo test -p sealdex-client --lib lying_log` edits the replies of real servers. With `-- --ignored` it also gives 1,000,000 randomly

@@ -46,14 +46,30 @@ impl Cluster {
     /// have been sent before the operation that needs the barrier began.
     pub async fn run_barrier_beside(
         &self,
+        contacted: &[u16],
+        replies: mpsc::Receiver<Witness>,
+    ) -> Result<()> {
+        self.retry_barrier(contacted, replies, None).await
+    }
+
+    /// Runs a barrier whose witnesses wait for the commit of `index`, which saves a second round trip.
+    pub(super) async fn run_barrier_after(&self, index: u64) -> Result<()> {
+        self.retry_barrier(&[], mpsc::channel(1).1, Some(index)).await
+    }
+
+    async fn retry_barrier(
+        &self,
         mut contacted: &[u16],
         mut replies: mpsc::Receiver<Witness>,
+        awaited_index: Option<u64>,
     ) -> Result<()> {
         let start_time = Instant::now();
         let peer_head = self.peers.get_head();
         let seen_index = self.head_file.get_head().seen.index.max(peer_head.index);
         loop {
-            let supported = self.find_supported_sync(contacted, &mut replies, start_time).await?;
+            let supported = self
+                .find_supported_sync(contacted, &mut replies, awaited_index, start_time)
+                .await?;
             let server_index = supported.sync.leader.head.index;
             let mut result = match server_index < seen_index {
                 true => Err(self.describe_divergence(server_index)),
@@ -86,6 +102,7 @@ impl Cluster {
         &self,
         contacted: &[u16],
         replies: &mut mpsc::Receiver<Witness>,
+        awaited_index: Option<u64>,
         start_time: Instant,
     ) -> Result<SupportedSync> {
         let deadline = start_time + OPERATION_TIMEOUT;
@@ -101,64 +118,66 @@ impl Cluster {
         let leader_number = self.get_leader_number();
         let is_asked = |number| Some(number) == leader_number || contacted.contains(&number);
         let chosen = self.choose_witnesses(&membership, is_asked, 0).into_iter();
-        let mut probes = FuturesUnordered::from_iter(chosen.map(|member| self.probe_term(member)));
+        let mut probes = FuturesUnordered::from_iter(
+            chosen.map(|member| self.probe_term(member, awaited_index)),
+        );
         loop {
             let supports_latest = |witness: &Witness| {
                 latest.as_ref().is_some_and(|sync| supports_leader(witness, &sync.leader))
             };
             let is_supporter = |number| witnesses.get_witness(number).is_some_and(supports_latest);
             let witness = tokio::select! {
-                            biased;
-                            Some(sync) = syncs.next() => {
-                                let sync = sync?;
-                                membership = sync.predict_membership(&self.state.read());
-                                witnesses.add_witness(sync.leader);
-                                if sync.has_whole_state() {
-                                    // The log can grow faster than a whole state is transferred. So that state
-                                    // needs only a confirmed head, and the next sync is the one to be supported.
-                                    self.confirm_whole_state(sync, membership.clone(), deadline).await?;
-                                    let members = membership.members.iter().cloned();
-                                    probes.extend(members.map(|member| self.probe_term(member)));
-                                    syncs.push(self.fetch_changes(deadline.max(Instant::now() + AUDIT_DELAY)));
-                                    retry_timer.as_mut().reset(Instant::now() + POLL_INTERVAL);
-                                } else {
-            latest = Some(sync);
-                                }
-                                None
-                            }
-                            Some(witness) = replies.recv() => {
-                                Some(witness).filter(|witness| !is_supporter(witness.server.number))
-                            }
-                            Some(witness) = probes.next() => {
-                                witness.filter(|witness| !is_supporter(witness.server.number))
-                            }
-                            () = &mut retry_timer => {
-                                if Instant::now() >= deadline {
-                                    return Err(describe_missing_quorum());
-                                }
-                                if start_time.elapsed() >= REPORT_INTERVAL {
-                                    self.report_requested.notify_one();
-                                }
-                                if start_time.elapsed() >= AUDIT_DELAY {
-                                    self.audit.request_audit();
-                                }
-                                if syncs.is_empty() {
-                                    self.leader.request_discovery();
-                                    syncs.push(self.fetch_changes(deadline));
-                                }
-                                for member in &membership.members {
-                                    let number = member.id.number;
-                                    let is_undecided = latest.is_none() && witnesses.get_witness(number).is_some();
-                                    if !is_undecided && !is_supporter(number) {
-                                        probes.push(self.probe_term(member.clone()));
-                                    }
-                                }
-                                may_repeat_early = true;
-                                retry_delay = (retry_delay * 2).min(POLL_INTERVAL);
-                                retry_timer.as_mut().reset(Instant::now() + retry_delay);
-                                None
-                            }
-                        };
+                biased;
+                Some(sync) = syncs.next() => {
+                    let sync = sync?;
+                    membership = sync.predict_membership(&self.state.read());
+                    witnesses.add_witness(sync.leader);
+                    if sync.has_whole_state() {
+                        // The log can grow faster than a whole state is transferred. So that state
+                        // needs only a confirmed head, and the next sync is the one to be supported.
+                        self.confirm_whole_state(sync, membership.clone(), deadline).await?;
+                        let members = membership.members.iter().cloned();
+                        probes.extend(members.map(|member| self.probe_term(member, None)));
+                        syncs.push(self.fetch_changes(deadline.max(Instant::now() + AUDIT_DELAY)));
+                        retry_timer.as_mut().reset(Instant::now() + POLL_INTERVAL);
+                    } else {
+                        latest = Some(sync);
+                    }
+                    None
+                }
+                Some(witness) = replies.recv() => {
+                    Some(witness).filter(|witness| !is_supporter(witness.server.number))
+                }
+                Some(witness) = probes.next() => {
+                    witness.filter(|witness| !is_supporter(witness.server.number))
+                }
+                () = &mut retry_timer => {
+                    if Instant::now() >= deadline {
+                        return Err(describe_missing_quorum());
+                    }
+                    if start_time.elapsed() >= REPORT_INTERVAL {
+                        self.report_requested.notify_one();
+                    }
+                    if start_time.elapsed() >= AUDIT_DELAY {
+                        self.audit.request_audit();
+                    }
+                    if syncs.is_empty() {
+                        self.leader.request_discovery();
+                        syncs.push(self.fetch_changes(deadline));
+                    }
+                    for member in &membership.members {
+                        let number = member.id.number;
+                        let is_undecided = latest.is_none() && witnesses.get_witness(number).is_some();
+                        if !is_undecided && !is_supporter(number) {
+                            probes.push(self.probe_term(member.clone(), None));
+                        }
+                    }
+                    may_repeat_early = true;
+                    retry_delay = (retry_delay * 2).min(POLL_INTERVAL);
+                    retry_timer.as_mut().reset(Instant::now() + retry_delay);
+                    None
+                }
+            };
             witness.into_iter().for_each(|witness| witnesses.add_witness(witness));
             let Some(VerifiedSync { leader, voter_sets, .. }) = &latest else { continue };
             if !witnesses.has_quorum(voter_sets, &membership, |other| other.term <= leader.term) {
@@ -273,7 +292,10 @@ impl Cluster {
         others.into_iter().map(|(_, member)| member.clone()).collect()
     }
 
-    async fn probe_term(&self, member: Member) -> Option<Witness> {
+    async fn probe_term(&self, member: Member, awaited_index: Option<u64>) -> Option<Witness> {
+        if let Some(index) = awaited_index {
+            return Some(Box::pin(self.request_digest(&member.address, index)).await?.witness);
+        }
         self.call_evaluate(&member, Lane::Interactive, Vec::new(), PROBE_TIMEOUT).await.ok()?.0
     }
 }

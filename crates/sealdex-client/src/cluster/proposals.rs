@@ -129,10 +129,10 @@ impl Cluster {
             let index = self.get_index();
             waiting
                 .retain(|(required_index, sender)| *required_index > index && !sender.is_closed());
-            if waiting.is_empty() {
-                requested.notified().await;
-            } else if self.run_barrier().await.is_ok() {
-                waiting.clear();
+            match waiting.iter().map(|&(index, _)| index).max() {
+                None => requested.notified().await,
+                Some(index) if self.run_barrier_after(index).await.is_ok() => waiting.clear(),
+                Some(_) => {}
             }
         }
     }
