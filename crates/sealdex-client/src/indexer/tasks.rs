@@ -65,7 +65,17 @@ impl Indexer {
             policy::choose_initial_depth(weight, existing_weight, self.count_servers())
         });
         let purged = get_purge_point(&catalog);
-        let runs = self.build_runs(session.id, records, depth, Repacking::Never, purged).await?;
+        let mut runs =
+            self.build_runs(session.id, records, depth, Repacking::Never, purged).await?;
+        // A relabeled document keeps an older run's object, and with it that run's deleted contents.
+        for run in &mut runs {
+            let objects = foldhash::HashSet::from_iter(&run.objects);
+            let sources = catalog.runs.iter().filter(|source| {
+                source.run.descriptor.objects.iter().any(|object| objects.contains(object))
+            });
+            let times = sources.map(|source| source.descriptor.purged.unix_seconds);
+            run.descriptor.purged.unix_seconds = times.fold(purged.unix_seconds, u64::min);
+        }
         let replaces = Replaced::Documents(Arc::new(hashes));
         Ok(PendingPublication::new(session, runs, replaces))
     }
