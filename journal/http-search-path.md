@@ -96,3 +96,21 @@ the earlier measurements, which were not repeated.
 The lost `PUT` was hyper's default: it reads ahead while a handler runs, takes the end of the input for a
 disconnect, and drops the handler, sometimes before its first poll. `half_close(true)` stops that read. The price is
 that a search whose client has gone still runs, as it did in the loop.
+
+### What the removal cost, and what came back
+
+I had assumed 8 µs. Alternating runs against 0.1.0 on 160,000 documents then put about 16 µs on the HTTP path, which by
+then also had admission for each user and the tracking of arrivals. One binary with a switch for each candidate ran as seven
+gateways of one cluster: `firm`, 256 concurrent searches, 60,000 documents, six alternating runs of 2 s. The 32 cores had
+a load average of about 75 from other jobs. Values are medians (ranges).
+
+| Variant | Gateway µs a search | Of which user |
+|---|---|---|
+| hyper and axum | 56.9 (52.8-59.1) | 36.6 (34.3-38.9) |
+| A head timeout that registers no timer | 54.4 (54.0-57.8) | 36.1 (33.8-38.0) |
+| No timeout around a body that has arrived | 54.6 (52.2-57.9) | 36.5 (34.0-37.4) |
+| One buffer instead of `writev` | 55.3 (52.1-56.0) | 34.4 (32.7-37.6) |
+| **Searches skip axum's router and the request's extensions (kept)** | 50.8 (48.4-52.0) | 31.0 (29.9-32.7) |
+| All four | 49.4 (45.4-51.2) | 30.3 (28.6-33.3) |
+
+Only the router exceeds the noise. With a stub client and warm caches it had seemed to cost about 1 µs.

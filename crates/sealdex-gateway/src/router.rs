@@ -7,10 +7,12 @@ use std::time::Instant;
 use axum::extract::Request;
 use axum::http::{HeaderMap, HeaderValue, Method, Uri, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, on, post};
+use axum::routing::{MethodFilter, get, on, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
+use sealdex_client::Arrival;
 use sealdex_transport::runtimes::get_bulk_runtime;
+use tower_service::Service;
 
 use crate::access::CallerKind;
 use crate::admission::RequestClass;
@@ -23,7 +25,43 @@ use crate::response::charge_body;
 use crate::routes::table::ENDPOINTS;
 use crate::routes::{cluster, conditions, openapi, sign_on, web};
 
-pub(crate) fn build_router(state: &Arc<GatewayState>) -> Router {
+/// Turns requests into responses.
+#[derive(Clone)]
+pub(crate) struct Dispatcher {
+    state: Arc<GatewayState>,
+    router: Router,
+}
+
+impl Dispatcher {
+    pub fn new(state: Arc<GatewayState>) -> Self {
+        Self { router: build_router(&state), state }
+    }
+
+    /// A read with a fixed path skips axum, which would cost a search a tenth of its time on the
+    /// gateway (`journal/http-search-path.md`).
+    pub async fn dispatch_request(
+        &self,
+        peer: SocketAddr,
+        arrival: Arrival,
+        mut request: Request,
+    ) -> Response {
+        let is_fixed_read = |endpoint: &&Endpoint| {
+            endpoint.class == RequestClass::Read
+                && endpoint.path == request.uri().path()
+                && !endpoint.path.contains('{')
+                && MethodFilter::try_from(request.method().clone()).ok() == Some(endpoint.method)
+        };
+        if let Some(endpoint) = ENDPOINTS.iter().copied().find(is_fixed_read) {
+            return serve_request(self.state.clone(), endpoint, peer, request).await;
+        }
+        request.extensions_mut().insert(peer);
+        request.extensions_mut().insert(arrival);
+        let Ok(response) = self.router.clone().call(request).await;
+        response
+    }
+}
+
+fn build_router(state: &Arc<GatewayState>) -> Router {
     let mut router = web::build_router()
         .route("/health", get(cluster::get_health))
         .route("/v1/sign-on/availability", get(sign_on::get_sign_on_availability))

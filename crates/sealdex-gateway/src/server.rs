@@ -22,7 +22,7 @@ use crate::head_exchange::HttpHeadTransport;
 use crate::limits::{MAX_CONNECTIONS, MIN_API_KEY_BYTES};
 use crate::public_url::build_public_url;
 use crate::reindexer::run_reindexer;
-use crate::router::build_router;
+use crate::router::Dispatcher;
 
 const LISTEN_BACKLOG: u32 = 8192;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -99,14 +99,14 @@ impl Gateway {
     }
 
     async fn accept_connections(&self, slots: &mut ConnectionSlots) {
-        let router = build_router(&self.state);
+        let dispatcher = Dispatcher::new(self.state.clone());
         let mut arrivals =
             ArrivalTracker::new(self.state.client.subscribe_to_arrivals(), self.first_arrival);
         loop {
             let slot = slots.acquire_slot().await;
             match arrivals.accept_connection(&self.listener).await {
                 Ok((stream, peer)) => {
-                    let connection = Connection::new(router.clone(), peer, slot);
+                    let connection = Connection::new(dispatcher.clone(), peer, slot);
                     let tls = self.tls.clone();
                     tokio::spawn(async move {
                         if let Err(error) = connection.serve_tcp(stream, tls).await {

@@ -10,7 +10,6 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::extract::Request;
 use axum::http::{HeaderValue, header};
 use axum::response::Response;
@@ -23,7 +22,6 @@ use sealdex_client::Arrival;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
-use tower_service::Service;
 
 use self::arrival::ArrivalStream;
 pub(crate) use self::arrival::ArrivalTracker;
@@ -31,16 +29,17 @@ use self::shared_body::SharedBody;
 use self::slots::ConnectionSlot;
 pub(crate) use self::slots::ConnectionSlots;
 use crate::limits::{LINGER_TIMEOUT, REQUEST_HEAD_TIMEOUT, TLS_HANDSHAKE_TIMEOUT};
+use crate::router::Dispatcher;
 
 pub(crate) struct Connection {
-    router: Router,
+    dispatcher: Dispatcher,
     peer: SocketAddr,
     slot: Arc<ConnectionSlot>,
 }
 
 impl Connection {
-    pub fn new(router: Router, peer: SocketAddr, slot: Arc<ConnectionSlot>) -> Self {
-        Self { router, peer, slot }
+    pub fn new(dispatcher: Dispatcher, peer: SocketAddr, slot: Arc<ConnectionSlot>) -> Self {
+        Self { dispatcher, peer, slot }
     }
 
     /// Serves `stream` until it is closed.
@@ -96,13 +95,14 @@ impl Connection {
         request: Request<Incoming>,
         arrival: Arrival,
     ) -> Result<Response, Infallible> {
-        let mut request = request.map(SharedBody::new);
-        request.extensions_mut().insert(self.peer);
-        request.extensions_mut().insert(arrival);
+        let request = request.map(SharedBody::new);
         let body = request.body().clone();
         // A read would send `100 Continue` for a body that was refused.
         let may_read = !request.headers().contains_key(header::EXPECT);
-        let mut response = self.router.clone().call(request).await?;
+        let mut response = self
+            .dispatcher
+            .dispatch_request(self.peer, arrival, request.map(axum::body::Body::new))
+            .await;
         if !(body.is_end_stream() || (may_read && body.discard_rest().await)) {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
