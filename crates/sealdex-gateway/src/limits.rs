@@ -43,6 +43,10 @@ pub const MAX_CONNECTIONS: usize = 32_768;
 pub const MAX_CONCURRENT_READS: usize = 8192;
 /// How many of those run. The others wait, so that they do not delay other users.
 pub const MAX_RUNNING_READS: usize = 512;
+/// How many run while they take longer than [`TARGET_RUN_DURATION`].
+pub const MIN_RUNNING_READS: usize = 16;
+/// The time until the response head above which a user's waiting requests are held back.
+pub const TARGET_RUN_DURATION: Duration = Duration::from_millis(500);
 /// One user's puts, deletes and batches in progress.
 pub const MAX_CONCURRENT_UPDATES: usize = 4096;
 /// How many of those run.

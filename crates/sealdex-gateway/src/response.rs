@@ -84,6 +84,7 @@ pub(crate) async fn charge_body(
         return Ok(body);
     };
     permit.reserve_memory(byte_count)?;
+    permit.finish_running();
     let permit = Arc::new(permit);
     let charge_bytes =
         move |bytes| Bytes::from_owner(ChargedBytes { bytes, _permit: permit.clone() });

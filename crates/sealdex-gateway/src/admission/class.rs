@@ -19,6 +19,8 @@ pub(super) struct ClassLimits {
     pub max_admitted: usize,
     /// How many of a user's admitted requests run. The others wait.
     pub max_running: usize,
+    /// How many run while they are slow.
+    pub min_running: usize,
 }
 
 pub(super) const CLASS_COUNT: usize = 6;
@@ -29,11 +31,14 @@ pub(super) const CLASS_LIMITS: [ClassLimits; CLASS_COUNT] = [
         name: "reads",
         max_admitted: limits::MAX_CONCURRENT_READS,
         max_running: limits::MAX_RUNNING_READS,
+        min_running: limits::MIN_RUNNING_READS,
     },
     ClassLimits {
         name: "updates",
         max_admitted: limits::MAX_CONCURRENT_UPDATES,
         max_running: limits::MAX_RUNNING_UPDATES,
+        // Updates share their fsyncs, so fewer of them would not be quicker.
+        min_running: limits::MAX_RUNNING_UPDATES,
     },
     ClassLimits::without_queue("file uploads", limits::MAX_CONCURRENT_UPLOADS),
     ClassLimits::without_queue(
@@ -46,6 +51,6 @@ pub(super) const CLASS_LIMITS: [ClassLimits; CLASS_COUNT] = [
 
 impl ClassLimits {
     const fn without_queue(name: &'static str, limit: usize) -> Self {
-        Self { name, max_admitted: limit, max_running: limit }
+        Self { name, max_admitted: limit, max_running: limit, min_running: limit }
     }
 }

@@ -15,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub(crate) use self::class::RequestClass;
 use self::class::{CLASS_COUNT, CLASS_LIMITS, ClassLimits};
-use self::queue::RunQueue;
+use self::queue::{RunPermit, RunQueue};
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{self, MAX_UNRESERVED_BYTES};
 
@@ -38,7 +38,7 @@ struct Users {
 
 struct UserShare {
     admitted_counts: [AtomicUsize; CLASS_COUNT],
-    queues: [RunQueue; CLASS_COUNT],
+    queues: [Arc<RunQueue>; CLASS_COUNT],
     large_search_permits: Arc<Semaphore>,
     memory: MemoryAccount,
 }
@@ -49,12 +49,17 @@ pub(crate) struct RequestPermit {
     class: RequestClass,
     reservation: sealdex_client::MemoryReservation,
     _slot: OwnedSemaphorePermit,
-    run_permit: Option<OwnedSemaphorePermit>,
+    run_permit: Option<RunPermit>,
 }
 
 impl RequestPermit {
     pub fn get_memory_account(&self) -> &MemoryAccount {
         &self.user.memory
+    }
+
+    /// Lets the user's next request run, while this one's response is still being sent.
+    pub fn finish_running(&mut self) {
+        self.run_permit = None;
     }
 
     /// Grows the request's reservation to `total_bytes`.
@@ -93,7 +98,7 @@ impl Admission {
         class: RequestClass,
     ) -> Result<RequestPermit, ApiError> {
         let user = self.get_user_share(user_name);
-        let ClassLimits { name, max_running, .. } = CLASS_LIMITS[class as usize];
+        let ClassLimits { name, .. } = CLASS_LIMITS[class as usize];
         let slots = &self.request_slots[class as usize];
         let reservation = user.memory.try_reserve(0)?;
         let admitted_count = &user.admitted_counts[class as usize];
@@ -110,9 +115,7 @@ impl Admission {
         let mut permit = RequestPermit { user, class, reservation, _slot: slot, run_permit: None };
         permit.run_permit = permit.user.queues[class as usize].acquire_permit().await;
         if permit.run_permit.is_none() {
-            let message = format!(
-                "this user has {max_running} {name} running, and sends more than they complete"
-            );
+            let message = format!("this user sends {name} faster than the cluster completes them");
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
         Ok(permit)
@@ -139,7 +142,7 @@ impl Admission {
         }
         let share = Arc::new(UserShare {
             admitted_counts: Default::default(),
-            queues: CLASS_LIMITS.map(|class| RunQueue::new(class.max_running)),
+            queues: CLASS_LIMITS.map(|class| RunQueue::new(class.min_running, class.max_running)),
             large_search_permits: Arc::new(Semaphore::new(limits::MAX_LARGE_SEARCHES_PER_USER)),
             memory: self.memory_budget.get_account(name),
         });
