@@ -93,8 +93,12 @@ impl HoldTable {
         }
         let new = new.filter(|new| new.hash_content() == old.hash_content()).map(Record::upgrade);
         let old = old.upgrade();
+        let labels = Vec::from_iter(new.iter().flat_map(Record::list_labels).map(str::to_owned));
+        // An outdated file may match any word, which must not hide the removal of such a label.
+        let relabeled = old.replace_labels(&labels)?;
         let is_violated = |query: &Query| {
-            old.may_match(query) && !new.as_ref().is_some_and(|new| new.may_match(query))
+            (old.may_match(query) && !new.as_ref().is_some_and(|new| new.may_match(query)))
+                || (old.matches(query) && !relabeled.matches(query))
         };
         self.queries.iter().position(is_violated).map_or(Ok(()), |index| {
             Err(Error::OnHold { id: old.get_id(), hold: Some(self.holds[index].name.clone()) })

@@ -113,6 +113,30 @@ async fn hold_binds_a_client_that_has_not_seen_it_yet() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn hold_on_a_word_covers_a_file_whose_text_is_not_extracted_yet() {
+    let (_servers, client) = start_cluster(1).await;
+    let body = Body::File {
+        name: "a.zip".into(),
+        media_type: "application/zip".into(),
+        words: Vec::new(),
+        content: bytes::Bytes::from("PK").into(),
+        source: None,
+        extracted: None,
+    };
+    client.put_document(Document { body, ..create_document("d", "frozen") }).await.unwrap();
+    client.add_hold(create_hold("merger OR frozen")).await.unwrap();
+    assert!(matches!(change_labels(&client, "a", "", "frozen").await, Err(Error::OnHold { .. })));
+    for (query, is_covered) in
+        [("merger", true), ("\"force majeure\"", true), ("merger client:b", false)]
+    {
+        client.remove_hold("hold").await.unwrap();
+        client.add_hold(create_hold(query)).await.unwrap();
+        let result = client.delete_document("d").await;
+        assert_eq!(matches!(result, Err(Error::OnHold { .. })), is_covered, "{query}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn hold_binds_an_import_that_began_before_it() {
     let (_servers, client) = start_cluster(1).await;
     let original = create_text("d", "", &"force majeure ".repeat(100));
