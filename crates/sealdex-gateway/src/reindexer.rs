@@ -27,7 +27,7 @@ const BATCH_DOCUMENTS: usize = 32;
 const BATCH_BYTES: u64 = 8 << 20;
 /// About the most text that is extracted from a file.
 const MAX_TEXT_BYTES: u64 = 80 << 20;
-const MAX_CONCURRENT_EXTRACTIONS: usize = 8;
+const MAX_CONCURRENT_BATCHES: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 enum ReindexError {
@@ -62,19 +62,26 @@ pub(crate) async fn run_reindexer(state: Arc<GatewayState>) -> Infallible {
 async fn run_pass(state: &GatewayState) -> Result<usize, ReindexError> {
     let mut ids = state.client.list_outdated_ids(PASS_DOCUMENTS).await?;
     ids.shuffle(&mut rand::rng());
-    let mut result = Ok(ids.len());
-    for ids in ids.chunks(BATCH_DOCUMENTS) {
-        let mut documents = state.client.get_outdated_documents(ids).await?;
-        while !documents.is_empty() {
-            let mut byte_count = 0;
-            let fitting = documents.iter().take_while(|document| {
-                byte_count += document.content_length;
-                byte_count <= BATCH_BYTES
-            });
-            let document_count = fitting.count().max(1);
-            let batch = documents.drain(..document_count).collect();
-            result = reindex_batch(state, batch).await.and(result);
-        }
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let chunks = Vec::from_iter(ids.chunks(BATCH_DOCUMENTS).map(|ids| reindex_ids(state, ids)));
+    let results =
+        stream::iter(chunks).buffer_unordered(core_count.div_ceil(2).min(MAX_CONCURRENT_BATCHES));
+    results.collect::<Vec<_>>().await.into_iter().collect::<Result<(), _>>()?;
+    Ok(ids.len())
+}
+
+async fn reindex_ids(state: &GatewayState, ids: &[String]) -> Result<(), ReindexError> {
+    let mut documents = state.client.get_outdated_documents(ids).await?;
+    let mut result = Ok(());
+    while !documents.is_empty() {
+        let mut byte_count = 0;
+        let fitting = documents.iter().take_while(|document| {
+            byte_count += document.content_length;
+            byte_count <= BATCH_BYTES
+        });
+        let document_count = fitting.count().max(1);
+        let batch = documents.drain(..document_count).collect();
+        result = reindex_batch(state, batch).await.and(result);
     }
     result
 }
@@ -87,13 +94,10 @@ async fn reindex_batch(
     let memory = state.client.get_memory_budget().get_background_account();
     let _reservation =
         memory.reserve(content_bytes.min(MAX_TEXT_BYTES) as usize * MEMORY_PER_TEXT_BYTE).await;
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let reads = documents.into_iter().map(|document| read_document(state, document));
-    let mut reads = stream::iter(Vec::from_iter(reads))
-        .buffer_unordered(core_count.div_ceil(2).min(MAX_CONCURRENT_EXTRACTIONS));
     let mut reindexings = Vec::new();
     let mut result = Ok(());
-    while let Some(read) = reads.next().await {
+    for document in documents {
+        let read = read_document(state, document).await;
         result = read.map(|reindexing| reindexings.push(reindexing)).and(result);
     }
     state.client.reindex_documents(reindexings).await?;
