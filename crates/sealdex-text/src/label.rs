@@ -1,6 +1,6 @@
 //! Labels of the form `name:value`, and the ways in which people mistype them.
 
-use crate::fold::{is_letter, is_letter_or_digit, is_mark};
+use crate::fold::{is_invisible, is_letter, is_letter_or_digit, is_mark};
 
 pub(crate) const QUOTES: [char; 4] = ['"', '“', '”', '„'];
 const LIST_SEPARATORS: [char; 7] = [' ', '\t', '\r', '\n', ',', ';', '|'];
@@ -15,12 +15,48 @@ pub(crate) fn split_label(text: &str) -> Option<(&str, &str)> {
         .then_some((name, value))
 }
 
+/// Removes invisible characters, and the brackets or single quotes that enclose `keyword` or its
+/// value, as in `matter:(a|b)` and `['matter:a']`.
+pub(crate) fn remove_enclosures(keyword: &str) -> String {
+    const OPENINGS: [char; 5] = ['(', '[', '{', '\'', '‘'];
+    let visible = keyword.replace(is_invisible, "");
+    let value = split_label(&visible).map_or(&*visible, |(_, value)| value);
+    if !value.trim_start().starts_with(OPENINGS) {
+        return visible;
+    }
+    let kept = visible.char_indices().filter(|&(index, character)| match character {
+        '(' | ')' | '[' | ']' | '{' | '}' => false,
+        '\'' | '‘' | '’' => {
+            visible[..index].ends_with(is_letter)
+                && visible[index + character.len_utf8()..].starts_with(is_letter)
+        }
+        _ => true,
+    });
+    kept.map(|(_, character)| character).collect()
+}
+
 /// Whether [`list_implied_labels`] can return anything for `keyword`. It is much faster.
 #[inline]
 pub fn may_imply_labels(keyword: &[u8]) -> bool {
-    // A fold has no early exit, so the compiler vectorizes it. 0xe2 starts each curly quote.
+    // A fold has no early exit, so the compiler vectorizes it. Curly quotes and invisible
+    // characters start with the last three bytes.
     keyword.iter().fold(false, |has_separator, byte| {
-        has_separator | matches!(byte, 0..=b' ' | b',' | b';' | b'|' | b'"' | 0xe2)
+        has_separator
+            | matches!(
+                byte,
+                0..=b' '
+                    | b','
+                    | b';'
+                    | b'|'
+                    | b'"'
+                    | b'\''
+                    | b'('
+                    | b'['
+                    | b'{'
+                    | 0xc2
+                    | 0xe2
+                    | 0xef
+            )
     })
 }
 
@@ -30,7 +66,7 @@ pub fn list_implied_labels(keyword: &str) -> Vec<String> {
     if !may_imply_labels(keyword.as_bytes()) {
         return Vec::new();
     }
-    let unquoted = keyword.replace(QUOTES, "");
+    let unquoted = remove_enclosures(keyword).replace(QUOTES, "");
     let boundaries = unquoted.match_indices(LIST_SEPARATORS).map(|(index, _)| index + 1);
     let mut starts = Vec::from_iter(std::iter::once(0).chain(boundaries));
     starts.retain(|&start| split_label(&unquoted[start..]).is_some());
@@ -44,7 +80,8 @@ pub fn list_implied_labels(keyword: &str) -> Vec<String> {
         let (name, value) = item.trim_matches(LIST_SEPARATORS).split_once(':')?;
         (!value.is_empty()).then(|| format!("{}:{}", name.trim_end(), value.trim_start()))
     }));
-    labels.retain(|label| label != keyword);
+    labels.push(keyword.replace(is_invisible, "").trim().to_owned());
+    labels.retain(|label| label != keyword && !label.is_empty());
     labels.sort_unstable();
     labels.dedup();
     labels

@@ -192,6 +192,11 @@ fn denied_keywords_cover_every_evident_reading() {
         "(matter:a OR matter:b)",
         "matter:a;matter:b",
         "matter:a|b",
+        "matter:(a|b)",
+        "matter:{b,a}",
+        "[\"matter:a\", \"matter:b\"]",
+        "'matter:b'",
+        "\u{feff}matter:b",
         "matter:a,b",
         "matter:a, b",
         "matter: b",
@@ -222,6 +227,9 @@ fn mistyped_labels_are_inside_the_wall_in_both_formats() {
         "year:2019,client:acme",
         "draft client:acme",
         "client:acme,",
+        "client:acme\u{200b}",
+        "'client:acme'",
+        "['year:2019', 'client:acme']",
         "client:\"acme\"",
     ] {
         for record in

@@ -5,7 +5,7 @@
 
 use super::range::expand_range;
 use super::tree::Query;
-use crate::label::{QUOTES, list_implied_labels, split_label};
+use crate::label::{QUOTES, list_implied_labels, remove_enclosures, split_label};
 
 /// Why a keyword of an access rule has no safe reading.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,7 +49,7 @@ fn list_readings(keyword: &str) -> Result<Vec<String>, RuleError> {
         return Err(build_error());
     }
     let mut readings = indexmap::IndexSet::from([keyword.to_owned()]);
-    let list = keyword.strip_prefix('(').and_then(|rest| rest.strip_suffix(')')).unwrap_or(keyword);
+    let list = &remove_enclosures(keyword);
     readings.extend(list_implied_labels(list));
     let mut name = None;
     for item in split_items(list) {
