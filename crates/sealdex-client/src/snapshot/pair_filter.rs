@@ -91,10 +91,12 @@ impl PairFilter {
     }
 }
 
-/// Each word has independent random values for either position and each probe, so XOR suffices.
+/// Each word has independent random values for either position and each probe. With XOR instead of
+/// a product, the rows of four pairs would show servers that they share single words.
 fn mix_hashes(first: [u64; 4], second: [u64; 4]) -> [Probe; PROBES_PER_PAIR] {
     std::array::from_fn(|index| {
-        let bits = first[index] ^ second[PROBES_PER_PAIR + index];
+        let product = u128::from(first[index]) * u128::from(second[PROBES_PER_PAIR + index]);
+        let bits = product as u64 ^ (product >> 64) as u64;
         Probe { row: (bits >> 32) % ROW_COUNT, fraction: bits as u32 }
     })
 }
