@@ -52,3 +52,6 @@ now wait for outdated files, though not for outdated texts, and `allow_outdated`
 A search reads one counter before and after it runs, and does more only if a snapshot in between had an outdated document.
 The work list is an index term, so it needs no checkpoint. A reindexed document keeps its old words: a rule may deny one that the
 new extractor no longer produces.
+
+Upgrading 22,374 documents (the contracts, the opinions and 20,000 short texts) on 3 servers and 2 gateways, until a phrase was answered, took
+111 s with one batch at a time and 53 s with eight, in a development build at a load average of 80. A release build took 59 s with one batch.
