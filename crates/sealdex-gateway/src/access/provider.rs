@@ -107,11 +107,16 @@ impl Provider {
         let claims = self.fetch_verified_claims(code, secret).await;
         let claims = claims.map_err(|error| describe_failure(ErrorCode::Unauthorized, &*error))?;
         let name_claim = self.settings.name_claim.as_deref().unwrap_or("email");
-        let is_unverified = name_claim == "email"
-            && claims.get("email_verified").is_some_and(|value| value != true && value != "true");
+        let is_unverified = match claims.get("email_verified") {
+            Some(value) => name_claim == "email" && value != true && value != "true",
+            None => self.settings.name_claim.is_none(),
+        };
+        // The lower case of the Kelvin sign is `k`, which would make it another name.
+        let is_distinct =
+            |name: &&str| !name.is_empty() && !name.contains(['\u{2126}', '\u{212A}', '\u{212B}']);
         let person = claims[name_claim]
             .as_str()
-            .filter(|name| !is_unverified && !name.is_empty())
+            .filter(|name| !is_unverified && is_distinct(name))
             .ok_or_else(|| {
                 ApiError::new(
                     ErrorCode::Unauthorized,
@@ -125,7 +130,12 @@ impl Provider {
         let seconds = self.settings.token_seconds.unwrap_or(DEFAULT_TOKEN_SECONDS);
         Ok(TokenClaims {
             person: normalize_name(person),
-            groups: groups.iter().filter_map(Value::as_str).map(normalize_name).collect(),
+            groups: groups
+                .iter()
+                .filter_map(Value::as_str)
+                .filter(is_distinct)
+                .map(normalize_name)
+                .collect(),
             expiry: SystemTime::now() + Duration::from_secs(seconds.into()),
         })
     }
