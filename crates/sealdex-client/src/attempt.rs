@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::arrival::{Arrival, ArrivalClock};
 use crate::cluster::Cluster;
+use crate::settings::encode_put_setting;
 use crate::{Error, Result};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -108,6 +109,23 @@ impl Attempt {
     pub async fn is_applied(&self) -> Result<bool> {
         self.check_no_long_pause()?;
         Ok(self.shared.key.is_some() && self.shared.probe_request_id().await?)
+    }
+
+    /// Like [`Client::put_setting`](crate::Client::put_setting), but writes nothing if another
+    /// attempt has applied. `request` must be equal in all attempts.
+    pub async fn put_setting(
+        &self,
+        request: &[u8],
+        name: &str,
+        expected_version: u64,
+        value: &[u8],
+    ) -> Result<bool> {
+        let command = encode_put_setting(&self.shared.cluster, name, expected_version, value);
+        let fingerprint = self.compute_fingerprint(|hasher| _ = hasher.update(request));
+        match self.commit_command(command, fingerprint).await? {
+            Err(Rejection::Conflict) => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
     }
 
     /// Returns an index that precedes the request's arrival, if this process has paused since.

@@ -31,9 +31,7 @@ pub(crate) async fn put_setting(
     expected_version: u64,
     value: &[u8],
 ) -> Result<bool> {
-    let associated = codec::encode(&(name, expected_version + 1));
-    let value = cluster.encrypt_envelope(Purpose::Setting, &associated, &value, []);
-    let command = Command::PutSetting { name: name.to_owned(), expected_version, value };
+    let command = encode_put_setting(cluster, name, expected_version, value);
     let is_written = match cluster.propose_command(command).await? {
         Err(Rejection::Conflict) => false,
         result => result.map(|_| true)?,
@@ -43,4 +41,15 @@ pub(crate) async fn put_setting(
         _ = cluster.run_barrier().await;
     }
     Ok(is_written)
+}
+
+pub(crate) fn encode_put_setting(
+    cluster: &Cluster,
+    name: &str,
+    expected_version: u64,
+    value: &[u8],
+) -> Command {
+    let associated = codec::encode(&(name, expected_version + 1));
+    let value = cluster.encrypt_envelope(Purpose::Setting, &associated, &value, []);
+    Command::PutSetting { name: name.to_owned(), expected_version, value }
 }

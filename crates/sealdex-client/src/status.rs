@@ -291,7 +291,7 @@ fn name_task(task: &Task) -> &'static str {
         Task::Seal => "seal",
         Task::Merge(_) => "merge",
         Task::Rebuild(_) => "rebuild",
-        Task::Import => "import",
+        Task::Import | Task::PublishImport => "import",
         Task::Upload => "upload",
         Task::Scan => "scan",
         Task::Repair => "repair",

@@ -42,6 +42,8 @@ pub enum Command {
     Restore { invalid: ChainHead, log: Bytes },
     /// Lets servers delete the fragments of an object's earlier layouts.
     VerifyLayout(LayoutVerification),
+    /// Changes the task of an import's session to [`Task::PublishImport`].
+    BeginImportPublication(SessionId),
 }
 
 /// A gateway's statement that it has checked or written every fragment of `layout`.
@@ -81,6 +83,7 @@ impl Command {
             | Self::RequestPurge
             | Self::Checkpoint(_)
             | Self::VerifyLayout(_)
+            | Self::BeginImportPublication(_)
             | Self::Restore { .. }
             | Self::PutSetting { .. } => is_gateway,
             Self::OpenSession(task) => is_gateway != (*task == Task::Repair),
@@ -126,6 +129,8 @@ pub enum Task {
     Scan,
     /// Copies or re-encodes files on a server.
     Repair,
+    /// An import that is about to be published. Excludes updates that have a `read_index`.
+    PublishImport,
 }
 
 impl Task {

@@ -15,7 +15,7 @@ pub use table::Hold;
 pub(crate) use table::{HoldCache, HoldTable};
 
 use crate::error::check_limit;
-use crate::{Client, Error, Result};
+use crate::{Attempt, Client, Error, Result};
 
 impl Client {
     /// Returns the holds, oldest first.
@@ -25,14 +25,14 @@ impl Client {
     }
 
     /// Places `hold` unless its name is taken, and returns the hold that has the name.
-    pub async fn add_hold(&self, hold: Hold) -> Result<Hold> {
+    pub async fn add_hold(&self, hold: Hold, attempt: &Attempt) -> Result<Hold> {
         check_limit("name", hold.name.len(), MAX_HOLD_NAME_BYTES)?;
         if !hold.name.starts_with(char::is_alphanumeric) || hold.name.contains(char::is_control) {
             let reason = "must start with a letter or a digit and have no control characters";
             return Err(Error::from_input("name", reason));
         }
         hold.parse_query()?;
-        self.update_holds(|holds| {
+        self.update_holds(attempt, &format!("add {:?} {}", hold.name, hold.query), |holds| {
             holds.iter().find(|other| other.name == hold.name).cloned().unwrap_or_else(|| {
                 holds.push(hold.clone());
                 hold.clone()
@@ -42,12 +42,20 @@ impl Client {
     }
 
     /// Releases the hold `name`, and returns it if it existed.
-    pub async fn remove_hold(&self, name: &str) -> Result<Option<Hold>> {
-        self.update_holds(|holds| holds.extract_if(.., |hold| hold.name == name).next()).await
+    pub async fn remove_hold(&self, name: &str, attempt: &Attempt) -> Result<Option<Hold>> {
+        self.update_holds(attempt, &format!("remove {name}"), |holds| {
+            holds.extract_if(.., |hold| hold.name == name).next()
+        })
+        .await
     }
 
     /// Applies `update` by compare-and-swap. A repeat means that another update succeeded.
-    async fn update_holds<T>(&self, update: impl Fn(&mut Vec<Hold>) -> T) -> Result<T> {
+    async fn update_holds<T>(
+        &self,
+        attempt: &Attempt,
+        request: &str,
+        update: impl Fn(&mut Vec<Hold>) -> T,
+    ) -> Result<T> {
         loop {
             self.synchronize().await?;
             let table = self.0.holds.load_table(&self.0.cluster)?;
@@ -56,7 +64,9 @@ impl Client {
             let value = HoldTable::encode_holds(&holds);
             check_limit("the table of all holds", value.len(), MAX_HOLD_TABLE_BYTES)?;
             if holds == table.holds
-                || self.put_setting(HOLDS_SETTING, table.version, &value).await?
+                || attempt
+                    .put_setting(request.as_bytes(), HOLDS_SETTING, table.version, &value)
+                    .await?
             {
                 return Ok(output);
             }

@@ -18,18 +18,7 @@ const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
 impl Client {
     /// Moves every update that was acknowledged before the call from the tail into runs.
     pub async fn seal(&self) -> Result<()> {
-        let cluster = &self.0.cluster;
-        cluster.run_barrier().await?;
-        let index = cluster.get_index();
-        while cluster
-            .read_state(|state| state.tail.front().is_some_and(|entry| entry.index <= index))
-        {
-            if !retry_operation(|| self.0.indexer.seal_tail()).await? {
-                sleep(POLL_INTERVAL / 4).await;
-            }
-            cluster.run_barrier().await?;
-        }
-        Ok(())
+        self.0.indexer.seal_acknowledged_updates().await
     }
 
     /// Seals the tail, merges each shard into one run, and removes the documents that were deleted

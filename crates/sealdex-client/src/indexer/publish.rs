@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
+use futures::future::BoxFuture;
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::command::{Command, Publication, Rejection, Upload};
 use sealdex_protocol::proposal::Proposal;
@@ -14,7 +15,9 @@ use super::Indexer;
 use super::build::BuiltRun;
 use super::import::fence::ImportFence;
 use crate::Result;
-use crate::cluster::{ObjectWriter, POLL_INTERVAL, Payload, Session, run_blocking};
+use crate::cluster::{
+    ObjectWriter, POLL_INTERVAL, Payload, Session, retry_operation, run_blocking,
+};
 use crate::holds::ImportHoldCheck;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{encode_run_identity, find_ordinals};
@@ -61,6 +64,7 @@ impl Indexer {
     pub(super) async fn publish_runs(&self, pending: PendingPublication) -> Result<()> {
         let (mut superseded, mut failure_count) = (HashMap::default(), 0);
         let mut hold_check = ImportHoldCheck::default();
+        let mut excludes_conditional_updates = false;
         loop {
             let catalog = self.load_latest_catalog().await?;
 
@@ -98,6 +102,11 @@ impl Indexer {
                 required_setting = Some(check.await?);
             }
             let publication = self.create_publication(&pending, &catalog, deletions).await?;
+            if pending.fence.is_some()
+                && !std::mem::replace(&mut excludes_conditional_updates, true)
+            {
+                self.order_after_conditional_updates(&pending).await?;
+            }
             if let Some(fence) = &pending.fence
                 && !fence.allow_publication().await?
             {
@@ -112,6 +121,29 @@ impl Indexer {
             _ = self.cluster.run_barrier().await;
             return Ok(());
         }
+    }
+
+    /// The tail overrides every run, which orders its updates after an import. That is wrong for a
+    /// conditional update, which read the version before the import. So this excludes further ones
+    /// until the session ends, and seals those that wrote an imported document.
+    async fn order_after_conditional_updates(&self, pending: &PendingPublication) -> Result<()> {
+        self.cluster.propose_command(Command::BeginImportPublication(pending.session.id)).await??;
+        let has_conflict = retry_operation(|| async {
+            self.cluster.run_barrier().await?;
+            let snapshot = self.snapshots.lock_snapshot().await?;
+            Ok(snapshot.tail.iter_conditional_writes().any(|hash| {
+                pending.imported_records.binary_search_by_key(&hash, |record| record.hash).is_ok()
+            }))
+        });
+        if has_conflict.await? {
+            self.seal_before_import().await?;
+        }
+        Ok(())
+    }
+
+    /// Boxed, because a seal is itself a publication.
+    fn seal_before_import(&self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.seal_acknowledged_updates())
     }
 
     async fn create_publication(

@@ -13,7 +13,7 @@ use super::policy::{self, MergePlan};
 use super::publish::{PendingPublication, Replaced};
 use super::{Indexer, get_purge_point};
 use crate::Result;
-use crate::cluster::{Session, run_blocking, run_concurrently};
+use crate::cluster::{POLL_INTERVAL, Session, retry_operation, run_blocking, run_concurrently};
 use crate::snapshot::{HashedRecord, LatestVersions, OwnUpdates, RunView};
 use crate::snapshot::{clear_refused_updates, load_updates, record_refusals};
 
@@ -119,6 +119,21 @@ impl Indexer {
         }
         let replaces = Replaced::Runs(inputs);
         Ok(Some(PendingPublication::new(session, runs, replaces)))
+    }
+
+    pub(super) async fn seal_acknowledged_updates(&self) -> Result<()> {
+        let cluster = &self.cluster;
+        cluster.run_barrier().await?;
+        let index = cluster.get_index();
+        while cluster
+            .read_state(|state| state.tail.front().is_some_and(|entry| entry.index <= index))
+        {
+            if !retry_operation(|| self.seal_tail()).await? {
+                tokio::time::sleep(POLL_INTERVAL / 4).await;
+            }
+            cluster.run_barrier().await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn seal_tail(&self) -> Result<bool> {

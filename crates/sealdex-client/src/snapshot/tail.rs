@@ -87,6 +87,12 @@ impl Tail {
         }
     }
 
+    /// Returns the documents that conditional updates wrote.
+    pub fn iter_conditional_writes(&self) -> impl Iterator<Item = DocumentHash> {
+        let updates = self.updates.iter().filter(|(_, update)| update.guard.is_some());
+        updates.flat_map(|(_, update)| &update.operations).map(|operation| operation.get_hash())
+    }
+
     fn is_latest(&self, put: &Put) -> bool {
         let (log_index, Some(record)) = &self.versions.0[&put.hash] else { return false };
         *log_index == put.log_index && record.0.as_ptr().addr() == put.logged_address

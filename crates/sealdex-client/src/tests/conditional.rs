@@ -104,10 +104,10 @@ async fn hold_binds_a_client_that_has_not_seen_it_yet() {
     admin.put_document(create_document("d", "matter:a")).await.unwrap();
     for _ in 0..10 {
         writer.synchronize().await.unwrap();
-        admin.add_hold(create_hold("matter:a")).await.unwrap();
+        admin.add_hold(create_hold("matter:a"), &admin.begin_attempt(None, None)).await.unwrap();
         let result = writer.delete_document("d").await;
         assert!(matches!(result, Err(Error::OnHold { .. })), "{result:?}");
-        admin.remove_hold("hold").await.unwrap();
+        admin.remove_hold("hold", &admin.begin_attempt(None, None)).await.unwrap();
     }
     writer.delete_document("d").await.unwrap();
 }
@@ -124,13 +124,13 @@ async fn hold_on_a_word_covers_a_file_whose_text_is_not_extracted_yet() {
         extracted: None,
     };
     client.put_document(Document { body, ..create_document("d", "frozen") }).await.unwrap();
-    client.add_hold(create_hold("merger OR frozen")).await.unwrap();
+    client.add_hold(create_hold("merger OR frozen"), &client.begin_attempt(None, None)).await.unwrap();
     assert!(matches!(change_labels(&client, "a", "", "frozen").await, Err(Error::OnHold { .. })));
     for (query, is_covered) in
         [("merger", true), ("\"force majeure\"", true), ("merger client:b", false)]
     {
-        client.remove_hold("hold").await.unwrap();
-        client.add_hold(create_hold(query)).await.unwrap();
+        client.remove_hold("hold", &client.begin_attempt(None, None)).await.unwrap();
+        client.add_hold(create_hold(query), &client.begin_attempt(None, None)).await.unwrap();
         let result = client.delete_document("d").await;
         assert_eq!(matches!(result, Err(Error::OnHold { .. })), is_covered, "{query}");
     }
@@ -145,7 +145,7 @@ async fn hold_binds_an_import_that_began_before_it() {
     let mut encoded = EncodedDocuments::default();
     encoded.push(create_text("d", "", "force majeure")).unwrap();
     importer.add_documents(encoded).await.unwrap();
-    client.add_hold(create_hold("\"force majeure\"")).await.unwrap();
+    client.add_hold(create_hold("\"force majeure\""), &client.begin_attempt(None, None)).await.unwrap();
     let result = importer.finish().await;
     assert!(matches!(result, Err(Error::OnHold { .. })), "{result:?}");
 
@@ -162,7 +162,7 @@ async fn update_reads_only_the_sealed_records_that_a_hold_may_cover() {
     for (query, held_id, expected_count) in
         [("third0", "d3", 20), ("half1 -third0", "d1", 20), ("half0", "d2", 30)]
     {
-        client.add_hold(create_hold(query)).await.unwrap();
+        client.add_hold(create_hold(query), &client.begin_attempt(None, None)).await.unwrap();
         assert!(matches!(client.delete_document(held_id).await, Err(Error::OnHold { .. })));
         let holds = client.0.holds.load_table(&client.0.cluster).unwrap();
         wait_until(async || {
@@ -170,7 +170,7 @@ async fn update_reads_only_the_sealed_records_that_a_hold_may_cover() {
                 == expected_count
         })
         .await;
-        client.remove_hold("hold").await.unwrap();
+        client.remove_hold("hold", &client.begin_attempt(None, None)).await.unwrap();
     }
 }
 
@@ -186,4 +186,19 @@ async fn relabeling_does_not_postpone_the_purge_of_a_shared_object() {
     let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
     let [old, new] = [0, 1].map(|index| catalog.runs[index].descriptor.purged.unix_seconds);
     assert_eq!(new, old);
+}
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn label_change_during_an_import_does_not_restore_the_replaced_version() {
+    let (_servers, client) = start_cluster(1).await;
+    client.put_document(create_document("d", "old")).await.unwrap();
+    let mut importer = client.begin_import().await.unwrap();
+    let mut documents = EncodedDocuments::default();
+    documents.push(create_document("d", "new")).unwrap();
+    importer.add_documents(documents).await.unwrap();
+    change_labels(&client, "during", "reviewed", "").await.unwrap();
+    importer.finish().await.unwrap();
+    change_labels(&client, "after", "signed", "").await.unwrap();
+    assert_eq!(get_labels(&client).await, ["new", "signed"]);
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use sealdex_api::access::SignOnSettings;
-use sealdex_client::Client;
+use sealdex_client::{Attempt, Client};
 
 use super::api_key::SecretHash;
 use super::entry::{DirectoryEntry, EntryId, Format1Key};
@@ -52,6 +52,7 @@ struct Bucket {
 /// The name of a bucket, its current version and its new value.
 type BucketWrite = (&'static str, u64, Vec<u8>);
 
+#[derive(serde::Serialize)]
 enum Change {
     Add(Arc<DirectoryEntry>),
     Put(Arc<DirectoryEntry>),
@@ -81,8 +82,12 @@ impl DirectoryStore {
     }
 
     /// Adds `entry`, and returns `false` instead if its ID is taken.
-    pub async fn add_entry(&self, entry: DirectoryEntry) -> Result<bool, ApiError> {
-        self.apply_change(&entry.get_id(), Change::Add(entry.into())).await
+    pub async fn add_entry(
+        &self,
+        entry: DirectoryEntry,
+        attempt: &Attempt,
+    ) -> Result<bool, ApiError> {
+        self.apply_change(&entry.get_id(), Change::Add(entry.into()), attempt).await
     }
 
     /// Adds those of `entries` whose IDs are free, in order. Returns the names of the added keys.
@@ -93,7 +98,10 @@ impl DirectoryStore {
         let mut key_names = Vec::new();
         for (index, entry) in entries.into_iter().enumerate() {
             let id = entry.get_id();
-            if self.add_entry(entry).await.map_err(|error| error.qualify(index > 0))?
+            if self
+                .add_entry(entry, &self.client.begin_attempt(None, None))
+                .await
+                .map_err(|error| error.qualify(index > 0))?
                 && let EntryId::ApiKey(name) = id
             {
                 key_names.push(name);
@@ -103,12 +111,16 @@ impl DirectoryStore {
     }
 
     /// Adds or replaces `entry`.
-    pub async fn put_entry(&self, entry: DirectoryEntry) -> Result<(), ApiError> {
-        self.apply_change(&entry.get_id(), Change::Put(entry.into())).await.map(drop)
+    pub async fn put_entry(
+        &self,
+        entry: DirectoryEntry,
+        attempt: &Attempt,
+    ) -> Result<(), ApiError> {
+        self.apply_change(&entry.get_id(), Change::Put(entry.into()), attempt).await.map(drop)
     }
 
-    pub async fn remove_entry(&self, id: &EntryId) -> Result<(), ApiError> {
-        match self.apply_change(id, Change::Remove).await? {
+    pub async fn remove_entry(&self, id: &EntryId, attempt: &Attempt) -> Result<(), ApiError> {
+        match self.apply_change(id, Change::Remove, attempt).await? {
             true => Ok(()),
             false => Err(ApiError::new(ErrorCode::NotFound, format!("there is no {id}"))),
         }
@@ -130,13 +142,26 @@ impl DirectoryStore {
     }
 
     /// Applies `change` by compare-and-swap, and returns whether it was applicable.
-    async fn apply_change(&self, id: &EntryId, change: Change) -> Result<bool, ApiError> {
+    async fn apply_change(
+        &self,
+        id: &EntryId,
+        change: Change,
+        attempt: &Attempt,
+    ) -> Result<bool, ApiError> {
+        let request = match &change {
+            // Each attempt generates another token key.
+            Change::Put(entry) if let DirectoryEntry::SignOn { settings, .. } = &**entry => {
+                serde_json::to_vec(settings)
+            }
+            change => serde_json::to_vec(&(id, change)),
+        };
+        let request = request.expect("a change serializes");
         loop {
             self.client.synchronize().await?;
             let Some((name, version, value)) = self.encode_change(id, &change)? else {
                 return Ok(false);
             };
-            if self.client.put_setting(name, version, &value).await? {
+            if attempt.put_setting(&request, name, version, &value).await? {
                 return Ok(true);
             }
         }

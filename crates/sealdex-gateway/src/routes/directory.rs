@@ -66,7 +66,8 @@ pub(crate) async fn create_api_key(
     context.set_audit_target(&description);
     let created = CreatedApiKey { name: description.name.clone(), key: generate_api_key() };
     let entry = DirectoryEntry::from_api_key(description, &created.key)?;
-    if created.name == BUILT_IN_KEY_NAME || !context.state.access.directory.add_entry(entry).await?
+    if created.name == BUILT_IN_KEY_NAME
+        || !context.state.access.directory.add_entry(entry, context.get_attempt()).await?
     {
         let message = format!("an API key with the name {:?} exists", created.name);
         return Err(ApiError::new(ErrorCode::AlreadyExists, message));
@@ -103,7 +104,12 @@ pub(crate) async fn put_group(context: &mut RequestContext, mut request: Request
     let name = read_path_parameter(&mut request).await?;
     let group = Group { name: name.clone(), ..read_json(context, request.into_body()).await? };
     context.set_audit_target(&group);
-    context.state.access.directory.put_entry(DirectoryEntry::from_group(group)?).await?;
+    context
+        .state
+        .access
+        .directory
+        .put_entry(DirectoryEntry::from_group(group)?, context.get_attempt())
+        .await?;
     Ok(respond_with_json(&json!({ "name": name })))
 }
 
@@ -133,7 +139,12 @@ pub(crate) async fn put_wall(context: &mut RequestContext, mut request: Request)
     let name = read_path_parameter(&mut request).await?;
     let wall = Wall { name: name.clone(), ..read_json(context, request.into_body()).await? };
     context.set_audit_target(&wall);
-    context.state.access.directory.put_entry(DirectoryEntry::from_wall(wall)?).await?;
+    context
+        .state
+        .access
+        .directory
+        .put_entry(DirectoryEntry::from_wall(wall)?, context.get_attempt())
+        .await?;
     Ok(respond_with_json(&json!({ "name": name })))
 }
 
@@ -156,6 +167,6 @@ async fn remove_entry(
         let message = "the API key \"admin\" is built in; replace it in the gateways' bundles";
         return Err(ApiError::invalid_input(message));
     }
-    context.state.access.directory.remove_entry(&id).await?;
+    context.state.access.directory.remove_entry(&id, context.get_attempt()).await?;
     Ok(respond_with_json(&json!({ "name": name })))
 }

@@ -24,7 +24,7 @@ pub(crate) async fn create_hold(context: &mut RequestContext, request: Request) 
         created_by: context.api_key.name.clone(),
         created_at: humantime::format_rfc3339_seconds(SystemTime::now()).to_string(),
     };
-    let hold = context.state.client.add_hold(hold).await?;
+    let hold = context.state.client.add_hold(hold, context.get_attempt()).await?;
     if hold.query != body.query {
         let message = format!("the hold {:?} exists, with the query {:?}", hold.name, hold.query);
         return Err(ApiError::new(ErrorCode::AlreadyExists, message));
@@ -49,7 +49,7 @@ pub(crate) async fn release_hold(
 ) -> HandlerResult {
     let name = read_path_parameter(&mut request).await?;
     context.set_audit_target(&name);
-    let hold = context.state.client.remove_hold(&name).await?;
+    let hold = context.state.client.remove_hold(&name, context.get_attempt()).await?;
     let hold = hold.ok_or_else(|| {
         ApiError::new(ErrorCode::NotFound, format!("no hold has the name {name:?}"))
     })?;

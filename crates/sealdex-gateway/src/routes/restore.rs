@@ -103,7 +103,10 @@ impl Restore {
         match self.importer.publish_documents().await? {
             true => {
                 for hold in std::mem::take(&mut self.holds) {
-                    self.state.client.add_hold(hold).await?;
+                    self.state
+                        .client
+                        .add_hold(hold, &self.state.client.begin_attempt(None, None))
+                        .await?;
                 }
                 self.state
                     .access

@@ -23,7 +23,6 @@ use crate::limits::MAX_CONCURRENT_SIGN_INS;
 use crate::request::read_json;
 use crate::response::respond_with_json;
 
-const COOKIE_PREFIX: &str = "sealdex-sign-in=";
 const ATTEMPT_SECONDS: u32 = 600;
 
 /// Get the sign-on settings, without the client secret
@@ -43,7 +42,7 @@ pub(crate) async fn put_sign_on(context: &mut RequestContext, request: Request) 
     context.set_audit_target(&SignOnSettings { client_secret: None, ..settings.clone() });
     Provider::discover(settings.clone()).await?;
     let entry = DirectoryEntry::SignOn { settings, token_key: rand::random() };
-    context.state.access.directory.put_entry(entry).await?;
+    context.state.access.directory.put_entry(entry, context.get_attempt()).await?;
     Ok(respond_with_json(&json!({})))
 }
 
@@ -51,7 +50,7 @@ pub(crate) async fn put_sign_on(context: &mut RequestContext, request: Request) 
 #[utoipa::path(delete, path = "/v1/sign-on",
     responses((status = 200, description = "Only API keys are accepted", body = Object)))]
 pub(crate) async fn remove_sign_on(context: &mut RequestContext, _: Request) -> HandlerResult {
-    context.state.access.directory.remove_entry(&EntryId::SignOn).await?;
+    context.state.access.directory.remove_entry(&EntryId::SignOn, context.get_attempt()).await?;
     Ok(respond_with_json(&json!({})))
 }
 
@@ -103,6 +102,8 @@ async fn issue_token(
     uri: &Uri,
     headers: &HeaderMap,
 ) -> Result<(String, Response), ApiError> {
+    let _permit = admit_sign_in(state).await?;
+    let (settings, token_key) = state.access.directory.get_sign_on()?;
     let query = uri.query().unwrap_or_default();
     let mut parameters: HashMap<_, _> =
         form_urlencoded::parse(query.as_bytes()).into_owned().collect();
@@ -112,8 +113,9 @@ async fn issue_token(
         .into_iter()
         .flat_map(|header| header.to_str())
         .flat_map(|header| header.split(';'));
-    let secrets =
-        Vec::from_iter(cookies.filter_map(|cookie| cookie.trim().strip_prefix(COOKIE_PREFIX)));
+    let secrets = Vec::from_iter(
+        cookies.filter_map(|cookie| cookie.trim().strip_prefix(get_cookie_form(&settings).0)),
+    );
     let secret = secrets
         .into_iter()
         .find(|secret| !secret.is_empty())
@@ -134,8 +136,6 @@ async fn issue_token(
         );
         return Err(ApiError::new(ErrorCode::Unauthorized, message));
     }
-    let _permit = admit_sign_in(state).await?;
-    let (settings, token_key) = state.access.directory.get_sign_on()?;
     let claims = Provider::discover(settings.clone()).await?.redeem_code(code, &secret).await?;
     let url = format!(
         "{}/#token={}",
@@ -158,15 +158,23 @@ async fn admit_sign_in(state: &GatewayState) -> Result<SemaphorePermit<'static>,
     Ok(permit)
 }
 
+/// Returns the cookie's start and its last attribute. No other host can set a `__Host-` cookie.
+fn get_cookie_form(settings: &SignOnSettings) -> (&'static str, &'static str) {
+    match settings.public_url.starts_with("http:") {
+        true => ("sealdex-sign-in=", ""),
+        false => ("__Host-sealdex-sign-in=", "; Secure"),
+    }
+}
+
 fn redirect_with_cookie(
     settings: &SignOnSettings,
     url: &str,
     value: &str,
     seconds: u32,
 ) -> Response {
-    let secure = if settings.public_url.starts_with("http:") { "" } else { "; Secure" };
+    let (prefix, secure) = get_cookie_form(settings);
     let cookie =
-        format!("{COOKIE_PREFIX}{value}; Max-Age={seconds}; HttpOnly; SameSite=Lax{secure}");
+        format!("{prefix}{value}; Path=/; Max-Age={seconds}; HttpOnly; SameSite=Lax{secure}");
     ([(SET_COOKIE, cookie.as_str()), (CACHE_CONTROL, "no-store")], Redirect::to(url))
         .into_response()
 }

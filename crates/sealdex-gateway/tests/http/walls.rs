@@ -104,3 +104,26 @@ async fn creating_a_key_does_not_rewrite_the_others() {
     let written_bytes: u64 = buckets.map(|bucket| bucket.version * bucket.value.len() as u64).sum();
     assert!((300 * 100..300 * 400).contains(&written_bytes), "written_bytes = {written_bytes}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_attempt_lifts_no_wall_and_no_hold() {
+    let (_system, admin) = start_single_server().await;
+    let send_attempt = |route| admin.request(route).header("Idempotency-Key", route);
+    let describe_wall = |label| json!({ "deny": [label], "everyone": true });
+    let hold = json!({ "name": "h", "query": "matter:a" });
+    admin.request("POST /v1/holds").json(&hold).expect_json().await;
+    for is_late in [false, true] {
+        send_attempt("PUT /v1/walls/w").json(&describe_wall("matter:a")).expect_json().await;
+        send_attempt("DELETE /v1/walls/w").expect_json().await;
+        send_attempt("DELETE /v1/holds/h").expect_json().await;
+        if !is_late {
+            admin.request("PUT /v1/walls/w").json(&describe_wall("matter:b")).expect_json().await;
+            admin.request("POST /v1/holds").json(&hold).expect_json().await;
+        }
+    }
+    assert_eq!(
+        admin.request("GET /v1/walls").expect_json().await["walls"][0]["deny"][0],
+        "matter:b"
+    );
+    assert_eq!(admin.request("GET /v1/holds").expect_json().await["holds"][0]["name"], "h");
+}

@@ -131,6 +131,7 @@ impl ClusterState {
             }
             Command::OpenSession(task) => self.open_session(index, task)?,
             Command::RenewSession(session) => _ = self.check_session(*session)?,
+            Command::BeginImportPublication(session) => self.begin_import_publication(*session)?,
             Command::CloseSession(session) => self.close_session(*session, &mut removed)?,
             Command::PutSetting { name, expected_version, value } => {
                 let version = self.get_setting_version(name);
@@ -164,7 +165,9 @@ impl ClusterState {
         if self.tail_bytes >= MAX_TAIL_BYTES {
             return Err(Rejection::TailFull);
         }
-        if update.read_index.is_some_and(|read_index| read_index < self.min_read_index) {
+        if update.read_index.is_some_and(|read_index| {
+            read_index < self.min_read_index || self.has_task(&Task::PublishImport)
+        }) {
             return Err(Rejection::Conflict);
         }
         self.commit_objects(&update.uploads, &[&update.records])?;

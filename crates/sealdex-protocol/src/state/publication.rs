@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use super::ClusterState;
-use crate::SegmentId;
 use crate::catalog::{FileId, SegmentLayout};
 use crate::command::{Publication, Rejection, Task};
+use crate::{SegmentId, SessionId};
 
 impl ClusterState {
     pub(super) fn publish(
@@ -44,13 +44,22 @@ impl ClusterState {
                     self.objects.release_references(&entry.records.objects, removed);
                 }
             }
-            Task::Import => {
+            Task::Import | Task::PublishImport => {
                 catalog.import_version = publication.version;
                 self.min_read_index = index;
             }
             _ => {}
         }
         self.close_session(publication.session, removed)
+    }
+
+    pub(super) fn begin_import_publication(&mut self, id: SessionId) -> Result<(), Rejection> {
+        let session = self.sessions.get_mut(&id).ok_or(Rejection::SessionClosed(id))?;
+        if session.task != Task::Import {
+            return Err(Rejection::Conflict);
+        }
+        session.task = Task::PublishImport;
+        Ok(())
     }
 
     pub(super) fn get_segment_mut(
