@@ -280,7 +280,7 @@ fn check_zone_losses(
         let is_intact = |&id: &ServerId| {
             intact.contains(&id.number) && state.membership.get_member(id).is_some()
         };
-        state.catalog.runs.iter().all(|run| run.segment.replicas.iter().any(is_intact))
+        state.catalog.iter_segment_runs().all(|run| run.segment.replicas.iter().any(is_intact))
             && count_tolerated_losses(state, voter_sets, &intact).is_some()
     };
     (!zones.is_empty()).then(|| zones.iter().all(is_tolerated))

@@ -124,7 +124,10 @@ async fn hold_on_a_word_covers_a_file_whose_text_is_not_extracted_yet() {
         extracted: None,
     };
     client.put_document(Document { body, ..create_document("d", "frozen") }).await.unwrap();
-    client.add_hold(create_hold("merger OR frozen"), &client.begin_attempt(None, None)).await.unwrap();
+    client
+        .add_hold(create_hold("merger OR frozen"), &client.begin_attempt(None, None))
+        .await
+        .unwrap();
     assert!(matches!(change_labels(&client, "a", "", "frozen").await, Err(Error::OnHold { .. })));
     for (query, is_covered) in
         [("merger", true), ("\"force majeure\"", true), ("merger client:b", false)]
@@ -145,7 +148,10 @@ async fn hold_binds_an_import_that_began_before_it() {
     let mut encoded = EncodedDocuments::default();
     encoded.push(create_text("d", "", "force majeure")).unwrap();
     importer.add_documents(encoded).await.unwrap();
-    client.add_hold(create_hold("\"force majeure\""), &client.begin_attempt(None, None)).await.unwrap();
+    client
+        .add_hold(create_hold("\"force majeure\""), &client.begin_attempt(None, None))
+        .await
+        .unwrap();
     let result = importer.finish().await;
     assert!(matches!(result, Err(Error::OnHold { .. })), "{result:?}");
 
@@ -186,7 +192,6 @@ async fn relabeling_does_not_postpone_the_purge_of_a_shared_object() {
     let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
     let [old, new] = [0, 1].map(|index| catalog.runs[index].descriptor.purged.unix_seconds);
     assert_eq!(new, old);
-}
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -162,7 +162,7 @@ impl ClusterState {
     }
 
     fn append_update(&mut self, index: u64, update: &Update) -> Result<(), Rejection> {
-        if self.tail_bytes >= MAX_TAIL_BYTES {
+        if self.tail_bytes >= MAX_TAIL_BYTES || update.record_bytes > u32::MAX.into() {
             return Err(Rejection::TailFull);
         }
         if update.read_index.is_some_and(|read_index| {
