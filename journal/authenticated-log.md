@@ -30,6 +30,9 @@ All were compared on paper unless a figure says measured.
   messages, and a lone update waited for the next heartbeat.
 - Finding the request ID in the chain seemed to prove a commit. The leader can put a command of its own under that ID, so IDs
   with and without a tag are now separate.
+- Refusing newer ciphertext seemed to make a second adoption harmless. A model review showed, with tests, that adoption was a
+  signing oracle: servers gave a client without a head an emptied state with the true digests, and a running gateway then accepted that
+  checkpoint. Adoption now discards the earlier digests, and gateways remember which adoption they descend from.
 - The first audit blamed a leader after one comparison. A follower can apply a command before its stalled leader does, so a finding must now persist.
 - A verification that compared only layouts could be delayed and applied after a server had restored an equal layout whose
   fragments were gone. It now names the index of the change. Likewise, fragments stored under a closed session could be deleted by a delayed order.

@@ -70,6 +70,8 @@ pub struct Checkpoint {
     pub state_hash: Digest,
     /// Identifies the master key. Must equal that of the previous checkpoint.
     pub key_id: Digest,
+    /// Whether the state had no checkpoint, so that the gateway could not verify it.
+    pub is_adoption: bool,
 }
 
 impl Command {

@@ -2,7 +2,8 @@
 //!
 //! That state has no authenticator, so a server could try to get a state of its own adopted later.
 //! It fails against a client that has a head, against one honest server, and for any state that
-//! includes data written after the adoption.
+//! includes data written after the adoption. Otherwise it starts a separate chain, which accepts no
+//! command of the true one and which no client of the true one accepts.
 
 use sealdex_protocol::chain::CheckpointedLog;
 use sealdex_protocol::codec;
@@ -48,7 +49,11 @@ impl Cluster {
             return Err(Error::WrongMasterKey);
         }
         let has_head = self.head_file.get_head().seen.index > 0;
-        if has_own_key || has_head || !precedes_adoption(&log.base) {
+        if has_own_key
+            || has_head
+            || log.base.get_checkpoint().is_some()
+            || !precedes_adoption(&log.base)
+        {
             self.has_refused_adoption.store(true, std::sync::atomic::Ordering::Relaxed);
             if is_adoption_known {
                 return Ok(self.describe_and_report(number, &violation));

@@ -60,6 +60,12 @@ impl Cluster {
         loop {
             sleep(COLLECTION_INTERVAL).await;
             let membership = self.get_membership();
+            // A client without a head file or other gateways' heads cannot rule out a fork.
+            if self.peers.transport.get().is_none()
+                && membership.gateways.iter().any(|gateway| !gateway.is_revoked)
+            {
+                continue;
+            }
             let members = membership.members.iter();
             // A server that fails is asked again in the next interval.
             join_all(members.map(|member| self.collect_garbage(&member.address, false))).await;

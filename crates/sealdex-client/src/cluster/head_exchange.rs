@@ -115,14 +115,17 @@ impl Cluster {
     }
 
     fn encrypt_head(&self, request: &[u8]) -> Vec<u8> {
-        let plaintext = codec::encode(&(self.fingerprint, self.state.read().get_head()));
+        let plaintext = {
+            let replica = self.state.read();
+            codec::encode(&(self.fingerprint, replica.get_adoption(), replica.get_head()))
+        };
         encrypt_message(&self.keys, Purpose::HeadExchange, request, &plaintext)
     }
 
     fn receive_head(&self, request: &[u8], message: &[u8]) -> Result<KeyFingerprint> {
         let plaintext = decrypt_message(&self.keys, Purpose::HeadExchange, request, message)?;
-        let (sender, head) = codec::decode(&plaintext)?;
-        self.peers.record_head(sender, head, &self.state.read());
+        let (sender, adoption, head) = codec::decode(&plaintext)?;
+        self.peers.record_head(sender, adoption, head, &self.state.read());
         Ok(sender)
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use sealdex_protocol::chain::ChainHead;
+use sealdex_protocol::chain::{ChainHead, Digest};
 use sealdex_protocol::{ClusterId, EntryId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -29,6 +29,8 @@ pub(crate) struct StoredHead {
     pub entry: EntryId,
     /// The end of the verified chain.
     pub seen: ChainHead,
+    /// The adoption from which that chain descends.
+    pub adoption: Option<Digest>,
     /// Marks this gateway's commands in the chain.
     pub author: u64,
     /// The head after the last of those.
@@ -38,7 +40,7 @@ pub(crate) struct StoredHead {
 impl Default for StoredHead {
     fn default() -> Self {
         let (entry, seen, last_command) = Default::default();
-        Self { entry, seen, author: rand::random(), last_command }
+        Self { entry, seen, adoption: None, author: rand::random(), last_command }
     }
 }
 

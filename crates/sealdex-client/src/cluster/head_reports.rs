@@ -26,6 +26,7 @@ impl Cluster {
     pub(super) fn record_head(&self, state: &LogState, entry: EntryId) {
         self.head_file.update_head(|head| {
             head.seen = state.get_head();
+            head.adoption = state.get_adoption();
             head.last_command = state.get_last_command(head.author).unwrap_or(head.last_command);
             head.entry = head.entry.max(entry);
         });

@@ -42,8 +42,12 @@ impl LogKey {
 
     /// Returns the checkpoint of `state`. Blocks.
     pub fn create_checkpoint(&self, state: &LogState) -> Proposal {
-        let checkpoint =
-            Checkpoint { index: state.index, state_hash: state.compute_hash(), key_id: self.id };
+        let checkpoint = Checkpoint {
+            index: state.index,
+            state_hash: state.compute_hash(),
+            key_id: self.id,
+            is_adoption: state.get_checkpoint().is_none(),
+        };
         let proposal = Proposal::new(Command::Checkpoint(checkpoint), state.index);
         self.authenticate_proposal(proposal, state.get_head())
     }

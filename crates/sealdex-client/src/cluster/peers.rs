@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sealdex_protocol::KeyFingerprint;
-use sealdex_protocol::chain::{ChainHead, LogState};
+use sealdex_protocol::chain::{ChainHead, Digest, LogState};
 use tokio::sync::{Notify, watch};
 
 /// Carries heads between gateways. It need not be secure: the messages are authenticated.
@@ -61,8 +61,15 @@ impl Peers {
     }
 
     /// Records the `head` of the gateway `sender`, and compares it with `replica`.
-    pub(super) fn record_head(&self, sender: KeyFingerprint, head: ChainHead, replica: &LogState) {
-        let is_fork = head.index <= replica.index && replica.lacks_head(head);
+    pub(super) fn record_head(
+        &self,
+        sender: KeyFingerprint,
+        adoption: Option<Digest>,
+        head: ChainHead,
+        replica: &LogState,
+    ) {
+        let is_fork = adoption != replica.get_adoption()
+            || (head.index <= replica.index && replica.lacks_head(head));
         if is_fork && !self.has_fork.swap(true, Ordering::Relaxed) {
             tracing::error!(
                 "the servers have shown gateway {sender} a different log at index {}; refusing all requests",

@@ -88,7 +88,10 @@ impl Cluster {
     /// this process or before a restart.
     fn may_replace(&self, replica: &LogState, newer: &LogState) -> bool {
         let stored = self.head_file.get_head();
-        !newer.lacks_head(stored.seen)
+        newer
+            .get_adoption()
+            .is_some_and(|adoption| stored.adoption.is_none_or(|own| own == adoption))
+            && !newer.lacks_head(stored.seen)
             && !newer.lacks_command(stored.author, stored.last_command)
             && newer.catalog.version >= replica.catalog.version
             && replica

@@ -175,12 +175,18 @@ fn check_checkpoint(
     proposals: &[HashedProposal],
 ) -> Result<(), Violation> {
     let index = base.index;
-    let checkpoint = proposals.iter().find_map(|hashed| match &*hashed.get_proposal().command {
-        Command::Checkpoint(found) if found.index == index && key.is_authentic(hashed) => {
-            Some(found)
-        }
-        _ => None,
-    });
+    // Servers can get a state of their own adopted, which must not continue with the true adoption.
+    let max_count = if base.get_checkpoint().is_none() { 1 } else { usize::MAX };
+    let checkpoints = proposals
+        .iter()
+        .filter(|hashed| matches!(*hashed.get_proposal().command, Command::Checkpoint(_)));
+    let checkpoint =
+        checkpoints.take(max_count).find_map(|hashed| match &*hashed.get_proposal().command {
+            Command::Checkpoint(found) if found.index == index && key.is_authentic(hashed) => {
+                Some(found)
+            }
+            _ => None,
+        });
     if checkpoint.ok_or(Violation::NoCheckpoint { index })?.state_hash != base.compute_hash() {
         return Err(Violation::AlteredState { index });
     }

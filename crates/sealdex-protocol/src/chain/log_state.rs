@@ -30,6 +30,8 @@ pub struct LogState {
     authors: Authors,
     checkpoint: Option<Checkpoint>,
     bytes_since_checkpoint: u64,
+    /// The digest after the first checkpoint.
+    adoption: Option<Digest>,
 }
 
 /// A whole state as servers store and send it.
@@ -107,6 +109,11 @@ impl LogState {
         self.checkpoint.as_ref()
     }
 
+    /// Identifies the adoption from which this state descends.
+    pub fn get_adoption(&self) -> Option<Digest> {
+        self.checkpoint.and(self.adoption)
+    }
+
     /// Returns the size of the commands that follow the last [`Command::Checkpoint`].
     pub fn count_bytes_since_checkpoint(&self) -> u64 {
         self.bytes_since_checkpoint
@@ -136,21 +143,37 @@ impl LogState {
         if authenticator.is_some_and(|authenticator| !self.contains_head(authenticator.seen)) {
             return Err(Rejection::UnknownHead);
         }
-        if let (Command::Checkpoint(next), Some(last)) = (&*proposal.command, &self.checkpoint)
-            && (next.key_id != last.key_id || next.index <= last.index)
-        {
-            return Err(Rejection::Conflict);
+        let is_adoption = match (&*proposal.command, &self.checkpoint) {
+            (Command::Checkpoint(next), None) if next.is_adoption => true,
+            (Command::Checkpoint(next), Some(last))
+                if !next.is_adoption && next.key_id == last.key_id && next.index > last.index =>
+            {
+                false
+            }
+            (Command::Checkpoint(_), _) => return Err(Rejection::Conflict),
+            _ => false,
+        };
+        if self.checkpoint.is_none() && authenticator.is_some() && !is_adoption {
+            return Err(Rejection::UnknownHead);
         }
         let head = hashed.extend_chain(self.get_head());
         let removed = self.cluster.apply_proposal(proposal)?;
         self.requests.record_proposal(proposal);
-        if proposal.origin == Origin::Format5 && self.earlier_digests.is_empty() {
+        if proposal.origin == Origin::Format5
+            && self.checkpoint.is_none()
+            && self.earlier_digests.is_empty()
+        {
             // Another server may have this command in its snapshot, where it cannot be hashed.
             return Ok(removed);
         }
         self.earlier_digests.truncate(DIGEST_WINDOW - 1);
         self.earlier_digests.push_front(std::mem::replace(&mut self.digest, head.digest));
-        if let Some(authenticator) = authenticator {
+        if is_adoption {
+            // No gateway has verified the adopted chain, so it must vouch for no command or head.
+            self.earlier_digests.clear();
+            self.authors = Authors::default();
+            self.adoption = Some(head.digest);
+        } else if let Some(authenticator) = authenticator {
             self.authors.record_command(authenticator, head);
         }
         self.bytes_since_checkpoint += hashed.count_bytes() as u64;

@@ -138,3 +138,58 @@ async fn reader_refuses_the_checkpoint_of_another_branch() {
 async fn writer_refuses_the_checkpoint_of_another_branch_of_any_length() {
     check_long_fork(DIGEST_WINDOW + 10).await;
 }
+
+/// Has a client without a head adopt an emptied state, and shows its checkpoint to the writer.
+async fn check_second_adoption(keeps_last_checkpoint: bool) {
+    let Scenario { servers, writer, .. } = Scenario::start(3).await;
+    let mut reply = fetch_whole_state(&servers, &writer).await;
+    let Changes::State(log) = &mut reply.changes else { panic!("expected the whole state") };
+    **log = CheckpointedLog { base: log.clone().replay_unverified().unwrap(), proposals: vec![] };
+    let filler = HashedProposal::new(Proposal::new(Command::RequestPurge, 0));
+    (0..DIGEST_WINDOW + 1000).for_each(|_| _ = log.base.append_proposal(&filler).unwrap());
+    if !keeps_last_checkpoint {
+        let mut bytes = codec::encode(&log.base);
+        let checkpoint = codec::encode(&log.base.get_checkpoint());
+        let offset = bytes.windows(checkpoint.len()).rposition(|part| part == checkpoint).unwrap();
+        bytes.splice(offset..offset + checkpoint.len(), codec::encode(&None::<()>));
+        log.base = codec::decode(&bytes).unwrap();
+    }
+    edit_base(&mut reply, |state| {
+        let catalog = Arc::make_mut(&mut state.catalog);
+        catalog.runs.clear();
+        catalog.deletions.clear();
+        state.tail.clear();
+        state.settings.values_mut().for_each(|setting| setting.value.ciphertext = vec![1].into());
+    });
+    let Changes::State(log) = reply.changes else { panic!("expected the whole state") };
+    let forged_index = log.base.index;
+    let show_log = |log: Box<CheckpointedLog>| {
+        start_collusion(&servers, move |reply| {
+            reply.changes = Changes::State(log.clone());
+            edit_proposals(reply, |_| ());
+        })
+    };
+    let has_checkpoint = show_log(log.clone());
+    let connect = Client::connect(create_config(&servers));
+    _ = tokio::time::timeout(Duration::from_secs(5), connect).await;
+    if !has_checkpoint.load(Ordering::Relaxed) {
+        return;
+    }
+
+    // This equals the checkpoint that the servers have just received, except for its author and ID.
+    let proposals = vec![LogKey::new(&writer.0.cluster.keys, 0).create_checkpoint(&log.base)];
+    show_log(Box::new(CheckpointedLog { proposals, ..*log }));
+    try_search(&writer).await;
+    let run_count = writer.0.cluster.read_state(|state| state.catalog.runs.len());
+    assert!(writer.0.cluster.get_index() < forged_index, "the writer has {run_count} runs");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writer_refuses_a_second_adoption_that_claims_a_checkpoint() {
+    check_second_adoption(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writer_refuses_a_second_adoption_that_claims_its_commands() {
+    check_second_adoption(false).await;
+}

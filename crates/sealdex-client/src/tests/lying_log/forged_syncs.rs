@@ -13,13 +13,13 @@ use super::*;
 use crate::cluster::log_key::LogKey;
 use crate::cluster::verified_sync::VerifiedSync;
 
-const CHECKPOINT_INDEX: usize = 8;
+const CHECKPOINT_INDEX: usize = 9;
 
 /// Returns the state at each index of a log, and its proposals.
 fn create_log(key: &LogKey) -> (Vec<LogState>, Vec<Proposal>) {
     let mut states = vec![LogState::from(ClusterState::new(&[ServerAddress::default()]))];
     let mut proposals = Vec::new();
-    for step in (0..4).chain(0..5).chain(0..4) {
+    for step in (4..5).chain(0..4).chain(0..5).chain(0..4) {
         let mut state = states.last().unwrap().clone();
         let value = Envelope { ciphertext: vec![state.index as u8; 8].into(), objects: Vec::new() };
         let command = match step {
@@ -138,4 +138,33 @@ fn forged_reply_leaves_the_contents_of_a_prefix_of_the_log() {
 #[ignore = "takes half a minute"]
 fn million_forged_replies_leave_the_contents_of_a_prefix_of_the_log() {
     check_forged_replies(1_000_000);
+}
+
+#[test]
+fn second_adoption_shares_no_command_with_the_true_chain() {
+    let key = LogKey::new(&Keys::new(&MasterKey::from_bytes([1; 32]), [1; 16]), 1);
+    let (mut states, history) = create_log(&key);
+    // It has the same head as the true first state.
+    let mut cluster = ClusterState::clone(&states[0]);
+    cluster.tail_bytes = 1;
+    let mut base = LogState::from(cluster);
+    let second = key.create_checkpoint(&base);
+
+    let proposals = history.iter().chain([&second]).cloned().collect();
+    let changes = Changes::State(Box::new(CheckpointedLog { base: base.clone(), proposals }));
+    let mut reply = SyncReply { leader: Witness::default(), voter_sets: Arc::default(), changes };
+    edit_proposals(&mut reply, |_| ());
+    assert!(VerifiedSync::verify_reply(&key, 0, None, reply).is_err());
+
+    let early = key.authenticate_proposal(history[1].clone(), base.get_head());
+    base.append_proposal(&HashedProposal::new(second.clone())).unwrap();
+    assert!(base.append_proposal(&HashedProposal::new(early)).is_err());
+
+    let Command::Checkpoint(mut checkpoint) = *second.command else {
+        panic!("expected a checkpoint")
+    };
+    checkpoint.index = 3;
+    let proposal = Proposal::new(Command::Checkpoint(checkpoint), 0);
+    let proposal = key.authenticate_proposal(proposal, states[3].get_head());
+    assert!(states[3].append_proposal(&HashedProposal::new(proposal)).is_err());
 }
