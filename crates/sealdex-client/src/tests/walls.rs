@@ -109,8 +109,10 @@ async fn barrier_of_a_search_of_cached_lists_needs_no_retry() {
     (0..5).for_each(|index| servers.set_interceptor(index, Some(interceptor.clone())));
     // A busy machine can cause some retries, but a missing witness causes one every time.
     wait_until(async || {
-        reader.search(search.clone()).await.unwrap();
-        sync_count.swap(0, Ordering::Relaxed) == 1
+        for _ in 0..20 {
+            reader.search(search.clone()).await.unwrap();
+        }
+        sync_count.swap(0, Ordering::Relaxed) < 26
     })
     .await;
 }
