@@ -158,3 +158,24 @@ impl Formula {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn terms_take_every_order_whatever_that_of_the_query() {
+        let keys = Keys::new(&crate::MasterKey::from_bytes([1; 32]), [0; 16]);
+        let terms = ["1990", "1991", "1992", "1990"].map(Query::from_keyword);
+        for query in [Query::all(terms.clone()), Query::any(terms)] {
+            let orders = (0..200).map(|_| match Formula::new(&keys, &query, false) {
+                Formula::All(conjunction) => conjunction.terms,
+                Formula::Terms(alternatives) => alternatives.digests,
+                _ => panic!("the formula is not flat"),
+            });
+            assert_eq!(BTreeSet::from_iter(orders).len(), 6);
+        }
+    }
+}

@@ -132,6 +132,8 @@ impl Matches {
         unchecked.shuffle(&mut rand::rng());
         let checks = unchecked.into_iter().map(|candidate| async move {
             let run = &self.catalog.runs[self.runs[candidate.source].run_index];
+            // A record in memory needs no I/O, which would otherwise let other tasks run.
+            tokio::task::coop::consume_budget().await;
             let record = run.read_record(cluster, candidate.ordinal, Lane::Large).await?;
             Ok((!record.matches(query)).then_some(candidate))
         });

@@ -1,7 +1,6 @@
 //! Stage 6: merges the matches of all runs in page order, and checks only those that a page needs.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use itertools::{Either, Itertools};
@@ -17,8 +16,6 @@ use super::results::SearchResults;
 use crate::cluster::Cluster;
 use crate::snapshot::get_hash_prefix;
 use crate::{Error, Result};
-
-const MAX_READ_AHEAD_ENTRIES: usize = 64;
 
 /// A candidate with the part of its [`Position`] that needs no hashing.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -132,7 +129,7 @@ fn sort_source<'a>(
     let entries =
         ordinals.map(move |ordinal| get_entry(matches, page.order, Candidate { source, ordinal }));
     if page.order == SortOrder::Hash {
-        return Either::Left(read_ahead(entries));
+        return Either::Left(entries);
     }
     let lower_bound = page.after.map(|after| (after.date, first_later_hash));
     let entries =
@@ -141,20 +138,6 @@ fn sort_source<'a>(
     let unchecked_count = matches.runs.get(source).map_or(0, |run| run.count_unchecked());
     let max_count = page.limit.min(MAX_PAGE_IDS) + 1 + unchecked_count.min(MAX_MISMATCHES_FOR_PAGE);
     Either::Right(entries.k_smallest(max_count))
-}
-
-/// Takes `entries` in growing steps, so that their cache misses overlap.
-fn read_ahead(mut entries: impl Iterator<Item = Entry>) -> impl Iterator<Item = Entry> {
-    let mut buffer = VecDeque::new();
-    let mut step_count = 2;
-    entries.next().into_iter().chain(std::iter::from_fn(move || {
-        if buffer.is_empty() {
-            step_count = (4 * step_count).min(MAX_READ_AHEAD_ENTRIES);
-            buffer.reserve(step_count);
-            buffer.extend(entries.by_ref().take(step_count));
-        }
-        buffer.pop_front()
-    }))
 }
 
 #[inline]

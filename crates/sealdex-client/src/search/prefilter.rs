@@ -57,7 +57,10 @@ async fn find_failures(
     let Some((run, certain)) = matches.get_run(source).zip(found.certain.as_ref()) else {
         return Ok(None);
     };
-    let Some(filter) = run.get_pair_filter() else { return Ok(None) };
+    // Servers must not see that a run in memory has candidates.
+    let Some(filter) = run.get_pair_filter().filter(|_| run.run.has_segment()) else {
+        return Ok(None);
+    };
     let probes = Vec::from_iter(phrases.iter().map(|pairs| select_probes(&filter, pairs)));
     let row_numbers = BTreeSet::from_iter(probes.iter().flatten().map(|probe| probe.row));
     if found.count_unchecked() <= 2 * row_numbers.len() {

@@ -252,6 +252,12 @@ impl RunView {
         ordinal: u32,
         lane: Lane,
     ) -> Result<Record> {
+        // A read would show the servers that one of the run's few documents is a candidate.
+        if !self.run.has_segment()
+            && let RunIndex::Memory(index) = self.load_index(cluster).await?
+        {
+            return Ok(index.get_record(ordinal).clone());
+        }
         let location = self.load_table(cluster).await?.get_location(ordinal);
         let offset = self.get_records_start() + location.offset;
         self.read_data(cluster, offset, location.length.into(), lane).await.map(Record)

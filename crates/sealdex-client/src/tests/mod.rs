@@ -8,6 +8,7 @@ mod imports;
 mod lost_replies;
 mod lying_log;
 mod lying_replicas;
+mod memory_runs;
 mod model;
 mod purges;
 mod queries;
