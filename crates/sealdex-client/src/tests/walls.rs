@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use sealdex_protocol::message::Request;
 use sealdex_testkit::Interceptor;
+use sealdex_text::query::Query;
 
 use super::*;
 
@@ -115,4 +116,29 @@ async fn barrier_of_a_search_of_cached_lists_needs_no_retry() {
         sync_count.swap(0, Ordering::Relaxed) < 26
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_with_a_thousand_alternatives_or_two_hundred_branches_are_exact() {
+    let (_servers, client) = start_parted_cluster().await;
+    let convert_parts =
+        |count| list_parts(count).into_iter().map(|part| Query::from_keyword(&part));
+    let add_common_term = |query| Query::all([query, Query::from_keyword("all")]);
+    for (query, expected_parts) in [
+        (add_common_term(Query::any(convert_parts(1000))), 0..1000),
+        (
+            Query::all([
+                Query::any(convert_parts(1000)),
+                Query::any(convert_parts(1900).skip(900)),
+            ]),
+            900..1000,
+        ),
+        (Query::any(convert_parts(200).map(add_common_term)), 0..200),
+    ] {
+        let numbers = (0..DOCUMENT_COUNT).filter(|n| expected_parts.contains(&(n % 2000)));
+        let search = SearchRequest { query: Some(query), ..SearchRequest::default() };
+        assert!(
+            collect_matches(&client, search).await == numbers.map(|n| format!("d{n}")).collect()
+        );
+    }
 }
