@@ -4,7 +4,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$PWD/target}/fuzz FUZZ_SECONDS=${1:-60}
-export RUSTFLAGS="--cfg fuzzing -Cpasses=sancov-module $(echo -Cllvm-args=-sanitizer-coverage-{level=4,inline-8bit-counters,pc-table,trace-compares})"
+# Comparisons are not traced: libFuzzer would copy the expected authentication tag out of its check.
+export RUSTFLAGS="--cfg fuzzing -Cpasses=sancov-module $(echo -Cllvm-args=-sanitizer-coverage-{level=4,inline-8bit-counters,pc-table})"
 
 # With `--target`, build scripts are not instrumented.
 list_executables() {

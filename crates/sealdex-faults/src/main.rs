@@ -47,6 +47,9 @@ struct RunArguments {
     /// Mark a server as down after this many milliseconds. A low value makes more faults start repairs
     #[arg(long = "liveness-timeout")]
     liveness_timeout_millis: Option<u64>,
+    /// Runs with fewer pairs are indexed in the gateways' memory, and get no segment
+    #[arg(long, default_value_t = 0)]
+    min_segment_pairs: u64,
     #[command(flatten)]
     campaign: CampaignOptions,
 }
@@ -76,12 +79,19 @@ async fn run_local_campaign(
     arguments: RunArguments,
     heavy: Option<HeavyOptions>,
 ) -> Result<Report> {
-    let RunArguments { binary, server_count, gateway_count, liveness_timeout_millis, campaign } =
-        arguments;
+    let RunArguments {
+        binary,
+        server_count,
+        gateway_count,
+        liveness_timeout_millis,
+        min_segment_pairs,
+        campaign,
+    } = arguments;
     let binary = binary.unwrap_or(std::env::current_exe()?.with_file_name("sealdex"));
     let options = ClusterOptions {
         gateway_count,
         liveness_timeout_millis,
+        min_segment_pairs,
         ..ClusterOptions::new(binary, server_count)
     };
     let run = async {

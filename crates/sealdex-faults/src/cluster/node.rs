@@ -87,8 +87,7 @@ impl Node {
                 settings["log"]["liveness_timeout_milliseconds"] = timeout.into();
             }
         } else {
-            // The workloads are too small to get a segment by default.
-            settings["indexer"]["min_segment_pairs"] = 0.into();
+            settings["indexer"]["min_segment_pairs"] = options.min_segment_pairs.into();
             if let Some(bytes) = options.import_chunk_bytes {
                 settings["indexer"]["import_chunk_bytes"] = bytes.into();
             }

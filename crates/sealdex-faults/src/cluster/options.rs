@@ -13,6 +13,8 @@ pub struct ClusterOptions {
     pub gateway_count: u16,
     /// How long a server is silent before its files are repaired elsewhere, if not the default.
     pub liveness_timeout_millis: Option<u64>,
+    /// The gateways' setting. The workloads are too small to get a segment with the product's default.
+    pub min_segment_pairs: u64,
     /// Whether the relays keep everything that servers receive.
     pub is_recording: bool,
     /// Whether to try tmpfs and libfaketime, which full disks and clock jumps need.
@@ -33,6 +35,7 @@ impl ClusterOptions {
             server_count,
             gateway_count: 2,
             liveness_timeout_millis: None,
+            min_segment_pairs: 0,
             is_recording: false,
             has_host_faults: false,
             tmpfs_gib: 1,
