@@ -68,7 +68,9 @@ impl Cluster {
                 std::mem::swap(&mut *state, newer);
                 result.clone()
             }
-            _ if sync.is_on_chain(&state) => sync.apply_commands(&mut state),
+            _ if state.get_adoption().is_some() && sync.is_on_chain(&state) => {
+                sync.apply_commands(&mut state)
+            }
             _ => return Err(self.describe_divergence(leader.head.index)),
         };
         self.member_count.store(state.membership.members.len() as u32, Ordering::Relaxed);

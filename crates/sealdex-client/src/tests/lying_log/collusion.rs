@@ -193,3 +193,27 @@ async fn writer_refuses_a_second_adoption_that_claims_a_checkpoint() {
 async fn writer_refuses_a_second_adoption_that_claims_its_commands() {
     check_second_adoption(false).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn initial_state_does_not_erase_the_head_of_a_restarted_gateway() {
+    let Scenario { servers, writer, .. } = Scenario::start(3).await;
+    let seen = ChainHead { index: writer.0.cluster.get_index(), ..ChainHead::default() };
+    let directory = tempfile::tempdir().unwrap();
+    let open_head_file =
+        || crate::cluster::HeadFile::open(directory.path().join("head"), servers.cluster_id());
+    let head_file = open_head_file();
+    head_file.update_head(|head| head.seen = seen);
+    head_file.flush().await;
+    let base = ClusterState::new(&servers.seeds()).into();
+    let checkpoint = LogKey::new(&writer.0.cluster.keys, 0).create_checkpoint(&base);
+    let proposals = vec![Proposal::new(Command::RequestPurge, 0), checkpoint];
+    let log = Box::new(CheckpointedLog { base, proposals });
+    drop(writer);
+    start_collusion(&servers, move |reply| {
+        reply.changes = Changes::State(log.clone());
+        edit_proposals(reply, |_| ());
+    });
+    let (cluster, _shutdown) = Cluster::start(&create_config(&servers), head_file).unwrap();
+    assert!(cluster.run_barrier().await.is_err());
+    assert_eq!(open_head_file().get_head().seen, seen);
+}

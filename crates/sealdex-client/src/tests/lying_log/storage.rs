@@ -1,5 +1,7 @@
 //! Servers lie about fragments, repairs and garbage. No object may be lost.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sealdex_protocol::catalog::ObjectLayout;
@@ -315,4 +317,51 @@ async fn only_a_gateway_orders_deletions_and_only_of_its_own_garbage() {
             .await
             .is_err()
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn client_without_a_head_orders_no_deletion_on_a_stale_log() {
+    let (servers, writer) = start_cluster(3).await;
+    let key = writer.0.cluster.fingerprint;
+    let registration = MembershipCommand::RegisterGateway { key, url: "writer".into() };
+    writer.0.cluster.propose_command(Command::Membership(registration)).await.unwrap().unwrap();
+    let Changes::State(mut log) = fetch_whole_state(&servers, &writer).await.changes else {
+        panic!("expected the whole state")
+    };
+    import_documents(&writer, create_corpus(10)).await;
+    let object = writer.0.cluster.read_state(|state| {
+        let (object, layout) = state.objects.iter_range(..).next().unwrap();
+        (FileKey::for_fragment(object, layout.generation), SessionId(state.index))
+    });
+    drop(writer);
+    let liveness = Command::Membership(MembershipCommand::SetLiveness { down: Vec::new() });
+    log.proposals.extend((0..100).map(|_| Proposal::new(liveness.clone(), 0)));
+    let head = log.clone().replay_unverified().unwrap().get_head();
+    let has_order = Arc::new(AtomicBool::new(false));
+    let shared = has_order.clone();
+    let interceptor: Interceptor = Arc::new(move |request| {
+        let is_order = matches!(request, Request::Storage(StorageRequest::DeleteFiles(_)));
+        shared.fetch_or(is_order, Ordering::Relaxed);
+        let changes = match request {
+            Request::Sync { after_index: None } => Changes::State(log.clone()),
+            _ => Changes::Commands { previous: head.digest, proposals: Vec::new() },
+        };
+        if let Request::GetDigest { index } = request {
+            *index = 0;
+        }
+        edit_response(move |response| match response {
+            Response::Synced(reply) => (reply.leader.head, reply.changes) = (head, changes),
+            Response::Evaluated { witness: Some(witness), .. } => witness.head = head,
+            Response::Digest(reply) => {
+                (reply.digest, reply.witness.head) = (Some(head.digest), head)
+            }
+            Response::Storage(StorageResponse::Garbage(files)) => files.push(object),
+            _ => {}
+        })
+    });
+    (0..3).for_each(|index| servers.set_interceptor(index, Some(interceptor.clone())));
+    let client = connect_client(&servers).await;
+    assert_eq!(client.0.cluster.get_index(), head.index);
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert!(!has_order.load(Ordering::Relaxed), "the client ordered the deletion of a live object");
 }
