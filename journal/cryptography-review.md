@@ -213,3 +213,41 @@ documents scanned `c`, and those of 30 or more the years.
 | Low | A multi-search keeps the caller's order. If that is alphabetical or by year, servers learn the order of the tokens | Shuffled within each batch after this review. The order of batches remains, and is documented |
 | Low | A batch ends at a sum of estimated costs, which depend on the x-terms' counts. That was visible only under load; a multi-search makes it repeatable | Documented |
 | Low | The connection of a search now also depends on `limit`, the exclusions and the ID cell size. Servers see the last two anyway, and usually the size of a page | Documented |
+
+## Sixth model review: verified segments, the authenticated log and sign-on
+
+This model review compared `docs/security.md` and `docs/scheme.md` with segment format 6, the search path, run tables, the log's chain,
+deletion orders, repair checks, the head exchange and sign-on. Its author wrote none of that code. It did not cover side channels, TLS, backups,
+key wrapping, Raft's own messages or the comparison with OXT and ODXT, and did not repeat the measurement of keyword recovery.
+
+### What held
+
+All of this comes from reading the code.
+
+- Every scan reply sums at least one statement that binds the list length, and a reply of true statements only is the true reply. Kinds and secret
+  subjects separate the statements, and the highest index, about 4 x 10^8, fits its 29 bits.
+- An absence proof repeats the whole lookup on tagged units. A probe's check does not depend on its outcome.
+- Every build has a new segment ID, and every object a new object ID. Tables, vocabularies and pair filters are ranges of AES-GCM objects that an authenticated descriptor names.
+- The list cache stores only whole, verified lists. No scan or probe depends on a deletion, or on an outcome of the same search.
+- A server never overwrites a fragment. A delayed deletion order cannot hit a repaired layout, because the audit requires the repair's own session.
+- A head reply is bound to its request, and a replayed request reports only an old head. A sign-on token's MAC is checked before it is parsed.
+
+### Findings
+
+The first four were reproduced with in-process servers whose replies were edited. Their tests failed before the fixes, and are now in the client's suite.
+
+| Severity | Finding | Outcome |
+|---|---|---|
+| High | Adoption authenticated any state without new ciphertext, including its digests, authors and versions. Servers showed a new client an emptied state with the true chain fields, and then showed its checkpoint to a running writer, which replaced its state with one of 0 runs. The argument assumed that equal digests imply equal states, which no step established for an adopted one | Fixed: adoption discards the earlier digests and authors, and a gateway accepts only states that descend from its own adoption |
+| Medium | A restarted gateway's empty replica has the same head as a new cluster. The initial state followed by a forged command skipped the comparison with the head file, and reset that file from index 14 to 0 | Fixed: commands apply only to an adopted replica |
+| Medium | A Rust client accepted an old prefix that servers had extended with their own commands, and ordered the deletion of a live object | Narrowed: it leaves collection to the gateways that its state lists. A prefix from before the first gateway, `compact`, and an isolated gateway without a head file remain. Documented |
+| Medium | Phrase checks read records of runs without a segment. For a run of one document, a read occurred only if the document had the phrase's words | Fixed: those records stay in memory |
+| Medium | Fragments have no authenticators, and a reader tries random sets of `k` for 4 seconds. With `f` false fragments it needs `C(N, k) / C(N - f, k)` trials on average: 3 with 5 servers, 54 with 15, 105,000 with 39. Calculated, not measured | Open, and documented. A hash of each fragment in the verified layout would remove the search |
+| Low | The rows of a pair filter were linear in secrets of single words, so four phrases could show that they share words | Fixed: a folded product |
+| Low | Sign-on accepted an address without `email_verified`, and lower-cased the Kelvin sign to `k` | Fixed |
+| Low | The sign-in cookie has no `__Host-` prefix, so a sibling subdomain can make a browser finish another person's sign-in | Open |
+| Low | The page said that no message identifies a deleted document, but repeated reads of records do. Its condition for freshness ignored links that were marked slow | Corrected |
+| Low | Unnamed: vocabulary sizes, the shard of a client's first lookup, probes of all documents for dates with exclusions, lost races of conditional updates, segments far below a million pairs, and majorities of earlier memberships | Documented |
+
+A fuzzer with comparison tracing found an accepted scan reply with a list length of 4 and an empty pair list. The builder makes no pair list below
+a length of 8, so no stored tag includes that statement. The fuzzer must have read the expected tag from the comparison, which a server cannot do.
