@@ -360,3 +360,94 @@ The two purge fixes, 2c8d6cc and 278e82f, came without a regression test.
 
 Not checked: leakage, latency, separate machines, the purge deadline, real power loss, lost directory entries, and
 the durability of a vote other than by reading.
+
+## Model audit of labels, holds, walls and the faults of 0.1.0
+
+A model audit of commit 3fd3d84, by another model that wrote none of the product, with a new Python client on a shared,
+overloaded machine. **It found five defects, two of which lost acknowledged imports.** Their reproductions and two campaigns
+were repeated on ee58455, which fixes all five.
+
+### Campaigns
+
+Six writers each own six documents, a hold and a wall, beside 1,863 imported opinions on three gateways. They upload real files and send
+batches, imports, label changes, conditional puts and deletes; a model predicts each status. A request that gets 503 is not
+retried, so it must have applied nothing. Each search, get and content, half of them behind the wall, must equal a state of
+its writer between its start and end. Other clients increment one counter with `If-Match`, label one document, and race a new hold.
+Faults were kills, pauses of up to 12 s, empty and old disks, flipped bytes, a paused majority and a restart of every process.
+
+| Commit | Servers | `min_segment_pairs` | Reads | Updates | Faults | Violations |
+|---|--:|---|--:|--:|--:|--:|
+| 3fd3d84 | 5 | 0 | 22,678 | 9,072 | 92 | 0 |
+| 3fd3d84 | 3 | default | 29,279 | 9,445 | 86 | 0 |
+| 3fd3d84 | 7 | 0 | 20,913 | 6,334 | 138 | 0 |
+| ee58455 | 5 | 0 | 19,803 | 10,244 | 112 | 0 |
+| ee58455 | 3 | default | 20,594 | 11,076 | 78 | 0 |
+
+Each ran once, for 180 s. Updates include expected refusals. The checker rejected planted stale reads and lost updates in each history.
+The final export equalled the model, no server file held a plaintext marker, and no process panicked.
+
+### Findings
+
+The campaigns found none of these. They came from applying a documented limit, or a former fault, to a new feature.
+
+1. **Reindexing undid an acknowledged import,** without any fault. After an upgrade, 103 of 1,863 imported documents kept their old version.
+2. **A label change during an import restored the old content.** The cause is the same: the tail overrides every run, which is wrong for an
+   update that read the version before the import. The documented limit for keyword rules was this fault too.
+3. **A late attempt lifted a wall or released a hold.** Admin requests ignored `Idempotency-Key` and the rule for long pauses.
+4. **A hold on a word did not cover a file that awaited extraction,** although a search waited for that file and returned it.
+5. **`matter:(a|b)`, `matter:{a,b}` and `'matter:a'` were accepted and denied nothing.**
+
+The fix of the first two has a cost at ee58455. A gateway that is killed while it publishes an import blocks conditional updates
+on all gateways for about 10 s, and with a hold every update is conditional. That happened in 3 of 34 kills during a loop of imports.
+
+### The faults of 0.1.0
+
+Each schedule ran on both binaries. In a copy of 776adee, one fix at a time was then disabled; every test passed with its fix.
+
+| Schedule | 0.1.0 | 3fd3d84 | A test fails without the fix |
+|---|---|---|---|
+| 24 files of 20 MB, then `compact` | no end in 60 s | 0.4 s | yes |
+| Eight imports of 770 MB, with a budget of 6 GiB | not run | all stored, peak 4.2 GiB | only a unit test of the budget |
+| A put of 80 MB of short strings | not run | peak 1.4 GiB | yes, that it is charged |
+| An import in a paused gateway, repeated; a delete | undone, 3 of 3 | 0 of 3 | yes |
+| The same for a put, after 276,000 updates | undone | 503 | yes |
+| An old disk and a lagging server | delete undone, 5 of 5 | 0 of 20 if the gateway keeps its disk; recovery within 3 s | yes |
+| A server drops the fragments of others | not run | not run | yes |
+| `add` again, and from another directory | label and file lost | both kept | yes, for the file |
+| Mistyped rules and labels | hid nothing | hidden or refused | yes |
+| A backup with 560,000 keywords | does not restore | restores | exists; not disabled |
+| A truncated backup and export | exit status 0 | 1 | yes |
+| An import that fails after a stored part | 504; 429 was not provoked | 504 | for a restore; no import test covers the client's `qualify_error` |
+| One key for files with other words | 200 | 409 | yes |
+| A put, then an immediate close | 1 of 20 and 20 of 20 applied | 40 of 40 | yes |
+| Deleted log files | not reported | reported, rewritten | exists; not disabled |
+| A server misses a purge | ciphertext stays | purged | yes |
+| A hole in the last record of two servers | no service in 25 s | 0.4 s | yes |
+| A log that conflicts with the snapshot | not run | not run | yes |
+
+### Documented limits
+
+| Limit | Observed | Judgement |
+|---|---|---|
+| A late request without a key | After a pause of 1 to 2 s, a put, an atomic import and a restricted import each undid a delete | A remaining fault for the two imports, since an ordinary import is refused. A key prevents it |
+| A rollback that no reachable process knows of | With the only gateway emptied too, the delete was lost, also after the intact server returned | The price of restarting with any majority; it needs four failures |
+| Three replicas down, of 7 servers | 503 for 11 s, then all results | A limit |
+| A slowly read search fails | 400,000 IDs arrived 20 s after a compaction | Not reproduced |
+| Purge deadline of 40 s | A relabeled, deleted file was gone after 10 s | Held |
+| 503 for an import | Five interrupted imports stored nothing | Held |
+
+### Tests that changed between 6692c29 and dcc7a4d
+
+By reading. No existing campaign's limits, timing, workload or seed changed.
+
+| Test | Judgement |
+|---|---|
+| `any_majority_restarts_by_itself`, now `_with_a_gateway` | **Weaker,** as the product is: its harness reports a head before every barrier. |
+| Process tests set `min_segment_pairs` to 0 | As strict for segments, but **not the default configuration.** Campaigns now have an option for it. |
+| Garbage on a server that was stopped | **Narrower:** the test orders the deletion, so it does not show that a gateway does. |
+| Lost replies call `send_proposal` | The same assertions, one layer lower. |
+| Import failover | Replaced with the behavior. Stricter on the late attempt; 2 documents instead of 1,000, and no exited gateway. |
+| The workload parses replies with the product's types | As strict, except that a renamed field goes unnoticed. |
+| Client races, WAL crashes, forward privacy, storage | As strict. |
+
+Not checked: lying servers, partitions, power loss, full disks, membership changes, sign-on, the web page, leakage and latency.
