@@ -35,6 +35,7 @@ pub struct SearchBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sort: Option<SortKey>,
     /// If nothing matches, search for each required term by itself, to fill `unmatched_terms`.
+    /// Also fill `hints`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub explain: Option<bool>,
     /// After an upgrade, search whole words among those that the older version read from each file,
@@ -78,6 +79,10 @@ pub struct ReplySummary {
     /// set `explain` and nothing matches.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unmatched_terms: Option<Vec<String>>,
+    /// Parts of `query` that were searched as text, but may have been meant as operators. Present
+    /// if the request set `explain` and there are any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hints: Vec<String>,
     /// Present if the request set `trace`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trace: Option<Vec<serde_json::Value>>,

@@ -23,6 +23,7 @@ import {
  * @property {number | null} count
  * @property {string | null} cursor
  * @property {string[]} [unmatched_terms]
+ * @property {string[]} [hints]
  * @property {import("./cluster.js").TraceMessage[]} [trace]
  */
 
@@ -96,7 +97,7 @@ async function runSearch({ query, sort, cursors }, signal) {
 }
 
 /** @param {SearchReply} reply @param {string[]} cursors */
-function renderSummary({ ids, count, cursor, unmatched_terms = [] }, cursors) {
+function renderSummary({ ids, count, cursor, unmatched_terms = [], hints = [] }, cursors) {
   setText(
     "result-count",
     count === null ? "Too many documents to count" : formatCount(count, "document"),
@@ -104,10 +105,9 @@ function renderSummary({ ids, count, cursor, unmatched_terms = [] }, cursors) {
   const explanation = unmatched_terms.length
     ? `Nothing that you can read matches ${unmatched_terms.join(", ")}.`
     : "No document matches the whole search.";
-  setText(
-    "result-hint",
-    ids.length ? "" : cursor ? "No match so far. Choose Next to continue." : explanation,
-  );
+  const notes = hints.map((hint) => `Note: ${hint}.`);
+  if (!ids.length) notes.push(cursor ? "No match so far. Choose Next to continue." : explanation);
+  setText("result-hint", notes.join(" "));
   const offset = cursors.length * PAGE_SIZE;
   const range = `${formatNumber(offset + 1)}–${formatNumber(offset + ids.length)}`;
   setText(

@@ -1,5 +1,7 @@
 //! Labels of the form `name:value`, and the ways in which people mistype them.
 
+use std::borrow::Cow;
+
 use crate::fold::{is_invisible, is_letter, is_letter_or_digit, is_mark};
 
 pub(crate) const QUOTES: [char; 4] = ['"', '“', '”', '„'];
@@ -33,6 +35,16 @@ pub(crate) fn remove_enclosures(keyword: &str) -> String {
         _ => true,
     });
     kept.map(|(_, character)| character).collect()
+}
+
+/// Returns `keyword`, then its other spellings with only straight or only curly apostrophes. Phones
+/// and word processors substitute a curly apostrophe for the typed one.
+pub(crate) fn iter_apostrophe_spellings(keyword: &str) -> impl Iterator<Item = Cow<'_, str>> {
+    let substitutions = [('’', "'"), ('\'', "’")].into_iter();
+    let others = substitutions
+        .filter(|&(present, _)| keyword.contains(present))
+        .map(|(present, substitute)| keyword.replace(present, substitute).into());
+    std::iter::once(keyword.into()).chain(others)
 }
 
 /// Whether [`list_implied_labels`] can return anything for `keyword`. It is much faster.

@@ -2,7 +2,10 @@
 
 use rand::prelude::*;
 use sealdex_text::query::SyntaxProblem::*;
-use sealdex_text::query::{Query, QueryError, join_arguments, list_required_operands, parse_query};
+use sealdex_text::query::{
+    Query, QueryError, QueryHint, join_arguments, list_hints, list_required_operands,
+    parse_denied_keyword, parse_query,
+};
 use sealdex_text::{Vocabulary, limits};
 
 fn build_terms<const N: usize>(terms: [&str; N]) -> [Query; N] {
@@ -28,6 +31,14 @@ fn equivalent_spellings_give_one_tree() {
         &["a b", "a AND b", "a && b", "(a) AND(b)", "a & b", "§ a b", "\u{feff}a\r\n\tb"][..],
         &["a|b", "a OR b", "a || b", "((a) OR (b))"],
         &["a -b", "a NOT b", "a AND NOT b", "a BUT NOT b", "a NOT(b)", "a -(b)"],
+        &["\"a\"|\"b\"", "\"a\"OR\"b\"", "“a” OR“b”", "\"a\"OR \"b\"", "\"a\"OR(b)"],
+        &["\"a b\" \"c\"", "\"a b\"AND c"],
+        &["\"a b\", \"c\"", "\"a b\",\"c\""],
+        &["a -\"b c\"", "a NOT\"b c\""],
+        &["\"a b\" w/5 c", "\"a b\"w/5 c", "\"a b\"/5\"c\""],
+        &["a -365", "a NOT § 365", "a -§§ 365", "a AND NOT $ 365"],
+        &["a|365 w/5 2", "a|§ 365 w/5 ¶ 2"],
+        &["year:1950..1952", "year: 1950..1952"],
         &["a|b -c", "a OR b NOT c", "(a OR b) -c"],
         &["(a b) OR c", "a AND b OR c"],
         &["a w/5 b", "a /5 b", "a W/5 b", "a NEAR/5 b", "(a) w/5(b)"],
@@ -62,6 +73,20 @@ fn refusals_give_the_position_and_the_problem() {
         ("a +5 b", 3, UnsupportedOperator),
         ("a !b", 3, UnsupportedOperator),
         ("a NEAR b", 3, UnsupportedOperator),
+        ("a NEAR5 b", 3, UnsupportedOperator),
+        ("a NEAR(5) b", 3, UnsupportedOperator),
+        ("a adj/5 b", 3, UnsupportedOperator),
+        ("a n/5 b", 3, UnsupportedOperator),
+        ("a w\\5 b", 3, UnsupportedOperator),
+        ("a AND/OR b", 3, UnsupportedOperator),
+        ("a w/5 xfirstword", 7, UnsupportedOperator),
+        ("ATLEAST5(a)", 1, UnsupportedOperator),
+        ("a w/sentence b", 3, UnsupportedScope),
+        ("a –\"b c\"", 3, AmbiguousDash),
+        ("a \u{2011}b", 3, AmbiguousDash),
+        ("year:1950 TO 2000", 11, InvalidRange),
+        ("year:1950 .. 2000", 11, InvalidRange),
+        ("leas!/5 b", 1, UnsupportedWildcard),
         ("licen?e", 1, UnsupportedWildcard),
         ("a *tion", 3, UnsupportedWildcard),
         ("wom*n", 1, UnsupportedWildcard),
@@ -96,6 +121,37 @@ fn refusals_give_the_position_and_the_problem() {
         assert_eq!((position, problem), (expected_position, expected_problem), "{query:.40}");
     }
     assert_eq!(parse_query(" "), Err(QueryError::Empty));
+}
+
+#[test]
+fn text_that_resembles_an_operator_gets_a_hint() {
+    let [or, not] = ["OR", "NOT"].map(|operator| QueryHint::LowerCaseOperator { operator });
+    for (query, expected) in [
+        ("(a or b Or c) not d", &[or, not][..]),
+        ("\"terminat! for cause\"", &[QueryHint::QuotedWildcard]),
+        ("‘force majeure’", &[QueryHint::UnsupportedQuotes]),
+        ("a OR \"b or c\" OR \"force maj\"* OR '90s OR or", &[]),
+    ] {
+        assert_eq!(list_hints(query), expected, "{query}");
+    }
+}
+
+#[test]
+fn labels_match_and_are_denied_with_either_apostrophe() {
+    let spellings = ["client:o'brien", "client:o’brien"];
+    for keyword in spellings {
+        let denied = Query::any(parse_denied_keyword(keyword).unwrap());
+        for query in [parse_query(keyword).unwrap(), denied] {
+            let mut leaves = Vec::new();
+            query.visit_leaves(&mut |leaf| leaves.push(leaf.clone()));
+            assert!(build_terms(spellings).iter().all(|term| leaves.contains(term)), "{query:?}");
+        }
+    }
+}
+
+#[test]
+fn the_days_of_a_date_range_do_not_count_as_words() {
+    parse_query("date:1980-01-01..1989-12-31 OR date:2000-01-01..2009-12-31").unwrap();
 }
 
 #[test]

@@ -86,13 +86,15 @@ class Hold:
 class SearchResult:
     """One page of IDs. `count` is the exact total, and `cursor` is None on the last page.
 
-    `count` is None if the search skipped it. With `explain`, an empty result has `unmatched_terms`.
+    `count` is None if the search skipped it. With `explain`, an empty result has `unmatched_terms`,
+    and `hints` names text in the query that may have been meant as an operator.
     """
 
     count: int | None
     ids: list[str]
     cursor: str | None
     unmatched_terms: list[str] | None = None
+    hints: list[str] | None = None
 
 
 @dataclass(frozen=True)

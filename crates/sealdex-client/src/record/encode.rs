@@ -212,8 +212,11 @@ impl<'a> Parts<'a> {
     fn list_dates(&self) -> Vec<DocumentDate> {
         let labels = self.details.labels.iter();
         let extracted = self.details.fields.dates.iter();
+        let implied = Vec::from_iter(labels.clone().flat_map(|label| list_implied_labels(label)));
         labels
-            .filter_map(|label| DocumentDate::from_label(label.as_bytes()))
+            .map(|label| label.as_bytes())
+            .chain(implied.iter().map(String::as_bytes))
+            .filter_map(DocumentDate::from_label)
             .chain(
                 extracted.map(|date| DocumentDate::new(date.unix_seconds, date.utc_offset_seconds)),
             )

@@ -117,9 +117,10 @@ impl DirectoryEntry {
                 "a wall needs deny, and one of people, groups and everyone",
             ));
         }
-        if let Some(name) = wall.people.iter().find(|name| name.contains([',', ';', '|', '*'])) {
+        if let Some(name) = wall.people.iter().find(|name| name.contains([',', ';', '|', '*', '<']))
+        {
             return Err(ApiError::invalid_input(format!(
-                "people has {name:?}; give each name whole and separately"
+                "people has {name:?}; give each name as in `whoami`, separately"
             )));
         }
         if let Some(name) = wall.people.iter().find(|name| wall.except.contains(name)) {

@@ -2,6 +2,7 @@
 
 use sealdex_api::{ReplyEncoder, ReplySummary, SearchBody};
 use sealdex_client::{Client, SearchRequest, SearchResults};
+use sealdex_text::query::{QueryHint, list_hints};
 use serde_json::json;
 
 use super::search_explanation::RequiredTerms;
@@ -18,6 +19,7 @@ pub(super) struct ReplyOptions {
     is_traced: bool,
     skips_count: bool,
     limit: usize,
+    hints: Vec<QueryHint>,
     explained: Option<Box<(RequiredTerms, SearchRequest)>>,
 }
 
@@ -32,6 +34,8 @@ pub(super) fn prepare_search(
     api_key: &Caller,
 ) -> Result<(SearchRequest, ReplyOptions), ApiError> {
     let required_terms = (body.explain == Some(true)).then(|| RequiredTerms::new(&body));
+    let explained_query = body.query.as_deref().filter(|_| required_terms.is_some());
+    let hints = explained_query.map(list_hints).unwrap_or_default();
     let search = build_search_request(body, api_key)?;
     // A later page, or no page and no count, can be empty although documents match.
     let is_conclusive = search.cursor.is_none() && !(search.skip_count && search.limit == Some(0));
@@ -39,6 +43,7 @@ pub(super) fn prepare_search(
         is_traced: search.trace,
         skips_count: search.skip_count,
         limit: search.limit.unwrap_or(usize::MAX),
+        hints,
         explained: required_terms
             .filter(|_| is_conclusive)
             .map(|terms| (terms, search.clone()).into()),
@@ -96,6 +101,7 @@ impl SearchReply {
             count: (!options.skips_count).then(|| results.count()),
             cursor: results.cursor().map(str::to_owned),
             unmatched_terms: unmatched_terms.take(),
+            hints: options.hints.iter().map(ToString::to_string).collect(),
             trace: options
                 .is_traced
                 .then(|| results.trace().iter().map(|message| json!(message)).collect()),

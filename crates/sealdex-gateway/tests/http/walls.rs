@@ -47,7 +47,9 @@ async fn wall_for_everyone_spares_its_exceptions_and_is_in_a_backup() {
     let deny = Vec::from_iter((0..1000).map(|number| format!("matter:{number}")));
     let put_wall = |wall| admin.request("PUT /v1/walls/deal").json(&wall);
     put_wall(json!({ "deny": deny })).expect_error(400, "one of people").await;
-    put_wall(json!({ "deny": deny, "people": ["a,b"] })).expect_error(400, "separately").await;
+    for name in ["a,b", "Associate <associate@example.com>"] {
+        put_wall(json!({ "deny": deny, "people": [name] })).expect_error(400, "separately").await;
+    }
     put_wall(json!({ "deny": ["matter:9*"], "everyone": true }))
         .expect_error(400, "operator")
         .await;

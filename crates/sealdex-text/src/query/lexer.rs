@@ -4,13 +4,17 @@ use std::ops::Range;
 
 use super::error::{QueryError, SyntaxProblem};
 use crate::fold::{is_letter, is_letter_or_digit};
-use crate::label::QUOTES;
+use crate::label::{QUOTES, split_label};
 use crate::limits::{MAX_QUERY_BYTES, MAX_QUERY_WORDS};
 
 /// Enough for an operator and a pair of parentheses with each word.
 const MAX_LEXEMES: usize = 4 * MAX_QUERY_WORDS;
 /// The longest text in parentheses that can be part of an operand, as in `12(b)(6)`.
 const MAX_INNER_PARENTHESIS_CHARACTERS: usize = 64;
+/// What word processors substitute for a typed `-`.
+const DASHES: [char; 5] = ['\u{2010}', '\u{2011}', '–', '—', '−'];
+/// Operators of other search tools that take a number, as in `NEAR5`, `ADJ/5` or `ATLEAST5(a)`.
+const NUMBERED_OPERATORS: [&str; 6] = ["NEAR", "ONEAR", "ADJ", "PRE", "WITHIN", "ATLEAST"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum LexemeKind {
@@ -91,14 +95,25 @@ fn measure_operand(text: &str) -> Option<usize> {
         return Some(length);
     }
     let mut is_quoted = false;
+    let mut has_quote = false;
     let mut parenthesis_end = 0;
     for (index, character) in text.char_indices() {
-        is_quoted ^= QUOTES.contains(&character);
+        if QUOTES.contains(&character) {
+            // A quotation mark separates an operator as a space does: `"a"OR"b"`.
+            let end = index + character.len_utf8();
+            if !std::mem::replace(&mut has_quote, true) && is_operator(&text[..index]) {
+                return Some(index);
+            }
+            if is_quoted && starts_with_connector(&text[end..]) {
+                return Some(end + usize::from(text[end..].starts_with([',', ';'])));
+            }
+            is_quoted = !is_quoted;
+        }
         if is_quoted || index < parenthesis_end {
             continue;
         }
         if character == '('
-            && (parenthesis_end > 0 || classify_word("", &text[..index], "") == LexemeKind::Operand)
+            && (parenthesis_end > 0 || !is_operator(&text[..index]))
             && let Some(length) = measure_inner_parenthesis(&text[index..])
         {
             parenthesis_end = index + length;
@@ -130,6 +145,20 @@ pub(super) fn measure_passage(text: &str) -> Option<usize> {
     None
 }
 
+fn is_operator(word: &str) -> bool {
+    classify_word("", word, "") != LexemeKind::Operand
+}
+
+/// Whether `text`, which follows a closing quotation mark, joins it to another operand.
+fn starts_with_connector(text: &str) -> bool {
+    let length = text.find(|next| is_delimiter(next) || QUOTES.contains(&next));
+    let (word, following) = text.split_at(length.unwrap_or(text.len()));
+    match word {
+        "," | ";" => following.starts_with(QUOTES),
+        _ => !word.starts_with(DASHES) && word != "-" && is_operator(word),
+    }
+}
+
 fn is_delimiter(character: char) -> bool {
     character.is_whitespace() || matches!(character, '|' | '(' | ')')
 }
@@ -153,18 +182,31 @@ fn starts_with_subsections(text: &str) -> bool {
 fn classify_word(preceding: &str, word: &str, following: &str) -> LexemeKind {
     let is_infix = !preceding.is_empty() && !following.is_empty();
     let get_previous_word = || preceding.rsplit(char::is_whitespace).next().unwrap_or_default();
+    let is_digit = |character: char| character.is_ascii_digit();
     let problem = match word {
         "AND" | "&&" => return LexemeKind::And,
         "OR" => return LexemeKind::Or,
         "NOT" | "ANDNOT" => return LexemeKind::Not,
         "BUT" if following.split(is_delimiter).next() == Some("NOT") => return LexemeKind::And,
         "TO" if get_previous_word().contains(['[', '{']) => SyntaxProblem::InvalidRange,
-        "NEAR" | "ADJ" | "XOR" if is_infix => SyntaxProblem::UnsupportedOperator,
-        "%" if is_infix && !preceding.ends_with(|last: char| last.is_ascii_digit()) => {
+        "TO" | ".."
+            if split_label(get_previous_word()).is_some()
+                && preceding.ends_with(is_digit)
+                && following.starts_with(is_digit) =>
+        {
+            SyntaxProblem::InvalidRange
+        }
+        "NEAR" | "ONEAR" | "ADJ" | "XOR" | "ANDANY" | "AND/OR" if is_infix => {
             SyntaxProblem::UnsupportedOperator
         }
+        "xfirstword" | "xlastword" => SyntaxProblem::UnsupportedOperator,
+        _ if is_foreign_operator(word, is_infix) => SyntaxProblem::UnsupportedOperator,
+        "%" if is_infix && !preceding.ends_with(is_digit) => SyntaxProblem::UnsupportedOperator,
         "-" => SyntaxProblem::AmbiguousDash,
-        _ if word.strip_prefix(['–', '−']).is_some_and(|rest| rest.starts_with(is_letter)) => {
+        _ if word.strip_prefix(DASHES).is_some_and(|rest| {
+            rest.starts_with(is_letter) || rest.starts_with(QUOTES) || rest.starts_with('(')
+        }) =>
+        {
             SyntaxProblem::AmbiguousDash
         }
         _ if word.starts_with('!') && word.contains(is_letter_or_digit) => {
@@ -179,6 +221,22 @@ fn classify_word(preceding: &str, word: &str, following: &str) -> LexemeKind {
     LexemeKind::Unsupported(problem)
 }
 
+/// Whether `word` is a proximity or frequency operator in the spelling of another search tool.
+fn is_foreign_operator(word: &str, is_infix: bool) -> bool {
+    let argument = word.trim_start_matches(|next: char| next.is_ascii_alphabetic());
+    let name = &word[..word.len() - argument.len()];
+    let is_number = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    if let Some(distance) = argument.strip_prefix(['/', '\\']) {
+        let mut names = NUMBERED_OPERATORS.iter().chain(&["W", "N", "P", "NOT"]);
+        return is_infix
+            && is_number(distance)
+            && classify_proximity(word).is_none()
+            && names.any(|known| name.eq_ignore_ascii_case(known));
+    }
+    NUMBERED_OPERATORS.contains(&name)
+        && (argument.starts_with('(') || is_number(argument) && argument.len() <= 3)
+}
+
 fn classify_proximity(word: &str) -> Option<LexemeKind> {
     let (name, scope) = word.split_once('/')?;
     let is_ordered = match name.to_ascii_lowercase().as_str() {
@@ -186,7 +244,9 @@ fn classify_proximity(word: &str) -> Option<LexemeKind> {
         "pre" => true,
         _ => return None,
     };
-    if ["s", "p", "sent", "para", "seg"].contains(&scope.to_ascii_lowercase().as_str()) {
+    if ["s", "p", "sent", "sentence", "para", "paragraph", "seg"]
+        .contains(&scope.to_ascii_lowercase().as_str())
+    {
         return Some(LexemeKind::Unsupported(SyntaxProblem::UnsupportedScope));
     }
     let is_distance = scope.eq_ignore_ascii_case("n")

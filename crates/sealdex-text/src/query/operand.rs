@@ -8,8 +8,9 @@ use super::pattern::Pattern;
 use super::range::{expand_range, lower_dates};
 use super::text::lower_label_or_pattern;
 use super::tree::Query;
+use crate::date::DocumentDate;
 use crate::fold::{is_in_category, is_invisible, is_letter_or_digit, is_mark};
-use crate::label::{QUOTES, list_implied_labels, split_label};
+use crate::label::{QUOTES, iter_apostrophe_spellings, list_implied_labels, split_label};
 use crate::limits::MAX_TERM_BYTES;
 use crate::normalize::normalize_keyword;
 use crate::term::{Field, HAS_WARNING};
@@ -97,10 +98,12 @@ fn lower_keywords(keywords: Vec<String>) -> Operand {
 
 /// Returns the query for the label `keyword`, which is false if no label can be that long.
 fn lower_label(keyword: &str) -> Query {
-    // Phones and word processors substitute a curly apostrophe for the typed one.
-    let straight = keyword.contains('’').then(|| keyword.replace('’', "'"));
-    let spellings = [Some(keyword), straight.as_deref()].into_iter().flatten();
-    Query::any(spellings.filter(|label| label.len() <= MAX_TERM_BYTES).map(Query::from_term))
+    let spellings = iter_apostrophe_spellings(keyword);
+    Query::any(
+        spellings
+            .filter(|label| label.len() <= MAX_TERM_BYTES)
+            .map(|label| Query::from_term(&*label)),
+    )
 }
 
 fn lower_date_operand(
@@ -113,6 +116,9 @@ fn lower_date_operand(
     if dates.is_none() && range.is_none() && is_date_like {
         return Err(SyntaxProblem::InvalidDate);
     }
+    // A label that spells a day is one of its document's dates, so `dates` already matches it.
+    let is_day = |label: &String| DocumentDate::from_label(label.as_bytes()).is_some();
+    let range = range.filter(|labels| dates.is_none() || !labels.iter().all(is_day));
     let labels = range.map_or_else(|| lower_label(keyword).into(), lower_keywords);
     Ok(Operand { query: Query::any([labels.query].into_iter().chain(dates)), ..labels })
 }
@@ -142,7 +148,11 @@ fn check_symbols(text: &str) -> Result<(), SyntaxProblem> {
         Err(SyntaxProblem::UnsupportedFuzziness)
     } else if text.contains('^') {
         Err(SyntaxProblem::UnsupportedBoost)
-    } else if text.split('!').skip(1).any(|rest| rest.starts_with(is_letter_or_digit)) {
+    } else if text
+        .split('!')
+        .skip(1)
+        .any(|rest| rest.trim_start_matches('/').starts_with(is_letter_or_digit))
+    {
         Err(SyntaxProblem::UnsupportedWildcard)
     } else {
         Ok(())

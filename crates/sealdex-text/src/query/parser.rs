@@ -15,6 +15,7 @@ use super::error::{QueryError, SyntaxProblem};
 use super::lexer::{Lexeme, LexemeKind, split_lexemes};
 use super::operand::{Operand, is_punctuation, lower_operand};
 use super::pattern::Pattern;
+use super::range::expand_range;
 use super::text::lower_pattern;
 use super::tree::Query;
 use crate::label::split_label;
@@ -156,7 +157,23 @@ impl<'a> Parser<'a> {
         Ok(join_alternatives(alternatives))
     }
 
+    /// Skips the `§` of `a NOT § 365`, so that the preceding operator applies to the number.
+    fn skip_symbol(&mut self) {
+        use LexemeKind::{Minus, Near, Not, Operand, Pipe};
+        let index = self.next_index;
+        if let Some([operator, symbol, number, ..]) = self.lexemes.get(index.wrapping_sub(1)..)
+            && matches!(operator.kind, Not | Minus | Pipe | Near { .. })
+            && [symbol.kind, number.kind] == [Operand; 2]
+            && is_punctuation(self.get_source(index))
+            && self.get_source(index) != "*"
+            && self.get_source(index + 1).contains(char::is_numeric)
+        {
+            self.next_index += 1;
+        }
+    }
+
     fn parse_primary(&mut self) -> Result<Operand, QueryError> {
+        self.skip_symbol();
         let index = self.next_index;
         let kind = self.peek_kind();
         self.next_index += 1;
@@ -191,7 +208,11 @@ impl<'a> Parser<'a> {
         // `client: acme` is a label with a stray space, and `follows: the` is pasted text.
         self.next_index += 1;
         let words = Query::all([operand.query, self.lower_lexeme(index + 1)?.query]);
-        let label = lower_operand(&[source, self.get_source(index + 1)].concat());
+        let value = self.get_source(index + 1);
+        let label = lower_operand(&[source, value].concat());
+        if matches!(expand_range(value), Ok(Some(_))) {
+            return label.map_err(|problem| self.build_error(index + 1, problem));
+        }
         Ok(Query::any(label.map(|label| label.query).into_iter().chain([words])).into())
     }
 

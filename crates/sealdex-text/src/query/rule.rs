@@ -5,7 +5,9 @@
 
 use super::range::expand_range;
 use super::tree::Query;
-use crate::label::{QUOTES, list_implied_labels, remove_enclosures, split_label};
+use crate::label::{
+    QUOTES, iter_apostrophe_spellings, list_implied_labels, remove_enclosures, split_label,
+};
 
 /// Why a keyword of an access rule has no safe reading.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,7 +29,10 @@ pub enum RuleError {
 /// keyword itself, and those with any item of it if it reads as a list or a range.
 pub fn parse_denied_keyword(keyword: &str) -> Result<Vec<Query>, RuleError> {
     let readings = list_readings(keyword)?;
-    let queries = readings.iter().map(|reading| Query::from_keyword(reading));
+    let queries = readings
+        .iter()
+        .flat_map(|reading| iter_apostrophe_spellings(reading))
+        .map(|spelling| Query::from_keyword(&spelling));
     Ok(queries.map(|query| query.remove_leaves(|leaf| matches!(leaf, Query::Check(_)))).collect())
 }
 

@@ -107,6 +107,9 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
     if let Some(cursor) = reply.cursor {
         eprintln!("hint: for the next page, add --cursor {cursor}");
     }
+    for hint in &reply.hints {
+        eprintln!("hint: {hint}");
+    }
     for term in reply.unmatched_terms.iter().flatten() {
         eprintln!("hint: no document matches {}", escape_text(term));
     }

@@ -63,6 +63,34 @@ fn sync_skips_unchanged_files_and_deletes_only_vanished_ones() {
 }
 
 #[test]
+fn file_keeps_its_labels_under_a_new_path() {
+    let cluster = Cluster::start(1);
+    for name in ["d/secret", "d/public"] {
+        cluster.write_file(name, format!("lease {name}"));
+    }
+    cluster.run_command("add d").assert_success();
+    cluster.run_command("label d/secret --add matter:x").assert_success();
+    fs::rename(cluster.get_path("d/secret"), cluster.get_path("d/renamed")).unwrap();
+    cluster.write_file("d/new", "lease d/second");
+    cluster.run_command("add --sync --delete d").assert_success();
+    assert_eq!(cluster.search_ids("matter:x"), ["d/renamed"]);
+    cluster.run_command("add ./d").assert_success();
+    assert_eq!(cluster.search_ids("matter:x"), ["./d/renamed", "d/renamed"]);
+}
+
+#[test]
+fn lower_case_operator_gets_a_hint_and_a_mistyped_date_label_is_a_date() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("lines", r#"{"id": "a", "keywords": ["date: 2002-08-15"]}"#);
+    cluster.run_command("import lines").assert_success();
+    for query in ["date:2002-08", "date:2002-08-01..2002-08-31"] {
+        assert_eq!(cluster.search_ids(query), ["a"], "{query}");
+    }
+    let output = cluster.run_command("search lease or rent");
+    assert!(output.stderr.contains("write OR for the operator"), "{}", output.stderr);
+}
+
+#[test]
 fn export_by_query_writes_files_and_a_manifest() {
     let cluster = Cluster::start(1);
     let large = "lease ".repeat(1 << 20);

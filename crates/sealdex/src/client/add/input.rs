@@ -1,8 +1,10 @@
 //! The files to add, and their sources.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use aws_lc_rs::digest::{self, SHA256};
 use walkdir::WalkDir;
 
 use super::report::Report;
@@ -12,6 +14,23 @@ pub(super) struct InputFile {
     /// `HOST:/absolute/path`.
     pub source: String,
     pub length: u64,
+}
+
+impl InputFile {
+    pub async fn compute_sha256(&self) -> Result<String> {
+        let path = self.path.clone();
+        tokio::task::spawn_blocking(move || hash_file(&path)).await?
+    }
+}
+
+fn hash_file(path: &Path) -> Result<String> {
+    let mut file = std::fs::File::open(path)?;
+    let mut hasher = digest::Context::new(&SHA256);
+    let mut buffer = [0; 64 << 10];
+    while let length @ 1.. = file.read(&mut buffer)? {
+        hasher.update(&buffer[..length]);
+    }
+    Ok(hex::encode(hasher.finish()))
 }
 
 /// A directory on the command line.

@@ -1,6 +1,7 @@
 //! `sealdex add`: uploads files in parallel, and reports each one that is not fully searchable.
 
 mod input;
+mod renamed;
 mod report;
 mod upload;
 mod upload_form;
@@ -14,9 +15,10 @@ use reqwest::Method;
 use sealdex_api::ErrorCode;
 
 use self::input::Input;
+use self::renamed::FormerDocuments;
 use self::report::Report;
 use self::upload::{FileUpload, UploadOptions};
-use self::vanished::process_vanished_files;
+use self::vanished::{find_unlisted_documents, process_vanished_files};
 use super::error::{RequestError, has_error_code};
 use super::{ConnectionArguments, GatewayClient};
 
@@ -42,9 +44,14 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let options = &arguments.options;
     let mut report = Report::new();
     let input = Input::list_paths(&arguments.paths, &mut report);
+    let unlisted = find_unlisted_documents(gateway, &input).await?;
+    let former_documents = &FormerDocuments::new(&unlisted);
     let mut uploads = futures::stream::iter(input.files.iter().enumerate())
         .map(|(partition, file)| async move {
-            (FileUpload { gateway, partition, file, options }.add_file().await, file)
+            (
+                FileUpload { gateway, partition, file, options, former_documents }.add_file().await,
+                file,
+            )
         })
         .buffer_unordered(usize::from(arguments.jobs) * gateway.gateway_count());
     while let Some((result, file)) = uploads.next().await {
@@ -62,7 +69,7 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     if options.sync {
         // A renamed file whose upload failed would otherwise lose its only document.
         let should_delete = arguments.delete && report.counts.failures == 0;
-        process_vanished_files(gateway, &input, should_delete, &mut report).await?;
+        process_vanished_files(gateway, &unlisted, should_delete, &mut report).await;
     }
     report.print_summary()
 }

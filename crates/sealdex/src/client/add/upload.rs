@@ -1,8 +1,5 @@
 //! Decides what one file needs, given the stored document with its ID, and does that.
 
-use std::io::Read;
-use std::path::Path;
-
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use reqwest::header::{IF_MATCH, IF_NONE_MATCH};
@@ -11,6 +8,7 @@ use sealdex_api::{DocumentResponse, ErrorCode, PatchBody, UpdateResponse};
 use sealdex_protocol::limits::{MAX_CONTENT_BYTES, MAX_KEYWORD_BYTES};
 
 use super::input::InputFile;
+use super::renamed::FormerDocuments;
 use super::report::Outcome;
 use super::upload_form::UploadForm;
 use crate::client::GatewayClient;
@@ -37,6 +35,15 @@ pub(super) struct UploadOptions {
     pub sync: bool,
 }
 
+impl UploadOptions {
+    /// Returns the labels for a file whose document has `stored_labels`.
+    fn merge_labels(&self, stored_labels: &[String]) -> Vec<String> {
+        let kept = if self.replace && !self.keep_labels { &[] } else { stored_labels };
+        let added = self.keywords.iter().filter(|label| !kept.contains(label));
+        kept.iter().chain(added).cloned().collect()
+    }
+}
+
 fn parse_keyword(keyword: &str) -> Result<String> {
     let keyword = sealdex_text::normalize_keyword(keyword);
     ensure!(
@@ -52,6 +59,7 @@ pub(super) struct FileUpload<'a> {
     pub partition: usize,
     pub file: &'a InputFile,
     pub options: &'a UploadOptions,
+    pub former_documents: &'a FormerDocuments<'a>,
 }
 
 impl FileUpload<'_> {
@@ -77,18 +85,15 @@ impl FileUpload<'_> {
     }
 
     async fn update_document(&self, id: &str) -> Result<Outcome> {
-        let Self { gateway, partition, file, options } = *self;
+        let Self { gateway, partition, file, options, former_documents } = *self;
         let Some(stored) = gateway.find_document(partition, id).await? else {
-            return self.put_file(id, &options.keywords, None).await;
+            let labels = options.merge_labels(&former_documents.find_labels(file).await?);
+            return self.put_file(id, &labels, None).await;
         };
         let is_same_source = stored.source.as_ref() == Some(&file.source);
         let may_overwrite = options.replace || is_same_source;
         let is_equal = (options.sync || !may_overwrite) && self.is_content_equal(&stored).await?;
-        let mut labels = options.keywords.clone();
-        if !options.replace || options.keep_labels {
-            labels.retain(|label| !stored.keywords.contains(label));
-            labels.splice(..0, stored.keywords.clone());
-        }
+        let labels = options.merge_labels(&stored.keywords);
         match stored.source.as_deref() {
             source if !is_equal && !may_overwrite => bail!(
                 "a different document with this ID came from {}; --replace overwrites it",
@@ -105,8 +110,7 @@ impl FileUpload<'_> {
         if stored.content_length != self.file.length {
             return Ok(false);
         }
-        let path = self.file.path.clone();
-        let file_hash = tokio::task::spawn_blocking(move || hash_file(&path)).await??;
+        let file_hash = self.file.compute_sha256().await?;
         if let Some(stored_hash) = &stored.sha256 {
             return Ok(*stored_hash == file_hash);
         }
@@ -158,14 +162,4 @@ impl FileUpload<'_> {
             .await?;
         Ok(Outcome::Relabeled)
     }
-}
-
-fn hash_file(path: &Path) -> Result<String> {
-    let mut file = std::fs::File::open(path)?;
-    let mut hasher = digest::Context::new(&SHA256);
-    let mut buffer = [0; 64 << 10];
-    while let length @ 1.. = file.read(&mut buffer)? {
-        hasher.update(&buffer[..length]);
-    }
-    Ok(hex::encode(hasher.finish()))
 }

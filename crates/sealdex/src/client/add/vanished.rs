@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures::StreamExt;
 use reqwest::header::IF_MATCH;
 use reqwest::{Method, RequestBuilder, Response};
-use sealdex_api::{SearchBody, SearchResponse};
+use sealdex_api::{DocumentResponse, SearchBody, SearchResponse};
 
 use super::input::{Input, InputDirectory};
 use super::report::{Outcome, Report};
@@ -17,55 +17,86 @@ use crate::client::gateway::build_document_path;
 
 const MAX_CONCURRENT_REQUESTS: usize = 32;
 
-/// Reports each vanished file, and with `should_delete` deletes its document.
-pub(super) async fn process_vanished_files(
-    gateway: &GatewayClient,
-    input: &Input,
-    should_delete: bool,
-    report: &mut Report,
-) -> Result<()> {
-    let listed: HashSet<_> = input.files.iter().filter_map(|file| file.path.to_str()).collect();
-    for directory in &input.directories {
-        let search = SearchBody { source: Some(directory.source.clone()), ..SearchBody::default() };
-        let SearchResponse { mut ids, .. } =
-            gateway.send_json(Method::POST, "/v1/search", &search).await?;
-        ids.retain(|id| !listed.contains(id.as_str()));
-        ids.sort_unstable();
-        let mut results =
-            futures::stream::iter(&ids)
-                .map(|id| async move {
-                    (id, process_document(gateway, directory, id, should_delete).await)
-                })
-                .buffered(MAX_CONCURRENT_REQUESTS);
-        while let Some((id, result)) = results.next().await {
-            match result {
-                Ok(None) => {}
-                Ok(Some(outcome)) => report.record_outcome(Path::new(id), outcome),
-                Err(error) => report.record_failure(Path::new(id), &error),
-            }
-        }
-    }
-    Ok(())
+/// A document from `directory` whose ID is not among the files to add.
+pub(super) struct UnlistedDocument<'a> {
+    pub stored: DocumentResponse,
+    /// False if the file may exist: it can be unreadable, or listed under another ID.
+    pub has_vanished: bool,
+    directory: &'a InputDirectory,
 }
 
-/// Returns `None` if the file may exist: it can be unreadable, or listed under another ID.
-async fn process_document(
+pub(super) async fn find_unlisted_documents<'a>(
     gateway: &GatewayClient,
-    directory: &InputDirectory,
-    id: &str,
-    should_delete: bool,
-) -> Result<Option<Outcome>> {
-    let Some(stored) = gateway.find_document(0, id).await? else { return Ok(None) };
+    input: &'a Input,
+) -> Result<Vec<UnlistedDocument<'a>>> {
+    let paths = input.files.iter().filter_map(|file| file.path.to_str());
+    let mut seen_ids: HashSet<_> = paths.map(str::to_owned).collect();
+    let mut documents = Vec::new();
+    for directory in &input.directories {
+        let search = SearchBody {
+            source: Some(directory.source.clone()),
+            allow_outdated: Some(true),
+            ..SearchBody::default()
+        };
+        let SearchResponse { mut ids, .. } =
+            gateway.send_json(Method::POST, "/v1/search", &search).await?;
+        ids.retain(|id| seen_ids.insert(id.clone()));
+        ids.sort_unstable();
+        let mut results = futures::stream::iter(&ids)
+            .map(|id| gateway.find_document(0, id))
+            .buffered(MAX_CONCURRENT_REQUESTS);
+        while let Some(result) = results.next().await {
+            let Some(stored) = result? else { continue };
+            let has_vanished = has_file_vanished(directory, &stored);
+            documents.push(UnlistedDocument { stored, has_vanished, directory });
+        }
+    }
+    Ok(documents)
+}
+
+fn has_file_vanished(directory: &InputDirectory, stored: &DocumentResponse) -> bool {
     let relative_path =
         stored.source.as_ref().and_then(|source| source.strip_prefix(&directory.source));
     let error = relative_path.and_then(|path| directory.path.join(path).symlink_metadata().err());
-    if !error
+    error
         .is_some_and(|error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory))
-    {
-        return Ok(None);
+}
+
+/// Reports each vanished file, and with `should_delete` deletes its document.
+pub(super) async fn process_vanished_files(
+    gateway: &GatewayClient,
+    unlisted: &[UnlistedDocument<'_>],
+    should_delete: bool,
+    report: &mut Report,
+) {
+    // A file can reappear during the uploads.
+    let vanished = unlisted.iter().filter(|document| {
+        document.has_vanished && has_file_vanished(document.directory, &document.stored)
+    });
+    let mut results = futures::stream::iter(vanished)
+        .map(|document| async move {
+            (
+                Path::new(&document.stored.id),
+                process_document(gateway, document, should_delete).await,
+            )
+        })
+        .buffered(MAX_CONCURRENT_REQUESTS);
+    while let Some((path, result)) = results.next().await {
+        match result {
+            Ok(outcome) => report.record_outcome(path, outcome),
+            Err(error) => report.record_failure(path, &error),
+        }
     }
+}
+
+async fn process_document(
+    gateway: &GatewayClient,
+    document: &UnlistedDocument<'_>,
+    should_delete: bool,
+) -> Result<Outcome> {
+    let UnlistedDocument { stored, directory, .. } = document;
     if !should_delete {
-        return Ok(Some(Outcome::Vanished));
+        return Ok(Outcome::Vanished);
     }
     ensure!(
         directory.has_files,
@@ -77,10 +108,10 @@ async fn process_document(
         .send_request(
             0,
             Method::DELETE,
-            &build_document_path(id, "")?,
+            &build_document_path(&stored.id, "")?,
             attach_condition,
             Response::bytes,
         )
         .await?;
-    Ok(Some(Outcome::Deleted))
+    Ok(Outcome::Deleted)
 }

@@ -1,0 +1,47 @@
+//! Parts of a valid query that are text here, but operators in other search tools.
+//!
+//! They are not refused, because pasted text has them too.
+
+use super::lexer::{LexemeKind, split_lexemes};
+use super::operand::strip_wildcard;
+use crate::fold::is_letter;
+use crate::label::QUOTES;
+
+/// A probable difference between a query and its intent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum QueryHint {
+    #[error("“{}” was searched as a word; write {operator} for the operator", operator.to_lowercase())]
+    LowerCaseOperator { operator: &'static str },
+    #[error("inside quotes, * and ! are not wildcards; write terminat* pre/1 \"for cause\"")]
+    QuotedWildcard,
+    #[error("only double quotes make a phrase, as in \"force majeure\"")]
+    UnsupportedQuotes,
+}
+
+/// Returns the distinct hints for `query`.
+pub fn list_hints(query: &str) -> Vec<QueryHint> {
+    let lexemes = split_lexemes(query).unwrap_or_default();
+    let mut hints = indexmap::IndexSet::new();
+    for (index, lexeme) in lexemes.iter().enumerate() {
+        if lexeme.kind != LexemeKind::Operand {
+            continue;
+        }
+        let source = &query[lexeme.span.clone()];
+        let has_successor = index + 1 < lexemes.len();
+        let operator =
+            ["AND", "OR", "NOT"].into_iter().find(|name| source.eq_ignore_ascii_case(name));
+        if let Some(operator) = operator.filter(|_| has_successor) {
+            hints.insert(QueryHint::LowerCaseOperator { operator });
+        }
+        let quoted_parts = source.split(QUOTES).skip(1).step_by(2);
+        if quoted_parts.flat_map(str::split_whitespace).any(|word| strip_wildcard(word).is_some()) {
+            hints.insert(QueryHint::QuotedWildcard);
+        }
+        let unquoted = source.trim_start_matches(['\'', '‘', '`', '«', '»', '＂']);
+        if has_successor && unquoted.len() < source.len() && unquoted.starts_with(is_letter) {
+            hints.insert(QueryHint::UnsupportedQuotes);
+        }
+    }
+    hints.into_iter().collect()
+}
