@@ -129,9 +129,8 @@ impl<F: Fn(&str) -> Option<u32>> AnswerParser<F> {
 
     pub fn finish_answer(mut self) -> Result<Answer, RequestError> {
         let visit_id = Self::collect_into(&mut self.numbers, &self.find_number);
-        let count = self.parser.finish_reply(visit_id)?.count;
-        let count =
-            count.ok_or_else(|| <serde_json::Error as serde::de::Error>::missing_field("count"))?;
+        // A missing count fails every check that needs one.
+        let count = self.parser.finish_reply(visit_id)?.count.unwrap_or(u64::MAX);
         Ok(Answer { count, numbers: self.numbers.into() })
     }
 
