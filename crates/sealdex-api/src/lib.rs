@@ -3,6 +3,8 @@
 //! A search reply can hold tens of millions of IDs, so every step works on one chunk at a time.
 //! `journal/large-replies.md` has the measurements.
 
+#![forbid(unsafe_code)]
+
 pub mod access;
 mod by_query;
 mod compression;

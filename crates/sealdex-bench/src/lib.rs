@@ -2,6 +2,8 @@
 //!
 //! [`run_bench`] implements `sealdex bench`. `docs/benchmarking.md` describes the method.
 
+#![forbid(unsafe_code)]
+
 // Unlike the standard macros, these do not panic on a closed pipe.
 #[macro_use(eprintln, println)]
 extern crate anstream;

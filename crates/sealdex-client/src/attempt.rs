@@ -172,9 +172,11 @@ impl Attempt {
         if self.shared.take_sample().long_pause_count == self.shared.arrival.long_pause_count {
             return Ok(());
         }
-        Err(Error::Unavailable(format!(
-            "the request waited while the gateway was paused for over {SESSION_TIMEOUT:?}"
-        )))
+        Err(Error::Unavailable {
+            reason: format!(
+                "the request waited while the gateway was paused for over {SESSION_TIMEOUT:?}"
+            ),
+        })
     }
 }
 
@@ -216,7 +218,7 @@ impl SharedAttempt {
                 Ok(None)
             }
             Ok(Err(rejection)) => Err(rejection.into()),
-            Err(Error::OutcomeUnknown(reason)) => Err(Error::Unavailable(reason)),
+            Err(Error::OutcomeUnknown { reason }) => Err(Error::Unavailable { reason }),
             Err(error) => Err(error),
         }
     }

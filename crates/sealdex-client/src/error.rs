@@ -42,20 +42,20 @@ pub enum Error {
     #[error("the idempotency key was already used for different operations")]
     IdempotencyKeyReused,
     /// A queue is full.
-    #[error("overloaded: {0}")]
-    Overloaded(String),
+    #[error("overloaded: {reason}")]
+    Overloaded { reason: String },
     /// The servers that the operation needs did not answer in time.
-    #[error("unavailable: {0}")]
-    Unavailable(String),
+    #[error("unavailable: {reason}")]
+    Unavailable { reason: String },
     /// The update was sent, but not acknowledged. It may still apply.
-    #[error("the update may or may not apply: {0}")]
-    OutcomeUnknown(String),
+    #[error("the update may or may not apply: {reason}")]
+    OutcomeUnknown { reason: String },
     /// The cluster's data is encrypted under another master key.
     #[error("wrong master key: the cluster's data is encrypted under a different master key")]
     WrongMasterKey,
     /// A server returned data that is malformed or not authentic.
-    #[error("corrupt data: {0}")]
-    Corrupt(String),
+    #[error("corrupt data: {reason}")]
+    Corrupt { reason: String },
     /// Authentic data has a format that this release does not know.
     #[error("the {name} has format version {version}, which needs a newer release of Sealdex")]
     UnsupportedFormat { name: &'static str, version: u8 },
@@ -96,13 +96,13 @@ impl From<Rejection> for Error {
     fn from(rejection: Rejection) -> Self {
         match rejection {
             Rejection::TailFull | Rejection::TooManySessions => {
-                Self::Overloaded(rejection.to_string())
+                Self::Overloaded { reason: rejection.to_string() }
             }
             Rejection::RequestIdReused => Self::IdempotencyKeyReused,
-            Rejection::Invalid(_) | Rejection::Membership(_) => {
+            Rejection::Invalid { .. } | Rejection::Membership(_) => {
                 Self::from_input("request", format!("is invalid: {rejection}"))
             }
-            _ => Self::Unavailable(rejection.to_string()),
+            _ => Self::Unavailable { reason: rejection.to_string() },
         }
     }
 }
@@ -110,7 +110,11 @@ impl From<Rejection> for Error {
 impl From<tokio::task::JoinError> for Error {
     fn from(error: tokio::task::JoinError) -> Self {
         let cause = error.to_string();
-        if error.is_panic() { Self::Internal { cause } } else { Self::Unavailable(cause) }
+        if error.is_panic() {
+            Self::Internal { cause }
+        } else {
+            Self::Unavailable { reason: cause }
+        }
     }
 }
 
@@ -124,7 +128,7 @@ macro_rules! convert_errors {
     ($($source:ty => $variant:ident),*) => {$(
         impl From<$source> for Error {
             fn from(error: $source) -> Self {
-                Self::$variant(error.to_string())
+                Self::$variant { reason: error.to_string() }
             }
         }
     )*};

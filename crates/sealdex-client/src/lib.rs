@@ -39,6 +39,7 @@ mod error;
 mod gateway_list;
 mod holds;
 mod indexer;
+mod limits;
 mod membership;
 mod memory;
 mod read;

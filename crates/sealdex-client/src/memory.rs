@@ -197,10 +197,12 @@ impl MemoryReservation {
         let mut reserved_bytes = account.reserved_bytes.lock();
         let threshold = account.get_threshold(*free_bytes + *reserved_bytes);
         if *reserved_bytes + added_bytes > threshold {
-            return Err(Error::Overloaded(format!(
-                "the request needs {bytes} bytes of memory, and this user's requests hold \
+            return Err(Error::Overloaded {
+                reason: format!(
+                    "the request needs {bytes} bytes of memory, and this user's requests hold \
                  {reserved_bytes} of a share of {threshold}"
-            )));
+                ),
+            });
         }
         *free_bytes -= added_bytes;
         *reserved_bytes += added_bytes;
@@ -246,7 +248,7 @@ mod tests {
         let reservations = ["a", "a", "b", "c"].map(|user| reserve_all(&budget.get_account(user)));
         assert_eq!(reservations.each_ref().map(MemoryReservation::get_bytes), [480, 0, 120, 30]);
         assert_eq!(reserve_all(&budget.get_background_account()).get_bytes(), 640);
-        assert!(matches!(budget.get_account("d").try_reserve(480), Err(Error::Overloaded(_))));
+        assert!(matches!(budget.get_account("d").try_reserve(480), Err(Error::Overloaded { .. })));
         assert!(matches!(budget.get_account("d").try_reserve(481), Err(Error::TooLarge { .. })));
         drop(reservations);
         assert_eq!(budget.get_reserved_bytes(), 0);

@@ -15,7 +15,9 @@ use sealdex_text::{DocumentDate, ExtractedText, FileFields, restore_text};
 use sealdex_transport::Lane;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::cluster::{Cluster, Layouts, Session, retry_operation, run_blocking, run_concurrently};
+use crate::cluster::{
+    Cluster, Layouts, SessionGuard, retry_operation, run_blocking, run_concurrently,
+};
 use crate::document::validate_id;
 use crate::holds::HoldTable;
 use crate::record::{ContentLocation, Record};
@@ -51,7 +53,7 @@ pub struct StoredDocument {
     pub(crate) record: Record,
     layouts: Layouts,
     /// Keeps the content readable if the document came from a scan.
-    _scan: Option<Arc<Session>>,
+    _scan: Option<Arc<SessionGuard>>,
 }
 
 impl StoredDocument {

@@ -4,6 +4,8 @@
 //! against the product's promises. A [`campaign`] does so while it injects [`faults`] into a
 //! [`cluster`]. See `docs/testing.md`.
 
+#![forbid(unsafe_code)]
+
 pub mod campaign;
 pub mod checker;
 pub mod cluster;

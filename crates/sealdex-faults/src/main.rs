@@ -1,5 +1,7 @@
 //! The command line of the fault harness. It exits with status 1 if a promise was broken.
 
+#![forbid(unsafe_code)]
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;

@@ -12,7 +12,7 @@ use sealdex_scheme::keys::MasterKey;
 use sealdex_text::ExtractOptions;
 use serde::Serialize;
 
-use crate::access::{Authenticator, Caller};
+use crate::access::{Caller, CallerAuthenticator};
 use crate::admission::{Admission, RequestPermit};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
@@ -27,7 +27,7 @@ use crate::shared_barrier::SharedBarrier;
 #[repr(align(64))]
 pub(crate) struct GatewayState {
     pub client: Client,
-    pub access: Authenticator,
+    pub access: CallerAuthenticator,
     pub admission: Admission,
     pub audit_log: Arc<AuditLog>,
     pub metrics: Metrics,
@@ -49,7 +49,7 @@ impl GatewayState {
             created.map_err(|error| GatewayError::DataDirectory(directory.clone(), error))?;
         }
         Ok(Self {
-            access: Authenticator::new(client.clone(), config.admin_api_key.trim()),
+            access: CallerAuthenticator::new(client.clone(), config.admin_api_key.trim()),
             admission: Admission::new(client.get_memory_budget().clone()),
             client,
             health_barrier: SharedBarrier::default(),
@@ -65,7 +65,7 @@ impl GatewayState {
 /// An admitted and authenticated request.
 pub(crate) struct RequestContext {
     pub state: Arc<GatewayState>,
-    pub api_key: Arc<Caller>,
+    pub caller: Arc<Caller>,
     /// A copy of the JSON body, if the request may have to run again.
     pub retained_json: Option<Bytes>,
     /// The request's slot and memory, until its response takes them over.
@@ -78,7 +78,7 @@ pub(crate) struct RequestContext {
 
 impl RequestContext {
     pub fn check_not_revoked(&self) -> Result<(), ApiError> {
-        self.state.access.check_not_revoked(&self.api_key)
+        self.state.access.check_not_revoked(&self.caller)
     }
 
     /// Begins the attempt under the request's `Idempotency-Key`, before its body is read.
@@ -89,7 +89,7 @@ impl RequestContext {
             Some(key) if key.len() > MAX_IDEMPOTENCY_KEY_BYTES => {
                 return Err(ApiError::too_large("Idempotency-Key", MAX_IDEMPOTENCY_KEY_BYTES));
             }
-            Some(key) => Some(self.api_key.scope_idempotency_key(key)),
+            Some(key) => Some(self.caller.scope_idempotency_key(key)),
         };
         let arrival = request.extensions().get().copied();
         self.attempt = Some(self.state.client.begin_attempt(key.as_deref(), arrival));

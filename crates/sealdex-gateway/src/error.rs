@@ -93,12 +93,12 @@ impl From<sealdex_client::Error> for ApiError {
             Error::PreconditionFailed { .. } => ErrorCode::PreconditionFailed,
             Error::OnHold { .. } => ErrorCode::OnHold,
             Error::CountMismatch { .. } => ErrorCode::CountMismatch,
-            Error::Overloaded(..) => ErrorCode::Overloaded,
-            Error::Unavailable(..) => ErrorCode::Unavailable,
-            Error::OutcomeUnknown(..) => ErrorCode::OutcomeUnknown,
+            Error::Overloaded { .. } => ErrorCode::Overloaded,
+            Error::Unavailable { .. } => ErrorCode::Unavailable,
+            Error::OutcomeUnknown { .. } => ErrorCode::OutcomeUnknown,
             Error::WrongMasterKey => ErrorCode::WrongMasterKey,
             Error::UnsupportedFormat { .. } | Error::Internal { .. } => ErrorCode::Internal,
-            Error::Corrupt(..) => ErrorCode::Corrupt,
+            Error::Corrupt { .. } => ErrorCode::Corrupt,
             Error::LogDiverged { .. } => ErrorCode::LogDiverged,
         };
         Self::new(code, error)

@@ -4,6 +4,8 @@
 //! A request passes through `connection` (HTTP), `router` (admission, authentication, audit
 //! and metrics, driven by the table in `routes::table`) and one handler in `routes`.
 
+#![forbid(unsafe_code)]
+
 mod access;
 mod admission;
 mod audit;

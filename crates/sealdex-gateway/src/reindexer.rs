@@ -10,7 +10,9 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use sealdex_client::{BodyKind, Reindexing, StoredDocument};
+use sealdex_text::limits::{MAX_OVERFLOW_BYTES, MAX_TEXT_BYTES};
 use sealdex_text::{ExtractedText, Extraction, extract_file};
+use sealdex_transport::priority::get_core_count;
 use sha2::{Digest, Sha256};
 use tokio::time::sleep;
 
@@ -26,7 +28,7 @@ const PASS_DOCUMENTS: usize = 65_536;
 const BATCH_DOCUMENTS: usize = 32;
 const BATCH_BYTES: u64 = 8 << 20;
 /// About the most text that is extracted from a file.
-const MAX_TEXT_BYTES: u64 = 80 << 20;
+const MAX_EXTRACTED_BYTES: u64 = (MAX_TEXT_BYTES + MAX_OVERFLOW_BYTES) as u64;
 const MAX_CONCURRENT_BATCHES: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
@@ -62,7 +64,7 @@ pub(crate) async fn run_reindexer(state: Arc<GatewayState>) -> Infallible {
 async fn run_pass(state: &GatewayState) -> Result<usize, ReindexError> {
     let mut ids = state.client.list_outdated_ids(PASS_DOCUMENTS).await?;
     ids.shuffle(&mut rand::rng());
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let core_count = get_core_count();
     let chunks = Vec::from_iter(ids.chunks(BATCH_DOCUMENTS).map(|ids| reindex_ids(state, ids)));
     let results =
         stream::iter(chunks).buffer_unordered(core_count.div_ceil(2).min(MAX_CONCURRENT_BATCHES));
@@ -92,8 +94,9 @@ async fn reindex_batch(
 ) -> Result<(), ReindexError> {
     let content_bytes: u64 = documents.iter().map(|document| document.content_length).sum();
     let memory = state.client.get_memory_budget().get_background_account();
-    let _reservation =
-        memory.reserve(content_bytes.min(MAX_TEXT_BYTES) as usize * MEMORY_PER_TEXT_BYTE).await;
+    let _reservation = memory
+        .reserve(content_bytes.min(MAX_EXTRACTED_BYTES) as usize * MEMORY_PER_TEXT_BYTE)
+        .await;
     let mut reindexings = Vec::new();
     let mut result = Ok(());
     for document in documents {

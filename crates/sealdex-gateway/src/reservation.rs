@@ -17,7 +17,9 @@ pub(crate) async fn resize_reservation(
     let deadline = Instant::now() + TRANSFER_MEMORY_TIMEOUT;
     loop {
         match reservation.try_resize(bytes) {
-            Err(Error::Overloaded(_)) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
+            Err(Error::Overloaded { .. }) if Instant::now() < deadline => {
+                sleep(RETRY_INTERVAL).await
+            }
             result => return result,
         }
     }

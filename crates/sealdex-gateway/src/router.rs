@@ -107,8 +107,8 @@ async fn serve_request(
     let status = response.status().as_u16();
     state.metrics.record_request(endpoint.operation, status, start_time.elapsed());
     state.audit_log.append_record(&AuditRecord {
-        api_key: context.as_ref().and_then(|context| context.api_key.get_key_name()),
-        person: context.as_ref().and_then(|context| context.api_key.person.as_deref()),
+        api_key: context.as_ref().and_then(|context| context.caller.get_key_name()),
+        person: context.as_ref().and_then(|context| context.caller.person.as_deref()),
         peer: peer.ip(),
         operation: endpoint.operation,
         status,
@@ -123,10 +123,10 @@ async fn authenticate_request(
     headers: &HeaderMap,
 ) -> Result<RequestContext, ApiError> {
     let authorization = headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
-    let api_key = state.access.authenticate_caller(authorization, endpoint.permission).await?;
+    let caller = state.access.authenticate_caller(authorization, endpoint.permission).await?;
     Ok(RequestContext {
         state: state.clone(),
-        api_key,
+        caller,
         permit: None,
         attempt: None,
         retained_json: None,
@@ -140,9 +140,9 @@ async fn run_handler(
     endpoint: &Endpoint,
     request: Request,
 ) -> HandlerResult {
-    context.api_key.check_permission()?;
+    context.caller.check_permission()?;
     context.permit =
-        Some(context.state.admission.admit_request(&context.api_key.name, endpoint.class).await?);
+        Some(context.state.admission.admit_request(&context.caller.name, endpoint.class).await?);
     // A revocation through another gateway is certain to be visible only after a read barrier.
     // A read runs one anyway, so it is checked afterwards and pays no extra round trip.
     if endpoint.class == RequestClass::Read {
@@ -154,7 +154,7 @@ async fn run_handler(
         conditions::refuse_condition(request.headers())?;
     }
     context.begin_attempt(&request)?;
-    if context.api_key.kind != CallerKind::BuiltInKey {
+    if context.caller.kind != CallerKind::BuiltInKey {
         Box::pin(context.state.client.synchronize()).await?;
         refresh_caller(context)?;
     }
@@ -167,7 +167,7 @@ async fn run_read(
     endpoint: &Endpoint,
     request: Request,
 ) -> HandlerResult {
-    if context.api_key.kind == CallerKind::BuiltInKey {
+    if context.caller.kind == CallerKind::BuiltInKey {
         return (endpoint.handler)(context, request).await;
     }
     let (head, mut body) = request.into_parts();
@@ -181,7 +181,7 @@ async fn run_read(
         if context.permit.is_none() {
             let admission = &context.state.admission;
             context.permit =
-                Some(admission.admit_request(&context.api_key.name, endpoint.class).await?);
+                Some(admission.admit_request(&context.caller.name, endpoint.class).await?);
         }
         body = context.retained_json.clone().unwrap_or_default().into();
     }
@@ -189,8 +189,8 @@ async fn run_read(
 
 /// Returns whether the caller's rule has changed, and adopts the new one.
 fn refresh_caller(context: &mut RequestContext) -> Result<bool, ApiError> {
-    let successor = context.state.access.refresh_caller(&context.api_key)?;
-    Ok(successor.map(|successor| context.api_key = successor).is_some())
+    let successor = context.state.access.refresh_caller(&context.caller)?;
+    Ok(successor.map(|successor| context.caller = successor).is_some())
 }
 
 async fn reject_unknown_path(uri: Uri) -> ApiError {

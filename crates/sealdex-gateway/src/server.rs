@@ -141,7 +141,7 @@ async fn connect_client(
     use sealdex_client::Error::{OutcomeUnknown, Overloaded, Unavailable};
     loop {
         match Client::connect_gateway(config.clone(), options.clone()).await {
-            Err(error @ (Unavailable(..) | Overloaded(..) | OutcomeUnknown(..))) => {
+            Err(error @ (Unavailable { .. } | Overloaded { .. } | OutcomeUnknown { .. })) => {
                 tracing::warn!(%error, "waiting for the cluster");
                 sleep(RETRY_INTERVAL).await;
             }

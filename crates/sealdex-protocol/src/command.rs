@@ -212,8 +212,8 @@ pub enum Rejection {
     RequestIdReused,
     #[error("the head that the command's author had seen is not among the recent ones")]
     UnknownHead,
-    #[error("{0}")]
-    Invalid(String),
+    #[error("{reason}")]
+    Invalid { reason: String },
     #[error(transparent)]
     Membership(#[from] MembershipError),
 }

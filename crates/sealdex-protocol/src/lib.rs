@@ -1,6 +1,8 @@
 //! What Sealdex servers and gateways share: IDs, messages, the replicated state machine, placement
 //! and limits. This crate handles no key that protects documents.
 
+#![forbid(unsafe_code)]
+
 pub mod catalog;
 pub mod chain;
 pub mod codec;

@@ -41,8 +41,10 @@ pub const MAX_HOLD_NAME_BYTES: usize = 128;
 /// Bytes in the names and queries of all holds.
 pub const MAX_HOLD_TABLE_BYTES: usize = 1 << 20;
 
-/// Bytes in a stored object.
-pub const MAX_OBJECT_BYTES: usize = 33 << 20;
+/// Plaintext bytes in a full object.
+pub const OBJECT_BYTES: usize = 32 << 20;
+/// Bytes in a stored object, which include its authentication tags.
+pub const MAX_OBJECT_BYTES: usize = OBJECT_BYTES + OBJECT_BYTES / 32;
 /// Bytes in a frame between two processes.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
 /// Bytes of records in the tail, above which updates are refused until a seal.

@@ -199,8 +199,8 @@ pub enum ServerError {
     OutcomeUnknown,
     #[error("the server is overloaded")]
     Overloaded,
-    #[error("the server is not ready: {0}")]
-    NotReady(String),
+    #[error("the server is not ready: {reason}")]
+    NotReady { reason: String },
     #[error("this is server {actual}, not {expected}")]
     WrongIncarnation { actual: ServerId, expected: ServerId },
     #[error("the server's log has write count {actual}, but has reported {expected}")]
@@ -211,14 +211,14 @@ pub enum ServerError {
     DiskFull,
     #[error("the file is not on this server")]
     NotFound,
-    #[error("the file is corrupt: {0}")]
-    Corrupt(String),
+    #[error("the file is corrupt: {reason}")]
+    Corrupt { reason: String },
     #[error("the peer's certificate does not allow this request")]
     Forbidden,
     #[error("certificate {key} is revoked or does not belong to a member")]
     CertificateRefused { key: KeyFingerprint },
-    #[error("invalid request: {0}")]
-    InvalidRequest(String),
-    #[error("internal error: {0}")]
-    Internal(String),
+    #[error("invalid request: {reason}")]
+    InvalidRequest { reason: String },
+    #[error("internal error: {reason}")]
+    Internal { reason: String },
 }

@@ -16,7 +16,7 @@ pub(crate) fn assign_groups(members: &mut [Member]) {
     if members.iter().all(|member| member.zone.is_none()) {
         return;
     }
-    let Some(mut groups) = Groups::new(members) else { return };
+    let Some(mut groups) = ReplicaGroups::new(members) else { return };
     let targets = (0..members.len()).filter(|&index| members[index].state.is_target());
     let mut spares = Vec::from_iter(targets);
     spares.retain(|&index| !previous[index].is_some_and(|group| groups.try_insert(group, index)));
@@ -31,7 +31,7 @@ pub(crate) fn assign_groups(members: &mut [Member]) {
     }
 }
 
-struct Groups<'a> {
+struct ReplicaGroups<'a> {
     members: &'a [Member],
     /// For each group, indexes into `members`.
     member_indexes: Vec<Vec<usize>>,
@@ -39,7 +39,7 @@ struct Groups<'a> {
     zone_limit: usize,
 }
 
-impl<'a> Groups<'a> {
+impl<'a> ReplicaGroups<'a> {
     /// Returns as many empty groups as the target set can fill.
     fn new(members: &'a [Member]) -> Option<Self> {
         let mut targets = Vec::from_iter(members.iter().filter(|member| member.state.is_target()));

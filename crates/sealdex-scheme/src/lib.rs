@@ -1,6 +1,8 @@
 //! The cryptography of Sealdex: key derivation, encryption, segment building and search tokens.
 //! This crate does no I/O.
 
+#![forbid(unsafe_code)]
+
 pub mod envelope;
 pub mod keys;
 pub mod segment;

@@ -50,7 +50,9 @@ impl<B: AsRef<[u8]>> Segment<B> {
             Header::decode(BlockReader::new(file, &mut Vec::new()).read_bytes(0, HEADER_BYTES)?)?;
         let layout = Layout::new(&header);
         if layout.get_payload_length() > file.len() || layout.get_file_length() != file.len() {
-            return Err(IndexError::Corrupt("the file length does not match the header"));
+            return Err(IndexError::Corrupt {
+                reason: "the file length does not match the header",
+            });
         }
         Ok(Self { bytes, header, layout, hash: PublicHash::new(&header.segment_id) })
     }

@@ -17,8 +17,8 @@ pub enum Error {
     WrongDataDirectory { path: PathBuf, cluster_id: ClusterId, number: u16 },
     #[error("election_timeout_milliseconds is {0}, but must be between 50 and 60000")]
     InvalidElectionTimeout(u64),
-    #[error("the replicated log stopped: {0}")]
-    Consensus(String),
+    #[error("the replicated log stopped: {reason}")]
+    Consensus { reason: String },
     #[error(transparent)]
     Tls(#[from] TlsError),
 }

@@ -1,5 +1,7 @@
 //! The `sealdex-server` command, for untrusted machines. It links no key code and no file parser.
 
+#![forbid(unsafe_code)]
+
 use std::process::ExitCode;
 
 use clap::Parser;

@@ -1,5 +1,7 @@
 //! Stores and reads objects and segments on the servers.
 
+#![forbid(unsafe_code)]
+
 mod erasure;
 mod health;
 mod object_check;
@@ -75,7 +77,7 @@ pub async fn read_file(
         Response::Storage(StorageResponse::Data(data)) if data.len() as u64 == length => Ok(data),
         _ => {
             let reason = format!("the response does not hold the {length} requested bytes");
-            Err(CallError::Server(ServerError::Internal(reason)))
+            Err(CallError::Server(ServerError::Internal { reason }))
         }
     }
 }

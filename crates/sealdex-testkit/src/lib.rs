@@ -2,6 +2,8 @@
 //!
 //! The server at `index` has the number `index + 1`. Every function panics on failure.
 
+#![forbid(unsafe_code)]
+
 mod interception;
 
 use std::path::PathBuf;

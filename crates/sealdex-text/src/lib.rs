@@ -7,6 +7,8 @@
 //! assert_eq!(extract_words("“Non-compete.”"), ["non", "compete", "non-compete"]);
 //! ```
 
+#![forbid(unsafe_code)]
+
 mod analyzer;
 mod compound;
 mod date;

@@ -2,6 +2,10 @@
 
 /// Bytes in an index term. A longer word is indexed and searched by its first bytes.
 pub const MAX_TERM_BYTES: usize = 256;
+/// Bytes of a file's text that are kept in order: the default of `ExtractOptions::max_text_bytes`.
+pub const MAX_TEXT_BYTES: usize = 64 << 20;
+/// Bytes of the new words that are kept after `ExtractOptions::max_text_bytes`.
+pub const MAX_OVERFLOW_BYTES: usize = 16 << 20;
 /// Distinct words that are indexed from one file.
 pub const MAX_FILE_WORDS: usize = 900_000;
 /// Total size of those words. It keeps the document's record within one update.

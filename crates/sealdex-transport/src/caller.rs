@@ -38,7 +38,7 @@ struct QueuedCall {
 }
 
 /// A handle to the task that owns a connection. Dropping it closes the connection.
-pub(super) struct Caller {
+pub(super) struct RpcCaller {
     /// The key in the server's certificate.
     pub server_key: KeyFingerprint,
     /// Bounded in bytes by `queue_capacity`.
@@ -46,7 +46,7 @@ pub(super) struct Caller {
     queue_capacity: Arc<Semaphore>,
 }
 
-impl Caller {
+impl RpcCaller {
     /// Connects to `server` and verifies its certificate, which must have `expected_key`, if given.
     pub async fn connect(
         connector: &TlsConnector,
@@ -82,7 +82,7 @@ impl Caller {
         request: &Request,
     ) -> Result<oneshot::Receiver<CallResult>, CallError> {
         let length = OutgoingFrame::measure_payload(request)
-            .map_err(|error| CallError::NotSent(error.to_string()))?;
+            .map_err(|error| CallError::NotSent { reason: error.to_string() })?;
         let permit_count = length.clamp(MIN_CALL_BYTES, MAX_QUEUED_BYTES) as u32;
         let permit = self.queue_capacity.clone().acquire_many_owned(permit_count).await;
         let (result_sender, result_receiver) = oneshot::channel();
@@ -91,7 +91,9 @@ impl Caller {
             result_sender,
             _queue_permit: permit.expect("the semaphore is never closed"),
         };
-        self.queue.send(call).map_err(|_| CallError::NotSent("the connection closed".into()))?;
+        self.queue
+            .send(call)
+            .map_err(|_| CallError::NotSent { reason: "the connection closed".into() })?;
         Ok(result_receiver)
     }
 }
@@ -106,7 +108,7 @@ pub(super) struct CallerTask {
 }
 
 impl CallerTask {
-    /// Runs until the connection fails or its [`Caller`] is dropped.
+    /// Runs until the connection fails or its [`RpcCaller`] is dropped.
     pub async fn exchange_frames(&mut self) -> io::Result<()> {
         let mut last_call_id = HEARTBEAT_CALL_ID;
         // A sum of ticks, not elapsed time: a pause of this process is not the server's silence.
@@ -167,10 +169,10 @@ impl CallerTask {
     pub fn fail_calls(mut self, reason: &str) {
         self.queue.close();
         while let Ok(call) = self.queue.try_recv() {
-            let _ = call.result_sender.send(Err(CallError::NotSent(reason.into())));
+            let _ = call.result_sender.send(Err(CallError::NotSent { reason: reason.into() }));
         }
         for result_sender in self.unanswered_calls.into_values() {
-            let _ = result_sender.send(Err(CallError::Disconnected(reason.into())));
+            let _ = result_sender.send(Err(CallError::Disconnected { reason: reason.into() }));
         }
     }
 }

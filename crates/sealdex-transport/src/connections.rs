@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsConnector;
 
-use super::caller::Caller;
+use super::caller::RpcCaller;
 use super::{CallError, Lane};
 use crate::tls::{TlsError, TlsIdentity};
 
@@ -29,7 +29,7 @@ enum ConnectionState {
     #[default]
     Closed,
     Connecting,
-    Open(Arc<Caller>),
+    Open(Arc<RpcCaller>),
     Unreachable {
         reason: Arc<str>,
         retry_time: Instant,
@@ -103,18 +103,19 @@ impl Connections {
                 self.get_caller(server, lane).await?.send_request(request).await?;
             is_queued = true;
             let result = result_receiver.await;
-            result.map_err(|_| CallError::Disconnected("the connection closed".into()))?
+            result
+                .map_err(|_| CallError::Disconnected { reason: "the connection closed".into() })?
         };
         let payload = match tokio::time::timeout(timeout, exchange).await {
             Ok(result) => result?,
             Err(_) if is_queued => return Err(CallError::Timeout),
             Err(_) => {
                 let reason = format!("{} accepted no request for {timeout:?}", server.address);
-                return Err(CallError::NotSent(reason));
+                return Err(CallError::NotSent { reason });
             }
         };
-        let result: Result<Response, ServerError> =
-            codec::decode(&payload).map_err(|error| CallError::Disconnected(error.to_string()))?;
+        let result: Result<Response, ServerError> = codec::decode(&payload)
+            .map_err(|error| CallError::Disconnected { reason: error.to_string() })?;
         Ok(result?)
     }
 
@@ -122,7 +123,7 @@ impl Connections {
         &self,
         server: &ServerAddress,
         lane: Lane,
-    ) -> Result<Arc<Caller>, CallError> {
+    ) -> Result<Arc<RpcCaller>, CallError> {
         if let Some(endpoints) = self.0.endpoints.read().get(server)
             && let ConnectionState::Open(caller) = &*endpoints[lane as usize].borrow()
         {
@@ -136,7 +137,7 @@ impl Connections {
         &self,
         server: &ServerAddress,
         lane: Lane,
-    ) -> Result<Arc<Caller>, CallError> {
+    ) -> Result<Arc<RpcCaller>, CallError> {
         let endpoint =
             self.0.endpoints.write().entry(server.clone()).or_default()[lane as usize].clone();
         if endpoint.send_if_modified(begin_attempt) {
@@ -166,7 +167,7 @@ impl Connections {
         };
         // A caller that retries without a delay must not starve the connection attempt.
         tokio::task::yield_now().await;
-        Err(CallError::NotSent(reason.to_string()))
+        Err(CallError::NotSent { reason: reason.to_string() })
     }
 }
 
@@ -201,7 +202,8 @@ async fn run_connection(
         }
         .into()
     };
-    let (caller, mut task) = match Caller::connect(&connector, &server, expected_key, lane).await {
+    let (caller, mut task) = match RpcCaller::connect(&connector, &server, expected_key, lane).await
+    {
         Ok(connection) => connection,
         Err(error) => {
             let (reason, retry_time) = (describe_error(&error), Instant::now() + RECONNECT_BACKOFF);

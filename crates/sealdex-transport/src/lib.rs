@@ -64,14 +64,14 @@ impl Lane {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
     /// The server did not receive the request and never will.
-    #[error("the request was not sent: {0}")]
-    NotSent(String),
+    #[error("the request was not sent: {reason}")]
+    NotSent { reason: String },
     /// No response arrived in time. The server may still execute the request.
     #[error("the server did not respond before the timeout")]
     Timeout,
     /// The connection failed. The server may still execute the request.
-    #[error("the connection failed: {0}")]
-    Disconnected(String),
+    #[error("the connection failed: {reason}")]
+    Disconnected { reason: String },
     /// The server responded with an error.
     #[error(transparent)]
     Server(#[from] ServerError),

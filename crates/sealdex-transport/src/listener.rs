@@ -223,17 +223,16 @@ async fn answer_request(
     let execution = async move {
         handler.admit_peer(&peer)?;
         let request: Request = codec::decode(&payload)
-            .map_err(|error| ServerError::InvalidRequest(error.to_string()))?;
+            .map_err(|error| ServerError::InvalidRequest { reason: error.to_string() })?;
         drop(payload);
         if !request.is_allowed_for(peer.role) {
             return Err(ServerError::Forbidden);
         }
         handler.handle(peer.role, lane, request).await
     };
-    let result = AssertUnwindSafe(execution)
-        .catch_unwind()
-        .await
-        .unwrap_or_else(|_| Err(ServerError::Internal("the request handler panicked".into())));
+    let result = AssertUnwindSafe(execution).catch_unwind().await.unwrap_or_else(|_| {
+        Err(ServerError::Internal { reason: "the request handler panicked".into() })
+    });
     encode_result(result)
 }
 
@@ -241,7 +240,7 @@ fn encode_result(mut result: Result<Response, ServerError>) -> OutgoingFrame {
     loop {
         match OutgoingFrame::measure_payload(&result) {
             Ok(length) => return OutgoingFrame::encode(&result, length),
-            Err(error) => result = Err(ServerError::Internal(error.to_string())),
+            Err(error) => result = Err(ServerError::Internal { reason: error.to_string() }),
         }
     }
 }

@@ -36,8 +36,8 @@ pub enum TlsError {
     Configuration(#[from] rustls::Error),
     #[error("unusable CA certificate: {0}")]
     Verifier(#[from] rustls::server::VerifierBuilderError),
-    #[error("host name {0:?} is reserved for the roles of a cluster")]
-    ReservedHostName(String),
+    #[error("host name {name:?} is reserved for the roles of a cluster")]
+    ReservedHostName { name: String },
 }
 
 /// Issues the certificates of one cluster. Its holder can admit servers and gateways.
@@ -75,7 +75,7 @@ impl CertificateAuthority {
     /// Issues an HTTPS certificate for `hosts` (DNS names or IP addresses). It has no [`Role`].
     pub fn issue_https(&self, hosts: &[String]) -> Result<TlsIdentity, TlsError> {
         if let Some(host) = hosts.iter().find(|host| host.to_lowercase().ends_with(NAME_SUFFIX)) {
-            return Err(TlsError::ReservedHostName(host.clone()));
+            return Err(TlsError::ReservedHostName { name: host.clone() });
         }
         let usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         self.issue_identity("Sealdex HTTPS", hosts.to_vec(), usages)

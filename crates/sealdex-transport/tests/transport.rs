@@ -161,7 +161,7 @@ async fn no_request_is_sent_to_a_server_with_the_wrong_certificate() {
         let server = TestServer::start(identity.unwrap());
         let result = call_echo(&connections, &server.address, "vote").await;
         assert!(
-            matches!(&result, Err(CallError::NotSent(reason)) if reason.contains("certificate")),
+            matches!(&result, Err(CallError::NotSent { reason }) if reason.contains("certificate")),
             "{result:?}"
         );
     }
@@ -191,10 +191,10 @@ async fn a_stopped_server_fails_calls_and_is_reached_after_a_restart() {
     };
     let (result, (handler, port)) =
         tokio::join!(call_echo(&connections, &address, "block"), stop_during_call);
-    assert!(matches!(result, Err(CallError::Disconnected(_))), "{result:?}");
+    assert!(matches!(result, Err(CallError::Disconnected { .. })), "{result:?}");
     assert_eq!(Arc::strong_count(&handler), 1, "serve returned before its tasks had stopped");
     let result = call_echo(&connections, &address, "vote").await;
-    assert!(matches!(result, Err(CallError::NotSent(_))), "{result:?}");
+    assert!(matches!(result, Err(CallError::NotSent { .. })), "{result:?}");
 
     let _server = TestServer::start_on(port, authority.issue_server(SERVER_NUMBER).unwrap());
     wait_until(async || call_echo(&connections, &address, "vote").await.is_ok()).await;
@@ -223,7 +223,7 @@ async fn a_silent_connection_is_replaced() {
     partition.cancel();
     tokio::task::yield_now().await;
     let result = call_echo(&connections, &address, "vote").await;
-    assert!(matches!(result, Err(CallError::Disconnected(_))), "{result:?}");
+    assert!(matches!(result, Err(CallError::Disconnected { .. })), "{result:?}");
     wait_until(async || call_echo(&connections, &address, "vote").await.is_ok()).await;
 }
 
@@ -269,17 +269,17 @@ async fn a_timeout_tells_whether_the_request_was_sent() {
     let address =
         ServerAddress { number: 3, address: unresponsive.local_addr().unwrap().to_string() };
     let result = connections.call(&address, Lane::Consensus, &request, timeout).await;
-    assert!(matches!(result, Err(CallError::NotSent(_))), "{result:?}");
+    assert!(matches!(result, Err(CallError::NotSent { .. })), "{result:?}");
 }
 
 #[tokio::test]
 async fn oversize_messages_and_panics_fail_only_their_own_call() {
     let (_, server, connections) = start_pair();
     let result = call_echo(&connections, &server.address, vec![0; MAX_FRAME_BYTES]).await;
-    assert!(matches!(result, Err(CallError::NotSent(reason)) if reason.contains("frame limit")));
+    assert!(matches!(result, Err(CallError::NotSent { reason }) if reason.contains("frame limit")));
     for body in ["oversize", "panic"] {
         let result = call_echo(&connections, &server.address, body).await;
-        assert!(matches!(result, Err(CallError::Server(ServerError::Internal(_)))), "{body}");
+        assert!(matches!(result, Err(CallError::Server(ServerError::Internal { .. }))), "{body}");
     }
     assert_eq!(call_echo(&connections, &server.address, "vote").await.unwrap(), "vote");
 }

@@ -1,5 +1,7 @@
 //! The `sealdex` command: servers, gateways, local clusters and the HTTP client.
 
+#![forbid(unsafe_code)]
+
 // Unlike the standard macros, these do not panic on a closed pipe.
 #[macro_use(eprintln, println)]
 extern crate anstream;

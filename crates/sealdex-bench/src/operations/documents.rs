@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::RngCore;
 
 use super::interface::{Call, Interface};
-use super::{Namespace, Session, time_call};
+use super::{Namespace, ScenarioContext, time_call};
 use crate::BenchError;
 use crate::check::Violation;
 use crate::workload::{KEYWORDS_PER_DOCUMENT, create_rng};
@@ -16,7 +16,7 @@ const LARGE_KEYWORD_COUNT: usize = 10_000;
 static FILLER_KEYWORDS: LazyLock<Vec<String>> =
     LazyLock::new(|| (1..LARGE_KEYWORD_COUNT).map(|index| format!("filler{index}")).collect());
 
-impl Session {
+impl ScenarioContext {
     pub async fn time_documents(&self) -> Result<(), BenchError> {
         for (description, keyword_count, content_length) in [
             ("60 keywords", KEYWORDS_PER_DOCUMENT, 0),

@@ -26,7 +26,7 @@ const MAXIMUM_SAMPLE_COUNT: usize = 200;
 const DELETE_BATCH_LENGTH: usize = 10_000;
 
 /// What all scenarios share.
-struct Session {
+struct ScenarioContext {
     corpus: Corpus,
     /// HTTP comes first. It also prepares and removes the scenarios' documents.
     interfaces: Vec<Interface>,
@@ -84,7 +84,7 @@ async fn run_scenarios(
         names.join(" | "),
         "--:|".repeat(names.len())
     );
-    let session = Session {
+    let context = ScenarioContext {
         corpus: state.corpus,
         interfaces,
         pool,
@@ -92,22 +92,22 @@ async fn run_scenarios(
         corpus_searches: Mutex::default(),
         check: Mutex::default(),
     };
-    session.time_corpus_searches().await?;
-    session.time_documents().await?;
-    session.time_keyword_being_written().await?;
-    session.time_batches().await?;
-    session.time_mostly_deleted_keyword().await?;
+    context.time_corpus_searches().await?;
+    context.time_documents().await?;
+    context.time_keyword_being_written().await?;
+    context.time_batches().await?;
+    context.time_mostly_deleted_keyword().await?;
 
-    let mut check = session.check.into_inner();
+    let mut check = context.check.into_inner();
     check.merge_from(check_searches(
         state.corpus,
         &update_log,
-        session.corpus_searches.into_inner(),
+        context.corpus_searches.into_inner(),
     ));
     check.report_result()
 }
 
-impl Session {
+impl ScenarioContext {
     /// Prints one row. `take_sample(interface, index)` returns the latency of one operation.
     async fn time_scenario(
         &self,

@@ -9,7 +9,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::interface::{Call, Interface, encode_import, send_request};
-use super::{Namespace, Session, time_call};
+use super::{Namespace, ScenarioContext, time_call};
 use crate::BenchError;
 use crate::check::{RecordedSearch, check_static_answer};
 use crate::http::Request;
@@ -20,7 +20,7 @@ use crate::workload::{
 const PAGE_LENGTH: usize = 100;
 const MOSTLY_DELETED_COUNT: u32 = 100_000;
 
-impl Session {
+impl ScenarioContext {
     pub async fn time_corpus_searches(&self) -> Result<(), BenchError> {
         let corpus = self.corpus;
         self.time_queries("firm search", None, |rng| corpus.generate_firm_query(rng)).await?;

@@ -301,5 +301,5 @@ impl Cluster {
 }
 
 fn describe_missing_quorum() -> Error {
-    Error::Unavailable("a majority of the servers did not confirm the leader".into())
+    Error::Unavailable { reason: "a majority of the servers did not confirm the leader".into() }
 }

@@ -48,7 +48,7 @@ impl Cluster {
         match &decrypt_message(&self.keys, purpose, associated, &envelope.ciphertext)?[..] {
             [FORMAT_VERSION, value @ ..] => Ok(codec::decode(value)?),
             &[version, ..] => Err(Error::UnsupportedFormat { name: "envelope", version }),
-            [] => Err(Error::Corrupt("an envelope is empty".into())),
+            [] => Err(Error::Corrupt { reason: "an envelope is empty".into() }),
         }
     }
 

@@ -78,11 +78,13 @@ impl<'a> Fanout<'a> {
                 calls.push(call.map(move |result| (member.id.number, indexes, result)));
             }
             if calls.is_empty() {
-                return Err(Error::Unavailable(format!(
-                    "no replica of segment {} answered: {}",
-                    unanswered.segment.id,
-                    last_error.as_deref().unwrap_or("it is being rebuilt")
-                )));
+                return Err(Error::Unavailable {
+                    reason: format!(
+                        "no replica of segment {} answered: {}",
+                        unanswered.segment.id,
+                        last_error.as_deref().unwrap_or("it is being rebuilt")
+                    ),
+                });
             }
             tokio::select! {
                             biased;
@@ -199,7 +201,9 @@ impl Cluster {
             Response::Evaluated { witness, replies } => {
                 Ok((witness.filter(|witness| witness.server.number == member.id.number), replies))
             }
-            _ => Err(CallError::Server(ServerError::Internal("unexpected response".into()))),
+            _ => Err(CallError::Server(ServerError::Internal {
+                reason: "unexpected response".into(),
+            })),
         }
     }
 }

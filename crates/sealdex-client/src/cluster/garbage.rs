@@ -25,11 +25,8 @@ impl Cluster {
         includes_recent: bool,
     ) -> Result<()> {
         let deadline = Instant::now() + COLLECTION_TIMEOUT;
-        let describe_failure = |cause: &dyn std::fmt::Display| {
-            Error::Unavailable(format!(
-                "server {} did not delete its garbage: {cause}",
-                server.number
-            ))
+        let describe_failure = |cause: &dyn std::fmt::Display| Error::Unavailable {
+            reason: format!("server {} did not delete its garbage: {cause}", server.number),
         };
         let call_server = async |request| {
             let request = Request::Storage(request);

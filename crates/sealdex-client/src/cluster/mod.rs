@@ -37,7 +37,7 @@ pub(crate) use envelopes::Payload;
 pub(crate) use extents::{Extent, Extents};
 pub(crate) use fanout::{Fanout, SegmentReply};
 pub(crate) use head_file::HeadFile;
-pub(crate) use objects::{Layouts, OBJECT_BYTES, ObjectWriter};
+pub(crate) use objects::{Layouts, ObjectWriter};
 use parking_lot::{Mutex, RwLock};
 pub use peers::HeadTransport;
 use sealdex_protocol::chain::LogState;
@@ -47,7 +47,7 @@ use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{KeyFingerprint, ObjectId, ServerAddress, ServerId};
 use sealdex_scheme::keys::Keys;
 use sealdex_transport::Connections;
-pub(crate) use sessions::Session;
+pub(crate) use sessions::SessionGuard;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
@@ -229,7 +229,7 @@ pub(crate) async fn retry_operation<T, F: Future<Output = Result<T>>>(
     let mut backoff = Duration::from_millis(2);
     loop {
         match attempt().await {
-            Err(Error::Unavailable(_) | Error::Corrupt(_)) if Instant::now() < deadline => {
+            Err(Error::Unavailable { .. } | Error::Corrupt { .. }) if Instant::now() < deadline => {
                 sleep(backoff).await;
                 backoff = (backoff * 2).min(POLL_INTERVAL);
             }

@@ -53,7 +53,9 @@ impl Cluster {
                 return Ok(checked.object_bytes);
             }
         }
-        Err(Error::Corrupt(format!("too few fragments of object {object} are authentic")))
+        Err(Error::Corrupt {
+            reason: format!("too few fragments of object {object} are authentic"),
+        })
     }
 
     pub(super) async fn run_object_audits(self: Arc<Self>) {

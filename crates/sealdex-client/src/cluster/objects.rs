@@ -6,6 +6,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::{Rejection, Upload};
+use sealdex_protocol::limits::OBJECT_BYTES;
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::ObjectCipher;
 use sealdex_storage::read_object;
@@ -16,8 +17,6 @@ use tokio::task::JoinSet;
 use super::{Cluster, Extent, Extents, run_blocking, run_concurrently};
 use crate::{Error, Result};
 
-/// Plaintext bytes in a full object.
-pub(crate) const OBJECT_BYTES: usize = 32 << 20;
 const MAX_CONCURRENT_TRANSFERS: usize = 3;
 /// Smaller transfers, such as those of updates, never wait for larger ones.
 const MAX_UNCOUNTED_BYTES: usize = 5 << 20;
@@ -171,7 +170,7 @@ impl Cluster {
                 Err(error) => error,
             };
             tried_count += 1;
-            is_corrupt |= matches!(error, Error::Corrupt(_));
+            is_corrupt |= matches!(error, Error::Corrupt { .. });
             // Repair may have re-encoded the object in the meantime.
             for layout in list_layouts() {
                 if layouts.len() < MAX_TRIED_LAYOUTS && !layouts.contains(&layout) {

@@ -41,7 +41,9 @@ impl Cluster {
             let Ok(found) =
                 timeout(OPERATION_TIMEOUT, self.find_proposal(&proposal, claim.index)).await
             else {
-                return Err(Error::OutcomeUnknown("no majority confirmed the commit".into()));
+                return Err(Error::OutcomeUnknown {
+                    reason: "no majority confirmed the commit".into(),
+                });
             };
             if let Some(index) = found {
                 self.record_acknowledgment().await?;
@@ -51,7 +53,7 @@ impl Cluster {
             let reason = self.describe_and_report(claim.server_number, &violation);
             timeout_at(deadline, self.wait_for_discovery())
                 .await
-                .map_err(|_| Error::OutcomeUnknown(reason))?;
+                .map_err(|_| Error::OutcomeUnknown { reason })?;
             may_apply = true;
         }
     }
@@ -73,14 +75,16 @@ impl Cluster {
                 Ok((server_number, Response::Committed { index })) => {
                     return Ok(Ok(CommitClaim { server_number, index }));
                 }
-                Ok(_) => return Err(Error::OutcomeUnknown("unexpected response".into())),
+                Ok(_) => {
+                    return Err(Error::OutcomeUnknown { reason: "unexpected response".into() });
+                }
                 Err(error) => error,
             };
             match &error {
                 CallError::Server(ServerError::Rejected(Rejection::UnknownHead)) => {
                     match Box::pin(self.run_barrier()).await {
                         Err(error) if may_apply => {
-                            return Err(Error::OutcomeUnknown(error.to_string()));
+                            return Err(Error::OutcomeUnknown { reason: error.to_string() });
                         }
                         result => result?,
                     }
@@ -93,7 +97,7 @@ impl Cluster {
                     if fenced_rejection.is_some()
                         || !self.fence_update(&proposal.command, rejection).await
                     {
-                        return Err(Error::OutcomeUnknown(error.to_string()));
+                        return Err(Error::OutcomeUnknown { reason: error.to_string() });
                     }
                     fenced_rejection = Some(rejection.clone());
                     continue;
@@ -102,20 +106,24 @@ impl Cluster {
                     return Ok(Err(rejection.clone()));
                 }
                 CallError::Server(ServerError::Overloaded) if !may_apply => {
-                    return Err(Error::Overloaded("the leader's proposal queue is full".into()));
+                    return Err(Error::Overloaded {
+                        reason: "the leader's proposal queue is full".into(),
+                    });
                 }
                 CallError::Timeout
-                | CallError::Disconnected(_)
-                | CallError::Server(ServerError::OutcomeUnknown | ServerError::Internal(_)) => {
+                | CallError::Disconnected { .. }
+                | CallError::Server(ServerError::OutcomeUnknown | ServerError::Internal { .. }) => {
                     may_apply = true;
                 }
-                CallError::NotSent(_) | CallError::Server(_) => {}
+                CallError::NotSent { .. } | CallError::Server(_) => {}
             }
             if Instant::now() >= deadline {
                 let reason = format!("no leader with a majority of the servers answered: {error}");
-                return Err(if may_apply { Error::OutcomeUnknown } else { Error::Unavailable }(
-                    reason,
-                ));
+                return Err(if may_apply {
+                    Error::OutcomeUnknown { reason }
+                } else {
+                    Error::Unavailable { reason }
+                });
             }
             self.wait_for_discovery().await;
         }
@@ -153,9 +161,9 @@ impl Cluster {
     async fn confirm_reuse(&self, proposal: &Proposal) -> Result<Result<u64, Rejection>> {
         Box::pin(self.run_barrier()).await?;
         if self.state.read().find_gateway_index(proposal) != Err(Rejection::RequestIdReused) {
-            return Err(Error::OutcomeUnknown(
-                "the log lacks the request that the leader has reported".into(),
-            ));
+            return Err(Error::OutcomeUnknown {
+                reason: "the log lacks the request that the leader has reported".into(),
+            });
         }
         self.record_acknowledgment().await?;
         Ok(Err(Rejection::RequestIdReused))
@@ -166,6 +174,6 @@ impl Cluster {
         let flush = timeout(OPERATION_TIMEOUT, self.head_file.flush());
         tokio::join!(flush, self.share_head())
             .0
-            .map_err(|_| Error::OutcomeUnknown("the gateway's disk is stalled".into()))
+            .map_err(|_| Error::OutcomeUnknown { reason: "the gateway's disk is stalled".into() })
     }
 }

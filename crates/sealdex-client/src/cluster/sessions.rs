@@ -13,23 +13,23 @@ use super::{Cluster, OPERATION_TIMEOUT};
 use crate::{Error, Result};
 
 /// An open session, which is renewed until it is dropped and is then closed.
-pub(crate) struct Session {
+pub(crate) struct SessionGuard {
     pub id: SessionId,
     _close_on_drop: oneshot::Sender<()>,
 }
 
 impl Cluster {
     /// Opens a session for a task that excludes no other.
-    pub async fn open_session(self: &Arc<Self>, task: Task) -> Result<Session> {
+    pub async fn open_session(self: &Arc<Self>, task: Task) -> Result<SessionGuard> {
         self.claim_task(task).await?.ok_or_else(|| Rejection::TaskClaimed.into())
     }
 
     /// Opens a session for `task`, unless another session has claimed or completed it.
-    pub async fn claim_task(self: &Arc<Self>, task: Task) -> Result<Option<Session>> {
+    pub async fn claim_task(self: &Arc<Self>, task: Task) -> Result<Option<SessionGuard>> {
         let id = match self.propose_command(Command::OpenSession(task)).await {
             Ok(Err(Rejection::TaskClaimed | Rejection::Conflict)) => return Ok(None),
             // A session that opens without an owner changes no document, and expires.
-            Err(Error::OutcomeUnknown(reason)) => return Err(Error::Unavailable(reason)),
+            Err(Error::OutcomeUnknown { reason }) => return Err(Error::Unavailable { reason }),
             index => SessionId(index??),
         };
         let (sender, mut dropped) = oneshot::channel();
@@ -43,7 +43,7 @@ impl Cluster {
                 _ = cluster.propose_command(Command::CloseSession(id)).await;
             }
         });
-        Ok(Some(Session { id, _close_on_drop: sender }))
+        Ok(Some(SessionGuard { id, _close_on_drop: sender }))
     }
 
     /// If `command` is an update with an object that is not durable, closes that object's session,

@@ -45,9 +45,11 @@ impl Cluster {
                 Err(error) => error.to_string(),
             };
             if Instant::now() >= deadline {
-                return Err(Error::Unavailable(format!(
-                    "no leader answered, which needs a majority of the servers: {cause}"
-                )));
+                return Err(Error::Unavailable {
+                    reason: format!(
+                        "no leader answered, which needs a majority of the servers: {cause}"
+                    ),
+                });
             }
             self.wait_for_discovery().await;
         }
@@ -76,8 +78,8 @@ impl Cluster {
         self.member_count.store(state.membership.members.len() as u32, Ordering::Relaxed);
         self.record_head(&state, entry);
         drop(state);
-        result.map_err(|violation| {
-            Error::Unavailable(self.describe_and_report(leader.server.number, &violation))
+        result.map_err(|violation| Error::Unavailable {
+            reason: self.describe_and_report(leader.server.number, &violation),
         })
     }
 

@@ -62,7 +62,9 @@ impl HoldTable {
                 None => (0, (FORMAT_VERSION, Vec::new())),
             };
         if format != FORMAT_VERSION {
-            return Err(Error::Corrupt(format!("the holds are not in format {FORMAT_VERSION}")));
+            return Err(Error::Corrupt {
+                reason: format!("the holds are not in format {FORMAT_VERSION}"),
+            });
         }
         let queries: Vec<_> = holds.iter().map(Hold::parse_query).collect::<Result<_>>()?;
         Ok(Self { version, holds, union: Query::any(queries.clone()), queries })

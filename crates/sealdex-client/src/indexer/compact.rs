@@ -105,9 +105,9 @@ impl Indexer {
                     }
                     Err(_) if tokio::time::Instant::now() < deadline => sleep(POLL_INTERVAL).await,
                     Err(error) => {
-                        return Err(Error::Unavailable(format!(
-                            "server {number} did not purge its files: {error}"
-                        )));
+                        return Err(Error::Unavailable {
+                            reason: format!("server {number} did not purge its files: {error}"),
+                        });
                     }
                 }
             }

@@ -7,11 +7,12 @@ use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt};
 use rand::seq::SliceRandom;
 use sealdex_protocol::command::Upload;
+use sealdex_protocol::limits::OBJECT_BYTES;
 use sealdex_protocol::{ObjectId, SessionId};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Result;
-use crate::cluster::{Cluster, Extent, Extents, OBJECT_BYTES, ObjectWriter, run_blocking};
+use crate::cluster::{Cluster, Extent, Extents, ObjectWriter, run_blocking};
 use crate::record::ContentLocation;
 use crate::snapshot::HashedRecord;
 

@@ -1,6 +1,7 @@
 //! Estimates the peak memory of builds and scans. `journal/imports.md` has the measurements.
 
-use crate::cluster::OBJECT_BYTES;
+use sealdex_protocol::limits::OBJECT_BYTES;
+
 use crate::snapshot::RunView;
 
 /// Bytes that a segment build allocates for each unit of weight, its output included.

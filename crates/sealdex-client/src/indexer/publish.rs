@@ -16,7 +16,7 @@ use super::build::BuiltRun;
 use super::import::fence::ImportFence;
 use crate::Result;
 use crate::cluster::{
-    ObjectWriter, POLL_INTERVAL, Payload, Session, retry_operation, run_blocking,
+    ObjectWriter, POLL_INTERVAL, Payload, SessionGuard, retry_operation, run_blocking,
 };
 use crate::holds::ImportHoldCheck;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
@@ -29,7 +29,7 @@ const MAX_INLINE_DELTA_BYTES: usize = 32 << 10;
 
 /// A seal, merge or import whose files are stored.
 pub(crate) struct PendingPublication {
-    pub session: Session,
+    pub session: SessionGuard,
     pub(super) runs: Vec<BuiltRun>,
     /// Objects that the runs reference and that were uploaded under other sessions.
     pub other_uploads: Vec<Upload>,
@@ -47,7 +47,7 @@ pub(super) enum Replaced {
 }
 
 impl PendingPublication {
-    pub(super) fn new(session: Session, runs: Vec<BuiltRun>, replaces: Replaced) -> Self {
+    pub(super) fn new(session: SessionGuard, runs: Vec<BuiltRun>, replaces: Replaced) -> Self {
         Self {
             session,
             runs,

@@ -13,7 +13,9 @@ use super::policy::{self, MergePlan};
 use super::publish::{PendingPublication, Replaced};
 use super::{Indexer, get_purge_point};
 use crate::Result;
-use crate::cluster::{POLL_INTERVAL, Session, retry_operation, run_blocking, run_concurrently};
+use crate::cluster::{
+    POLL_INTERVAL, SessionGuard, retry_operation, run_blocking, run_concurrently,
+};
 use crate::snapshot::{HashedRecord, LatestVersions, OwnUpdates, RunView};
 use crate::snapshot::{clear_refused_updates, load_updates, record_refusals};
 
@@ -50,7 +52,7 @@ impl Indexer {
     /// Without a `depth`, their weight determines it.
     pub(super) async fn prepare_new_versions(
         &self,
-        session: Session,
+        session: SessionGuard,
         hashes: Vec<DocumentHash>,
         records: Vec<HashedRecord>,
         depth: Option<u8>,
@@ -160,7 +162,7 @@ impl Indexer {
         self.watch_task("rebuild", self.replace_segment(&session, run)).await.map(|()| true)
     }
 
-    pub async fn replace_segment(&self, session: &Session, run: &RunView) -> Result<()> {
+    pub async fn replace_segment(&self, session: &SessionGuard, run: &RunView) -> Result<()> {
         let records = LocatedRecords(run.read_records(&self.cluster).await?);
         let segment = self
             .write_segment(

@@ -76,7 +76,9 @@ impl Watchdog {
         }
         self.restart_count.fetch_add(1, Relaxed);
         tracing::error!(task, idle_seconds, "cancelled a task that made no progress");
-        Err(Error::Unavailable(format!("the {task} made no progress for {idle_seconds} seconds")))
+        Err(Error::Unavailable {
+            reason: format!("the {task} made no progress for {idle_seconds} seconds"),
+        })
     }
 
     pub fn list_stalled_tasks(&self) -> Vec<StalledTask> {
@@ -116,7 +118,7 @@ mod tests {
         let (result, listed) =
             tokio::join!(watchdog.watch_task("merge", || false, deadlock), list_tasks);
         assert_eq!(listed, [StalledTask { task: "merge", idle_seconds: 30 }]);
-        assert!(matches!(result, Err(Error::Unavailable(_))));
+        assert!(matches!(result, Err(Error::Unavailable { .. })));
         assert_eq!(semaphore.available_permits(), 1);
         assert_eq!(watchdog.count_restarts(), 1);
         assert_eq!(watchdog.list_stalled_tasks(), []);

@@ -42,8 +42,8 @@ impl BuildWorkers {
                 .start_handler(|_| set_thread_priority(ThreadPriority::Bulk))
                 .panic_handler(|_| tracing::error!("a segment build panicked"))
                 .build()
-                .map_err(|error| {
-                    Error::Unavailable(format!("failed to start build threads: {error}"))
+                .map_err(|error| Error::Unavailable {
+                    reason: format!("failed to start build threads: {error}"),
                 })
         };
         let large_thread_count = (core_count * 3 / 4).clamp(1, 12);

@@ -37,7 +37,7 @@ pub(crate) struct SearchContext {
     posting_permits: Semaphore,
 }
 
-struct Batch {
+struct SearchBatch {
     context: Arc<SearchContext>,
     plans: Arc<[Plan]>,
     lane: Lane,
@@ -75,7 +75,7 @@ impl SearchContext {
         plans: &Arc<[Plan]>,
     ) -> Result<Vec<Option<Matches>>> {
         let cluster = &self.snapshots.cluster;
-        let batch = Arc::new(Batch {
+        let batch = Arc::new(SearchBatch {
             context: self.clone(),
             plans: plans.clone(),
             lane: Lane::Interactive,
@@ -161,7 +161,8 @@ impl SearchContext {
         let query = expanded.as_ref().unwrap_or(&search.query);
         let plans = Arc::from([Plan::new(&cluster.keys, search, query, &snapshot.catalog)]);
         let trace = search.is_traced.then(Mutex::default);
-        let batch = Arc::new(Batch { context: self.clone(), plans, lane: Lane::Large, trace });
+        let batch =
+            Arc::new(SearchBatch { context: self.clone(), plans, lane: Lane::Large, trace });
         batch.search_remaining_runs(&mut snapshot, run_indexes).await?;
         assert!(!batch.plans[0].is_too_large(), "the large lane has no size limit");
         let mut trace =
@@ -205,7 +206,7 @@ impl SnapshotView {
     }
 }
 
-impl Batch {
+impl SearchBatch {
     async fn search_remaining_runs(
         self: &Arc<Self>,
         snapshot: &mut SnapshotView,

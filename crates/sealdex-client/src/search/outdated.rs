@@ -45,10 +45,12 @@ async fn wait_for_reindexing(client: &Client, search: &PreparedSearch) -> Result
             0 => return Ok(()),
             _ if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
             document_count => {
-                return Err(Error::Unavailable(format!(
-                    "the query depends on {document_count} documents that are being indexed again; \
+                return Err(Error::Unavailable {
+                    reason: format!(
+                        "the query depends on {document_count} documents that are being indexed again; \
                      retry later, or search for whole words and labels with allow_outdated"
-                )));
+                    ),
+                });
             }
         }
     }

@@ -52,7 +52,8 @@ impl IdBatch {
         }));
         let text = String::from_utf8(bytes);
         Ok(Self {
-            text: text.map_err(|_| Error::Corrupt("a document ID is not UTF-8".into()))?,
+            text: text
+                .map_err(|_| Error::Corrupt { reason: "a document ID is not UTF-8".into() })?,
             ends,
         })
     }

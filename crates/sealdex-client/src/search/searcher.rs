@@ -69,7 +69,9 @@ impl Searcher {
             .collect();
         let (reply, receiver) = oneshot::channel();
         if self.queue.try_send(QueuedPlans { plans, reply }).is_err() {
-            return Err(Error::Overloaded(format!("{MAX_QUEUED_CALLS} searches are waiting")));
+            return Err(Error::Overloaded {
+                reason: format!("{MAX_QUEUED_CALLS} searches are waiting"),
+            });
         }
         Ok(receiver)
     }
@@ -128,7 +130,9 @@ impl Searcher {
 async fn acquire_permit<'a>(permits: &'a Semaphore, owner: &str) -> Result<SemaphorePermit<'a>> {
     match timeout(OPERATION_TIMEOUT, permits.acquire()).await {
         Ok(permit) => Ok(permit?),
-        Err(_) => Err(Error::Overloaded(format!("{owner} has too many large searches running"))),
+        Err(_) => Err(Error::Overloaded {
+            reason: format!("{owner} has too many large searches running"),
+        }),
     }
 }
 

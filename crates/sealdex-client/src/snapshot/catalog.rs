@@ -88,10 +88,12 @@ impl CatalogView {
         run_concurrently(MAX_CONCURRENT_LOADS, loads.collect()).await?;
         let outdated_count = self.runs.iter().filter(|run| run.is_outdated()).count();
         if outdated_count > 0 {
-            return Err(Error::Unavailable(format!(
-                "the index is being rebuilt after an upgrade, and {outdated_count} of {} segments remain",
-                self.runs.len()
-            )));
+            return Err(Error::Unavailable {
+                reason: format!(
+                    "the index is being rebuilt after an upgrade, and {outdated_count} of {} segments remain",
+                    self.runs.len()
+                ),
+            });
         }
         self.is_loaded.store(true, Ordering::Release);
         Ok(())

@@ -185,8 +185,8 @@ impl RunView {
                 bytes.truncate(vocabulary_bytes as usize);
             }
             let vocabulary = Vocabulary::open(bytes.into());
-            vocabulary.ok_or_else(|| {
-                Error::Corrupt(format!("the vocabulary of run {} is malformed", self.run.id))
+            vocabulary.ok_or_else(|| Error::Corrupt {
+                reason: format!("the vocabulary of run {} is malformed", self.run.id),
             })
         };
         self.vocabulary.get_or_try_init(read_vocabulary).await

@@ -109,7 +109,7 @@ async fn every_failure_after_an_ambiguous_attempt_has_an_unknown_outcome() {
     let submissions =
         later_errors.map(|error| submit_to_scripted_leader(ServerError::OutcomeUnknown, error));
     for result in futures::future::join_all(submissions).await {
-        assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
+        assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
     }
 }
 
@@ -136,5 +136,8 @@ async fn ambiguous_update_that_is_not_durable_is_decided_after_its_session_close
     assert_eq!(result.unwrap(), Err(Rejection::NotDurable(object)));
     // The delayed first attempt applied just before the session closed.
     assert_eq!(submit_update(Ok(8)).await.unwrap(), Ok(8));
-    assert!(matches!(submit_update(Err(Rejection::Expired)).await, Err(Error::OutcomeUnknown(_))));
+    assert!(matches!(
+        submit_update(Err(Rejection::Expired)).await,
+        Err(Error::OutcomeUnknown { .. })
+    ));
 }

@@ -201,7 +201,7 @@ async fn no_answer_is_wrong_when_all_servers_lie() {
     let searches = (0..20).map(|number| client.search(create_search(&format_keyword(number, 101))));
     for result in join_all(searches).await {
         assert!(
-            matches!(result, Err(Error::Unavailable(reason)) if reason.contains("failed a check"))
+            matches!(result, Err(Error::Unavailable { reason }) if reason.contains("failed a check"))
         );
     }
 }

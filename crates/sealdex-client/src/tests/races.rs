@@ -41,7 +41,7 @@ async fn deletion_survives_log_truncation_and_the_loss_of_all_replicas() {
     client.seal().await.unwrap();
     client.0.indexer.purge_servers().await.unwrap();
     stop_replicas(&mut servers, &client).await;
-    assert!(matches!(client.search(create_search("all")).await, Err(Error::Unavailable(_))));
+    assert!(matches!(client.search(create_search("all")).await, Err(Error::Unavailable { .. })));
     rebuild_only_segment(&client).await;
     assert_eq!(search_ids(&connect_client(&servers).await, "all").await, ["d0", "d2"]);
 }
@@ -85,7 +85,7 @@ async fn commit_fails_after_its_uploads_were_swept() {
     client.0.cluster.propose_command(expiry).await.unwrap().unwrap();
     client.synchronize().await.unwrap();
     indexer.purge_servers().await.unwrap();
-    assert!(matches!(indexer.publish_if_claimed(merge).await, Err(Error::Unavailable(_))));
+    assert!(matches!(indexer.publish_if_claimed(merge).await, Err(Error::Unavailable { .. })));
     assert_eq!(search_ids(&client, "all").await, ["d0", "d1"]);
 }
 

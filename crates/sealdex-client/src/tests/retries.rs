@@ -37,7 +37,7 @@ async fn import_whose_session_expired_publishes_nothing() {
     for session in cluster.read_state(|state| Vec::from_iter(state.sessions.keys().copied())) {
         cluster.propose_command(Command::CloseSession(session)).await.unwrap().unwrap();
     }
-    assert!(matches!(paused.finish().await, Err(Error::Unavailable(_))));
+    assert!(matches!(paused.finish().await, Err(Error::Unavailable { .. })));
     assert!(search_ids(&client, "all").await.is_empty());
 }
 
@@ -65,9 +65,9 @@ async fn requests_without_a_key_that_waited_unread_during_a_pause_are_refused() 
     delete_and_seal(&other, "d0").await;
     client.0.clock.simulate_pause(Duration::from_secs(1));
     let importer = add_corpus(&client, unread.clone(), 2).await.unwrap();
-    assert!(matches!(importer.finish().await, Err(Error::Unavailable(_))));
+    assert!(matches!(importer.finish().await, Err(Error::Unavailable { .. })));
     client.0.clock.simulate_pause(SESSION_TIMEOUT);
-    assert!(matches!(put_attempt(&client, &unread, "d0").await, Err(Error::Unavailable(_))));
+    assert!(matches!(put_attempt(&client, &unread, "d0").await, Err(Error::Unavailable { .. })));
     assert_eq!(search_ids(&client, "all").await, ["d1"]);
 }
 
@@ -101,7 +101,10 @@ async fn attempt_older_than_the_window_applies_only_if_no_retry_has() {
         client.synchronize().await.unwrap();
         tokio::time::sleep(Duration::from_millis(1500)).await;
     }
-    assert!(matches!(put_attempt(&client, &retried, "retried").await, Err(Error::Unavailable(_))));
+    assert!(matches!(
+        put_attempt(&client, &retried, "retried").await,
+        Err(Error::Unavailable { .. })
+    ));
     put_attempt(&client, &slow, "slow").await.unwrap();
     assert_eq!(search_ids(&client, "all").await, ["slow"]);
 }

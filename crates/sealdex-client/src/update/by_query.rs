@@ -140,7 +140,7 @@ impl QueryUpdate {
             let selection = self.selection.clone();
             match self.modify_batch(hashes, move |records| selection.list_operations(records)).await
             {
-                Err(Error::Overloaded(_)) if Instant::now() < deadline => {
+                Err(Error::Overloaded { .. }) if Instant::now() < deadline => {
                     sleep(5 * POLL_INTERVAL).await
                 }
                 result => return result.map(Some),

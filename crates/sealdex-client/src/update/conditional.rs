@@ -59,7 +59,7 @@ impl Client {
             let result = retry_operation(|| self.run_round(&update, &round, decide.clone())).await;
             let (index, output) = match result {
                 Ok((index, output)) => (index, Some(output)),
-                Err(error @ (Error::OutcomeUnknown(_) | Error::Unavailable(_))) => {
+                Err(error @ (Error::OutcomeUnknown { .. } | Error::Unavailable { .. })) => {
                     return Err(error);
                 }
                 Err(error) => {
@@ -71,7 +71,9 @@ impl Client {
                 _ => return Ok(output),
             }
             if start_time.elapsed() > CONTENTION_TIMEOUT {
-                return Err(Error::Overloaded("other updates keep changing the documents".into()));
+                return Err(Error::Overloaded {
+                    reason: "other updates keep changing the documents".into(),
+                });
             }
             sleep(start_time.elapsed().min(POLL_INTERVAL).mul_f64(rand::random())).await;
             round = round.begin_next_round();
@@ -140,7 +142,7 @@ impl Client {
             }
             self.0.snapshots.lock_snapshot().await?.is_update_refused(cluster, index)
         });
-        is_refused.await.map_err(|error| Error::OutcomeUnknown(error.to_string()))
+        is_refused.await.map_err(|error| Error::OutcomeUnknown { reason: error.to_string() })
     }
 }
 

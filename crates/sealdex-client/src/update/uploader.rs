@@ -9,7 +9,7 @@ use sealdex_protocol::command::{Task, Upload};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use crate::cluster::{Cluster, Extents, ObjectWriter, Session};
+use crate::cluster::{Cluster, Extents, ObjectWriter, SessionGuard};
 use crate::{Error, Result};
 
 const MAX_QUEUED_UPLOADS: usize = 2048;
@@ -24,7 +24,7 @@ const SESSION_LIFETIME: Duration = Duration::from_secs(10);
 pub(crate) struct Uploaded {
     pub extents: Extents,
     pub uploads: Vec<Upload>,
-    _session: Arc<Session>,
+    _session: Arc<SessionGuard>,
 }
 
 type QueuedUpload = (Vec<Bytes>, oneshot::Sender<Result<Uploaded>>);
@@ -49,15 +49,16 @@ impl Uploader {
         }
         let (sender, receiver) = oneshot::channel();
         let queued = self.queue.try_send((parts, sender));
-        queued
-            .map_err(|_| Error::Overloaded(format!("{MAX_QUEUED_UPLOADS} uploads are waiting")))?;
+        queued.map_err(|_| Error::Overloaded {
+            reason: format!("{MAX_QUEUED_UPLOADS} uploads are waiting"),
+        })?;
         receiver.await?
     }
 }
 
 pub(super) async fn write_parts(
     cluster: &Arc<Cluster>,
-    session: Arc<Session>,
+    session: Arc<SessionGuard>,
     mut parts: impl Stream<Item = Result<Bytes>> + Unpin,
 ) -> Result<Uploaded> {
     let mut writer = ObjectWriter::new(cluster, session.id);
@@ -71,7 +72,7 @@ pub(super) async fn write_parts(
 /// Serves the queue under a sequence of short sessions. No session is open while it is idle.
 async fn group_uploads(cluster: Arc<Cluster>, mut queue: mpsc::Receiver<QueuedUpload>) {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_GROUPS));
-    let mut current: Option<(Arc<Session>, Instant)> = None;
+    let mut current: Option<(Arc<SessionGuard>, Instant)> = None;
     loop {
         let first = match &current {
             Some((_, expiry)) => timeout_at(*expiry, queue.recv()).await,
@@ -109,7 +110,7 @@ async fn group_uploads(cluster: Arc<Cluster>, mut queue: mpsc::Receiver<QueuedUp
 
 async fn write_group(
     cluster: &Arc<Cluster>,
-    session: Result<Arc<Session>>,
+    session: Result<Arc<SessionGuard>>,
     group: Vec<QueuedUpload>,
 ) {
     let parts: Vec<_> = group.iter().flat_map(|(parts, _)| parts).cloned().map(Ok).collect();

@@ -14,7 +14,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_CACHED_CALLERS;
 use crate::shared_barrier::SharedBarrier;
 
-pub(crate) struct Authenticator {
+pub(crate) struct CallerAuthenticator {
     pub directory: DirectoryStore,
     client: Client,
     barrier: SharedBarrier,
@@ -23,7 +23,7 @@ pub(crate) struct Authenticator {
     cached_callers: RwLock<HashMap<(SecretHash, Permission), Arc<Caller>>>,
 }
 
-impl Authenticator {
+impl CallerAuthenticator {
     pub fn new(client: Client, admin_secret: &str) -> Self {
         Self {
             directory: DirectoryStore::new(client.clone()),

@@ -7,7 +7,7 @@ use sealdex_api::access::{Permission, Scope, Wall};
 
 use super::api_key::hash_secret;
 use super::directory::Directory;
-use super::entry::{DirectoryEntry, EntryId, normalize_name, parse_expiry};
+use super::entry::{DirectoryEntry, DirectoryEntryId, normalize_name, parse_expiry};
 use super::rule::AccessRule;
 use super::token::TokenClaims;
 use crate::error::{ApiError, ErrorCode};
@@ -63,7 +63,10 @@ impl Caller {
             ..Self::from_built_in_key(token, permission)
         };
         let key = directory.keys_by_secret.get(&hash_secret(token));
-        let mut caller = match key.or(directory.entries.get(&EntryId::SignOn)).map(Arc::as_ref) {
+        let mut caller = match key
+            .or(directory.entries.get(&DirectoryEntryId::SignOn))
+            .map(Arc::as_ref)
+        {
             Some(DirectoryEntry::ApiKey { description: key, .. }) => Self {
                 name: key.name.clone(),
                 kind: CallerKind::ApiKey,
@@ -97,15 +100,17 @@ impl Caller {
     /// Only the groups that have the permission grant documents, so that reading everything
     /// through one group does not widen the writes of another.
     fn from_claims(directory: &Directory, claims: TokenClaims, base: Self) -> Self {
-        let find_group =
-            |name: &String| match &**directory.entries.get(&EntryId::Group(name.clone()))? {
-                DirectoryEntry::Group(group)
-                    if includes_permission(group.scope, group.export, base.permission) =>
-                {
-                    Some(group)
-                }
-                _ => None,
-            };
+        let find_group = |name: &String| match &**directory
+            .entries
+            .get(&DirectoryEntryId::Group(name.clone()))?
+        {
+            DirectoryEntry::Group(group)
+                if includes_permission(group.scope, group.export, base.permission) =>
+            {
+                Some(group)
+            }
+            _ => None,
+        };
         let groups = Vec::from_iter(claims.groups.iter().filter_map(find_group));
         let mut rule = AccessRule::default();
         if !groups.iter().any(|group| group.all_documents) {

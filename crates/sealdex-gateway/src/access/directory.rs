@@ -11,7 +11,7 @@ use sealdex_api::access::SignOnSettings;
 use sealdex_client::{Attempt, Client};
 
 use super::api_key::SecretHash;
-use super::entry::{DirectoryEntry, EntryId, Format1Key};
+use super::entry::{DirectoryEntry, DirectoryEntryId, Format1Key};
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{MAX_DIRECTORY_BYTES, MAX_DIRECTORY_ENTRIES};
 
@@ -37,7 +37,7 @@ pub(crate) struct DirectoryStore {
 pub(super) struct Directory {
     /// See [`Client::count_setting_writes`].
     pub version: u64,
-    pub entries: BTreeMap<EntryId, Arc<DirectoryEntry>>,
+    pub entries: BTreeMap<DirectoryEntryId, Arc<DirectoryEntry>>,
     pub keys_by_secret: HashMap<SecretHash, Arc<DirectoryEntry>>,
     buckets: Vec<Bucket>,
 }
@@ -73,7 +73,7 @@ impl DirectoryStore {
 
     /// Returns the sign-on settings and the key of their tokens, as of the last read barrier.
     pub fn get_sign_on(&self) -> Result<(SignOnSettings, [u8; 32]), ApiError> {
-        match self.load_directory()?.entries.get(&EntryId::SignOn).map(Arc::as_ref) {
+        match self.load_directory()?.entries.get(&DirectoryEntryId::SignOn).map(Arc::as_ref) {
             Some(DirectoryEntry::SignOn { settings, token_key }) => {
                 Ok((settings.clone(), *token_key))
             }
@@ -102,7 +102,7 @@ impl DirectoryStore {
                 .add_entry(entry, &self.client.begin_attempt(None, None))
                 .await
                 .map_err(|error| error.qualify(index > 0))?
-                && let EntryId::ApiKey(name) = id
+                && let DirectoryEntryId::ApiKey(name) = id
             {
                 key_names.push(name);
             }
@@ -119,7 +119,11 @@ impl DirectoryStore {
         self.apply_change(&entry.get_id(), Change::Put(entry.into()), attempt).await.map(drop)
     }
 
-    pub async fn remove_entry(&self, id: &EntryId, attempt: &Attempt) -> Result<(), ApiError> {
+    pub async fn remove_entry(
+        &self,
+        id: &DirectoryEntryId,
+        attempt: &Attempt,
+    ) -> Result<(), ApiError> {
         match self.apply_change(id, Change::Remove, attempt).await? {
             true => Ok(()),
             false => Err(ApiError::new(ErrorCode::NotFound, format!("there is no {id}"))),
@@ -144,7 +148,7 @@ impl DirectoryStore {
     /// Applies `change` by compare-and-swap, and returns whether it was applicable.
     async fn apply_change(
         &self,
-        id: &EntryId,
+        id: &DirectoryEntryId,
         change: Change,
         attempt: &Attempt,
     ) -> Result<bool, ApiError> {
@@ -169,7 +173,7 @@ impl DirectoryStore {
 
     fn encode_change(
         &self,
-        id: &EntryId,
+        id: &DirectoryEntryId,
         change: &Change,
     ) -> Result<Option<BucketWrite>, ApiError> {
         let directory = self.load_directory()?;

@@ -31,7 +31,7 @@ pub(crate) enum DirectoryEntry {
 
 /// Walls sort first, so that a restore adds them before anything that gives access.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub(crate) enum EntryId {
+pub(crate) enum DirectoryEntryId {
     Wall(String),
     /// The name is in lower case.
     Group(String),
@@ -130,17 +130,17 @@ impl DirectoryEntry {
         Ok(Self::Wall(wall))
     }
 
-    pub fn get_id(&self) -> EntryId {
+    pub fn get_id(&self) -> DirectoryEntryId {
         match self {
-            Self::Wall(wall) => EntryId::Wall(wall.name.clone()),
-            Self::Group(group) => EntryId::Group(group.name.clone()),
-            Self::ApiKey { description, .. } => EntryId::ApiKey(description.name.clone()),
-            Self::SignOn { .. } => EntryId::SignOn,
+            Self::Wall(wall) => DirectoryEntryId::Wall(wall.name.clone()),
+            Self::Group(group) => DirectoryEntryId::Group(group.name.clone()),
+            Self::ApiKey { description, .. } => DirectoryEntryId::ApiKey(description.name.clone()),
+            Self::SignOn { .. } => DirectoryEntryId::SignOn,
         }
     }
 }
 
-impl std::fmt::Display for EntryId {
+impl std::fmt::Display for DirectoryEntryId {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         match self {
             Self::Wall(name) => write!(formatter, "wall with the name {name:?}"),

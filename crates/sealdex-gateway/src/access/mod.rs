@@ -10,7 +10,7 @@ mod rule;
 mod token;
 
 pub use api_key::generate_api_key;
-pub(crate) use authenticator::Authenticator;
+pub(crate) use authenticator::CallerAuthenticator;
 pub(crate) use caller::{BUILT_IN_KEY_NAME, Caller, CallerKind};
-pub(crate) use entry::{DirectoryEntry, EntryId, Format1Key, normalize_name};
+pub(crate) use entry::{DirectoryEntry, DirectoryEntryId, Format1Key, normalize_name};
 pub(crate) use provider::{AttemptSecret, Provider};

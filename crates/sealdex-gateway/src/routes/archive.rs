@@ -50,14 +50,14 @@ pub(crate) async fn export_by_query(
     let (query, mut ids) =
         find_matches(context, &body.query, |id| MEMORY_PER_DOCUMENT + 3 * id.len()).await?;
     ids.sort_unstable();
-    let restriction = context.api_key.rule.to_restriction()?;
-    let selection = Arc::new((context.state.clone(), context.api_key.clone(), query, restriction));
+    let restriction = context.caller.rule.to_restriction()?;
+    let selection = Arc::new((context.state.clone(), context.caller.clone(), query, restriction));
     let reads = futures::stream::iter(ids).map(move |id| {
         let selection = selection.clone();
         AbortOnDropHandle::new(tokio::spawn(async move {
-            let (state, api_key, query, restriction) = &*selection;
+            let (state, caller, query, restriction) = &*selection;
             let document = state.client.get_document(&id).await?;
-            state.access.check_not_revoked(api_key)?;
+            state.access.check_not_revoked(caller)?;
             let document = document.filter(|document| {
                 restriction.allows_document(document) && document.matches(query)
             });

@@ -33,7 +33,7 @@ pub(crate) async fn get_health(State(state): State<Arc<GatewayState>>) -> Handle
 #[utoipa::path(get, path = "/v1/status",
     responses((status = 200, description = "The cluster status", body = Object)))]
 pub(crate) async fn get_status(context: &mut RequestContext, _: Request) -> HandlerResult {
-    context.api_key.check_unrestricted("/v1/status")?;
+    context.caller.check_unrestricted("/v1/status")?;
     Ok(respond_with_json(&context.state.client.get_status().await?))
 }
 
@@ -41,7 +41,7 @@ pub(crate) async fn get_status(context: &mut RequestContext, _: Request) -> Hand
 #[utoipa::path(get, path = "/metrics", responses((status = 200, body = String,
     description = "Request and cluster metrics", content_type = "application/openmetrics-text")))]
 pub(crate) async fn get_metrics(context: &mut RequestContext, _: Request) -> HandlerResult {
-    context.api_key.check_unrestricted("/metrics")?;
+    context.caller.check_unrestricted("/metrics")?;
     let status = timeout(MONITORING_TIMEOUT, context.state.client.get_status()).await;
     let text = context.state.metrics.encode_text(status.ok().and_then(Result::ok).as_ref());
     Ok(respond_with_body(METRICS_MEDIA_TYPE, text))

@@ -6,7 +6,9 @@ use serde::Serialize;
 use serde_json::json;
 use utoipa::ToSchema;
 
-use crate::access::{BUILT_IN_KEY_NAME, DirectoryEntry, EntryId, generate_api_key, normalize_name};
+use crate::access::{
+    BUILT_IN_KEY_NAME, DirectoryEntry, DirectoryEntryId, generate_api_key, normalize_name,
+};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
@@ -32,7 +34,7 @@ struct WallList {
 #[utoipa::path(get, path = "/v1/identity",
     responses((status = 200, description = "The caller", body = Identity)))]
 pub(crate) async fn get_identity(context: &mut RequestContext, _: Request) -> HandlerResult {
-    let caller = &context.api_key;
+    let caller = &context.caller;
     Ok(respond_with_json(&Identity {
         api_key: caller.get_key_name().map(str::to_owned),
         person: caller.person.clone(),
@@ -82,7 +84,7 @@ pub(crate) async fn revoke_api_key(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
-    remove_entry(context, request, EntryId::ApiKey).await
+    remove_entry(context, request, DirectoryEntryId::ApiKey).await
 }
 
 /// List the groups
@@ -117,7 +119,7 @@ pub(crate) async fn put_group(context: &mut RequestContext, mut request: Request
 #[utoipa::path(delete, path = "/v1/groups/{name}", params(("name" = String, Path)),
     responses((status = 200, description = "It grants nothing on any gateway", body = Object)))]
 pub(crate) async fn remove_group(context: &mut RequestContext, request: Request) -> HandlerResult {
-    remove_entry(context, request, |name| EntryId::Group(normalize_name(&name))).await
+    remove_entry(context, request, |name| DirectoryEntryId::Group(normalize_name(&name))).await
 }
 
 /// List the walls
@@ -152,18 +154,18 @@ pub(crate) async fn put_wall(context: &mut RequestContext, mut request: Request)
 #[utoipa::path(delete, path = "/v1/walls/{name}", params(("name" = String, Path)),
     responses((status = 200, description = "It hides nothing on any gateway", body = Object)))]
 pub(crate) async fn remove_wall(context: &mut RequestContext, request: Request) -> HandlerResult {
-    remove_entry(context, request, EntryId::Wall).await
+    remove_entry(context, request, DirectoryEntryId::Wall).await
 }
 
 async fn remove_entry(
     context: &mut RequestContext,
     mut request: Request,
-    build_id: fn(String) -> EntryId,
+    build_id: fn(String) -> DirectoryEntryId,
 ) -> HandlerResult {
     let name = read_path_parameter(&mut request).await?;
     context.set_audit_target(&name);
     let id = build_id(name.clone());
-    if id == EntryId::ApiKey(BUILT_IN_KEY_NAME.to_owned()) {
+    if id == DirectoryEntryId::ApiKey(BUILT_IN_KEY_NAME.to_owned()) {
         let message = "the API key \"admin\" is built in; replace it in the gateways' bundles";
         return Err(ApiError::invalid_input(message));
     }

@@ -21,7 +21,7 @@ pub(crate) async fn create_hold(context: &mut RequestContext, request: Request) 
     let hold = Hold {
         name: body.name,
         query: body.query.clone(),
-        created_by: context.api_key.name.clone(),
+        created_by: context.caller.name.clone(),
         created_at: humantime::format_rfc3339_seconds(SystemTime::now()).to_string(),
     };
     let hold = context.state.client.add_hold(hold, context.get_attempt()).await?;

@@ -16,7 +16,7 @@ pub(super) async fn find_matches(
     estimate_memory: fn(&str) -> usize,
 ) -> Result<(Query, Vec<String>), ApiError> {
     let body = SearchBody { query: Some(query_text.to_owned()), ..SearchBody::default() };
-    let mut search = build_search_request(body, &context.api_key)?;
+    let mut search = build_search_request(body, &context.caller)?;
     search.caller_permits = context.get_search_permits();
     let query = parse_query(query_text).map_err(ApiError::invalid_input)?;
     let mut results = context.state.client.search(search).await?;

@@ -36,7 +36,7 @@ struct MultiSearchResponse {
 #[utoipa::path(post, path = "/v1/multi-search", request_body = MultiSearchBody,
     responses((status = 200, description = "The results", body = MultiSearchResponse)))]
 pub(crate) async fn search_many(context: &mut RequestContext, request: Request) -> HandlerResult {
-    let (state, api_key) = (context.state.clone(), context.api_key.clone());
+    let (state, caller) = (context.state.clone(), context.caller.clone());
     let body: MultiSearchBody = read_json(context, request.into_body()).await?;
     let search_count = body.searches.len();
     if search_count > MAX_SEARCHES_PER_REQUEST {
@@ -48,7 +48,7 @@ pub(crate) async fn search_many(context: &mut RequestContext, request: Request) 
     context.set_audit_target(&body);
     let mut searches = Vec::with_capacity(search_count);
     for (index, search) in body.searches.into_iter().enumerate() {
-        let search = prepare_search(search, &api_key);
+        let search = prepare_search(search, &caller);
         let (mut search, options) =
             search.map_err(|error| error.with_location(format_args!("searches[{index}]")))?;
         search.caller_permits = context.get_search_permits();
@@ -58,10 +58,10 @@ pub(crate) async fn search_many(context: &mut RequestContext, request: Request) 
     let replies = state.client.search_many(searches)?.zip(stream::iter(options));
     let replies = replies.then(move |(results, options)| {
         let state = state.clone();
-        let api_key = api_key.clone();
+        let caller = caller.clone();
         async move {
             // A slow reader delays the later searches, possibly until after a revocation.
-            state.access.check_not_revoked(&api_key)?;
+            state.access.check_not_revoked(&caller)?;
             SearchReply::new(&state.client, results?, options).await
         }
     });

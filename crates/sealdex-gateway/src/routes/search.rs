@@ -22,7 +22,7 @@ pub(crate) async fn search_documents(
     let (head, body) = request.into_parts();
     let body: SearchBody = read_json(context, body).await?;
     context.set_audit_target(&body);
-    let (mut search, options) = prepare_search(body, &context.api_key)?;
+    let (mut search, options) = prepare_search(body, &context.caller)?;
     search.caller_permits = context.get_search_permits();
     let client = &context.state.client;
     let mut reply = SearchReply::new(client, client.search(search).await?, options).await?;

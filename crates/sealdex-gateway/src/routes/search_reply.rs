@@ -31,12 +31,12 @@ pub(super) struct SearchReply {
 
 pub(super) fn prepare_search(
     body: SearchBody,
-    api_key: &Caller,
+    caller: &Caller,
 ) -> Result<(SearchRequest, ReplyOptions), ApiError> {
     let required_terms = (body.explain == Some(true)).then(|| RequiredTerms::new(&body));
     let explained_query = body.query.as_deref().filter(|_| required_terms.is_some());
     let hints = explained_query.map(list_hints).unwrap_or_default();
-    let search = build_search_request(body, api_key)?;
+    let search = build_search_request(body, caller)?;
     // A later page, or no page and no count, can be empty although documents match.
     let is_conclusive = search.cursor.is_none() && !(search.skip_count && search.limit == Some(0));
     let options = ReplyOptions {

@@ -7,10 +7,10 @@ use sealdex_text::query::{Query, parse_query};
 use crate::access::Caller;
 use crate::error::ApiError;
 
-/// Returns the search, restricted to the documents that `api_key` may read.
+/// Returns the search, restricted to the documents that `caller` may read.
 pub(crate) fn build_search_request(
     body: SearchBody,
-    api_key: &Caller,
+    caller: &Caller,
 ) -> Result<SearchRequest, ApiError> {
     let typed = body.query.as_deref().filter(|query| !query.trim().is_empty()).map(parse_query);
     let typed = typed.transpose();
@@ -23,7 +23,7 @@ pub(crate) fn build_search_request(
         any_of: body.any_of.unwrap_or_default(),
         exclude: body.exclude.unwrap_or_default(),
         query: typed.into_iter().chain(source).reduce(|typed, source| Query::all([typed, source])),
-        restriction: api_key.rule.to_restriction()?,
+        restriction: caller.rule.to_restriction()?,
         limit: body.limit,
         cursor: body.cursor,
         sort: body.sort.map_or(SortOrder::Hash, |SortKey::Date| SortOrder::Date),
@@ -40,7 +40,7 @@ pub(crate) fn build_search_request(
         ));
     }
     if search.trace {
-        api_key.check_unrestricted("trace")?;
+        caller.check_unrestricted("trace")?;
     }
     Ok(search)
 }

@@ -14,7 +14,7 @@ use sealdex_api::access::SignOnSettings;
 use serde_json::json;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::access::{AttemptSecret, DirectoryEntry, EntryId, Provider};
+use crate::access::{AttemptSecret, DirectoryEntry, DirectoryEntryId, Provider};
 use crate::audit::AuditRecord;
 use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::HandlerResult;
@@ -50,7 +50,12 @@ pub(crate) async fn put_sign_on(context: &mut RequestContext, request: Request) 
 #[utoipa::path(delete, path = "/v1/sign-on",
     responses((status = 200, description = "Only API keys are accepted", body = Object)))]
 pub(crate) async fn remove_sign_on(context: &mut RequestContext, _: Request) -> HandlerResult {
-    context.state.access.directory.remove_entry(&EntryId::SignOn, context.get_attempt()).await?;
+    context
+        .state
+        .access
+        .directory
+        .remove_entry(&DirectoryEntryId::SignOn, context.get_attempt())
+        .await?;
     Ok(respond_with_json(&json!({})))
 }
 

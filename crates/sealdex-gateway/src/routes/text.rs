@@ -65,7 +65,7 @@ pub(crate) async fn get_text(context: &mut RequestContext, mut request: Request)
     let state = context.state.clone();
     // Like an upload, this spools a file and runs a parser.
     let mut permit =
-        state.admission.admit_request(&context.api_key.name, RequestClass::Upload).await?;
+        state.admission.admit_request(&context.caller.name, RequestClass::Upload).await?;
     let restore_text = move || (document.get_extracted_text().unwrap_or_default(), document);
     let (indexed, document) = state.admission.run_blocking(restore_text).await?;
     let content_bytes = MAX_CONTENT_READ_MEMORY_BYTES.min(2 * document.content_length as usize);

@@ -8,6 +8,7 @@ use axum::http::{HeaderMap, header};
 use multer::{Field, Multipart};
 use sealdex_client::{Body, MemoryReservation};
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
+use sealdex_text::limits::MAX_TEXT_BYTES;
 use sealdex_text::{ExtractedText, Extraction};
 use tempfile::NamedTempFile;
 use tokio::io::{AsyncWriteExt, BufWriter};
@@ -24,7 +25,6 @@ use crate::limits::{
 use crate::request::read_chunk;
 
 const SPOOL_BUFFER_BYTES: usize = 1 << 20;
-const MAX_EXPECTED_TEXT_BYTES: usize = 64 << 20;
 
 #[derive(ToSchema)]
 pub(super) struct UploadForm {
@@ -73,7 +73,7 @@ pub(super) async fn receive_upload(
         return Err(ApiError::too_large("file", MAX_CONTENT_BYTES));
     }
     let state = &context.state;
-    let permit = state.admission.admit_request(&context.api_key.name, RequestClass::Upload).await?;
+    let permit = state.admission.admit_request(&context.caller.name, RequestClass::Upload).await?;
     let account = permit.get_memory_account();
     let UploadForm { file, keywords, source } =
         read_form(state, account.try_reserve(0)?, body, boundary).await?;
@@ -83,7 +83,7 @@ pub(super) async fn receive_upload(
         MAX_CONTENT_UPLOAD_MEMORY_BYTES.min(4 * file.length)
             + (keyword_bytes + text_bytes) * MEMORY_PER_TEXT_BYTE
     };
-    let expected_text_bytes = file.length.min(MAX_EXPECTED_TEXT_BYTES);
+    let expected_text_bytes = file.length.min(MAX_TEXT_BYTES);
     // A spooled file can wait for memory at no cost, but many keywords cannot.
     let mut reservation = match keyword_bytes {
         ..=SPOOL_BUFFER_BYTES => account.reserve(estimate_memory(expected_text_bytes)).await,

@@ -37,7 +37,7 @@ fn verification_detects_every_flipped_byte_and_misplaced_block() {
         [0, 10, file.len() - BLOCK_BYTES, file.len() - 1].map(|end| file[..end].to_vec());
     let flipped = (0..file.len()).map(|index| flip_bit(&file, index));
     for damaged in flipped.chain(truncated).chain([swapped, vec![0; file.len()]]) {
-        assert!(matches!(verify_file(&damaged), Err(IndexError::Corrupt(_))));
+        assert!(matches!(verify_file(&damaged), Err(IndexError::Corrupt { .. })));
     }
 }
 
@@ -67,7 +67,7 @@ fn damage_after_open_gives_the_right_answer_or_a_corruption_error() {
         content.set(damaged);
         for (expected, query) in &cases {
             match query.find_matches(&mut searcher) {
-                Err(InProcessError::Index(IndexError::Corrupt(_))) => error_count += 1,
+                Err(InProcessError::Index(IndexError::Corrupt { .. })) => error_count += 1,
                 result => assert_eq!(result.as_ref(), Ok(expected)),
             }
         }

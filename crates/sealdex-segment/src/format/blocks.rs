@@ -19,7 +19,8 @@ const CHECKSUM_BYTES: usize = size_of::<u32>();
 const MAX_PREFETCHED_BLOCKS: usize = 16;
 /// The smallest page size of the supported systems.
 const PAGE_BYTES: usize = 4096;
-const PAST_THE_END: IndexError = IndexError::Corrupt("an offset is past the end of the file");
+const PAST_THE_END: IndexError =
+    IndexError::Corrupt { reason: "an offset is past the end of the file" };
 
 /// Returns the size of the file that holds `payload_length` bytes.
 pub const fn get_file_length(payload_length: usize) -> usize {
@@ -209,7 +210,7 @@ fn check_blocks<const N: usize>(
     let crcs = crc.compute_crcs(payloads);
     if (0..N).any(|lane| encode_checksum(crcs[lane], indexes[lane]) != checksums[lane]) {
         std::hint::cold_path();
-        return Err(IndexError::Corrupt("a block does not match its checksum"));
+        return Err(IndexError::Corrupt { reason: "a block does not match its checksum" });
     }
     Ok(payloads)
 }

@@ -55,7 +55,7 @@ impl Header {
     pub(crate) fn decode(mut bytes: &[u8]) -> Result<Self, IndexError> {
         let input = &mut bytes;
         if take_array(input)? != MAGIC {
-            return Err(IndexError::Corrupt("the magic number is wrong"));
+            return Err(IndexError::Corrupt { reason: "the magic number is wrong" });
         }
         let version = take_u32(input)?;
         if version != FORMAT_VERSION {
@@ -71,7 +71,9 @@ impl Header {
             window_bits: take_u32(input)?,
         };
         if header.unit_bytes as usize > MAX_UNIT_BYTES || header.window_bits > MAX_WINDOW_BITS {
-            return Err(IndexError::Corrupt("unit_bytes or window_bits exceeds its limit"));
+            return Err(IndexError::Corrupt {
+                reason: "unit_bytes or window_bits exceeds its limit",
+            });
         }
         Ok(header)
     }

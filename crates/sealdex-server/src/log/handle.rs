@@ -145,8 +145,8 @@ impl LogHandle {
             self.wait_for_index(index).await;
             truncation::purge_history(&self.0).await
         });
-        timeout(PURGE_TIMEOUT, purge).await.map_err(|_| {
-            ServerError::NotReady(format!("index {index} was not purged in {PURGE_TIMEOUT:?}"))
+        timeout(PURGE_TIMEOUT, purge).await.map_err(|_| ServerError::NotReady {
+            reason: format!("index {index} was not purged in {PURGE_TIMEOUT:?}"),
         })?
     }
 

@@ -108,7 +108,7 @@ impl Log {
             if let Err(error) = replica.get_metrics().running_state
                 && replica.is_active()
             {
-                return Err(Error::Consensus(error.to_string()));
+                return Err(Error::Consensus { reason: error.to_string() });
             }
             let mut depth = CheckDepth::Lengths;
             if scrub_time.elapsed() >= SCRUB_INTERVAL {
@@ -175,7 +175,7 @@ impl Log {
     }
 
     pub fn describe_unavailability(&self) -> ServerError {
-        ServerError::NotReady(self.wait_reason.lock().to_string())
+        ServerError::NotReady { reason: self.wait_reason.lock().to_string() }
     }
 
     /// Fails if the membership excludes `peer`. Without a log, the server has nothing to protect.

@@ -49,7 +49,7 @@ impl ProposalQueue {
         };
         if bytes > max_bytes {
             let reason = format!("the proposal has {bytes} bytes; the limit is {max_bytes}");
-            return Err(ServerError::InvalidRequest(reason));
+            return Err(ServerError::InvalidRequest { reason });
         }
         let limit = match *proposal.command {
             Command::Update(_) => MAX_QUEUED_UPDATE_BYTES,
@@ -111,6 +111,6 @@ mod tests {
         assert_eq!(queue.pop_proposals(1).len(), 1);
         queue.push_proposal(update).unwrap();
         let oversized = queue.push_proposal(create_update(MAX_PROPOSAL_BYTES));
-        assert!(matches!(oversized, Err(ServerError::InvalidRequest(_))));
+        assert!(matches!(oversized, Err(ServerError::InvalidRequest { .. })));
     }
 }

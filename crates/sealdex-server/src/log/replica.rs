@@ -344,7 +344,8 @@ impl Replica {
         &self,
         result: Result<impl Serialize, impl ToString>,
     ) -> Result<Vec<u8>, ServerError> {
-        let response = result.map_err(|error| ServerError::Internal(error.to_string()))?;
+        let response =
+            result.map_err(|error| ServerError::Internal { reason: error.to_string() })?;
         Ok(codec::encode(&(self.store.get_write_count(), response)))
     }
 }

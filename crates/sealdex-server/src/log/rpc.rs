@@ -93,7 +93,7 @@ impl Message {
             Some((&VERSION, body)) => codec::decode(body).map_err(|error| error.to_string()),
             _ => Err(format!("expected a consensus message of version {VERSION}")),
         };
-        result.map_err(ServerError::InvalidRequest)
+        result.map_err(|reason| ServerError::InvalidRequest { reason })
     }
 
     /// Sends this message to `address` and decodes the reply.
@@ -112,7 +112,8 @@ impl Message {
             Response::Consensus(reply) => codec::decode(&reply).ok(),
             _ => None,
         };
-        Ok(reply.ok_or_else(|| ServerError::Internal("malformed consensus reply".into()))?)
+        Ok(reply
+            .ok_or_else(|| ServerError::Internal { reason: "malformed consensus reply".into() })?)
     }
 }
 
@@ -126,7 +127,7 @@ pub(super) async fn forward_proposal(
     match connections.call(leader, Lane::Interactive, &request, FORWARD_TIMEOUT).await {
         Ok(Response::Committed { index, .. }) => Ok(index),
         Err(CallError::Server(error)) => Err(error),
-        Err(CallError::NotSent(reason)) => Err(ServerError::NotReady(reason)),
+        Err(CallError::NotSent { reason }) => Err(ServerError::NotReady { reason }),
         _ => Err(ServerError::OutcomeUnknown),
     }
 }

@@ -56,7 +56,8 @@ pub(super) async fn run_requested_purges(replica: Arc<Replica>) {
 /// Deletes every file that holds an applied entry or an earlier state. What remains is written from
 /// memory or compared with it, so this also repairs damaged files.
 pub(super) async fn purge_history(replica: &Replica) -> Result<(), ServerError> {
-    let describe_error = |error: std::io::Error| ServerError::Internal(error.to_string());
+    let describe_error =
+        |error: std::io::Error| ServerError::Internal { reason: error.to_string() };
     loop {
         replica.store.check_writable()?;
         let term = get_applied_term(replica);

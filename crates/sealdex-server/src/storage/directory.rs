@@ -235,7 +235,9 @@ pub fn convert_io_error(error: io::Error) -> ServerError {
     match error.kind() {
         NotFound => ServerError::NotFound,
         StorageFull | QuotaExceeded | FileTooLarge => ServerError::DiskFull,
-        kind if kind == UnexpectedEof || is_media_error => ServerError::Corrupt(error.to_string()),
-        _ => ServerError::Internal(error.to_string()),
+        kind if kind == UnexpectedEof || is_media_error => {
+            ServerError::Corrupt { reason: error.to_string() }
+        }
+        _ => ServerError::Internal { reason: error.to_string() },
     }
 }

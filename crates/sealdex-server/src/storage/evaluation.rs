@@ -64,7 +64,7 @@ impl Storage {
             let _thread_permit = thread_permit;
             evaluate(&storage)
         });
-        task.await.map_err(|error| ServerError::Internal(error.to_string()))?
+        task.await.map_err(|error| ServerError::Internal { reason: error.to_string() })?
     }
 
     /// Detects from the process's major page faults whether segments are being read from disk.

@@ -29,8 +29,9 @@ const BLOCK_BYTES: usize = 4096;
 pub fn write(directory: &Directory, file: &NewFile, fragment: &[u8]) -> Result<(), ServerError> {
     let content = encode_file(file.key, fragment, VERSION);
     let handle = directory.create_file(file, content.len() as u64, false)?;
-    let mut handle =
-        handle.ok_or_else(|| ServerError::InvalidRequest(format!("the {} exists", file.key)))?;
+    let mut handle = handle.ok_or_else(|| ServerError::InvalidRequest {
+        reason: format!("the {} exists", file.key),
+    })?;
     for (index, chunk) in content.chunks(CHUNK_BYTES as usize).enumerate() {
         // Few dirty pages at a time keep the log's fsync on the same disk fast.
         if index > 0 {
@@ -47,7 +48,7 @@ pub fn read(directory: &Directory, key: FileKey, range: Range<u64>) -> Result<By
     let length = read_header(&file, key)?;
     if range.end > length as u64 {
         let reason = format!("range {range:?} is outside the fragment of {length} bytes");
-        return Err(ServerError::InvalidRequest(reason));
+        return Err(ServerError::InvalidRequest { reason });
     }
     let (start, end) = (range.start as usize, range.end as usize);
     let blocks = start - start % BLOCK_BYTES..end.next_multiple_of(BLOCK_BYTES).min(length);
@@ -80,7 +81,9 @@ fn read_header(file: &File, key: FileKey) -> Result<usize, ServerError> {
     match fields.get_u16_le() {
         VERSION => Ok(fields.get_u64_le() as usize),
         // Not `Corrupt`, which would make an older build delete the files of a newer one.
-        version => Err(ServerError::Internal(format!("fragment version {version} is unsupported"))),
+        version => Err(ServerError::Internal {
+            reason: format!("fragment version {version} is unsupported"),
+        }),
     }
 }
 
@@ -106,7 +109,7 @@ fn get_file_offset(boundary: usize) -> usize {
 fn check_block(key: FileKey, offset: usize, block: &[u8]) -> Result<&[u8], ServerError> {
     match block.split_last_chunk() {
         Some((data, checksum)) if *checksum == compute_checksum(key, offset, data) => Ok(data),
-        _ => Err(ServerError::Corrupt(format!("checksum mismatch at offset {offset}"))),
+        _ => Err(ServerError::Corrupt { reason: format!("checksum mismatch at offset {offset}") }),
     }
 }
 
@@ -154,7 +157,7 @@ mod tests {
             assert_eq!(read(&directory, file.key, range).unwrap(), expected);
         }
         let result = read(&directory, file.key, 0..LENGTH + 1);
-        assert!(matches!(result, Err(ServerError::InvalidRequest(_))));
+        assert!(matches!(result, Err(ServerError::InvalidRequest { .. })));
     }
 
     #[test]
@@ -168,7 +171,8 @@ mod tests {
     fn every_flipped_byte_and_truncation_is_corrupt() {
         let (_root, directory, file, fragment) = store_fragment();
         let handle = directory.open_file(file.key, true).unwrap();
-        let is_corrupt = || matches!(verify(&directory, file.key), Err(ServerError::Corrupt(_)));
+        let is_corrupt =
+            || matches!(verify(&directory, file.key), Err(ServerError::Corrupt { .. }));
         let content = encode_file(file.key, &fragment, VERSION);
         for (offset, &byte) in (0..).zip(&content) {
             handle.write_all_at(&[byte ^ 1], offset).unwrap();
@@ -187,6 +191,6 @@ mod tests {
         let (_root, directory, file, fragment) = store_fragment();
         let content = encode_file(file.key, &fragment, VERSION + 1);
         directory.open_file(file.key, true).unwrap().write_all(&content).unwrap();
-        assert!(matches!(verify(&directory, file.key), Err(ServerError::Internal(_))));
+        assert!(matches!(verify(&directory, file.key), Err(ServerError::Internal { .. })));
     }
 }

@@ -153,7 +153,7 @@ impl Storage {
     ) -> Result<Bytes, ServerError> {
         if range.start > range.end || range.end - range.start > MAX_OBJECT_BYTES as u64 {
             let reason = format!("range {range:?} is reversed or exceeds {MAX_OBJECT_BYTES} bytes");
-            return Err(ServerError::InvalidRequest(reason));
+            return Err(ServerError::InvalidRequest { reason });
         }
         let read = move |Self { directory, .. }: &Self| match key.id {
             FileId::Object(_) => fragment_file::read(directory, key, range),
@@ -172,19 +172,23 @@ impl Storage {
         self.check_recipient(&file)?;
         if chunk_index >= file.count_chunks() {
             let reason = format!("a file of {} bytes has no chunk {chunk_index}", file.length);
-            return Err(ServerError::InvalidRequest(reason));
+            return Err(ServerError::InvalidRequest { reason });
         }
         let data = match source {
             ChunkSource::Inline(data) => data,
             ChunkSource::Peer(number) => {
                 let membership = self.log.read_state(|state| state.membership.clone());
                 let peer = membership.get_member_by_number(number).ok_or_else(|| {
-                    ServerError::NotReady(format!("server {number} is not a known member"))
+                    ServerError::NotReady {
+                        reason: format!("server {number} is not a known member"),
+                    }
                 })?;
                 let (connections, range) = (&self.connections, file.get_chunk_range(chunk_index));
                 sealdex_storage::read_file(connections, &peer.address, file.key, range, Lane::Bulk)
                     .await
-                    .map_err(|error| ServerError::NotReady(format!("server {number}: {error}")))?
+                    .map_err(|error| ServerError::NotReady {
+                        reason: format!("server {number}: {error}"),
+                    })?
             }
         };
         self.access_files(move |directory| {
@@ -196,7 +200,9 @@ impl Storage {
     fn check_recipient(&self, file: &NewFile) -> Result<(), ServerError> {
         let server = self.log.server_id();
         if file.server != server {
-            return Err(ServerError::NotReady(format!("it is {server}, not {}", file.server)));
+            return Err(ServerError::NotReady {
+                reason: format!("it is {server}, not {}", file.server),
+            });
         }
         Ok(())
     }
@@ -220,6 +226,6 @@ impl Storage {
             let _thread_permit = thread_permit;
             operation(&storage)
         });
-        task.await.map_err(|error| ServerError::Internal(error.to_string()))?
+        task.await.map_err(|error| ServerError::Internal { reason: error.to_string() })?
     }
 }

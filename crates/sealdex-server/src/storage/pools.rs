@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use sealdex_protocol::message::ServerError;
+use sealdex_transport::priority::get_core_count;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 /// Reads, or evaluations, that may wait for a thread.
@@ -42,7 +43,7 @@ pub struct EvaluationPools {
 
 impl EvaluationPools {
     pub fn new() -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = get_core_count();
         Self {
             compute_pool: BlockingPool::new(core_count.div_ceil(2), MAX_QUEUED_READS),
             paging_pool: BlockingPool::new(PAGING_THREADS, MAX_QUEUED_READS),

@@ -171,5 +171,5 @@ impl Storage {
 
 /// Whether `error` shows that a file is lost, rather than briefly inaccessible.
 pub fn is_damage(error: &ServerError) -> bool {
-    matches!(error, ServerError::NotFound | ServerError::Corrupt(_))
+    matches!(error, ServerError::NotFound | ServerError::Corrupt { .. })
 }

@@ -66,7 +66,7 @@ pub fn write_chunk(
     let range = file.get_chunk_range(chunk_index);
     if data.len() as u64 != range.end - range.start {
         let reason = format!("{} bytes do not fill the chunk {range:?}", data.len());
-        return Err(ServerError::InvalidRequest(reason));
+        return Err(ServerError::InvalidRequest { reason });
     }
     if let Some(handle) = directory.create_file(file, file.length, true)? {
         // Allocating now keeps concurrent uploads from counting on the same free space. On a file
@@ -91,7 +91,7 @@ pub fn finish(directory: &Directory, file: &NewFile) -> Result<(), ServerError> 
     let (actual, expected) = (state.written_chunks.lock().len() as u64, file.count_chunks());
     if actual != expected {
         let reason = format!("{} has {actual} of {expected} chunks", file.key);
-        return Err(ServerError::InvalidRequest(reason));
+        return Err(ServerError::InvalidRequest { reason });
     }
     verify(directory, file.key)?;
     directory.rename_file(file.key, file.session, file.session)?;
@@ -126,9 +126,11 @@ fn is_obsolete(directory: &Directory, key: FileKey) -> bool {
 /// Classifies an error of `sealdex-segment`.
 pub fn convert_index_error(error: IndexError) -> ServerError {
     match error {
-        IndexError::Corrupt(reason) => ServerError::Corrupt(reason.into()),
-        IndexError::UnsupportedVersion(_) => ServerError::Internal(error.to_string()),
-        IndexError::MalformedRequest(_) => ServerError::InvalidRequest(error.to_string()),
+        IndexError::Corrupt { reason } => ServerError::Corrupt { reason: reason.into() },
+        IndexError::UnsupportedVersion(_) => ServerError::Internal { reason: error.to_string() },
+        IndexError::MalformedRequest(_) => {
+            ServerError::InvalidRequest { reason: error.to_string() }
+        }
     }
 }
 
@@ -141,7 +143,9 @@ fn get_partial_state(
     });
     entry.and_then(|entry| entry.segment).ok_or_else(|| {
         let NewFile { key, session, .. } = file;
-        ServerError::InvalidRequest(format!("session {} is not uploading {key}", session.0))
+        ServerError::InvalidRequest {
+            reason: format!("session {} is not uploading {key}", session.0),
+        }
     })
 }
 
@@ -165,7 +169,7 @@ fn map_segment(file: &File, key: FileKey, advice: Advice) -> Result<Segment<Mmap
     _ = mapping.advise(advice);
     let segment = Segment::open(mapping).map_err(convert_index_error)?;
     if FileKey::for_segment(SegmentId(segment.header().segment_id)) != key {
-        return Err(ServerError::Corrupt("the header names another segment".into()));
+        return Err(ServerError::Corrupt { reason: "the header names another segment".into() });
     }
     Ok(segment)
 }

@@ -127,7 +127,9 @@ impl Storage {
         let Some(entry) = self.directory.get_entry(key) else { return Ok(None) };
         let session = entry.session;
         if !self.log.read_state(|state| state.is_session_closed(session)) {
-            return Err(ServerError::NotReady(format!("session {} still owns {key}", session.0)));
+            return Err(ServerError::NotReady {
+                reason: format!("session {} still owns {key}", session.0),
+            });
         }
         if !entry.is_partial {
             match self.verify_file(key).await {

@@ -32,7 +32,7 @@ async fn wait_for_refusal(cluster: &Cluster, index: usize) {
     wait_until(async || {
         assert_eq!(cluster.get_witness(index).await, None);
         let response = cluster.call_server(index, Request::Sync { after_index: None }).await;
-        matches!(response, Err(CallError::Server(ServerError::NotReady(reason))) if reason.contains("stale"))
+        matches!(response, Err(CallError::Server(ServerError::NotReady { reason })) if reason.contains("stale"))
     })
     .await;
 }

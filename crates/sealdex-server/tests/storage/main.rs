@@ -126,7 +126,7 @@ async fn a_search_that_finds_corruption_fails_and_starts_repair() {
     let segment = fixture.get_state().await.catalog.runs[0].segment.id;
     let expected = read_summary(&fixture, 0, segment).await.unwrap();
     fixture.list_files(0).iter().for_each(|path| corrupt_file(path));
-    assert!(matches!(read_summary(&fixture, 0, segment).await, Err(ServerError::Corrupt(_))));
+    assert!(matches!(read_summary(&fixture, 0, segment).await, Err(ServerError::Corrupt { .. })));
     assert_eq!(wait_until(async || read_summary(&fixture, 0, segment).await.ok()).await, expected);
 }
 
@@ -200,10 +200,10 @@ async fn invalid_uploads_are_refused_and_never_served() {
     );
     let mut misaddressed = file;
     misaddressed.server.incarnation += 1;
-    assert!(matches!(write_chunk(misaddressed, 0).await, Some(ServerError::NotReady(_))));
-    assert!(matches!(write_chunk(file, 1).await, Some(ServerError::InvalidRequest(_))));
+    assert!(matches!(write_chunk(misaddressed, 0).await, Some(ServerError::NotReady { .. })));
+    assert!(matches!(write_chunk(file, 1).await, Some(ServerError::InvalidRequest { .. })));
     assert_eq!(write_chunk(file, 0).await, None);
     let error = send_request(StorageRequest::FinishSegment(file)).await;
-    assert!(matches!(error, Some(ServerError::Corrupt(_))));
+    assert!(matches!(error, Some(ServerError::Corrupt { .. })));
     assert_eq!(read_summary(&fixture, 0, segment).await, Err(ServerError::NotFound));
 }

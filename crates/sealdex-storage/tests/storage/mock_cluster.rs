@@ -109,7 +109,7 @@ impl MockHandler {
                 Some(Fault::Isolate),
                 StorageRequest::WriteChunk { source: ChunkSource::Peer(_), .. },
             ) => {
-                return Err(ServerError::NotReady("the peer is unreachable".into()));
+                return Err(ServerError::NotReady { reason: "the peer is unreachable".into() });
             }
             (_, StorageRequest::Read { key, range }) => {
                 let data =

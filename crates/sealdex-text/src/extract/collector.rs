@@ -8,9 +8,8 @@ use indexmap::IndexSet;
 
 use super::event::{Event, Field};
 use super::format::OfficeFormat;
-use super::limits::{
-    MAX_FIELD_BYTES, MAX_FIELD_VALUES, MAX_OVERFLOW_BYTES, MAX_WARNING_BYTES, MAX_WARNINGS,
-};
+use super::limits::{MAX_FIELD_BYTES, MAX_FIELD_VALUES, MAX_WARNING_BYTES, MAX_WARNINGS};
+use crate::limits::MAX_OVERFLOW_BYTES;
 use crate::{FileFields, PART_SEPARATOR};
 
 /// What was found in a file.

@@ -19,8 +19,8 @@ pub(super) enum ExtractError {
     TooDeep,
     #[error("text extraction exceeded the timeout of {0:?}")]
     Timeout(Duration),
-    #[error("the parser failed on this file ({0})")]
-    ParserFailed(String),
+    #[error("the parser failed on this file ({reason})")]
+    ParserFailed { reason: String },
     #[error("scans and images need OCR, but tesseract is not installed")]
     OcrUnavailable,
     #[error("the file was not parsed, because {mechanism} is unavailable: {reason}")]

@@ -10,8 +10,6 @@ pub(super) const MAX_DECOMPRESSED_BYTES: u64 = 4 << 30;
 pub(super) const MAX_NESTING_DEPTH: usize = 32;
 /// Memory of one parser or OCR process.
 pub(super) const MAX_MEMORY_BYTES: u64 = 4 << 30;
-/// Size of the new words that are kept after `ExtractOptions::max_text_bytes`.
-pub(super) const MAX_OVERFLOW_BYTES: usize = 16 << 20;
 /// Distinct senders, recipients and dates.
 pub(super) const MAX_FIELD_VALUES: usize = 30_000;
 pub(super) const MAX_FIELD_BYTES: usize = 1000;

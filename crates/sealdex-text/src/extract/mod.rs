@@ -65,7 +65,7 @@ impl Default for ExtractOptions {
             worker_program: None,
             timeout: Duration::from_secs(120),
             ocr_timeout: Duration::from_secs(20 * 60),
-            max_text_bytes: 64 << 20,
+            max_text_bytes: crate::limits::MAX_TEXT_BYTES,
         }
     }
 }
@@ -111,9 +111,9 @@ fn read_file(
             let mut queue = OcrQueue::new(program, options.ocr_timeout, collector);
             let result = process::run_worker(program, task, options.timeout, file, |line| {
                 let event = serde_json::from_slice(line);
-                queue.push_event(
-                    event.map_err(|_| ExtractError::ParserFailed("incomplete output".into()))?,
-                );
+                queue.push_event(event.map_err(|_| ExtractError::ParserFailed {
+                    reason: "incomplete output".into(),
+                })?);
                 Ok(())
             });
             queue.drain_entries(0);

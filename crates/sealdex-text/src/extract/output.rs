@@ -182,7 +182,7 @@ impl<'a> Output<'a> {
         self.labels.push(label.to_owned());
         let was_alternative = self.is_alternative;
         let result = catch_unwind(AssertUnwindSafe(|| read(self)))
-            .unwrap_or_else(|_| Err(ExtractError::ParserFailed("panic".into())));
+            .unwrap_or_else(|_| Err(ExtractError::ParserFailed { reason: "panic".into() }));
         if let Err(error) = result {
             self.add_warning(error);
         }

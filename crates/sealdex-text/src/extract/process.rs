@@ -109,5 +109,5 @@ fn check_status(status: ExitStatus, stderr: &[u8]) -> Result {
         return Ok(());
     }
     let message = String::from_utf8_lossy(stderr).replace('\n', " ");
-    Err(ExtractError::ParserFailed(format!("{status} {message}").trim().to_owned()))
+    Err(ExtractError::ParserFailed { reason: format!("{status} {message}").trim().to_owned() })
 }

@@ -20,7 +20,7 @@ pub(super) enum Input {
 }
 
 /// Consecutive lines of the input.
-pub(super) struct Batch {
+pub(super) struct LineBatch {
     pub first_line: u64,
     /// Its bytes in the input.
     pub range: Range<u64>,
@@ -70,7 +70,7 @@ impl BatchReader {
 
     /// Returns `batch_bytes` of the input and the rest of their last line. The caller sets
     /// `first_line`.
-    pub fn read_batch(&mut self) -> io::Result<Option<Batch>> {
+    pub fn read_batch(&mut self) -> io::Result<Option<LineBatch>> {
         let start = self.offset;
         let source = match &mut self.input {
             Input::File(path) => {
@@ -86,7 +86,7 @@ impl BatchReader {
                 BatchSource::Memory(bytes.into())
             }
         };
-        Ok((self.offset > start).then_some(Batch {
+        Ok((self.offset > start).then_some(LineBatch {
             first_line: 0,
             range: start..self.offset,
             source,
@@ -94,7 +94,7 @@ impl BatchReader {
     }
 }
 
-impl Batch {
+impl LineBatch {
     pub fn open_reader(&self) -> io::Result<BlockReader> {
         let input: Box<dyn BufRead + Send> = match &self.source {
             BatchSource::File(path) => Box::new(open_range(path, self.range.clone())?),
@@ -152,7 +152,7 @@ mod tests {
             reader.skip_to_line(11).unwrap();
             let mut first_line = 11;
             while let Some(batch) = reader.read_batch().unwrap() {
-                let mut blocks = Batch { first_line, ..batch }.open_reader().unwrap();
+                let mut blocks = LineBatch { first_line, ..batch }.open_reader().unwrap();
                 while let Some(block) = blocks.read_block().unwrap() {
                     for (number, line) in (block.first_line..).zip(block.iter_lines()) {
                         assert_eq!(line.trim_ascii(), number.to_string().as_bytes());

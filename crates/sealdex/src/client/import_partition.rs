@@ -14,19 +14,19 @@ use tokio::sync::{OnceCell, mpsc};
 use tokio::task::spawn_blocking;
 
 use super::gateway::GatewayClient;
-use super::import_batch::{Batch, Block};
+use super::import_batch::{Block, LineBatch};
 
 /// One batch, which every attempt for a partition reads again.
 pub(super) struct PartitionedBatch {
     gateway: Arc<GatewayClient>,
-    batch: Batch,
+    batch: LineBatch,
     partition_count: usize,
     /// For the first line of each block, the bucket of each of its lines.
     buckets: Mutex<HashMap<u64, Arc<OnceCell<Vec<u8>>>>>,
 }
 
 impl PartitionedBatch {
-    pub fn new(gateway: Arc<GatewayClient>, batch: Batch, partition_count: usize) -> Self {
+    pub fn new(gateway: Arc<GatewayClient>, batch: LineBatch, partition_count: usize) -> Self {
         Self { gateway, batch, partition_count, buckets: Mutex::default() }
     }
 

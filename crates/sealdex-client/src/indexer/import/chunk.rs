@@ -53,7 +53,7 @@ impl Chunk {
         let mut attempt = 1;
         loop {
             match self.indexer.watch_task("import", self.build_and_publish(part)).await {
-                Err(Error::Unavailable(reason)) if attempt < MAX_PART_ATTEMPTS => {
+                Err(Error::Unavailable { reason }) if attempt < MAX_PART_ATTEMPTS => {
                     tracing::warn!(reason, attempt, "failed to import a part");
                     attempt += 1;
                 }

@@ -13,7 +13,7 @@ use sealdex_protocol::command::{Command, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::attempt::Attempt;
-use crate::cluster::{Cluster, Session};
+use crate::cluster::{Cluster, SessionGuard};
 use crate::settings::{get_setting, put_setting};
 use crate::{Error, Result};
 
@@ -33,7 +33,7 @@ pub(in crate::indexer) struct ImportFence {
     cluster: Arc<Cluster>,
     attempt: Attempt,
     /// Lasts for the whole import. It also tells the indexers to postpone large merges.
-    session: Session,
+    session: SessionGuard,
     /// Set if the process paused between the request's arrival and the start of `session`. An
     /// import that started after this index may be an earlier one or a retry.
     index_before_pause: Option<u64>,
@@ -68,10 +68,8 @@ impl ImportFence {
         }
         self.check_session()?;
         if self.index_before_pause.is_some_and(|index| latest_start > Some(index)) {
-            return Err(Error::Unavailable(
-                "the gateway was paused, and the same documents may have been imported meanwhile"
-                    .into(),
-            ));
+            return Err(Error::Unavailable { reason: "the gateway was paused, and the same documents may have been imported meanwhile"
+                    .into() });
         }
         Ok(false)
     }
@@ -86,9 +84,10 @@ impl ImportFence {
     /// Fails if this client was paused or cut off for so long that the caller may have given up.
     pub(super) fn check_session(&self) -> Result<()> {
         if self.cluster.read_state(|state| state.is_session_closed(self.session.id)) {
-            return Err(Error::Unavailable(
-                "the import's session expired while the gateway was paused or cut off".into(),
-            ));
+            return Err(Error::Unavailable {
+                reason: "the import's session expired while the gateway was paused or cut off"
+                    .into(),
+            });
         }
         self.attempt.check_no_long_pause()
     }
@@ -114,8 +113,10 @@ impl ImportFence {
     /// Replaces an error that promises that nothing was applied, if something may have been.
     pub(super) fn qualify_error(&self, error: Error) -> Error {
         match error {
-            Error::Unavailable(_) | Error::Overloaded(_) if self.may_have_published() => {
-                Error::OutcomeUnknown(format!("a part may have been imported, then: {error}"))
+            Error::Unavailable { .. } | Error::Overloaded { .. } if self.may_have_published() => {
+                Error::OutcomeUnknown {
+                    reason: format!("a part may have been imported, then: {error}"),
+                }
             }
             error => error,
         }

@@ -84,7 +84,7 @@ impl Client {
         let fence = Arc::new(ImportFence::open(cluster, attempt).await?);
         // The tail overrides every run, so updates that precede the import must leave it first.
         self.seal().await.map_err(|error| match error {
-            Error::OutcomeUnknown(reason) => Error::Unavailable(reason),
+            Error::OutcomeUnknown { reason } => Error::Unavailable { reason },
             error => error,
         })?;
         Ok(Importer {
@@ -167,7 +167,8 @@ impl Importer {
     }
 
     async fn flush_records(&mut self, is_last: bool) -> Result<()> {
-        let failure = || Error::Unavailable("an earlier step of the import failed".into());
+        let failure =
+            || Error::Unavailable { reason: "an earlier step of the import failed".into() };
         let mut spool = self.spool.take().ok_or_else(failure)?;
         self.fence.check_session()?;
         let records = std::mem::take(&mut self.pending.records);

@@ -120,8 +120,8 @@ impl Spool {
     fn read_range(&self, range: &Range<u64>) -> Result<Vec<u8>> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         let file = self.file.as_ref().expect("a block was written");
-        file.read_exact_at(&mut bytes, range.start).map_err(|error| {
-            Error::Unavailable(format!("cannot read the import's spool file: {error}"))
+        file.read_exact_at(&mut bytes, range.start).map_err(|error| Error::Unavailable {
+            reason: format!("cannot read the import's spool file: {error}"),
         })?;
         Ok(bytes)
     }

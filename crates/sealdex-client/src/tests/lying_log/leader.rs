@@ -34,7 +34,7 @@ async fn connect_with_retries(servers: &InProcessCluster) -> Client {
     let mut client = None;
     wait_until(async || {
         let result = Client::connect(create_config(servers)).await;
-        assert!(matches!(result, Ok(_) | Err(Error::Unavailable(_))), "{:?}", result.err());
+        assert!(matches!(result, Ok(_) | Err(Error::Unavailable { .. })), "{:?}", result.err());
         client = result.ok();
         client.is_some()
     })

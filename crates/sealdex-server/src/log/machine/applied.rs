@@ -121,7 +121,8 @@ impl Applied {
         if !self.state.contains_head(invalid) {
             return Err(Rejection::Conflict);
         }
-        let log = codec::decode(log).map_err(|error| Rejection::Invalid(error.to_string()))?;
+        let log =
+            codec::decode(log).map_err(|error| Rejection::Invalid { reason: error.to_string() })?;
         (self.history, self.state) = History::replay_log(log)?;
         tracing::warn!(index = invalid.index, "a gateway has removed an invalid command");
         Ok(self.state.index)

@@ -29,7 +29,7 @@ enum Destination {
 }
 
 #[derive(Default, Clone, Copy)]
-struct Group {
+struct RtfGroup {
     destination: Destination,
     style: RunStyle,
     font: Option<i32>,
@@ -40,8 +40,8 @@ struct Group {
 
 #[derive(Default)]
 struct Parser {
-    group: Group,
-    outer_groups: Vec<Group>,
+    group: RtfGroup,
+    outer_groups: Vec<RtfGroup>,
     text: TextBuilder,
     /// Undecoded text. A character can span several tokens.
     pending_bytes: Vec<u8>,

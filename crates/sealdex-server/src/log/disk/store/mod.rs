@@ -273,7 +273,7 @@ impl LogStore {
         let failure = if is_disk_full(error) {
             ServerError::DiskFull
         } else {
-            ServerError::NotReady(format!("cannot write the log: {error}"))
+            ServerError::NotReady { reason: format!("cannot write the log: {error}") }
         };
         if self.memory.lock().failure.replace(failure).is_none() {
             tracing::error!(%error, "cannot write the log; retrying until the write succeeds");
