@@ -211,7 +211,7 @@ and clusters of more than ten servers.
 ## Model audit after the selector and AES changes
 
 A model audit of commit b98aa0f, by another model that wrote none of the product. It ran the previous audit's scripts
-unchanged, once, on new seeds, and then two [fault campaigns](../docs/testing.md#results). **No promise was broken.**
+unchanged, once, on new seeds, and then two [fault campaigns](fault-testing.md#the-campaigns-of-version-01). **No promise was broken.**
 
 | Promise | Evidence |
 |---|---|
@@ -243,7 +243,7 @@ fault checks on it was interrupted before any history was checked.
 ## Model audit of definite rejections, page order and segment format 4
 
 A model audit of commit a4cc942, by another model that wrote none of the product. It ran the earlier scripts
-unchanged, two [fault campaigns](../docs/testing.md#results) and four new checks, each once, on new seeds and
+unchanged, two [fault campaigns](fault-testing.md#the-campaigns-of-version-01) and four new checks, each once, on new seeds and
 16 cores. **No promise was broken.**
 
 | Promise | Evidence |
@@ -293,7 +293,7 @@ Not checked: leakage, latency, power loss, separate machines, and the purge dead
 ## Model audit of the larger pair-list budget
 
 A model audit of commit bf98c9f, by another model that wrote none of the product. It ran the previous audit's
-checks of real processes unchanged, two [fault campaigns](../docs/testing.md#results) and one new check, each once,
+checks of real processes unchanged, two [fault campaigns](fault-testing.md#the-campaigns-of-version-01) and one new check, each once,
 on new seeds, sharing 16 cores. **No promise was broken.**
 
 | Promise | Evidence |
