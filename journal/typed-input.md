@@ -3,7 +3,7 @@
 ## Problem
 
 A model tried about 170 query spellings on 510 contracts, and compared 2,800 random queries on the contracts and 1,863
-opinions with a separate plaintext model in Python. Evaluation was right. The wrong answers all came from reading the input:
+opinions with a separate plaintext model in Python. After the changes below, none differs. The wrong answers all came from reading the input:
 
 | Input | Got | Expected | Now |
 |---|---|---|---|
@@ -14,6 +14,7 @@ opinions with a separate plaintext model in Python. Evaluation was right. The wr
 | `arbitration or mediation` | 40 | 206 | 40, with a hint |
 | `year: 1950..2000` | 779 | 522 | only the label range |
 | Two `date:` ranges of days, over 11 years in all | too many words | an answer | days are not expanded to labels |
+| `company` in a text with `com`, a soft hyphen, a line end and `pany`; or with a hyphen and an indented line | not found | found | joined; the opinions have about 2,300 such breaks |
 | A wall on `client:o'brien`, a label `client:o’brien` | readable | hidden | both spellings are denied |
 | A walled file is renamed, then `add --sync --delete` | readable, labels lost | hidden | the new ID inherits the labels |
 
@@ -30,5 +31,6 @@ keep an old grant. Dropping the label removed it from walls and holds without a 
 
 ## Wrong guess
 
-The first comparison differed on 60 queries, nearly all in recent opinions. The plaintext model was wrong: it did not join a word
-across a soft hyphen and a line end.
+The comparison differed on about 2% of the queries, nearly all in recent opinions. The first guess was that only the plaintext
+model was wrong, by not joining words across a soft hyphen. Correcting that showed that the analyzer did not join them either.
+The first differences came from plain hyphens, which the analyzer joined and the plaintext model did not.

@@ -18,6 +18,12 @@ pub(crate) fn fold_words(text: &str) -> String {
     for chunk in text.split_inclusive([' ', '\n']) {
         if chunk.is_ascii() {
             folded.push_str(chunk);
+        } else if chunk.ends_with('\n')
+            && let Some(word_start) = chunk.trim_ascii_end().strip_suffix('\u{ad}')
+        {
+            // A soft hyphen is visible at a line end.
+            append_folded_chunk(word_start, &mut folded);
+            folded.push_str("-\n");
         } else {
             append_folded_chunk(chunk, &mut folded);
         }

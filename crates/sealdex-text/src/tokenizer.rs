@@ -35,12 +35,18 @@ impl Token<'_> {
             " " => false,
             _ if self.is_unspaced || previous.is_unspaced => false,
             "." => has_letters(self.word, 1) && has_letters(previous.word, 2),
-            "-\n" | "-\r\n" => {
+            separator if is_hyphenated_line_end(separator) => {
                 previous.word.ends_with(is_letter) && self.word.starts_with(is_letter)
             }
             separator => separator.chars().all(is_invisible),
         }
     }
+}
+
+/// Whether `separator` is a hyphen, a line end and any indentation.
+fn is_hyphenated_line_end(separator: &str) -> bool {
+    let spaces = separator.strip_prefix(['-', '\u{ad}', '\u{2010}']);
+    spaces.is_some_and(|spaces| spaces.contains('\n') && spaces.trim_ascii().is_empty())
 }
 
 /// Calls `on_group` for each token of `folded`, or for several that also read as one word:

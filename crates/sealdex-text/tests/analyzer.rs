@@ -16,6 +16,8 @@ fn words_are_found_as_people_type_them() {
         ("<bob.lee@acme.com>", "bob.lee@acme.com acme.com lee"),
         ("the U.S. and AT&T's $1,250.50, §12.3.", "U.S. u.s AT&T 1,250.50 12.3"),
         ("Acme™ damages² in\u{ad}demnity _stressed_", "acme damages indemnity stressed"),
+        ("com\u{ad}\npany’s Wash\u{ad}\r\n ington", "company washington"),
+        ("defen-\n  dant Fed- \r\n\r\neral", "defendant federal"),
         ("2018–2021 a,b", "2018-2021 2021 b"),
         ("本合同适用法律。東京で契約した", "合同 法律 東京 契約"),
         ("हिन्दी अनुबंध। Договор", "हिन्दी अनुबंध договор"),

@@ -40,7 +40,9 @@ pub(super) fn lower_operand(source: &str) -> Result<Operand, SyntaxProblem> {
         return lower_operand(required);
     }
     let range = if source.contains(QUOTES) { Ok(None) } else { expand_range(&keyword) };
-    let Some((name, value)) = split_label(source).filter(|(_, value)| !value.is_empty()) else {
+    // `wit:—` is pasted text.
+    let has_value = |(_, value): &(&str, &str)| !value.trim_matches(['-', '–', '—']).is_empty();
+    let Some((name, value)) = split_label(source).filter(has_value) else {
         return match range? {
             Some(keywords) => Ok(lower_keywords(keywords)),
             None => lower_text(Field::Text, source, &keyword),
@@ -74,6 +76,7 @@ pub(super) fn is_punctuation(source: &str) -> bool {
         .union(GeneralCategoryGroup::MathSymbol)
         .union(GeneralCategoryGroup::CurrencySymbol)
         .union(GeneralCategoryGroup::ModifierSymbol)
+        .union(GeneralCategoryGroup::Control)
         .union(GeneralCategoryGroup::PrivateUse);
     source.chars().all(|character| {
         // The ranges hold box drawings, bullets and check boxes.

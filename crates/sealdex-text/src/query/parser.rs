@@ -164,8 +164,7 @@ impl<'a> Parser<'a> {
         if let Some([operator, symbol, number, ..]) = self.lexemes.get(index.wrapping_sub(1)..)
             && matches!(operator.kind, Not | Minus | Pipe | Near { .. })
             && [symbol.kind, number.kind] == [Operand; 2]
-            && is_punctuation(self.get_source(index))
-            && self.get_source(index) != "*"
+            && self.get_source(index).chars().all(|next| "§¶#$€£¥".contains(next))
             && self.get_source(index + 1).contains(char::is_numeric)
         {
             self.next_index += 1;
