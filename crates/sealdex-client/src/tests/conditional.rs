@@ -207,3 +207,26 @@ async fn label_change_during_an_import_does_not_restore_the_replaced_version() {
     change_labels(&client, "after", "signed", "").await.unwrap();
     assert_eq!(get_labels(&client).await, ["new", "signed"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn label_changes_finish_during_continuous_imports_of_their_document() {
+    let (servers, first) = start_cluster(3).await;
+    let clients = &[first, connect_client(&servers).await];
+    clients[0].put_document(create_document("d", "old")).await.unwrap();
+    let is_finished = &std::cell::Cell::new(false);
+    let imports = clients.iter().cycle().take(8).map(|client| async move {
+        while !is_finished.get() {
+            let label = format!("import:{}", rand::random::<u64>());
+            import_documents(client, vec![create_document("d", &label)]).await;
+        }
+    });
+    let changes = async {
+        for number in 0..10 {
+            let label = format!("label:{number}");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            change_labels(&clients[number % 2], &label, &label, "").await.unwrap();
+        }
+        is_finished.set(true);
+    };
+    tokio::join!(join_all(imports), changes);
+}

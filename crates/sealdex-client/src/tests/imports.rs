@@ -1,5 +1,7 @@
 //! Imports that exceed the memory, the spool or the disk.
 
+use sealdex_protocol::command::{Command, Task};
+
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -60,4 +62,76 @@ async fn shard_with_more_content_than_fits_in_memory_becomes_one_run() {
         let document = client.get_document(&format!("d{}", number % 16)).await.unwrap().unwrap();
         assert!(read_bytes(&client, &document).await == create_content(number), "{number}");
     }
+}
+
+fn encode_document(document: Document) -> EncodedDocuments {
+    let mut encoded = EncodedDocuments::default();
+    encoded.push(document).unwrap();
+    encoded
+}
+
+/// Returns the open sessions of imports and of the parts that they are building.
+fn list_import_sessions(client: &Client) -> Vec<sealdex_protocol::SessionId> {
+    client.0.cluster.read_state(|state| {
+        let sessions = state.sessions.iter();
+        let imports =
+            sessions.filter(|(_, session)| matches!(session.task, Task::Import | Task::PublishImport));
+        imports.map(|(&id, _)| id).collect()
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_that_stored_a_part_never_reports_that_nothing_was_applied() {
+    let servers = InProcessCluster::start(1).await;
+    let mut config = create_config(&servers);
+    config.indexer.import_chunk_bytes = 1;
+    let client = Client::connect(config).await.unwrap();
+    let mut empty = client.begin_import().await.unwrap();
+    let mut partial = client.begin_import().await.unwrap();
+    let encode_id = |id| encode_document(create_document(id, "all"));
+    partial.add_documents(encode_id("stored")).await.unwrap();
+    for id in list_import_sessions(&client) {
+        client.0.cluster.propose_command(Command::CloseSession(id)).await.unwrap().unwrap();
+    }
+    assert_eq!(search_ids(&client, "all").await, ["stored"]);
+
+    let result = empty.add_documents(encode_id("refused")).await;
+    assert!(matches!(result, Err(Error::Unavailable { .. })), "{result:?}");
+    for result in [
+        partial.add_documents(encode_id("refused")).await,
+        partial.publish_documents().await.map(drop),
+        partial.finish().await.map(drop),
+    ] {
+        assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_imports_build_only_the_parts_that_fit_in_the_memory_budget() {
+    let servers = InProcessCluster::start(1).await;
+    let config = ClientConfig { memory_budget_bytes: Some(128 << 20), ..create_config(&servers) };
+    let client = Client::connect(config).await.unwrap();
+    let mut importers = Vec::new();
+    for id in ["a", "b", "c", "d"] {
+        // A build needs three times its content, so the 64 MiB for builds admit only one.
+        let body = Body::Text(" ".repeat(12 << 20));
+        let document = Document { body, ..create_document(id, "all") };
+        let mut importer = client.begin_import().await.unwrap();
+        importer.add_documents(encode_document(document)).await.unwrap();
+        importers.push(importer);
+    }
+    let fence_sessions = list_import_sessions(&client);
+    let mut imports = futures::future::try_join_all(importers.into_iter().map(Importer::finish));
+    let mut max_build_count = 0;
+    let document_counts = loop {
+        let mut builds = list_import_sessions(&client);
+        builds.retain(|id| !fence_sessions.contains(id));
+        max_build_count = max_build_count.max(builds.len());
+        if let Ok(result) = tokio::time::timeout(Duration::from_millis(1), &mut imports).await {
+            break result.unwrap();
+        }
+    };
+    assert_eq!((max_build_count, document_counts), (1, vec![1; 4]));
+    assert_eq!(search_ids(&client, "all").await, ["a", "b", "c", "d"]);
+    assert_eq!(client.0.cluster.memory.get_reserved_bytes(), 0);
 }
