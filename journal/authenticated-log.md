@@ -20,7 +20,7 @@ All were compared on paper unless a figure says measured.
 | A fork older than the 65,536 kept digests | Sparse older digests: a stored head is at an arbitrary index | The state keeps each author's commands after the last head that it signed |
 | Migration of the write-ahead log | Rewriting it | A marker where format 5 has `first_index`. Commands of format 5 are not hashed, because another server may have them in its snapshot |
 | Preventing a second adoption | A flag in the gateway's bundle: a gateway must work from its original bundle | The version byte of every later ciphertext, the head file, and the other servers |
-| Reading around wrong fragments | A tag on each fragment: repaired and released objects would have none | Random sets of `k` fragments. This is too slow for the largest minorities of large clusters |
+| Reading around wrong fragments | A tag on each fragment: repaired and released objects would have none | Random sets of `k` fragments. This was too slow for the largest minorities of large clusters: see [wrong fragments](wrong-fragments.md) |
 
 ## Wrong guesses
 

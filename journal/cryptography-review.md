@@ -242,7 +242,7 @@ The first four were reproduced with in-process servers whose replies were edited
 | Medium | A restarted gateway's empty replica has the same head as a new cluster. The initial state followed by a forged command skipped the comparison with the head file, and reset that file from index 14 to 0 | Fixed: commands apply only to an adopted replica |
 | Medium | A Rust client accepted an old prefix that servers had extended with their own commands, and ordered the deletion of a live object | Narrowed: it leaves collection to the gateways that its state lists. A prefix from before the first gateway, `compact`, and an isolated gateway without a head file remain. Documented |
 | Medium | Phrase checks read records of runs without a segment. For a run of one document, a read occurred only if the document had the phrase's words | Fixed: those records stay in memory |
-| Medium | Fragments have no authenticators, and a reader tries random sets of `k` for 4 seconds. With `f` false fragments it needs `C(N, k) / C(N - f, k)` trials on average: 3 with 5 servers, 54 with 15, 105,000 with 39. Calculated, not measured | Open, and documented. A hash of each fragment in the verified layout would remove the search |
+| Medium | Fragments have no authenticators, and a reader tries random sets of `k` for 4 seconds. With `f` false fragments it needs `C(N, k) / C(N - f, k)` trials on average: 3 with 5 servers, 54 with 15, 105,000 with 39. Calculated, not measured | Fixed up to about 40 servers: see [wrong fragments](wrong-fragments.md). A hash of each fragment in the verified layout would remove the search |
 | Low | The rows of a pair filter were linear in secrets of single words, so four phrases could show that they share words | Fixed: a folded product |
 | Low | Sign-on accepted an address without `email_verified`, and lower-cased the Kelvin sign to `k` | Fixed |
 | Low | The sign-in cookie has no `__Host-` prefix, so a sibling subdomain can make a browser finish another person's sign-in | Open |

@@ -103,7 +103,11 @@ impl Fragments {
         });
         let has_redundancy = self.replies.len() >= get_min_set_size(data_count);
         let create_search = move || {
-            ConsistentSetSearch::new(&self.select_data(self.replies.keys()), data_count, total_count)
+            ConsistentSetSearch::new(
+                &self.select_data(self.replies.keys()),
+                data_count,
+                total_count,
+            )
         };
         let mut search = None;
         let consistent_sets = iter_trials(timeout * 3 / 4)
@@ -113,7 +117,8 @@ impl Fragments {
         let sets = random_sets.next().into_iter().chain(consistent_sets).chain(random_sets);
         sets.filter_map(move |indexes| {
             let subset = self.select_data(indexes.iter().take(data_count));
-            let mut object = erasure::decode_fragments(subset, data_count, total_count).ok()?.concat();
+            let mut object =
+                erasure::decode_fragments(subset, data_count, total_count).ok()?.concat();
             object.truncate(self.layout.length as usize);
             Some(object.into())
         })
@@ -189,7 +194,8 @@ mod tests {
     #[test]
     fn largest_minority_of_wrong_fragments_costs_few_decodings() {
         for counts in [(14, 40, 19), (13, 39, 19), (5, 15, 7), (3, 9, 4), (4, 8, 2), (10, 18, 3)] {
-            for corruption in [Corruption::AllBytes, Corruption::OneBit, Corruption::OtherCodeword] {
+            for corruption in [Corruption::AllBytes, Corruption::OneBit, Corruption::OtherCodeword]
+            {
                 let (object, fragments) = create_fragments(counts, corruption);
                 // One search in 3,400 misses one of 19 wrong fragments, and the reader retries.
                 let mut candidates = (0..2).flat_map(|_| {
