@@ -17,3 +17,12 @@ version, so it undid the import. The released limit on keyword rules during impo
 
 The exclusion is the task of the import's own session, so it cannot expire while the publication is still valid. A gateway that pauses in that
 step delays conditional updates until its session expires. Only the chosen option was built.
+
+## Starvation
+
+The exclusions of concurrent imports overlap. With 2 loops of imports, label changes took 4 to 36 ms; with 8 or 24, the first one failed with 503
+after its 5 s of retries. An excluded update now opens a session, and an import waits for the sessions that exist when it is ready to publish.
+Later ones do not count, so imports cannot starve either. No cycle exists: a waiting import waits for updates, they wait for publishing imports,
+and those wait only for a seal, which reserves no memory.
+
+A first version of the test passed without the fix, because its label changes ended before any import was published.

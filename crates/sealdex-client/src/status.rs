@@ -292,7 +292,7 @@ fn name_task(task: &Task) -> &'static str {
         Task::Merge(_) => "merge",
         Task::Rebuild(_) => "rebuild",
         Task::Import | Task::PublishImport => "import",
-        Task::Upload => "upload",
+        Task::Upload | Task::ConditionalUpdate => "upload",
         Task::Scan => "scan",
         Task::Repair => "repair",
     }

@@ -133,6 +133,8 @@ pub enum Task {
     Repair,
     /// An import that is about to be published. Excludes updates that have a `read_index`.
     PublishImport,
+    /// An update that [`Task::PublishImport`] excluded. Later publications of imports wait for it.
+    ConditionalUpdate,
 }
 
 impl Task {

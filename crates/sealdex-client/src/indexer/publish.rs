@@ -6,7 +6,7 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use futures::future::BoxFuture;
 use sealdex_protocol::catalog::Run;
-use sealdex_protocol::command::{Command, Publication, Rejection, Upload};
+use sealdex_protocol::command::{Command, Publication, Rejection, Task, Upload};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{RunId, codec};
 use sealdex_scheme::keys::{DocumentHash, Purpose};
@@ -127,6 +127,7 @@ impl Indexer {
     /// conditional update, which read the version before the import. So this excludes further ones
     /// until the session ends, and seals those that wrote an imported document.
     async fn order_after_conditional_updates(&self, pending: &PendingPublication) -> Result<()> {
+        self.wait_for_excluded_updates().await?;
         self.cluster.propose_command(Command::BeginImportPublication(pending.session.id)).await??;
         let has_conflict = retry_operation(|| async {
             self.cluster.run_barrier().await?;
@@ -137,6 +138,20 @@ impl Indexer {
         });
         if has_conflict.await? {
             self.seal_before_import().await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the updates that other imports have excluded so far. Later ones do not count, so
+    /// that neither imports nor updates starve.
+    async fn wait_for_excluded_updates(&self) -> Result<()> {
+        let index = self.cluster.get_index();
+        while self.cluster.read_state(|state| {
+            let mut sessions = state.sessions.iter();
+            sessions.any(|(id, session)| id.0 <= index && session.task == Task::ConditionalUpdate)
+        }) {
+            tokio::time::sleep(POLL_INTERVAL / 4).await;
+            self.cluster.run_barrier().await?;
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Conditional updates, label changes and holds, between two clients.
 
 use futures::future::join_all;
+use sealdex_protocol::command::{Command, Task};
 
 use super::*;
 
@@ -221,7 +222,7 @@ async fn label_changes_finish_during_continuous_imports_of_their_document() {
         }
     });
     let changes = async {
-        for number in 0..10 {
+        for number in 0..4 {
             let label = format!("label:{number}");
             tokio::time::sleep(Duration::from_millis(200)).await;
             change_labels(&clients[number % 2], &label, &label, "").await.unwrap();
@@ -229,4 +230,17 @@ async fn label_changes_finish_during_continuous_imports_of_their_document() {
         is_finished.set(true);
     };
     tokio::join!(join_all(imports), changes);
+    assert!(get_labels(&clients[0]).await[0].starts_with("import:"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn label_change_waits_for_the_expiry_of_an_abandoned_import_publication() {
+    let (_servers, client) = start_cluster(1).await;
+    client.put_document(create_document("d", "old")).await.unwrap();
+    let cluster = &client.0.cluster;
+    let index = cluster.propose_command(Command::OpenSession(Task::Import)).await.unwrap().unwrap();
+    let command = Command::BeginImportPublication(sealdex_protocol::SessionId(index));
+    cluster.propose_command(command).await.unwrap().unwrap();
+    change_labels(&client, "key", "signed", "").await.unwrap();
+    assert_eq!(get_labels(&client).await, ["old", "signed"]);
 }

@@ -74,8 +74,8 @@ fn encode_document(document: Document) -> EncodedDocuments {
 fn list_import_sessions(client: &Client) -> Vec<sealdex_protocol::SessionId> {
     client.0.cluster.read_state(|state| {
         let sessions = state.sessions.iter();
-        let imports =
-            sessions.filter(|(_, session)| matches!(session.task, Task::Import | Task::PublishImport));
+        let imports = sessions
+            .filter(|(_, session)| matches!(session.task, Task::Import | Task::PublishImport));
         imports.map(|(&id, _)| id).collect()
     })
 }

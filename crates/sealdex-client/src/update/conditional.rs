@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use sealdex_protocol::command::Task;
 use sealdex_protocol::limits::CONTENTION_TIMEOUT;
 use sealdex_scheme::keys::DocumentHash;
 use tokio::time::{Instant, sleep};
@@ -56,7 +57,8 @@ impl Client {
         let start_time = Instant::now();
         let mut round = update.attempt.clone();
         loop {
-            let result = retry_operation(|| self.run_round(&update, &round, decide.clone())).await;
+            let run_round = || self.run_round(&update, &round, decide.clone());
+            let result = retry_operation(|| self.run_between_imports(start_time, run_round)).await;
             let (index, output) = match result {
                 Ok((index, output)) => (index, Some(output)),
                 Err(error @ (Error::OutcomeUnknown { .. } | Error::Unavailable { .. })) => {
@@ -78,6 +80,35 @@ impl Client {
             sleep(start_time.elapsed().min(POLL_INTERVAL).mul_f64(rand::random())).await;
             round = round.begin_next_round();
         }
+    }
+
+    /// Calls `run_round`. If an import's publication excludes it, this postpones further ones and
+    /// calls it again once the current ones have ended.
+    async fn run_between_imports<T, F: Future<Output = Result<T>>>(
+        &self,
+        start_time: Instant,
+        run_round: impl Fn() -> F + Copy,
+    ) -> Result<T> {
+        let cluster = &self.0.cluster;
+        let is_excluded = || cluster.read_state(|state| state.has_task(&Task::PublishImport));
+        let mut session = None;
+        let mut result = run_round().await;
+        while matches!(result, Err(Error::Unavailable { .. })) && is_excluded() {
+            if session.is_none() {
+                session = Some(cluster.open_session(Task::ConditionalUpdate).await?);
+            }
+            while is_excluded() {
+                if start_time.elapsed() > CONTENTION_TIMEOUT {
+                    return Err(Error::Overloaded {
+                        reason: "an import is being published".into(),
+                    });
+                }
+                sleep(POLL_INTERVAL / 4).await;
+                cluster.run_barrier().await?;
+            }
+            result = retry_operation(run_round).await;
+        }
+        result
     }
 
     /// Returns the index of the round's update, if it needed one, and the output of `decide`.

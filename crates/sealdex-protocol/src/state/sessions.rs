@@ -30,7 +30,8 @@ impl ClusterState {
 
     pub(super) fn open_session(&mut self, index: u64, task: &Task) -> Result<(), Rejection> {
         // Maintenance is exempt from the limit, so that overload cannot block recovery.
-        let is_for_user = matches!(task, Task::Import | Task::Upload | Task::Scan);
+        let is_for_user =
+            matches!(task, Task::Import | Task::Upload | Task::Scan | Task::ConditionalUpdate);
         if is_for_user && self.sessions.len() >= MAX_SESSIONS {
             return Err(Rejection::TooManySessions);
         }
