@@ -21,4 +21,4 @@ barrier and most of the kernel tuning. Their gains are in their own entries.
 | Answers checked, and wrong | 329,890 and 0 |
 
 The generator itself started searches 32 ms late at p99, so the latencies mostly measure the machine.
-`docs/performance.md` compares the baseline with the current code on an idle one.
+[performance-0.1.0.md](performance-0.1.0.md) compares the baseline with 0.1.0 on an idle one.

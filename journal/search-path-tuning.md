@@ -8,7 +8,7 @@ during an import and 25.2 ms during a compaction. The target allows twice the fi
 
 All runs used 5 servers and one gateway on 16 cores of a 32-core EPYC virtual machine, on which
 other jobs were often compiling. Unless stated, builds had no LTO. **Most latencies are single runs of
-2 to 8 s**, and repeats differed by up to two times. The final figures are in `docs/performance.md`.
+2 to 8 s**, and repeats differed by up to two times. The final figures are in [performance-0.1.0.md](performance-0.1.0.md).
 
 ## Protecting small searches
 
