@@ -71,7 +71,8 @@ pub enum MembershipCommand {
     PromoteLearner(ServerId),
     /// Gives a server a new incarnation. The files of `previous` no longer count.
     ReplaceServer { previous: ServerId, incarnation: u32 },
-    /// Makes the target set the current set, if [`ClusterState::can_finish_change`].
+    /// Makes the target set the current set, if
+    /// [`can_finish_change`](crate::state::ClusterState::can_finish_change).
     FinishChange,
     /// Marks exactly these members as down.
     SetLiveness { down: Vec<ServerId> },

@@ -141,6 +141,10 @@ impl StoredObject {
                 .unwrap();
             self.cluster.collect_garbage(address, true).await.unwrap();
         }
+        self.check_plaintext().await;
+    }
+
+    async fn check_plaintext(&self) {
         assert!(
             self.cluster
                 .read_extents_with(&self.extents, &Default::default(), Lane::Bulk)
@@ -162,13 +166,7 @@ impl StoredObject {
         for holder in self.get_layout().holders.iter().flatten().take(2) {
             self.servers.stop_server(usize::from(holder.number) - 1).await;
         }
-        assert!(
-            self.cluster
-                .read_extents_with(&self.extents, &Default::default(), Lane::Bulk)
-                .await
-                .unwrap()
-                == PLAINTEXT
-        );
+        self.check_plaintext().await;
         assert!((1..=5).all(|number| !self.cluster.is_quarantined(number)));
     }
 }
