@@ -245,7 +245,7 @@ The first four were reproduced with in-process servers whose replies were edited
 | Medium | Fragments have no authenticators, and a reader tries random sets of `k` for 4 seconds. With `f` false fragments it needs `C(N, k) / C(N - f, k)` trials on average: 3 with 5 servers, 54 with 15, 105,000 with 39. Calculated, not measured | Fixed up to about 40 servers: see [wrong fragments](wrong-fragments.md). A hash of each fragment in the verified layout would remove the search |
 | Low | The rows of a pair filter were linear in secrets of single words, so four phrases could show that they share words | Fixed: a folded product |
 | Low | Sign-on accepted an address without `email_verified`, and lower-cased the Kelvin sign to `k` | Fixed |
-| Low | The sign-in cookie has no `__Host-` prefix, so a sibling subdomain can make a browser finish another person's sign-in | Open |
+| Low | The sign-in cookie had no `__Host-` prefix, so a sibling subdomain could make a browser finish another person's sign-in | Fixed in `8447c46`, for HTTPS |
 | Low | The page said that no message identifies a deleted document, but repeated reads of records do. Its condition for freshness ignored links that were marked slow | Corrected |
 | Low | Unnamed: vocabulary sizes, the shard of a client's first lookup, probes of all documents for dates with exclusions, lost races of conditional updates, segments far below a million pairs, and majorities of earlier memberships | Documented |
 
