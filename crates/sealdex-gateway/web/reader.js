@@ -15,7 +15,7 @@ import {
   runAction,
   setText,
 } from "./dom.js";
-import { searchDocuments } from "./results.js";
+import { revealFocusedHit, searchDocuments } from "./results.js";
 
 const MAX_LISTED_MAILBOXES = 5;
 let matchIndex = 0;
@@ -130,5 +130,6 @@ async function deleteDocument(id) {
 getElement("previous-match").onclick = () => selectMatch(matchIndex - 1);
 getElement("next-match").onclick = () => selectMatch(matchIndex + 1);
 getDialog("document").onclose = () => {
+  revealFocusedHit();
   if (!getDialog("document").open && readView().documentId) navigateTo({ documentId: "" });
 };

@@ -130,9 +130,17 @@ function renderSummary({ ids, count, cursor, unmatched_terms = [], hints = [] },
 function renderHits(ids, query, signal) {
   const loaders = ids.map((id) => appendHit(id, query, signal)).values();
   const runLoaders = async () => {
-    for (const loadHit of loaders) await loadHit();
+    for (const loadHit of loaders) {
+      await loadHit();
+      revealFocusedHit();
+    }
   };
   for (let index = 0; index < CONCURRENT_HIT_LOADS; index++) runLoaders();
+}
+
+/** Scrolls to the hit with the keyboard focus, which the hits above push down as they load. */
+export function revealFocusedHit() {
+  getElement("results").querySelector(":focus-visible")?.scrollIntoView({ block: "nearest" });
 }
 
 /** Returns the function that loads the hit's details.

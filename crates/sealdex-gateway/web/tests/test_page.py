@@ -244,6 +244,26 @@ def test_address_restores_search_page_and_document(page):
     expect(page.locator("#page-range")).to_contain_text("24 of 30")
 
 
+def test_focused_hit_stays_visible_when_the_hits_above_it_load(page):
+    page.evaluate(
+        """() => {
+            const send = window.fetch;
+            const released = new Promise((resolve) => (window.releaseReads = resolve));
+            window.fetch = async (url, options) => {
+                if (String(url).includes("/documents/")) await released;
+                return send(url, options);
+            };
+        }"""
+    )
+    submit_search(page, "litigation")
+    expect(page.locator("#results a")).to_have_count(12)
+    page.locator("#results a").nth(10).press("Tab")
+    page.evaluate("releaseReads()")
+    expect(page.locator("#results mark")).to_have_count(12)
+    expect(page.locator("#results a").last).to_be_focused()
+    expect(page.locator("#results a").last).to_be_in_viewport()
+
+
 def test_waiting_or_failed_search_shows_no_old_state(page):
     submit_search(page, "litigation")
     expect(page.locator("#results a")).to_have_count(12)
