@@ -451,3 +451,73 @@ By reading. No existing campaign's limits, timing, workload or seed changed.
 | Client races, WAL crashes, forward privacy, storage | As strict. |
 
 Not checked: lying servers, partitions, power loss, full disks, membership changes, sign-on, the web page, leakage and latency.
+
+## Model audit of import ordering and renamed files
+
+A model that wrote none of the code audited the binary of e88d43a, on 6 cores of a shared machine.
+
+### Campaigns
+
+The workload of the previous audit ran with new seeds. The weight of imports was raised from 0.4 to 2.5, against 16.5 for the other updates.
+
+| Seed | Servers | `min_segment_pairs` | Seconds | Checked reads | Updates | Faults | Violations |
+|--:|--:|---|--:|--:|--:|--:|--:|
+| 101 | 5 | 0 | 180 | 13,744 | 3,852 | 87 | 0 |
+| 102 | 3 | default | 180 | 16,364 | 3,633 | 86 | 0 |
+| 103 | 3 | 0 | 150 | 23,955 | 2,727 | 70 | 0 |
+| 104 | 5 | default | 150 | 19,487 | 3,159 | 93 | 0 |
+
+Each ran once. Updates include expected refusals. The checker rejected planted stale reads and lost updates in each history.
+The final export equalled the model, no server file held a plaintext marker, and no process panicked.
+
+That workload never runs an import and a conditional update on the same document at once, so it cannot check their order.
+A second one does: six loops of imports against six loops of label changes and `If-Match` puts, with gateways killed or paused for 0.5 to 12 s.
+It checks that no read shows a version older than an acknowledged import, that an acknowledged label stays until the next import,
+and that a refused label never appears.
+
+| Binary | A hold exists | Imports | Applied conditional updates | Reads | Faults | Violations |
+|---|---|--:|--:|--:|--:|--:|
+| e88d43a | no | 627 | 4,230 | 8,028 | 29 | 0 |
+| e88d43a | yes | 620 | 2,694 | 5,903 | 23 | 0 |
+
+As a control, it reported 436 violations in a short run on 3fd3d84, which precedes the ordering fix.
+
+### Findings
+
+1. **A renamed file can still leave its wall,** with exit status 0 and no warning. Six plain renames, moves and path spellings kept the label.
+   These did not, against the manual: a rename onto a stored path, a swap of two names, a rename whose old path gets a new file,
+   and an `add` by a key that the wall denies. Labels are looked up only for a new ID, and only among the vanished files that the caller can read.
+   The manual now lists the cases; at e88d43a the fault remains.
+2. **A killed gateway also delays the imports of other gateways.** Since 8626bf2, imports wait for the session of an excluded update, until it expires.
+   Three of five kills of a gateway that ran only label changes delayed imports by 10 s. Under successive faults, an import of one document took up to 34 s.
+
+### The faults of 0.1.0
+
+The previous audit's schedules for all twelve faults ran again, as did those for late admin requests, reindexing and holds on files that await extraction.
+None recurred. The old disk undid the delete in 0 of 16 runs. Eight imports of 770 MB peaked at 2.3 GiB.
+After a server's log files were deleted, `verify` reported it and the files were rewritten, but one `status` right after `verify` still tolerated 2 losses.
+The dropped fragments and the log that conflicts with its snapshot need a build, and did not run.
+
+### Documented limits
+
+| Limit | Observed |
+|---|---|
+| A late request without a key | A put, an atomic import and a restricted import each undid a delete; an ordinary import got 503 |
+| A pause of 10 s or more | Eight kinds of request got 503 after 15 s |
+| A key older than 262,144 commands | Refused if it waited in the gateway; applied again if it was sent after 276,000 updates |
+| A rollback that no reachable process knows of | The delete was lost, 2 of 2 |
+| Three replicas down, of 7 servers | 503 for 11 s, then all results |
+| A gateway dies while it publishes | 4 of 21 kills delayed a put by 10 s, with a hold; each got 200 |
+| A slowly read phrase search | 80,000 candidates and a compaction: the connection was aborted. The previous audit's search had no phrase |
+| Pages are separate snapshots | 20 pages between imports, deletes and compactions: none missing or repeated |
+| An import is not atomic | 504 named 175,000 documents, and as many were stored. A document deleted during an import existed afterwards |
+| An export delays a purge | `compact` waited, the export was intact, and the fragments were then deleted |
+| Purge deadline of 40 s | Purged after 10 s |
+
+### Tests that changed between dcc7a4d and 74584ef
+
+By reading, no fault test was loosened: no limit, timing, workload or seed changed, and none was removed or ignored.
+Existing tests changed only in their error patterns, which now have named fields, and by one assertion that moved into a function.
+8626bf2 cut its own regression test, which is newer than dcc7a4d, from 10 label changes to 4, and added an assertion. The audit did not run it without the fix.
+
+Not checked: lying servers, partitions, power loss, full disks, membership changes, zones, the 429 after 60 s, sign-on, the web page, leakage and latency.
