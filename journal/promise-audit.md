@@ -517,7 +517,7 @@ The dropped fragments and the log that conflicts with its snapshot need a build,
 ### Tests that changed between dcc7a4d and 74584ef
 
 By reading, no fault test was loosened: no limit, timing, workload or seed changed, and none was removed or ignored.
-Existing tests changed only in their error patterns, which now have named fields, and by one assertion that moved into a function.
+Existing fault tests changed only in their error patterns, which now have named fields, and by one assertion that moved into a function.
 8626bf2 cut its own regression test, which is newer than dcc7a4d, from 10 label changes to 4, and added an assertion. The audit did not run it without the fix.
 
 Not checked: lying servers, partitions, power loss, full disks, membership changes, zones, the 429 after 60 s, sign-on, the web page, leakage and latency.
