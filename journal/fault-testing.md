@@ -176,3 +176,12 @@ read. A server stops reading a connection while 8 MiB of responses are unwritten
 its next timer tick. After a tick without input it scheduled no other, so a response that took over half a
 second to drain hung the connection. The channel now reports when its queue has drained. Some of the
 failures under overload above, which were put down to starvation, may have had this cause.
+
+## A search succeeded although every server lied
+
+`no_answer_is_wrong_when_all_servers_lie` failed in 9 of 130 runs on 2 cores. The first guess was that a replayed reply equalled the true one.
+Excluding such replies changed nothing: 9 failures in 205 runs. The cause was the list cache. A keyword that an earlier search had as a wall needs no
+server, so its search succeeds whenever it gets a batch of its own.
+
+The test now requires the error from a client with an empty cache, and from the other client that error or the exact answer. With the answers
+checked, 184 of 184 runs passed, with 16 right answers from the cache. A model review found that the first replacement accepted any error, which was corrected.

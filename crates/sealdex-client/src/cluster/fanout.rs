@@ -87,41 +87,41 @@ impl<'a> Fanout<'a> {
                 });
             }
             tokio::select! {
-                            biased;
-                            Some((server_number, indexes, result)) = calls.next() => {
-                                let (witness, replies) = result.unwrap_or_else(|error| {
-                                    last_error = Some(error.to_string());
-                                    (None, Vec::new())
-                                });
-                                if let Some((sender, witness)) = self.witnesses.zip(witness) {
-                                    _ = sender.try_send(witness);
-                                }
-                                for (&index, reply) in indexes.iter().zip(replies) {
-                                    if self.items[index].is_answered {
-                                        continue;
-                                    }
-                                    match reply.map(|body| check_reply(index, &SegmentReply { server_number, body })) {
-                                        Ok(Ok(value)) => {
-                                            checked[index] = Some(value);
-                                            self.items[index].is_answered = true;
-                                        }
-                                        Ok(Err(error)) => {
-                                            cluster.quarantine_server(server_number, error);
-            let segment = self.items[index].segment.id;
-            cluster.health.invalid_replicas.add_replica(segment, server_number);
-                                            last_error = Some(format!("server {server_number} failed a check: {error}"));
-                                        }
-                                        Err(error) => last_error = Some(error.to_string()),
-                                    }
-                                }
-                                self.assign_replicas(indexes, &mut assignment);
-                            }
-                            () = &mut hedge_timer => {
-                                self.assign_replicas(0..self.items.len(), &mut assignment);
-                                hedge_delay *= 4;
-                                hedge_timer.as_mut().reset(Instant::now() + hedge_delay);
-                            }
+                biased;
+                Some((server_number, indexes, result)) = calls.next() => {
+                    let (witness, replies) = result.unwrap_or_else(|error| {
+                        last_error = Some(error.to_string());
+                        (None, Vec::new())
+                    });
+                    if let Some((sender, witness)) = self.witnesses.zip(witness) {
+                        _ = sender.try_send(witness);
+                    }
+                    for (&index, reply) in indexes.iter().zip(replies) {
+                        if self.items[index].is_answered {
+                            continue;
                         }
+                        match reply.map(|body| check_reply(index, &SegmentReply { server_number, body })) {
+                            Ok(Ok(value)) => {
+                                checked[index] = Some(value);
+                                self.items[index].is_answered = true;
+                            }
+                            Ok(Err(error)) => {
+                                cluster.quarantine_server(server_number, error);
+                                let segment = self.items[index].segment.id;
+                                cluster.health.invalid_replicas.add_replica(segment, server_number);
+                                last_error = Some(format!("server {server_number} failed a check: {error}"));
+                            }
+                            Err(error) => last_error = Some(error.to_string()),
+                        }
+                    }
+                    self.assign_replicas(indexes, &mut assignment);
+                }
+                () = &mut hedge_timer => {
+                    self.assign_replicas(0..self.items.len(), &mut assignment);
+                    hedge_delay *= 4;
+                    hedge_timer.as_mut().reset(Instant::now() + hedge_delay);
+                }
+            }
         }
         Ok(checked.into_iter().map(|value| value.expect("all are answered")).collect())
     }

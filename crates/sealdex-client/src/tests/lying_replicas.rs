@@ -186,6 +186,8 @@ async fn searches_succeed_and_status_names_the_liars_while_one_replica_is_honest
 async fn no_answer_is_wrong_when_all_servers_lie() {
     let (servers, client) = start_cluster_with_documents().await;
     let coalition = Coalition::start(&servers, 0..5);
+    let uncached_client = connect_client(&servers).await;
+    assert!(search_ids(&uncached_client, "absent").await.is_empty());
     check_search(&client, 0).await.unwrap();
     coalition.lock().lies = ALL_LIES.into();
     coalition.lock().lie_probability = 0.3;
@@ -198,11 +200,22 @@ async fn no_answer_is_wrong_when_all_servers_lie() {
     // A flipped bit can be one of padding, which changes nothing.
     coalition.lock().lies.retain(|lie| !matches!(lie, Lie::FlippedBit));
     coalition.lock().lie_probability = 1.0;
-    let searches = (0..20).map(|number| client.search(create_search(&format_keyword(number, 101))));
-    for result in join_all(searches).await {
-        assert!(
-            matches!(result, Err(Error::Unavailable { reason }) if reason.contains("failed a check"))
-        );
+    let is_failed_check = |error: &Error| matches!(error, Error::Unavailable { reason } if reason.contains("failed a check"));
+    let search_all = async |client: &Client| {
+        join_all((0..20).map(|number| client.search(create_search(&format_keyword(number, 101)))))
+            .await
+    };
+    // `client` has cached the lists of its walls, so it can answer for those without a server.
+    for (number, result) in search_all(&client).await.into_iter().enumerate() {
+        if result.as_ref().is_err_and(is_failed_check) {
+            continue;
+        }
+        let mut results = result.unwrap();
+        let expected = (number..DOCUMENT_COUNT).step_by(101).map(|number| format!("d{number}"));
+        assert_eq!(BTreeSet::from_iter(results.collect_ids().await.unwrap()), expected.collect());
+    }
+    for result in search_all(&uncached_client).await {
+        assert!(result.as_ref().is_err_and(is_failed_check));
     }
 }
 
