@@ -40,7 +40,7 @@ def summarize_run(path: Path, quiet_p99_ms: float) -> str:
     for kind in report["settings"]["background"]:
         figures.append(f"{latencies['search']['p99_ms'] / quiet_p99_ms:.2f}x quiet p99")
         figures.append(f"longest {kind} {latencies[kind]['max_ms']:.0f} ms")
-    error_count = sum(step["measurements"]["errors"].values())
+    error_count = sum(group["count"] for group in step["measurements"]["errors"].values())
     figures.append(f"{error_count} errors, {report['check']['wrong_answers']} wrong")
     return ", ".join(figures)
 
