@@ -79,6 +79,29 @@ fn file_keeps_its_labels_under_a_new_path() {
 }
 
 #[test]
+fn labels_follow_a_file_between_paths_that_have_documents() {
+    let cluster = Cluster::start(1);
+    for name in ["a", "b", "c", "d", "e", "g"] {
+        cluster.write_file(&format!("d/{name}"), format!("lease {name}"));
+    }
+    cluster.run_command("add d").assert_success();
+    for name in ["a", "c", "e", "g"] {
+        cluster.run_command(&format!("label d/{name} --add matter:{name}")).assert_success();
+    }
+    // Overwrite b, swap c and d, reuse the path of e, and copy g.
+    for (old, new) in [("a", "b"), ("c", "t"), ("d", "c"), ("t", "d"), ("e", "f")] {
+        fs::rename(cluster.get_path("d").join(old), cluster.get_path("d").join(new)).unwrap();
+    }
+    cluster.write_file("d/e", "another lease");
+    cluster.write_file("d/h", "lease g");
+    cluster.run_command("add --sync --delete d").assert_success();
+    assert_eq!(cluster.search_ids("matter:a"), ["d/b"]);
+    assert_eq!(cluster.search_ids("matter:c"), ["d/c", "d/d"]);
+    assert_eq!(cluster.search_ids("matter:e"), ["d/e", "d/f"]);
+    assert_eq!(cluster.search_ids("matter:g"), ["d/g"]);
+}
+
+#[test]
 fn lower_case_operator_gets_a_hint_and_a_mistyped_date_label_is_a_date() {
     let cluster = Cluster::start(1);
     cluster.write_file("lines", r#"{"id": "a", "keywords": ["date: 2002-08-15"]}"#);

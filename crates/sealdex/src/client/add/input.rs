@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use aws_lc_rs::digest::{self, SHA256};
+use tokio::sync::OnceCell;
 use walkdir::WalkDir;
 
 use super::report::Report;
@@ -14,12 +15,15 @@ pub(super) struct InputFile {
     /// `HOST:/absolute/path`.
     pub source: String,
     pub length: u64,
+    sha256: OnceCell<String>,
 }
 
 impl InputFile {
+    /// Reads the file at the first call only.
     pub async fn compute_sha256(&self) -> Result<String> {
         let path = self.path.clone();
-        tokio::task::spawn_blocking(move || hash_file(&path)).await?
+        let compute = async || tokio::task::spawn_blocking(move || hash_file(&path)).await?;
+        self.sha256.get_or_try_init(compute).await.cloned()
     }
 }
 
@@ -76,7 +80,12 @@ impl Input {
                 Ok((metadata, _)) if metadata.is_dir() => {}
                 Ok((metadata, path)) if metadata.is_file() => {
                     let source = format!("{source}{}", path.strip_prefix(directory)?.display());
-                    self.files.push(InputFile { path, source, length: metadata.len() });
+                    self.files.push(InputFile {
+                        path,
+                        source,
+                        length: metadata.len(),
+                        sha256: OnceCell::new(),
+                    });
                 }
                 Ok((_, path)) => report.record_failure(&path, &"not a regular file"),
                 Err(error) => {

@@ -18,7 +18,7 @@ use self::input::Input;
 use self::renamed::FormerDocuments;
 use self::report::Report;
 use self::upload::{FileUpload, UploadOptions};
-use self::vanished::{find_unlisted_documents, process_vanished_files};
+use self::vanished::{find_directory_documents, process_vanished_files};
 use super::error::{RequestError, has_error_code};
 use super::{ConnectionArguments, GatewayClient};
 
@@ -44,8 +44,8 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let options = &arguments.options;
     let mut report = Report::new();
     let input = Input::list_paths(&arguments.paths, &mut report);
-    let unlisted = find_unlisted_documents(gateway, &input).await?;
-    let former_documents = &FormerDocuments::new(&unlisted);
+    let documents = find_directory_documents(gateway, &input).await?;
+    let former_documents = &FormerDocuments::new(&documents);
     let mut uploads = futures::stream::iter(input.files.iter().enumerate())
         .map(|(partition, file)| async move {
             (
@@ -69,7 +69,7 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     if options.sync {
         // A renamed file whose upload failed would otherwise lose its only document.
         let should_delete = arguments.delete && report.counts.failures == 0;
-        process_vanished_files(gateway, &unlisted, should_delete, &mut report).await;
+        process_vanished_files(gateway, &documents, should_delete, &mut report).await;
     }
     report.print_summary()
 }

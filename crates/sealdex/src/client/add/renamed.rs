@@ -4,31 +4,31 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
-use sealdex_api::DocumentResponse;
 
 use super::input::InputFile;
-use super::vanished::UnlistedDocument;
+use super::vanished::DirectoryDocument;
 
-/// The labeled documents whose ID is not in the input.
+/// The labeled documents that came from the input's directories.
 #[derive(Default)]
 pub(super) struct FormerDocuments<'a> {
-    by_source: HashMap<&'a str, Vec<&'a DocumentResponse>>,
-    /// Only those whose file has vanished and was not empty.
-    by_sha256: HashMap<&'a str, Vec<&'a DocumentResponse>>,
+    /// Those whose file may be listed under another ID.
+    by_source: HashMap<&'a str, Vec<&'a DirectoryDocument<'a>>>,
+    /// The others, unless they are empty.
+    by_sha256: HashMap<&'a str, Vec<&'a DirectoryDocument<'a>>>,
 }
 
 impl<'a> FormerDocuments<'a> {
-    pub fn new(unlisted: &'a [UnlistedDocument]) -> Self {
+    pub fn new(directory_documents: &'a [DirectoryDocument]) -> Self {
         let mut documents = Self::default();
-        for UnlistedDocument { stored, has_vanished, .. } in unlisted {
-            let (map, key) = match has_vanished {
+        for document @ DirectoryDocument { stored, .. } in directory_documents {
+            let (map, key) = match document.has_vanished || document.listed_file.is_some() {
                 _ if stored.keywords.is_empty() => continue,
                 true if stored.content_length == 0 => continue,
                 true => (&mut documents.by_sha256, &stored.sha256),
                 false => (&mut documents.by_source, &stored.source),
             };
             if let Some(key) = key {
-                map.entry(key).or_default().push(stored);
+                map.entry(key).or_default().push(document);
             }
         }
         documents
@@ -36,12 +36,20 @@ impl<'a> FormerDocuments<'a> {
 
     /// Returns the distinct labels of the documents that `file` was stored as.
     pub async fn find_labels(&self, file: &InputFile) -> Result<Vec<String>> {
-        let renamed = match self.by_sha256.is_empty() {
-            true => None,
-            false => self.by_sha256.get(file.compute_sha256().await?.as_str()),
-        };
-        let documents = self.by_source.get(file.source.as_str()).into_iter().chain(renamed);
-        let mut labels = Vec::from_iter(documents.flatten().flat_map(|stored| &stored.keywords));
+        let mut documents = self.by_source.get(file.source.as_str()).cloned().unwrap_or_default();
+        if !self.by_sha256.is_empty() {
+            let sha256 = file.compute_sha256().await?;
+            for &document in self.by_sha256.get(sha256.as_str()).into_iter().flatten() {
+                // If the document's own file still has these bytes, `file` is a copy.
+                match document.listed_file {
+                    Some(other)
+                        if other.compute_sha256().await.is_ok_and(|hash| hash == sha256) => {}
+                    _ => documents.push(document),
+                }
+            }
+        }
+        let mut labels =
+            Vec::from_iter(documents.iter().flat_map(|document| &document.stored.keywords));
         labels.sort_unstable();
         labels.dedup();
         Ok(labels.into_iter().cloned().collect())

@@ -93,7 +93,12 @@ impl FileUpload<'_> {
         let is_same_source = stored.source.as_ref() == Some(&file.source);
         let may_overwrite = options.replace || is_same_source;
         let is_equal = (options.sync || !may_overwrite) && self.is_content_equal(&stored).await?;
-        let labels = options.merge_labels(&stored.keywords);
+        let mut labels = stored.keywords.clone();
+        if !is_equal && stored.sha256 != Some(file.compute_sha256().await?) {
+            let inherited = former_documents.find_labels(file).await?;
+            labels.extend(inherited.into_iter().filter(|label| !stored.keywords.contains(label)));
+        }
+        let labels = options.merge_labels(&labels);
         match stored.source.as_deref() {
             source if !is_equal && !may_overwrite => bail!(
                 "a different document with this ID came from {}; --replace overwrites it",

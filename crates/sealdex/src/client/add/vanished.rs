@@ -1,6 +1,6 @@
-//! Finds the documents that came from a directory and whose file is no longer there.
+//! Finds the documents that came from a directory and handles those whose file is no longer there.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -10,27 +10,30 @@ use reqwest::header::IF_MATCH;
 use reqwest::{Method, RequestBuilder, Response};
 use sealdex_api::{DocumentResponse, SearchBody, SearchResponse};
 
-use super::input::{Input, InputDirectory};
+use super::input::{Input, InputDirectory, InputFile};
 use super::report::{Outcome, Report};
 use crate::client::GatewayClient;
 use crate::client::gateway::build_document_path;
 
 const MAX_CONCURRENT_REQUESTS: usize = 32;
 
-/// A document from `directory` whose ID is not among the files to add.
-pub(super) struct UnlistedDocument<'a> {
+/// A document from `directory`, as it was before any upload.
+pub(super) struct DirectoryDocument<'a> {
     pub stored: DocumentResponse,
+    /// The file to add under the same ID.
+    pub listed_file: Option<&'a InputFile>,
     /// False if the file may exist: it can be unreadable, or listed under another ID.
     pub has_vanished: bool,
     directory: &'a InputDirectory,
 }
 
-pub(super) async fn find_unlisted_documents<'a>(
+pub(super) async fn find_directory_documents<'a>(
     gateway: &GatewayClient,
     input: &'a Input,
-) -> Result<Vec<UnlistedDocument<'a>>> {
-    let paths = input.files.iter().filter_map(|file| file.path.to_str());
-    let mut seen_ids: HashSet<_> = paths.map(str::to_owned).collect();
+) -> Result<Vec<DirectoryDocument<'a>>> {
+    let files_by_id: HashMap<_, _> =
+        input.files.iter().filter_map(|file| Some((file.path.to_str()?, file))).collect();
+    let mut seen_ids = HashSet::new();
     let mut documents = Vec::new();
     for directory in &input.directories {
         let search = SearchBody {
@@ -47,8 +50,9 @@ pub(super) async fn find_unlisted_documents<'a>(
             .buffered(MAX_CONCURRENT_REQUESTS);
         while let Some(result) = results.next().await {
             let Some(stored) = result? else { continue };
-            let has_vanished = has_file_vanished(directory, &stored);
-            documents.push(UnlistedDocument { stored, has_vanished, directory });
+            let listed_file = files_by_id.get(stored.id.as_str()).copied();
+            let has_vanished = listed_file.is_none() && has_file_vanished(directory, &stored);
+            documents.push(DirectoryDocument { stored, listed_file, has_vanished, directory });
         }
     }
     Ok(documents)
@@ -65,12 +69,12 @@ fn has_file_vanished(directory: &InputDirectory, stored: &DocumentResponse) -> b
 /// Reports each vanished file, and with `should_delete` deletes its document.
 pub(super) async fn process_vanished_files(
     gateway: &GatewayClient,
-    unlisted: &[UnlistedDocument<'_>],
+    documents: &[DirectoryDocument<'_>],
     should_delete: bool,
     report: &mut Report,
 ) {
     // A file can reappear during the uploads.
-    let vanished = unlisted.iter().filter(|document| {
+    let vanished = documents.iter().filter(|document| {
         document.has_vanished && has_file_vanished(document.directory, &document.stored)
     });
     let mut results = futures::stream::iter(vanished)
@@ -91,10 +95,10 @@ pub(super) async fn process_vanished_files(
 
 async fn process_document(
     gateway: &GatewayClient,
-    document: &UnlistedDocument<'_>,
+    document: &DirectoryDocument<'_>,
     should_delete: bool,
 ) -> Result<Outcome> {
-    let UnlistedDocument { stored, directory, .. } = document;
+    let DirectoryDocument { stored, directory, .. } = document;
     if !should_delete {
         return Ok(Outcome::Vanished);
     }
