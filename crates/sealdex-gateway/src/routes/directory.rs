@@ -106,13 +106,7 @@ pub(crate) async fn put_group(context: &mut RequestContext, mut request: Request
     let name = read_path_parameter(&mut request).await?;
     let group = Group { name: name.clone(), ..read_json(context, request.into_body()).await? };
     context.set_audit_target(&group);
-    context
-        .state
-        .access
-        .directory
-        .put_entry(DirectoryEntry::from_group(group)?, context.get_attempt())
-        .await?;
-    Ok(respond_with_json(&json!({ "name": name })))
+    put_entry(context, &name, DirectoryEntry::from_group(group)?).await
 }
 
 /// Remove a group
@@ -141,13 +135,7 @@ pub(crate) async fn put_wall(context: &mut RequestContext, mut request: Request)
     let name = read_path_parameter(&mut request).await?;
     let wall = Wall { name: name.clone(), ..read_json(context, request.into_body()).await? };
     context.set_audit_target(&wall);
-    context
-        .state
-        .access
-        .directory
-        .put_entry(DirectoryEntry::from_wall(wall)?, context.get_attempt())
-        .await?;
-    Ok(respond_with_json(&json!({ "name": name })))
+    put_entry(context, &name, DirectoryEntry::from_wall(wall)?).await
 }
 
 /// Remove a wall
@@ -155,6 +143,15 @@ pub(crate) async fn put_wall(context: &mut RequestContext, mut request: Request)
     responses((status = 200, description = "It hides nothing on any gateway", body = Object)))]
 pub(crate) async fn remove_wall(context: &mut RequestContext, request: Request) -> HandlerResult {
     remove_entry(context, request, DirectoryEntryId::Wall).await
+}
+
+async fn put_entry(
+    context: &mut RequestContext,
+    name: &str,
+    entry: DirectoryEntry,
+) -> HandlerResult {
+    context.state.access.directory.put_entry(entry, context.get_attempt()).await?;
+    Ok(respond_with_json(&json!({ "name": name })))
 }
 
 async fn remove_entry(
