@@ -34,6 +34,10 @@ impl<'a> FormerDocuments<'a> {
         documents
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.by_source.is_empty() && self.by_sha256.is_empty()
+    }
+
     /// Returns the distinct labels of the documents that `file` was stored as.
     pub async fn find_labels(&self, file: &InputFile) -> Result<Vec<String>> {
         let mut documents = self.by_source.get(file.source.as_str()).cloned().unwrap_or_default();

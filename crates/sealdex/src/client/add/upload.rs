@@ -94,7 +94,10 @@ impl FileUpload<'_> {
         let may_overwrite = options.replace || is_same_source;
         let is_equal = (options.sync || !may_overwrite) && self.is_content_equal(&stored).await?;
         let mut labels = stored.keywords.clone();
-        if !is_equal && stored.sha256 != Some(file.compute_sha256().await?) {
+        if !is_equal
+            && !former_documents.is_empty()
+            && stored.sha256 != Some(file.compute_sha256().await?)
+        {
             let inherited = former_documents.find_labels(file).await?;
             labels.extend(inherited.into_iter().filter(|label| !stored.keywords.contains(label)));
         }
