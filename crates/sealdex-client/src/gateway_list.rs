@@ -55,7 +55,7 @@ pub(crate) fn list_gateways(
             id: key.to_string(),
             url: member.map(|member| member.url.clone()).filter(|url| !url.is_empty()),
             current: key == cluster.fingerprint,
-            reachable: cluster.peers.is_reachable(key),
+            reachable: cluster.log.peers.is_reachable(key),
             revoked: member.is_some_and(|member| member.is_revoked),
             active: contact.is_some_and(|contact| contact.idle_seconds < MAX_IDLE_SECONDS),
             source_ip: contact.map(|contact| contact.source_ip),

@@ -154,7 +154,7 @@ impl Client {
             .iter()
             .filter(|gateway| gateway.active && gateway.reachable == Some(false))
             .count();
-        let log_forked = cluster.peers.has_fork();
+        let log_forked = cluster.log.peers.has_fork();
         let describe = |(member, status)| self.describe_server(member, status, &catalog);
         let servers = Vec::from_iter(members.zip(statuses).map(describe));
         let pending_merges = self.0.indexer.plan_merges(&catalog, 0).len();

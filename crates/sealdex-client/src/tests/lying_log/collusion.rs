@@ -7,7 +7,7 @@ use sealdex_protocol::limits::DIGEST_WINDOW;
 use sealdex_scheme::keys::Purpose;
 
 use super::*;
-use crate::cluster::log_key::LogKey;
+use crate::log::log_key::LogKey;
 
 /// Makes the leader tell `lie`, and every server confirm it and deny that it has a checkpoint.
 /// Returns whether a client has proposed a checkpoint since.

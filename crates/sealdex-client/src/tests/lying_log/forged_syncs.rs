@@ -10,8 +10,8 @@ use sealdex_protocol::message::Witness;
 use sealdex_scheme::keys::Keys;
 
 use super::*;
-use crate::cluster::log_key::LogKey;
-use crate::cluster::verified_sync::VerifiedSync;
+use crate::log::log_key::LogKey;
+use crate::log::verified_sync::VerifiedSync;
 
 const CHECKPOINT_INDEX: usize = 9;
 

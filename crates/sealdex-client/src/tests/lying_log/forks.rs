@@ -150,7 +150,7 @@ async fn writer_tells_the_other_gateways_before_it_acknowledges() {
     let mut consecutive_count = 0;
     wait_until(async || {
         writer.delete_document("absent").await.unwrap();
-        let is_known = reader.0.cluster.peers.get_head().index >= writer.0.cluster.get_index();
+        let is_known = reader.0.cluster.log.peers.get_head().index >= writer.0.cluster.get_index();
         consecutive_count = if is_known { consecutive_count + 1 } else { 0 };
         consecutive_count == 5
     })

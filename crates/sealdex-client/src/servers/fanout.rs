@@ -16,7 +16,8 @@ use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::{Assignment, Cluster, OPERATION_TIMEOUT};
+use super::Assignment;
+use crate::cluster::{Cluster, OPERATION_TIMEOUT};
 use crate::{Error, Result};
 
 /// A segment's reply, before its check.
@@ -64,7 +65,7 @@ impl<'a> Fanout<'a> {
         let mut assignment = Assignment::new(cluster, &membership, lane);
         assignment.preferred_server = self.preferred_server;
         self.assign_replicas(0..self.items.len(), &mut assignment);
-        let mut hedge_delay = cluster.health.get_hedge_delay(lane);
+        let mut hedge_delay = cluster.servers.health.get_hedge_delay(lane);
         let mut hedge_timer = std::pin::pin!(sleep(hedge_delay));
         let mut calls = FuturesUnordered::new();
         let mut last_error: Option<String> = None;
@@ -108,7 +109,7 @@ impl<'a> Fanout<'a> {
                             Ok(Err(error)) => {
                                 cluster.quarantine_server(server_number, error);
                                 let segment = self.items[index].segment.id;
-                                cluster.health.invalid_replicas.add_replica(segment, server_number);
+                                cluster.servers.health.invalid_replicas.add_replica(segment, server_number);
                                 last_error = Some(format!("server {server_number} failed a check: {error}"));
                             }
                             Err(error) => last_error = Some(error.to_string()),
@@ -146,7 +147,7 @@ impl Cluster {
     /// copy too, if they repaired it from a server that lies.
     pub fn has_usable_replica(&self, segment: &SegmentLayout) -> bool {
         let membership = self.get_membership();
-        let invalid = &self.health.invalid_replicas;
+        let invalid = &self.servers.health.invalid_replicas;
         let mut members = segment.replicas.iter().filter_map(|&id| membership.get_member(id));
         members.any(|member| {
             !member.is_down && !invalid.contains_replica(segment.id, member.id.number)
@@ -193,7 +194,7 @@ impl Cluster {
         requests: Vec<SegmentRequest>,
         timeout: Duration,
     ) -> Result<(Option<Witness>, Vec<Result<Bytes, ServerError>>), CallError> {
-        let mut call = self.health.begin_call(member.id.number, lane);
+        let mut call = self.servers.health.begin_call(member.id.number, lane);
         let request = Request::Evaluate(requests);
         let response = self.connections.call(&member.address, lane, &request, timeout).await;
         call.succeeded = Some(matches!(response, Ok(Response::Evaluated { witness: Some(_), .. })));

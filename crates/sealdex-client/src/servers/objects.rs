@@ -14,7 +14,8 @@ use sealdex_transport::Lane;
 use tokio::sync::SemaphorePermit;
 use tokio::task::JoinSet;
 
-use super::{Cluster, Extent, Extents, run_blocking, run_concurrently};
+use super::{Extent, Extents};
+use crate::cluster::{Cluster, run_blocking, run_concurrently};
 use crate::{Error, Result};
 
 const MAX_CONCURRENT_TRANSFERS: usize = 3;
@@ -119,7 +120,9 @@ impl Cluster {
         if byte_count <= MAX_UNCOUNTED_BYTES {
             return Ok(None);
         }
-        Ok(Some(self.transfer_bytes.acquire_many(byte_count.min(OBJECT_BYTES) as u32).await?))
+        Ok(Some(
+            self.servers.transfer_bytes.acquire_many(byte_count.min(OBJECT_BYTES) as u32).await?,
+        ))
     }
 
     /// Returns the current layouts of those `objects` that are in the catalog.

@@ -13,9 +13,9 @@ use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
 use sealdex_scheme::keys::Purpose;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Cluster;
 use super::peers::{HeadTransport, LinkProgress, PeerLink};
 use crate::Result;
+use crate::cluster::Cluster;
 
 /// How long a writer waits for another gateway before it acknowledges.
 const WRITER_TIMEOUT: Duration = Duration::from_millis(50);
@@ -26,7 +26,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 impl Cluster {
     /// Starts the exchanges, and returns when each other gateway has answered or failed.
     pub async fn start_head_exchange(self: &Arc<Self>, transport: Arc<dyn HeadTransport>) {
-        self.peers.transport.get_or_init(|| transport);
+        self.log.peers.transport.get_or_init(|| transport);
         for link in self.open_links() {
             _ = link
                 .progress
@@ -54,7 +54,7 @@ impl Cluster {
         let index = self.get_index();
         let is_done =
             |progress: &LinkProgress| progress.received_index >= index || progress.is_slow;
-        let mut links = Vec::from_iter(self.peers.links.lock().values().cloned());
+        let mut links = Vec::from_iter(self.log.peers.links.lock().values().cloned());
         links.retain(|link| link.progress.borrow().is_reachable != Some(false));
         join_all(links.iter().map(|link| async {
             link.requested.notify_one();
@@ -72,7 +72,7 @@ impl Cluster {
         for gateway in &self.get_membership().gateways {
             if !gateway.is_revoked
                 && gateway.key != self.fingerprint
-                && let Entry::Vacant(entry) = self.peers.links.lock().entry(gateway.key)
+                && let Entry::Vacant(entry) = self.log.peers.links.lock().entry(gateway.key)
             {
                 let link = entry.insert(Arc::default()).clone();
                 self.spawn_task(self.clone().run_link(gateway.key, link.clone()));
@@ -103,20 +103,20 @@ impl Cluster {
             };
             _ = timeout(IDLE_INTERVAL, wait_for_request).await;
         }
-        self.peers.links.lock().remove(&key);
+        self.log.peers.links.lock().remove(&key);
     }
 
     /// Returns the key of the gateway that answered at `url`.
     async fn exchange_heads(&self, url: &str) -> Option<KeyFingerprint> {
         let message = self.encrypt_head(&[]);
-        let call = self.peers.transport.get()?.send_message(url, message.clone());
+        let call = self.log.peers.transport.get()?.send_message(url, message.clone());
         let reply = timeout(EXCHANGE_TIMEOUT, call).await.ok()?.ok()?;
         self.receive_head(&message, &reply).ok()
     }
 
     fn encrypt_head(&self, request: &[u8]) -> Vec<u8> {
         let plaintext = {
-            let replica = self.state.read();
+            let replica = self.log.replica.read();
             codec::encode(&(self.fingerprint, replica.get_adoption(), replica.get_head()))
         };
         encrypt_message(&self.keys, Purpose::HeadExchange, request, &plaintext)
@@ -125,7 +125,7 @@ impl Cluster {
     fn receive_head(&self, request: &[u8], message: &[u8]) -> Result<KeyFingerprint> {
         let plaintext = decrypt_message(&self.keys, Purpose::HeadExchange, request, message)?;
         let (sender, adoption, head) = codec::decode(&plaintext)?;
-        self.peers.record_head(sender, adoption, head, &self.state.read());
+        self.log.peers.record_head(sender, adoption, head, &self.log.replica.read());
         Ok(sender)
     }
 }

@@ -21,7 +21,7 @@ const HEDGED_FRACTION: f32 = 0.02;
 const QUANTILE_STEP: f32 = 0.04;
 
 #[derive(Default)]
-pub(super) struct ServerHealth {
+pub(crate) struct ServerHealth {
     measurements: Mutex<Measurements>,
     pub quarantine: Quarantine,
     pub invalid_replicas: InvalidReplicas,
@@ -52,14 +52,14 @@ struct ServerLoad {
 
 /// Orders servers from the most to the least suitable.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Rank {
+pub(crate) struct Rank {
     pub is_avoided: bool,
     is_quarantined: bool,
     cost: u64,
 }
 
 /// One call in flight. If it is dropped unanswered, its age is a lower bound of its latency.
-pub(super) struct PendingCall<'a> {
+pub(crate) struct PendingCall<'a> {
     health: &'a ServerHealth,
     number: u16,
     lane: Lane,

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use tokio::time::Instant;
 
 use super::verified_sync::{VerifiedSync, Violation};
-use super::{Cluster, run_blocking};
+use crate::cluster::{Cluster, run_blocking};
 use crate::{Error, Result};
 
 /// More commands than this are hashed on a blocking thread.
@@ -19,9 +19,9 @@ impl Cluster {
         loop {
             let _download = match self.has_state() {
                 true => None,
-                false => Some(self.first_download.lock().await),
+                false => Some(self.log.first_download.lock().await),
             };
-            let is_adoption_known = self.has_refused_adoption.load(Ordering::Relaxed);
+            let is_adoption_known = self.log.has_refused_adoption.load(Ordering::Relaxed);
             let after_index = self.has_state().then(|| self.get_index());
             let cause = match self.call_leader(&Request::Sync { after_index }, deadline).await {
                 Ok((number, Response::Synced(reply))) => {
@@ -58,10 +58,10 @@ impl Cluster {
     /// Applies `sync`, whose head a quorum has confirmed and which ends at `entry` or later.
     pub(super) fn apply_changes(&self, mut sync: VerifiedSync, entry: EntryId) -> Result<()> {
         let leader = sync.leader;
-        let base = sync.take_base(&self.state.read());
+        let base = sync.take_base(&self.log.replica.read());
         // Declared before the lock, so that the previous state is freed after its release.
         let mut replacement = base.map(|mut base| (sync.apply_commands(&mut base), base));
-        let mut state = self.state.write();
+        let mut state = self.log.replica.write();
         let result = match &mut replacement {
             Some((result, newer)) if !state.contains_head(newer.get_head()) => {
                 if !self.may_replace(&state, newer) {
@@ -75,7 +75,7 @@ impl Cluster {
             }
             _ => return Err(self.describe_divergence(leader.head.index)),
         };
-        self.member_count.store(state.membership.members.len() as u32, Ordering::Relaxed);
+        self.log.member_count.store(state.membership.members.len() as u32, Ordering::Relaxed);
         self.record_head(&state, entry);
         drop(state);
         result.map_err(|violation| Error::Unavailable {
@@ -84,14 +84,15 @@ impl Cluster {
     }
 
     pub(super) fn describe_divergence(&self, server_index: u64) -> Error {
-        let seen_index = self.head_file.get_head().seen.index.max(self.peers.get_head().index);
+        let seen_index =
+            self.log.head_file.get_head().seen.index.max(self.log.peers.get_head().index);
         Error::LogDiverged { seen_index, server_index }
     }
 
     /// Whether the whole state `newer` can descend from everything that this client has seen, in
     /// this process or before a restart.
     fn may_replace(&self, replica: &LogState, newer: &LogState) -> bool {
-        let stored = self.head_file.get_head();
+        let stored = self.log.head_file.get_head();
         newer
             .get_adoption()
             .is_some_and(|adoption| stored.adoption.is_none_or(|own| own == adoption))
@@ -113,9 +114,9 @@ impl Cluster {
         if let Changes::Commands { proposals, .. } = &reply.changes
             && proposals.len() <= MAX_INLINE_COMMANDS
         {
-            return Ok(VerifiedSync::verify_reply(&self.log_key, number, after_index, reply));
+            return Ok(VerifiedSync::verify_reply(&self.log.key, number, after_index, reply));
         }
-        let key = self.log_key.clone();
+        let key = self.log.key.clone();
         let verify = move || VerifiedSync::verify_reply(&key, number, after_index, reply);
         run_blocking(usize::MAX, verify).await
     }

@@ -9,8 +9,9 @@ use sealdex_transport::CallError;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::SharedBarriers;
 use super::verified_sync::Violation;
-use super::{Cluster, OPERATION_TIMEOUT, SharedBarriers};
+use crate::cluster::{Cluster, OPERATION_TIMEOUT};
 use crate::{Error, Result};
 
 /// A leader's unverified statement that it has applied a proposal.
@@ -68,9 +69,9 @@ impl Cluster {
     ) -> Result<Result<CommitClaim, Rejection>> {
         let mut fenced_rejection = None;
         loop {
-            let seen = self.state.read().get_head();
+            let seen = self.log.replica.read().get_head();
             let request =
-                Request::Propose(self.log_key.authenticate_proposal(proposal.clone(), seen));
+                Request::Propose(self.log.key.authenticate_proposal(proposal.clone(), seen));
             let error = match self.call_leader(&request, deadline).await {
                 Ok((server_number, Response::Committed { index })) => {
                     return Ok(Ok(CommitClaim { server_number, index }));
@@ -129,8 +130,8 @@ impl Cluster {
         }
     }
 
-    pub(super) async fn run_shared_barriers(self: Arc<Self>) {
-        let SharedBarriers { requested, waiters } = &self.shared_barriers;
+    pub async fn run_shared_barriers(self: Arc<Self>) {
+        let SharedBarriers { requested, waiters } = &self.log.shared_barriers;
         let mut waiting = Vec::new();
         loop {
             waiting.append(&mut waiters.lock());
@@ -149,18 +150,18 @@ impl Cluster {
     async fn find_proposal(&self, proposal: &Proposal, claimed_index: u64) -> Option<u64> {
         if self.get_index() < claimed_index {
             let (sender, dropped) = oneshot::channel();
-            self.shared_barriers.waiters.lock().push((claimed_index, sender));
-            self.shared_barriers.requested.notify_one();
+            self.log.shared_barriers.waiters.lock().push((claimed_index, sender));
+            self.log.shared_barriers.requested.notify_one();
             _ = dropped.await;
         }
-        self.state.read().find_gateway_index(proposal).ok()?
+        self.log.replica.read().find_gateway_index(proposal).ok()?
     }
 
     /// Checks the claim that the request ID of `proposal` was used with another fingerprint. Callers
     /// conclude from it that an earlier attempt has applied.
     async fn confirm_reuse(&self, proposal: &Proposal) -> Result<Result<u64, Rejection>> {
         Box::pin(self.run_barrier()).await?;
-        if self.state.read().find_gateway_index(proposal) != Err(Rejection::RequestIdReused) {
+        if self.log.replica.read().find_gateway_index(proposal) != Err(Rejection::RequestIdReused) {
             return Err(Error::OutcomeUnknown {
                 reason: "the log lacks the request that the leader has reported".into(),
             });
@@ -171,7 +172,7 @@ impl Cluster {
 
     /// Makes the replica's head outlive this process, and known to the other gateways.
     async fn record_acknowledgment(&self) -> Result<()> {
-        let flush = timeout(OPERATION_TIMEOUT, self.head_file.flush());
+        let flush = timeout(OPERATION_TIMEOUT, self.log.head_file.flush());
         tokio::join!(flush, self.share_head())
             .0
             .map_err(|_| Error::OutcomeUnknown { reason: "the gateway's disk is stalled".into() })

@@ -21,7 +21,7 @@ pub trait HeadTransport: Send + Sync {
 #[derive(Default)]
 pub(crate) struct Peers {
     /// Unset in a client that is no gateway.
-    pub(super) transport: OnceLock<Arc<dyn HeadTransport>>,
+    pub transport: OnceLock<Arc<dyn HeadTransport>>,
     pub(super) links: Mutex<BTreeMap<KeyFingerprint, Arc<PeerLink>>>,
     highest_head: Mutex<ChainHead>,
     has_fork: AtomicBool,

@@ -17,7 +17,7 @@ use sealdex_storage::{read_fragments, rewrite_object};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep};
 
-use super::{Cluster, run_blocking};
+use crate::cluster::{Cluster, run_blocking};
 use crate::{Error, Result};
 
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
@@ -34,6 +34,7 @@ impl Cluster {
     /// Waits until all fragments of `layout` may be in memory.
     pub(super) async fn reserve_check(&self, layout: &ObjectLayout) -> Result<SemaphorePermit<'_>> {
         Ok(self
+            .servers
             .checked_bytes
             .acquire_many(layout.length.min(MAX_OBJECT_BYTES as u64) as u32)
             .await?)
@@ -48,7 +49,7 @@ impl Cluster {
         for layout in layouts.iter().rev() {
             if let Some(checked) = self.check_layout(object, layout, None).await? {
                 if checked.intact != **layout {
-                    self.suspect_objects.lock().insert(object);
+                    self.servers.suspect_objects.lock().insert(object);
                 }
                 return Ok(checked.object_bytes);
             }
@@ -58,12 +59,12 @@ impl Cluster {
         })
     }
 
-    pub(super) async fn run_object_audits(self: Arc<Self>) {
+    pub async fn run_object_audits(self: Arc<Self>) {
         let mut retry_times = HashMap::default();
         loop {
             sleep(AUDIT_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
             retry_times.retain(|_, time| Instant::now() < *time);
-            let suspects = std::mem::take(&mut *self.suspect_objects.lock());
+            let suspects = std::mem::take(&mut *self.servers.suspect_objects.lock());
             let mut objects = Vec::from_iter(suspects.iter().copied());
             self.read_state(|state| objects.extend(state.unverified_changes.keys()));
             objects.retain(|object| !retry_times.contains_key(object));

@@ -9,8 +9,8 @@ use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::proposal::Proposal;
 use tokio::time::{Instant, sleep};
 
-use super::{Cluster, OPERATION_TIMEOUT, run_blocking};
 use crate::Result;
+use crate::cluster::{Cluster, OPERATION_TIMEOUT, run_blocking};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A checkpoint is due after this many bytes of commands, plus half the size of the settings and of
@@ -31,13 +31,13 @@ impl Cluster {
         }
     }
 
-    pub(super) async fn run_checkpoints(self: Arc<Self>) {
+    pub async fn run_checkpoints(self: Arc<Self>) {
         let mut last_index = None;
         let mut start_time = Instant::now();
         loop {
             sleep(CHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
             let (index, byte_count, table_bytes) = {
-                let state = self.state.read();
+                let state = self.log.replica.read();
                 let index = state.get_checkpoint().map(|checkpoint| checkpoint.index);
                 let settings = state.settings.values().map(|stored| stored.value.ciphertext.len());
                 let table_bytes =
@@ -75,8 +75,8 @@ impl Cluster {
     async fn export_log(self: &Arc<Self>) -> Result<CheckpointedLog> {
         let cluster = self.clone();
         self.run_in_foreground(run_blocking(usize::MAX, move || {
-            let base = cluster.state.read().clone();
-            CheckpointedLog { proposals: vec![cluster.log_key.create_checkpoint(&base)], base }
+            let base = cluster.log.replica.read().clone();
+            CheckpointedLog { proposals: vec![cluster.log.key.create_checkpoint(&base)], base }
         }))
         .await
     }

@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep};
 
 use super::quorum::has_majority;
 use super::verified_sync::{VerifiedSync, Violation};
-use super::{Cluster, OPERATION_TIMEOUT, POLL_INTERVAL};
 use crate::Result;
+use crate::cluster::{Cluster, OPERATION_TIMEOUT, POLL_INTERVAL};
 
 const CALL_TIMEOUT: Duration = DIGEST_WAIT.saturating_mul(2);
 
@@ -39,20 +39,20 @@ impl Cluster {
     /// Quarantines server `number`, which has answered as the leader, and has it replaced.
     pub(super) fn report_leader(&self, number: u16, violation: &Violation) {
         let invalid = violation.get_invalid_head();
-        let mut findings = self.audit.findings.lock();
+        let mut findings = self.log.audit.findings.lock();
         if invalid.is_none() || invalid != findings.replicated {
             self.quarantine_server(number, violation);
         }
         findings.reported = Some((number, invalid));
-        self.audit.request_audit();
-        self.audit.has_report.notify_waiters();
+        self.log.audit.request_audit();
+        self.log.audit.has_report.notify_waiters();
     }
 
     /// Makes the other servers ignore server `number` as a leader and as a candidate for
     /// [`DEPOSITION_PERIOD`], in which they elect another one.
     pub async fn depose_leader(&self, number: u16) {
         tracing::warn!("asking the servers to replace server {number} as the leader");
-        self.leader.avoid_server(number, DEPOSITION_PERIOD);
+        self.log.leader.avoid_server(number, DEPOSITION_PERIOD);
         let request = Request::DeposeLeader(number);
         let addresses = self.list_addresses();
         let others = addresses.iter().filter(|address| address.number != number);
@@ -63,11 +63,11 @@ impl Cluster {
     }
 
     /// Serves audit requests one at a time, however many operations are waiting.
-    pub(super) async fn run_audits(self: Arc<Self>) {
+    pub async fn run_audits(self: Arc<Self>) {
         loop {
-            self.audit.requested.notified().await;
-            let next_report = self.audit.has_report.notified();
-            let reported = self.audit.findings.lock().reported.take();
+            self.log.audit.requested.notified().await;
+            let next_report = self.log.audit.has_report.notified();
+            let reported = self.log.audit.findings.lock().reported.take();
             let result = match reported {
                 Some((number, invalid)) => self.replace_leader(number, invalid).await,
                 None => tokio::select! {
@@ -97,7 +97,7 @@ impl Cluster {
             replicated =
                 has_majority(&membership, |number| numbers.contains(&number)).then_some(invalid);
         }
-        let known = std::mem::replace(&mut self.audit.findings.lock().replicated, replicated);
+        let known = std::mem::replace(&mut self.log.audit.findings.lock().replicated, replicated);
         // The next leader has the command too, through no fault of its own.
         if invalid.is_none() || invalid != known {
             self.depose_leader(number).await;
@@ -141,7 +141,7 @@ impl Cluster {
         before: &[DigestReply],
     ) -> Option<Disagreement> {
         let Witness { server, term, head, .. } = sync.leader;
-        let membership = sync.predict_membership(&self.state.read());
+        let membership = sync.predict_membership(&self.log.replica.read());
         let mut after = self.poll_digests(&membership, head.index).await;
         // A server in a later term knows a later leader, which is not this one's fault.
         after.retain(|reply| reply.witness.term <= term && reply.witness.leader.is_some());
@@ -169,12 +169,12 @@ impl Cluster {
     async fn depose_silent_leader(&self, before: &[DigestReply]) {
         let membership = self.get_membership();
         let after = self.poll_digests(&membership, 0).await;
-        let silence_time = self.audit.findings.lock().silence_time;
+        let silence_time = self.log.audit.findings.lock().silence_time;
         if let Some((term, number)) = find_followed_leader(&membership, &after)
             && find_followed_leader(&membership, before) == Some((term, number))
             && silence_time.is_none_or(|time| time.elapsed() >= SILENCE_INTERVAL)
         {
-            self.audit.findings.lock().silence_time = Some(Instant::now());
+            self.log.audit.findings.lock().silence_time = Some(Instant::now());
             self.depose_leader(number).await;
         }
     }

@@ -10,7 +10,7 @@ use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::Lane;
 use tokio::time::{Instant, sleep};
 
-use super::Cluster;
+use crate::cluster::Cluster;
 use crate::{Error, Result};
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
@@ -53,12 +53,12 @@ impl Cluster {
         Err(describe_failure(&format_args!("it lists more after {COLLECTION_TIMEOUT:?}")))
     }
 
-    pub(super) async fn run_garbage_collection(self: Arc<Self>) {
+    pub async fn run_garbage_collection(self: Arc<Self>) {
         loop {
             sleep(COLLECTION_INTERVAL).await;
             let membership = self.get_membership();
             // A client without a head file or other gateways' heads cannot rule out a fork.
-            if self.peers.transport.get().is_none()
+            if self.log.peers.transport.get().is_none()
                 && membership.gateways.iter().any(|gateway| !gateway.is_revoked)
             {
                 continue;

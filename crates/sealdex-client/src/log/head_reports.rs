@@ -12,7 +12,7 @@ use sealdex_protocol::{EntryId, ServerAddress};
 use sealdex_transport::{CallError, Lane};
 use tokio::time::{Instant, sleep};
 
-use super::Cluster;
+use crate::cluster::Cluster;
 
 /// A barrier that takes longer requests reports, and one server's reports are this far apart.
 pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,7 +24,7 @@ const MAX_CONCURRENT_REPORTS: usize = 1024;
 impl Cluster {
     /// Records that `entry` is committed, and that the replica has reached `state`.
     pub(super) fn record_head(&self, state: &LogState, entry: EntryId) {
-        self.head_file.update_head(|head| {
+        self.log.head_file.update_head(|head| {
             head.seen = state.get_head();
             head.adoption = state.get_adoption();
             head.last_command = state.get_last_command(head.author).unwrap_or(head.last_command);
@@ -33,14 +33,14 @@ impl Cluster {
     }
 
     /// Serves report requests. A server that does not answer delays no other server's reports.
-    pub(super) async fn report_heads(self: Arc<Self>) {
+    pub async fn report_heads(self: Arc<Self>) {
         let mut calls = FuturesUnordered::new();
         let mut called = HashSet::new();
         let mut learned = HashSet::new();
         let mut rollback = RollbackMonitor::default();
         loop {
             tokio::select! {
-                () = self.report_requested.notified() => {
+                () = self.log.report_requested.notified() => {
                     for address in self.list_addresses().into_iter().chain(learned.drain()) {
                         if called.len() < MAX_CONCURRENT_REPORTS && called.insert(address.clone()) {
                             calls.push(self.report_head(address));
@@ -51,7 +51,7 @@ impl Cluster {
                     called.remove(&address);
                     if let Some(Response::HeadRecorded { last_entry, peers }) = response {
                         learned.extend(peers.into_iter().take(MAX_CONCURRENT_REPORTS));
-                        rollback.record_log(self.head_file.get_head().entry, last_entry);
+                        rollback.record_log(self.log.head_file.get_head().entry, last_entry);
                     }
                 }
             }
@@ -59,7 +59,7 @@ impl Cluster {
     }
 
     async fn report_head(&self, address: ServerAddress) -> (ServerAddress, Option<Response>) {
-        let request = Request::ReportHead(self.head_file.get_head().entry);
+        let request = Request::ReportHead(self.log.head_file.get_head().entry);
         let call = self.connections.call(&address, Lane::Interactive, &request, REPORT_TIMEOUT);
         let (response, ()) = tokio::join!(call, sleep(REPORT_INTERVAL));
         if let Err(CallError::Server(error @ ServerError::CertificateRefused { .. })) = &response {

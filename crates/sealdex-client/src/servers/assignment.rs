@@ -5,8 +5,8 @@ use sealdex_protocol::membership::{Member, Membership};
 use sealdex_transport::Lane;
 use smallvec::{SmallVec, smallvec};
 
-use super::Cluster;
 use super::health::ServerHealth;
+use crate::cluster::Cluster;
 
 /// The indexes of the segments that one message is for.
 pub(crate) type SegmentIndexes = SmallVec<[usize; 8]>;
@@ -28,7 +28,7 @@ struct Message<'a> {
 
 impl<'a> Assignment<'a> {
     pub fn new(cluster: &'a Cluster, membership: &'a Membership, lane: Lane) -> Self {
-        let (health, messages) = (&cluster.health, SmallVec::new());
+        let (health, messages) = (&cluster.servers.health, SmallVec::new());
         Self { health, membership, lane, preferred_server: None, messages }
     }
 

@@ -1,76 +1,34 @@
-//! Access to the servers: the log's replica, the leader, sessions, objects and segments.
+//! The connection to a cluster: its keys, its log (`log/`), its servers (`servers/`) and its tasks.
 
-mod adoption;
-mod assignment;
-mod barrier;
-mod checkpoints;
-mod envelopes;
-mod extents;
-mod fanout;
-mod garbage;
-mod head_exchange;
-mod head_file;
-mod head_reports;
-mod health;
-mod leader;
-mod leader_audit;
-mod leader_state;
-pub(crate) mod log_key;
-mod object_audit;
-mod objects;
-mod peers;
-mod proposals;
-mod quarantine;
-mod quorum;
-mod registration;
-mod sessions;
-mod sync;
-pub(crate) mod verified_sync;
-
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-pub(crate) use assignment::{Assignment, SegmentIndexes};
-pub(crate) use envelopes::Payload;
-pub(crate) use extents::{Extent, Extents};
-pub(crate) use fanout::{Fanout, SegmentReply};
-pub(crate) use head_file::HeadFile;
-pub(crate) use objects::{Layouts, ObjectWriter};
-use parking_lot::{Mutex, RwLock};
-pub use peers::HeadTransport;
-use sealdex_protocol::chain::LogState;
-use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::{KeyFingerprint, ObjectId, ServerAddress, ServerId};
+use sealdex_protocol::{KeyFingerprint, ServerAddress};
 use sealdex_scheme::keys::Keys;
 use sealdex_transport::Connections;
-pub(crate) use sessions::SessionGuard;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
+pub use crate::log::HeadTransport;
+use crate::log::Log;
+pub(crate) use crate::log::{HeadFile, SessionGuard};
 use crate::memory::MemoryBudget;
+pub(crate) use crate::servers::{
+    Assignment, Extent, Extents, Fanout, Layouts, ObjectWriter, Payload, SegmentIndexes,
+    SegmentReply,
+};
+use crate::servers::{FailedChecks, Servers};
 use crate::{ClientConfig, Error, Result};
 
 /// How long an operation retries before it fails.
 pub(crate) const OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often background tasks look at the log.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// All servers answer a read at once. More bytes in flight than this overflow the network's queues.
-const MAX_TRANSFER_BYTES: usize = 64 << 20;
-
-/// Barriers that run one after another for all waiting writers.
-#[derive(Default)]
-struct SharedBarriers {
-    requested: Notify,
-    /// Each is woken when the replica has its index, or after a barrier that began later.
-    waiters: Mutex<Vec<(u64, oneshot::Sender<()>)>>,
-}
 
 pub(crate) struct Cluster {
     pub keys: Keys,
@@ -78,32 +36,9 @@ pub(crate) struct Cluster {
     /// Identifies this client's certificate.
     pub fingerprint: KeyFingerprint,
     pub memory: MemoryBudget,
-    seeds: Vec<ServerAddress>,
-    /// A replica of the servers' state machine. It has no members until the first sync.
-    state: RwLock<LogState>,
-    /// The number of members in `state`, which every search reads without that lock.
-    member_count: AtomicU32,
-    log_key: log_key::LogKey,
-    /// Whether a leader has sent a state without a checkpoint, although the cluster has one.
-    has_refused_adoption: AtomicBool,
-    /// Held during a sync for the first state, so that large replies do not compete.
-    first_download: tokio::sync::Mutex<()>,
-    /// Objects with a verified layout, of which a holder has returned wrong bytes.
-    suspect_objects: Mutex<BTreeSet<ObjectId>>,
-    /// Bytes of the objects whose fragments may all be in memory.
-    checked_bytes: Semaphore,
-    audit: leader_state::LeaderAudit,
-    shared_barriers: SharedBarriers,
-    pub peers: peers::Peers,
-    /// The voters that confirmed the last barrier.
-    voter_sets: Mutex<Arc<Vec<Vec<ServerId>>>>,
-    /// Bytes of large objects that may be in transfer.
-    transfer_bytes: Semaphore,
-    head_file: HeadFile,
-    /// Notified by a barrier that finds no confirmed leader.
-    report_requested: Notify,
-    leader: leader_state::LeaderLocator,
-    health: health::ServerHealth,
+    pub seeds: Vec<ServerAddress>,
+    pub log: Log,
+    pub servers: Servers,
     /// The runtime on which the client was created.
     runtime: Handle,
     shutdown: CancellationToken,
@@ -118,27 +53,13 @@ impl Cluster {
         let describe_error = |error| Error::from_input("tls", format!("is invalid: {error}"));
         let keys = Keys::new(&config.master_key, config.cluster_id.0);
         let cluster = Arc::new(Self {
-            log_key: log_key::LogKey::new(&keys, head_file.get_head().author),
+            log: Log::new(&keys, head_file),
             keys,
             connections: Connections::new(&config.tls).map_err(describe_error)?,
             fingerprint: config.tls.compute_fingerprint().map_err(describe_error)?,
             memory: MemoryBudget::from_config(config.memory_budget_bytes)?,
             seeds: config.seeds.clone(),
-            state: RwLock::default(),
-            member_count: AtomicU32::new(0),
-            has_refused_adoption: AtomicBool::new(false),
-            first_download: Default::default(),
-            suspect_objects: Mutex::default(),
-            checked_bytes: Semaphore::new(MAX_OBJECT_BYTES),
-            audit: Default::default(),
-            shared_barriers: Default::default(),
-            peers: Default::default(),
-            voter_sets: Mutex::default(),
-            transfer_bytes: Semaphore::new(MAX_TRANSFER_BYTES),
-            head_file,
-            report_requested: Notify::new(),
-            leader: leader_state::LeaderLocator::default(),
-            health: health::ServerHealth::default(),
+            servers: Servers::default(),
             runtime: Handle::current(),
             shutdown: CancellationToken::new(),
         });
@@ -177,12 +98,12 @@ impl Cluster {
     }
 
     pub fn read_state<T>(&self, read: impl FnOnce(&ClusterState) -> T) -> T {
-        read(&self.state.read())
+        read(&self.log.replica.read())
     }
 
     /// Whether the replica has received its first state.
-    fn has_state(&self) -> bool {
-        self.member_count.load(Ordering::Relaxed) > 0
+    pub fn has_state(&self) -> bool {
+        self.log.member_count.load(Ordering::Relaxed) > 0
     }
 
     pub fn get_index(&self) -> u64 {
@@ -196,19 +117,19 @@ impl Cluster {
     /// Records that a reply of server `number` failed a check. It is then asked only when no other
     /// server is left. `reason` is logged, so it must hold no keyword, token or document ID.
     pub fn quarantine_server(&self, number: u16, reason: impl std::fmt::Display) {
-        self.health.quarantine.add_server(number, reason);
+        self.servers.health.quarantine.add_server(number, reason);
     }
 
     pub fn is_quarantined(&self, number: u16) -> bool {
-        self.health.quarantine.contains_server(number)
+        self.servers.health.quarantine.contains_server(number)
     }
 
-    pub fn get_failed_checks(&self, number: u16) -> Option<quarantine::FailedChecks> {
-        self.health.quarantine.get_failed_checks(number)
+    pub fn get_failed_checks(&self, number: u16) -> Option<FailedChecks> {
+        self.servers.health.quarantine.get_failed_checks(number)
     }
 
     /// Returns the addresses of the members, and of the seeds that have not been removed.
-    fn list_addresses(&self) -> Vec<ServerAddress> {
+    pub fn list_addresses(&self) -> Vec<ServerAddress> {
         let membership = self.get_membership();
         let seeds = self.seeds.iter().filter(|seed| !membership.is_removed(seed.number));
         membership.members.iter().map(|member| &member.address).chain(seeds).cloned().collect()
@@ -216,7 +137,7 @@ impl Cluster {
 
     /// Returns the server count by which batches and messages scale. Smaller clusters count as 5.
     pub fn count_scaling_servers(&self) -> u32 {
-        self.member_count.load(Ordering::Relaxed).max(5)
+        self.log.member_count.load(Ordering::Relaxed).max(5)
     }
 }
 

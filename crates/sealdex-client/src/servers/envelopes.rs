@@ -9,7 +9,8 @@ use sealdex_transport::Lane;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, Extents, Layouts, run_blocking};
+use super::{Extents, Layouts};
+use crate::cluster::{Cluster, run_blocking};
 use crate::{Error, Result};
 
 /// The format of every envelope's plaintext, and of the object data that it refers to.

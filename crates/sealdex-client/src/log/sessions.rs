@@ -9,7 +9,7 @@ use sealdex_protocol::proposal::Proposal;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use super::{Cluster, OPERATION_TIMEOUT};
+use crate::cluster::{Cluster, OPERATION_TIMEOUT};
 use crate::{Error, Result};
 
 /// An open session, which is renewed until it is dropped and is then closed.

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use super::head_reports::REPORT_INTERVAL;
 use super::quorum::{Witnesses, supports_leader};
 use super::verified_sync::VerifiedSync;
-use super::{Cluster, OPERATION_TIMEOUT, POLL_INTERVAL};
+use crate::cluster::{Cluster, OPERATION_TIMEOUT, POLL_INTERVAL};
 use crate::{Error, Result};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -64,8 +64,8 @@ impl Cluster {
         awaited_index: Option<u64>,
     ) -> Result<()> {
         let start_time = Instant::now();
-        let peer_head = self.peers.get_head();
-        let seen_index = self.head_file.get_head().seen.index.max(peer_head.index);
+        let peer_head = self.log.peers.get_head();
+        let seen_index = self.log.head_file.get_head().seen.index.max(peer_head.index);
         loop {
             let supported = self
                 .find_supported_sync(contacted, &mut replies, awaited_index, start_time)
@@ -75,14 +75,15 @@ impl Cluster {
                 true => Err(self.describe_divergence(server_index)),
                 false => self.confirm_and_apply(supported).await,
             };
-            if result.is_ok() && (self.peers.has_fork() || self.state.read().lacks_head(peer_head))
+            if result.is_ok()
+                && (self.log.peers.has_fork() || self.log.replica.read().lacks_head(peer_head))
             {
                 result = Err(self.describe_divergence(server_index));
             }
             if result.is_ok() || start_time.elapsed() >= OPERATION_TIMEOUT {
                 return result;
             }
-            self.audit.request_audit();
+            self.log.audit.request_audit();
             self.wait_for_discovery().await;
             contacted = &[];
         }
@@ -90,12 +91,12 @@ impl Cluster {
 
     /// Returns the voters that confirmed the last barrier: two sets during a change.
     pub fn get_voter_sets(&self) -> Arc<Vec<Vec<ServerId>>> {
-        self.voter_sets.lock().clone()
+        self.log.voter_sets.lock().clone()
     }
 
     /// Returns the number of the server that last answered as the leader.
     pub fn get_leader_number(&self) -> Option<u16> {
-        self.leader.get_leader_number()
+        self.log.leader.get_leader_number()
     }
 
     async fn find_supported_sync(
@@ -108,7 +109,7 @@ impl Cluster {
         let deadline = start_time + OPERATION_TIMEOUT;
         // The last attempt needs time to report its own failure.
         let deadline = deadline.max(Instant::now() + AUDIT_DELAY);
-        let mut retry_delay = 2 * self.health.get_hedge_delay(Lane::Interactive);
+        let mut retry_delay = 2 * self.servers.health.get_hedge_delay(Lane::Interactive);
         let mut retry_timer = std::pin::pin!(sleep(retry_delay));
         let mut witnesses = Witnesses::default();
         let mut membership = self.get_membership();
@@ -130,7 +131,7 @@ impl Cluster {
                 biased;
                 Some(sync) = syncs.next() => {
                     let sync = sync?;
-                    membership = sync.predict_membership(&self.state.read());
+                    membership = sync.predict_membership(&self.log.replica.read());
                     witnesses.add_witness(sync.leader);
                     if sync.has_whole_state() {
                         // The log can grow faster than a whole state is transferred. So that state
@@ -156,13 +157,13 @@ impl Cluster {
                         return Err(describe_missing_quorum());
                     }
                     if start_time.elapsed() >= REPORT_INTERVAL {
-                        self.report_requested.notify_one();
+                        self.log.report_requested.notify_one();
                     }
                     if start_time.elapsed() >= AUDIT_DELAY {
-                        self.audit.request_audit();
+                        self.log.audit.request_audit();
                     }
                     if syncs.is_empty() {
-                        self.leader.request_discovery();
+                        self.log.leader.request_discovery();
                         syncs.push(self.fetch_changes(deadline));
                     }
                     for member in &membership.members {
@@ -206,9 +207,9 @@ impl Cluster {
         witnesses.add_witness(sync.leader);
         let supported = SupportedSync { sync, membership, witnesses };
         if let Err(error) = Box::pin(self.confirm_and_apply(supported)).await {
-            self.report_requested.notify_one();
-            self.audit.request_audit();
-            self.leader.request_discovery();
+            self.log.report_requested.notify_one();
+            self.log.audit.request_audit();
+            self.log.leader.request_discovery();
             if Instant::now() + AUDIT_DELAY >= deadline {
                 return Err(error);
             }
@@ -221,20 +222,21 @@ impl Cluster {
         let SupportedSync { sync, membership, mut witnesses } = supported;
         let head = sync.leader.head;
         let (is_applied, is_conflicting) = {
-            let state = self.state.read();
+            let state = self.log.replica.read();
             (state.contains_head(head), sync.conflicts_with(&state))
         };
         if is_conflicting {
             return Err(self.describe_divergence(head.index));
         }
-        *self.voter_sets.lock() = sync.voter_sets.clone();
+        *self.log.voter_sets.lock() = sync.voter_sets.clone();
         if is_applied {
             return Ok(());
         }
         witnesses.retain_witnesses(|witness| witness.head == head);
         let entry = self.confirm_head(&sync, &membership, witnesses).await;
         // A gateway has had such a head confirmed before, which matters if disks have filled since.
-        let is_known = head == self.head_file.get_head().seen || head == self.peers.get_head();
+        let is_known =
+            head == self.log.head_file.get_head().seen || head == self.log.peers.get_head();
         let entry =
             entry.or(is_known.then(EntryId::default)).ok_or_else(describe_missing_quorum)?;
         self.apply_changes(sync, entry)
@@ -264,7 +266,7 @@ impl Cluster {
                     );
                 }
             }
-            let hedge_delay = self.health.get_hedge_delay(Lane::Interactive);
+            let hedge_delay = self.servers.health.get_hedge_delay(Lane::Interactive);
             let reply =
                 tokio::time::timeout(hedge_delay, calls.next()).await.unwrap_or(Some(None))?;
             let reply = reply.filter(|reply| reply.digest == Some(head.digest));
@@ -284,7 +286,7 @@ impl Cluster {
         spare_count: usize,
     ) -> Vec<Member> {
         let others = membership.members.iter().filter(|member| !is_asked(member.id.number));
-        let mut others = self.health.rank_members(others, Lane::Interactive);
+        let mut others = self.servers.health.rank_members(others, Lane::Interactive);
         let member_count = membership.members.len();
         let required = member_count / 2 + 1 + member_count / 12 + spare_count;
         others.sort_unstable_by_key(|&(rank, _)| rank);

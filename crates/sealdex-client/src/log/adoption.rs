@@ -15,7 +15,7 @@ use sealdex_scheme::keys::Purpose;
 use tokio::time::Instant;
 
 use super::verified_sync::Violation;
-use super::{Cluster, run_blocking};
+use crate::cluster::{Cluster, run_blocking};
 use crate::{Error, Result};
 
 /// Under log format 5, the first client wrote this setting before any other data.
@@ -25,7 +25,7 @@ impl Cluster {
     /// Whether `log` claims to have a checkpoint under this client's master key.
     pub(super) fn is_adopted(&self, log: &CheckpointedLog) -> bool {
         log.proposals.iter().any(|proposal| {
-            matches!(*proposal.command, Command::Checkpoint(found) if found.key_id == self.log_key.id)
+            matches!(*proposal.command, Command::Checkpoint(found) if found.key_id == self.log.key.id)
         })
     }
 
@@ -40,7 +40,7 @@ impl Cluster {
     ) -> Result<String> {
         let violation = Violation::NoCheckpoint { index: log.base.index };
         let replies = self.poll_digests(&log.base.membership, 0).await;
-        let has_own_key = replies.iter().any(|reply| reply.key_id == Some(self.log_key.id));
+        let has_own_key = replies.iter().any(|reply| reply.key_id == Some(self.log.key.id));
         // The claim of one server must not stop a gateway while others may still answer.
         let is_corroborated = replies.iter().any(|reply| reply.witness.server.number != number)
             || self.seeds.iter().all(|seed| seed.number == number);
@@ -48,19 +48,19 @@ impl Cluster {
         if !has_own_key && is_corroborated && (is_keyed || self.has_other_key_check(&log.base)) {
             return Err(Error::WrongMasterKey);
         }
-        let has_head = self.head_file.get_head().seen.index > 0;
+        let has_head = self.log.head_file.get_head().seen.index > 0;
         if has_own_key
             || has_head
             || log.base.get_checkpoint().is_some()
             || !precedes_adoption(&log.base)
         {
-            self.has_refused_adoption.store(true, std::sync::atomic::Ordering::Relaxed);
+            self.log.has_refused_adoption.store(true, std::sync::atomic::Ordering::Relaxed);
             if is_adoption_known {
                 return Ok(self.describe_and_report(number, &violation));
             }
             return Ok(violation.to_string());
         }
-        let key = self.log_key.clone();
+        let key = self.log.key.clone();
         let base = log.base.clone();
         let checkpoint = run_blocking(usize::MAX, move || key.create_checkpoint(&base)).await?;
         Ok(match self.call_leader(&Request::Propose(checkpoint), deadline).await {

@@ -9,7 +9,7 @@ use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_transport::{CallError, Lane};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Cluster;
+use crate::cluster::Cluster;
 
 /// While a request waits for the leader, other servers are asked for a newer one this often.
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(25);
@@ -23,7 +23,7 @@ impl Cluster {
         request: &Request,
         deadline: Instant,
     ) -> Result<(u16, Response), CallError> {
-        let mut changes = self.leader.current.subscribe();
+        let mut changes = self.log.leader.current.subscribe();
         let Some((term, address)) = changes.borrow_and_update().clone() else {
             return Err(CallError::Server(ServerError::NotReady {
                 reason: "no leader is known".into(),
@@ -32,12 +32,12 @@ impl Cluster {
         let wait_for_change = async {
             let start_time = Instant::now();
             while timeout(DISCOVERY_INTERVAL, changes.changed()).await.is_err() {
-                self.leader.request_discovery();
+                self.log.leader.request_discovery();
                 // The reports make the followers check whether their leader has failed.
                 if matches!(request, Request::Sync { .. })
-                    && start_time.elapsed() > self.health.get_hedge_delay(Lane::Interactive)
+                    && start_time.elapsed() > self.servers.health.get_hedge_delay(Lane::Interactive)
                 {
-                    self.report_requested.notify_one();
+                    self.log.report_requested.notify_one();
                 }
             }
         };
@@ -48,7 +48,7 @@ impl Cluster {
             () = wait_for_change => Err(CallError::Timeout),
         };
         if let Err(CallError::Server(ServerError::NotLeader { .. })) = result {
-            let current = &self.leader.current;
+            let current = &self.log.leader.current;
             current.send_if_modified(|leader| leader.take_if(|leader| leader.0 == term).is_some());
         }
         Ok((address.number, result?))
@@ -56,15 +56,15 @@ impl Cluster {
 
     /// Waits briefly for news of the leader, after a failed attempt.
     pub(super) async fn wait_for_discovery(&self) {
-        let mut changes = self.leader.current.subscribe();
-        self.leader.request_discovery();
+        let mut changes = self.log.leader.current.subscribe();
+        self.log.leader.request_discovery();
         _ = timeout(DISCOVERY_INTERVAL, changes.changed()).await;
     }
 
     /// Serves discovery requests, at a rate that does not depend on the number of waiting callers.
-    pub(super) async fn locate_leaders(self: Arc<Self>) {
+    pub async fn locate_leaders(self: Arc<Self>) {
         loop {
-            self.leader.discovery_requested.notified().await;
+            self.log.leader.discovery_requested.notified().await;
             for address in self.list_addresses().choose_multiple(&mut rand::rng(), 3) {
                 self.spawn_task(self.clone().ask_for_leader(address.clone()));
             }
@@ -79,8 +79,8 @@ impl Cluster {
             let call =
                 self.connections.call(&address, Lane::Interactive, &request, DISCOVERY_TIMEOUT);
             match call.await {
-                Ok(Response::Synced(reply)) if !self.leader.is_avoided(address.number) => {
-                    self.leader.current.send_if_modified(|leader| {
+                Ok(Response::Synced(reply)) if !self.log.leader.is_avoided(address.number) => {
+                    self.log.leader.current.send_if_modified(|leader| {
                         let is_newer = leader.as_ref().is_none_or(|old| old.0 < reply.leader.term);
                         if is_newer {
                             *leader = Some((reply.leader.term, Arc::new(address)));
@@ -90,7 +90,7 @@ impl Cluster {
                     return;
                 }
                 Err(CallError::Server(ServerError::NotLeader { leader: Some(leader) }))
-                    if Some(leader.number) != self.leader.get_leader_number() =>
+                    if Some(leader.number) != self.log.leader.get_leader_number() =>
                 {
                     address = leader;
                 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use sealdex_protocol::command::{Command, MembershipCommand};
 
-use super::Cluster;
+use crate::cluster::Cluster;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 

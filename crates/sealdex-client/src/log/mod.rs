@@ -1,0 +1,79 @@
+//! The verified replica of the log: barriers, proposals, heads, sessions and the leader's audit.
+
+mod adoption;
+mod barrier;
+mod checkpoints;
+mod head_exchange;
+mod head_file;
+mod head_reports;
+mod leader;
+mod leader_audit;
+mod leader_state;
+pub(crate) mod log_key;
+mod peers;
+mod proposals;
+mod quorum;
+mod registration;
+mod sessions;
+mod sync;
+pub(crate) mod verified_sync;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+pub(crate) use head_file::HeadFile;
+use parking_lot::{Mutex, RwLock};
+pub use peers::HeadTransport;
+use sealdex_protocol::ServerId;
+use sealdex_protocol::chain::LogState;
+use sealdex_scheme::keys::Keys;
+pub(crate) use sessions::SessionGuard;
+use tokio::sync::{Notify, oneshot};
+
+/// Barriers that run one after another for all waiting writers.
+#[derive(Default)]
+struct SharedBarriers {
+    requested: Notify,
+    /// Each is woken when the replica has its index, or after a barrier that began later.
+    waiters: Mutex<Vec<(u64, oneshot::Sender<()>)>>,
+}
+
+pub(crate) struct Log {
+    /// A replica of the servers' state machine. It has no members until the first sync.
+    pub replica: RwLock<LogState>,
+    /// The number of members in `replica`, which every search reads without that lock.
+    pub member_count: AtomicU32,
+    key: log_key::LogKey,
+    /// Whether a leader has sent a state without a checkpoint, although the cluster has one.
+    has_refused_adoption: AtomicBool,
+    /// Held during a sync for the first state, so that large replies do not compete.
+    first_download: tokio::sync::Mutex<()>,
+    audit: leader_state::LeaderAudit,
+    shared_barriers: SharedBarriers,
+    pub peers: peers::Peers,
+    /// The voters that confirmed the last barrier.
+    voter_sets: Mutex<Arc<Vec<Vec<ServerId>>>>,
+    head_file: HeadFile,
+    /// Notified by a barrier that finds no confirmed leader.
+    report_requested: Notify,
+    leader: leader_state::LeaderLocator,
+}
+
+impl Log {
+    pub fn new(keys: &Keys, head_file: HeadFile) -> Self {
+        Self {
+            replica: RwLock::default(),
+            member_count: AtomicU32::new(0),
+            key: log_key::LogKey::new(keys, head_file.get_head().author),
+            has_refused_adoption: AtomicBool::new(false),
+            first_download: Default::default(),
+            audit: Default::default(),
+            shared_barriers: Default::default(),
+            peers: Default::default(),
+            voter_sets: Mutex::default(),
+            head_file,
+            report_requested: Notify::new(),
+            leader: Default::default(),
+        }
+    }
+}
