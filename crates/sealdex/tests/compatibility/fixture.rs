@@ -11,12 +11,19 @@ use tempfile::TempDir;
 
 use crate::process::{Process, wait_until};
 
-const ARCHIVE: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/compatibility/fixtures/0.1.0.tar.xz");
-/// The released log holds these ports, so only one copy of the fixture can run at a time.
-const SERVER_PORTS: [u16; 3] = [9811, 9812, 9813];
+const ARCHIVE_DIRECTORY: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/compatibility/fixtures");
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Release {
+    /// Version 0.1.0, commit 6692c29.
+    First,
+    /// Commit fab3d6f, which adds dates, holds, groups, walls and incremental backups.
+    Second,
+}
 
 pub struct Fixture {
+    pub release: Release,
     processes: Vec<Process>,
     directory: TempDir,
     gateway_port: ReservedPort,
@@ -25,20 +32,26 @@ pub struct Fixture {
 }
 
 impl Fixture {
-    pub fn unpack() -> Self {
-        static LOCK: Mutex<()> = Mutex::new(());
-        let lock = LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    pub fn unpack(release: Release) -> Self {
+        // A released log holds the servers' ports, so only one copy of a fixture can run at a time.
+        static LOCKS: [Mutex<()>; 2] = [const { Mutex::new(()) }; 2];
+        let (name, port_numbers) = match release {
+            Release::First => ("0.1.0", 9811..=9813),
+            Release::Second => ("fab3d6f", 9821..=9823),
+        };
+        let archive = format!("{ARCHIVE_DIRECTORY}/{name}.tar.xz");
+        let lock = LOCKS[release as usize].lock().unwrap_or_else(PoisonError::into_inner);
         let mut server_ports = Vec::new();
-        for port in SERVER_PORTS {
+        for port in port_numbers {
             wait_until("the ports of the fixture are free", || {
                 ReservedPort::reserve_number(port).map(|port| server_ports.push(port)).is_ok()
             });
         }
         let directory = TempDir::new().unwrap();
-        let status = Command::new("tar").args(["xf", ARCHIVE]).current_dir(&directory).status();
+        let status = Command::new("tar").args(["xf", &archive]).current_dir(&directory).status();
         assert!(status.unwrap().success());
         let gateway_port = ReservedPort::reserve_any().unwrap();
-        Self { processes: Vec::new(), directory, gateway_port, server_ports, _lock: lock }
+        Self { release, processes: Vec::new(), directory, gateway_port, server_ports, _lock: lock }
     }
 
     /// Keeps only the master key of the released cluster.

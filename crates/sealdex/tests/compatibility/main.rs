@@ -1,4 +1,4 @@
-//! Opens what release 0.1.0 (commit 6692c29) stored. `scripts/create_fixture.py` made the fixture,
+//! Opens what each release stored. `scripts/create_fixture.py` made the fixtures,
 //! which must never be regenerated with a later binary.
 
 mod fixture;
@@ -8,7 +8,7 @@ mod process;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use fixture::Fixture;
+use fixture::{Fixture, Release};
 use serde_json::{Value, json};
 
 const FILE_IDS: [&str; 5] =
@@ -76,14 +76,52 @@ fn assert_searches(fixture: &Fixture) {
     );
 }
 
+fn assert_dates_and_phrases(fixture: &Fixture) {
+    let newest_first = fixture.run_command(&["search", "--sort=date", "date:2002..2012"]);
+    assert_eq!(newest_first, "case-300\ncase-200\nfiles/notice.eml\n");
+    // In the large segment, the run without a segment, the small segment and the tail.
+    for number in [7, 44, 60, 1000] {
+        let phrase = format!("number {number} ends in march");
+        assert_eq!(fixture.run_command(&["search", &phrase]), format!("case-{number}\n"));
+    }
+    assert_eq!(fixture.run_command(&["search", "march ends"]), "");
+}
+
+fn assert_holds_groups_and_walls(fixture: &Fixture) {
+    for (command, expected_texts) in [
+        ("hold", &["matter:m2 client:c0", "landlord or carrier", "convenience not cause"][..]),
+        ("group", &["litigation", "matter:m1"]),
+        ("wall", &["conflict", "client:c2", "associate@example.com", "team", "litigation"]),
+    ] {
+        let list = fixture.run_command(&[command, "list"]);
+        assert!(expected_texts.iter().all(|text| list.contains(text)), "{list}");
+    }
+    for (id, hold) in [
+        ("case-9", "labels"),
+        ("files/supply.txt", "lower-case-or"),
+        ("files/notice.eml", "lower-case-not"),
+    ] {
+        let output = fixture.build_command(&["delete", id]).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && stderr.contains(hold), "{id}: {stderr}");
+    }
+    let key = format!("--api-key={}", fixture.read_file("person.key").trim());
+    let output = fixture.run_command(&["search", &key, "march"]);
+    let ids = BTreeSet::from_iter(output.lines().map(String::from));
+    assert_eq!(ids, list_ids(|number| number % 3 != 2, &[]));
+}
+
 fn assert_released_data(fixture: &Fixture) {
     assert_searches(fixture);
+    if fixture.release == Release::Second {
+        assert_dates_and_phrases(fixture);
+        assert_holds_groups_and_walls(fixture);
+    }
     assert_documents(fixture);
 }
 
-#[test]
-fn released_cluster_opens_whole_and_accepts_updates() {
-    let mut fixture = Fixture::unpack();
+fn check_upgrade(release: Release) {
+    let mut fixture = Fixture::unpack(release);
     fixture.start_processes();
     fixture.wait_for_gateway();
     assert_released_data(&fixture);
@@ -97,9 +135,8 @@ fn released_cluster_opens_whole_and_accepts_updates() {
     assert_eq!(fixture.run_command(&["search", "müller"]), "");
 }
 
-#[test]
-fn released_cluster_survives_crashes_during_its_migration() {
-    let mut fixture = Fixture::unpack();
+fn check_crashes_during_upgrade(release: Release) {
+    let mut fixture = Fixture::unpack(release);
     // From 4 ms to 2 s, so that some crash falls into each step on a fast and on a slow machine.
     for step in 0..19 {
         fixture.start_processes();
@@ -111,12 +148,44 @@ fn released_cluster_survives_crashes_during_its_migration() {
     assert_released_data(&fixture);
 }
 
-#[test]
-fn released_backup_restores_into_a_new_cluster() {
-    let mut fixture = Fixture::unpack();
+fn check_restore(release: Release) {
+    let mut fixture = Fixture::unpack(release);
     fixture.replace_with_empty_cluster();
     fixture.start_processes();
     fixture.wait_for_gateway();
-    fixture.run_command(&["restore", "cluster.backup"]);
+    fixture.run_command(match release {
+        Release::First => &["restore", "cluster.backup"],
+        Release::Second => &["restore", "base.backup", "cluster.backup"],
+    });
     assert_released_data(&fixture);
+}
+
+#[test]
+fn first_released_cluster_opens_whole_and_accepts_updates() {
+    check_upgrade(Release::First);
+}
+
+#[test]
+fn second_released_cluster_opens_whole_and_accepts_updates() {
+    check_upgrade(Release::Second);
+}
+
+#[test]
+fn first_released_cluster_survives_crashes_during_its_migration() {
+    check_crashes_during_upgrade(Release::First);
+}
+
+#[test]
+fn second_released_cluster_survives_crashes_during_its_migration() {
+    check_crashes_during_upgrade(Release::Second);
+}
+
+#[test]
+fn first_released_backup_restores_into_a_new_cluster() {
+    check_restore(Release::First);
+}
+
+#[test]
+fn second_released_backup_restores_into_a_new_cluster() {
+    check_restore(Release::Second);
 }
