@@ -35,10 +35,13 @@ pub(crate) struct LoadArguments {
     /// Seed of the corpus
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Draw half of each document's terms from one of its client's topics
+    #[arg(long, conflicts_with = "text_file")]
+    pub correlated: bool,
     /// Load the corpus of the text mix, synthesized from the texts in this JSONL file
     #[arg(long)]
     pub text_file: Option<PathBuf>,
-    /// This process's share of the corpus, as INDEX/COUNT with INDEX from 0
+    /// This process's share of the shards, as INDEX/COUNT with INDEX from 0
     #[arg(long, default_value = "0/1")]
     pub partition: Partition,
     /// Write the documents to this JSONL file, for `sealdex import`, instead of sending them
@@ -96,7 +99,7 @@ pub(crate) struct RunArguments {
     /// Users of the day mix over all partitions. Each is an API key with its own walls
     #[arg(long, default_value = "6000")]
     pub users: NonZeroUsize,
-    /// Send no query twice
+    /// Send no query twice, in any order of its keywords or from any partition
     #[arg(long)]
     pub no_repeats: bool,
     /// Seed of the queries and arrival times
@@ -154,7 +157,7 @@ pub(crate) enum Mix {
     Common,
     /// 99% firm and 1% common, with 800 updates a second
     Peak,
-    /// 1 to 6 keywords from users behind walls; the count and 100 IDs, with 800 updates a second
+    /// 1 to 6 keywords from users behind walls; the count and 100 IDs, with 800 updates a second and 200 holds
     Day,
     /// Words, phrases, prefixes and proximity in full text; 20 IDs, with 100 updates a second
     Text,

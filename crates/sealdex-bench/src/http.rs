@@ -150,6 +150,15 @@ impl GatewayPool {
     pub async fn send_control_request(&self, request: &Request) -> Result<Reply, RequestError> {
         self.send_with_retries(request, Some(Instant::now() + ATTEMPT_TIMEOUT)).await
     }
+
+    /// Sends a control request that creates an item which may exist, or deletes one which may not.
+    pub async fn send_unless_done(&self, request: &Request) -> Result<(), RequestError> {
+        let accepted_status = if request.method == Method::DELETE { 404 } else { 409 };
+        match self.send_control_request(request).await {
+            Err(RequestError::Status(status, _)) if status == accepted_status => Ok(()),
+            result => result.map(drop),
+        }
+    }
 }
 
 impl Gateway {

@@ -11,6 +11,7 @@ extern crate anstream;
 mod arguments;
 mod check;
 mod connections;
+mod counters;
 mod error;
 mod http;
 mod load;

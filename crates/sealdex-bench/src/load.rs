@@ -10,28 +10,32 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::Method;
 use hyper::body::Frame;
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use sealdex_api::{BucketsBody, BucketsResponse};
 use sealdex_transport::runtimes::get_bulk_runtime;
 use serde::Serialize;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::arguments::{LoadArguments, Partition};
-use crate::http::{Gateway, GatewayPool, Request};
+use crate::http::{Gateway, GatewayPool, Request, parse_reply};
 use crate::report::{print_usage, write_json_file};
+use crate::requests::encode_json;
 use crate::state::ModelState;
 use crate::status::{ClusterUsage, StatusSample};
-use crate::workload::{Corpus, Passages, get_keyword_names};
+use crate::workload::{Corpus, DocumentId, Passages};
 use crate::{BenchError, GatewaySettings, RequestError};
 
 const DOCUMENTS_PER_FRAME: u32 = 1024;
 /// Frames that one stream generates in parallel, ahead of the socket.
 const BUFFERED_FRAME_COUNT: usize = 4;
+const IDS_PER_BUCKET_REQUEST: u32 = 32_768;
+const BUCKET_REQUEST_COUNT: usize = 4;
 const ATTEMPT_LIMIT: usize = 5;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -54,6 +58,8 @@ pub(crate) struct Importer {
     prefix: &'static str,
     /// The source of the text that replaces a document's terms.
     passages: Option<Arc<Passages>>,
+    /// The numbers of a partition's documents, into which ranges then index.
+    selection: Option<Arc<[u32]>>,
     sent_count: Arc<AtomicU64>,
 }
 
@@ -61,8 +67,14 @@ pub(crate) async fn load_corpus(
     arguments: &LoadArguments,
     settings: &GatewaySettings,
 ) -> Result<(), BenchError> {
-    let pool = GatewayPool::new(settings, arguments.streams_per_gateway.get() as usize)?;
-    let corpus = Corpus::new(arguments.seed, arguments.documents);
+    let pool = GatewayPool::new(
+        settings,
+        BUCKET_REQUEST_COUNT.max(arguments.streams_per_gateway.get() as usize),
+    )?;
+    let corpus = Corpus {
+        is_correlated: arguments.correlated,
+        ..Corpus::new(arguments.seed, arguments.documents)
+    };
     let state = ModelState::new(corpus);
     let existing_state = ModelState::fetch_from_cluster(&pool).await?;
     if let Some(existing) = existing_state.filter(|&existing| existing != state) {
@@ -70,9 +82,15 @@ pub(crate) async fn load_corpus(
             "the cluster holds another or an updated corpus ({existing:?}); use an empty cluster"
         )));
     }
-    let numbers = get_partition_range(corpus.document_count, arguments.partition);
+    let selection = match arguments.partition.count {
+        1 => None,
+        _ => Some(list_partition_numbers(&pool, corpus, arguments.partition).await?),
+    };
+    let numbers =
+        0..selection.as_ref().map_or(corpus.document_count, |numbers| numbers.len() as u32);
     let passages = arguments.text_file.as_deref().map(Passages::read_file).transpose()?;
-    let importer = Importer { passages: passages.map(Arc::new), ..Importer::new(corpus, "") };
+    let importer =
+        Importer { passages: passages.map(Arc::new), selection, ..Importer::new(corpus, "") };
     if let Some(path) = &arguments.output {
         importer.write_file(path, numbers).map_err(BenchError::for_file(path))?;
         pool.send_control_request(&state.build_put()).await?;
@@ -99,7 +117,7 @@ pub(crate) async fn load_corpus(
 
 impl Importer {
     pub fn new(corpus: Corpus, prefix: &'static str) -> Self {
-        Self { corpus, prefix, passages: None, sent_count: Arc::default() }
+        Self { corpus, prefix, passages: None, selection: None, sent_count: Arc::default() }
     }
 
     /// Imports documents `numbers` in one request.
@@ -175,11 +193,13 @@ impl Importer {
     fn encode_documents(&self, numbers: Range<u32>) -> Bytes {
         self.sent_count.fetch_add(numbers.len() as u64, Ordering::Relaxed);
         let mut lines = String::new();
-        for document in numbers.map(|number| self.corpus.generate_document(number)) {
+        for index in numbers {
+            let number = self.selection.as_ref().map_or(index, |numbers| numbers[index as usize]);
+            let document = self.corpus.generate_document(number);
             if let Some(passages) = &self.passages {
                 let line = serde_json::json!({
                     "id": document.id().as_str(),
-                    "keywords": get_keyword_names(document.get_labels()),
+                    "keywords": self.corpus.get_text_labels(document.number),
                     "text": passages.generate_text(document.number, 0),
                 });
                 lines.extend([&line.to_string(), "\n"]);
@@ -250,10 +270,25 @@ async fn wait_for_merges(pool: &GatewayPool) -> Result<(), RequestError> {
     }
 }
 
-fn get_partition_range(document_count: u32, partition: Partition) -> Range<u32> {
-    let get_boundary =
-        |index| (u64::from(document_count) * u64::from(index) / u64::from(partition.count)) as u32;
-    get_boundary(partition.index)..get_boundary(partition.index + 1)
+/// Lists the documents in a contiguous range of buckets, so that only one partition builds a shard.
+async fn list_partition_numbers(
+    pool: &GatewayPool,
+    corpus: Corpus,
+    partition: Partition,
+) -> Result<Arc<[u32]>, RequestError> {
+    let list_numbers = async |numbers: Range<u32>| {
+        let ids = numbers.clone().map(|number| DocumentId::new(number).as_str().to_owned());
+        let body = encode_json(&BucketsBody { ids: ids.collect() });
+        let request = Request::new(Method::POST, "/v1/import/buckets", body);
+        let BucketsResponse { buckets } = parse_reply(pool.send_control_request(&request).await?)?;
+        let is_selected = |bucket| {
+            u64::from(bucket) * u64::from(partition.count) / 256 == u64::from(partition.index)
+        };
+        let selected = numbers.zip(buckets).filter(|&(_, bucket)| is_selected(bucket));
+        Ok(Vec::from_iter(selected.map(|(number, _)| number)))
+    };
+    let ranges = stream::iter(split_range(0..corpus.document_count, IDS_PER_BUCKET_REQUEST));
+    ranges.map(list_numbers).buffered(BUCKET_REQUEST_COUNT).try_concat().await.map(Arc::from)
 }
 
 fn split_range(numbers: Range<u32>, length: u32) -> impl Iterator<Item = Range<u32>> {

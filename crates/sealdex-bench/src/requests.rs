@@ -1,7 +1,7 @@
 //! The requests and replies of the gateway's HTTP API that the benchmark uses.
 
 use hyper::Method;
-use sealdex_api::{BatchBody, BatchOperation, PutBody, ReplyParser, SearchBody};
+use sealdex_api::{BatchBody, BatchOperation, PutBody, ReplyParser, SearchBody, SortKey};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -32,11 +32,12 @@ pub(crate) fn build_search(keywords: &[&str], limit: Option<usize>) -> Request {
 }
 
 /// Builds a search in the query syntax that skips the count.
-pub(crate) fn build_query_search(query: &str, limit: usize) -> Request {
+pub(crate) fn build_query_search(query: &str, limit: usize, sort: Option<SortKey>) -> Request {
     let body = SearchBody {
         query: Some(query.into()),
         limit: Some(limit),
         count: Some(false),
+        sort,
         ..SearchBody::default()
     };
     Request::new(Method::POST, "/v1/search", encode_json(&body))
@@ -46,7 +47,7 @@ fn copy_strings(strings: &[impl AsRef<str>]) -> Vec<String> {
     strings.iter().map(|string| string.as_ref().to_owned()).collect()
 }
 
-fn encode_json(body: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode_json(body: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(body).expect("strings serialize")
 }
 
@@ -81,7 +82,7 @@ pub(crate) fn build_put(id: &str, keywords: &[impl AsRef<str>]) -> Request {
     Request::new(Method::PUT, get_document_path(id), encode_json(&body))
 }
 
-pub(crate) fn build_text_put(id: &str, keywords: &[&str], text: &str) -> Request {
+pub(crate) fn build_text_put(id: &str, keywords: &[impl AsRef<str>], text: &str) -> Request {
     let body =
         PutBody { id: None, keywords: Some(copy_strings(keywords)), text: Some(text.into()) };
     Request::new(Method::PUT, get_document_path(id), encode_json(&body))

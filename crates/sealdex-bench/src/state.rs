@@ -1,6 +1,6 @@
 //! The state of the plaintext model between runs and between machines.
 //!
-//! The corpus and the update sequence are deterministic, so four integers describe the whole
+//! The corpus and the update sequence are deterministic, so a few integers describe the whole
 //! model. They are stored as the keywords of one document in the cluster under test.
 
 use std::path::Path;
@@ -62,6 +62,8 @@ impl ModelState {
             format!("bench-documents:{}", self.corpus.document_count),
             format!("bench-acknowledged:{}", self.acknowledged),
             format!("bench-reserved:{}", self.reserved),
+            format!("bench-correlated:{}", u8::from(self.corpus.is_correlated)),
+            format!("bench-holds-start:{}", self.corpus.holds_start_sequence),
         ];
         requests::build_put(STATE_DOCUMENT_ID, &keywords).with_idempotency_key()
     }
@@ -86,10 +88,13 @@ impl ModelState {
             keywords.iter().find_map(|keyword| keyword.strip_prefix(prefix))?.parse().ok()
         };
         let document_count = find_field("bench-documents:")?.try_into().ok()?;
-        Some(Self {
-            corpus: Corpus::new(find_field("bench-seed:")?, document_count),
-            acknowledged: find_field("bench-acknowledged:")?,
-            reserved: find_field("bench-reserved:")?,
-        })
+        let reserved = find_field("bench-reserved:")?;
+        let corpus = Corpus {
+            seed: find_field("bench-seed:")?,
+            document_count,
+            is_correlated: find_field("bench-correlated:") == Some(1),
+            holds_start_sequence: find_field("bench-holds-start:").unwrap_or(reserved),
+        };
+        Some(Self { corpus, acknowledged: find_field("bench-acknowledged:")?, reserved })
     }
 }

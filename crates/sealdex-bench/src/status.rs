@@ -1,4 +1,4 @@
-//! CPU time and other counters from `GET /v1/status`.
+//! CPU time and other counters from `GET /v1/status` and `GET /metrics`.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -8,6 +8,7 @@ use hyper::Method;
 use serde::{Deserialize, Serialize};
 
 use crate::RequestError;
+use crate::counters::Counters;
 use crate::http::{GatewayPool, Request, parse_reply};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(15);
@@ -30,6 +31,8 @@ struct GatewayStatus {
     gateway_cpu_seconds: f64,
     gateway_memory_bytes: u64,
     servers: Vec<ServerStatus>,
+    #[serde(skip)]
+    counters: Counters,
 }
 
 #[derive(Deserialize)]
@@ -53,6 +56,9 @@ pub(crate) struct ClusterUsage {
     pub largest_gateway_memory_bytes: u64,
     /// By gateway URL.
     pub gateway_cpu_seconds: BTreeMap<String, f64>,
+    /// By gateway URL.
+    #[serde(default)]
+    pub gateway_counters: BTreeMap<String, Counters>,
     /// The servers that answered both samples and did not restart between them.
     pub servers: Vec<ServerUsage>,
     pub server_count: usize,
@@ -68,9 +74,15 @@ pub(crate) struct ServerUsage {
 impl StatusSample {
     pub async fn fetch_from_gateways(pool: &GatewayPool) -> Result<Self, RequestError> {
         let request = &Request::new(Method::GET, "/v1/status", "");
+        let metrics_request = &Request::new(Method::GET, "/metrics", "");
         let deadline = Instant::now() + STATUS_TIMEOUT;
         let statuses = pool.gateways.iter().map(|gateway| async move {
-            Ok((gateway.url.clone(), parse_reply(gateway.send_request(request, deadline).await?)?))
+            let (status, metrics) = tokio::try_join!(
+                gateway.send_request(request, deadline),
+                gateway.send_request(metrics_request, deadline)
+            )?;
+            let counters = Counters::parse_metrics(&String::from_utf8_lossy(&metrics));
+            Ok((gateway.url.clone(), GatewayStatus { counters, ..parse_reply(status)? }))
         });
         try_join_all(statuses).await.map(Self)
     }
@@ -94,12 +106,16 @@ impl StatusSample {
         let gateways = self.0.iter().zip(&earlier.0).map(|((url, after), (_, before))| {
             (url.clone(), after.gateway_cpu_seconds - before.gateway_cpu_seconds)
         });
+        let counters = self.0.iter().zip(&earlier.0).map(|((url, after), (_, before))| {
+            (url.clone(), after.counters.compute_increase_since(&before.counters))
+        });
         let memory_bytes = self.0.iter().map(|(_, status)| status.gateway_memory_bytes);
         ClusterUsage {
             size: self.get_size().clone(),
             disk_bytes: self.get_servers().iter().map(|server| server.disk_bytes).sum(),
             largest_gateway_memory_bytes: memory_bytes.max().unwrap_or(0),
             gateway_cpu_seconds: gateways.collect(),
+            gateway_counters: counters.collect(),
             servers: servers.collect(),
             server_count: self.get_servers().len(),
         }

@@ -1,14 +1,16 @@
 //! Prometheus metrics: this gateway's requests, and the numbers of the cluster status.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use prometheus_client::encoding::EncodeLabelSet;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
 use sealdex_client::ClusterStatus;
+use sealdex_transport::traffic::{BULK_TRAFFIC, FOREGROUND_TRAFFIC, Traffic};
 use serde_json::Value;
 
 pub(crate) const METRICS_MEDIA_TYPE: &str =
@@ -40,6 +42,8 @@ impl Metrics {
         let mut registry = Registry::with_prefix("sealdex");
         let (help, durations) = ("Time until the response head", self.request_durations.clone());
         registry.register_with_unit("request_duration", help, Unit::Seconds, durations);
+        register_traffic(&mut registry, "server", &FOREGROUND_TRAFFIC);
+        register_traffic(&mut registry, "bulk", &BULK_TRAFFIC);
         let has_leader = status.is_some_and(|status| status.leader.is_some());
         register_gauges(&mut registry, "has_leader", &has_leader.into());
         if let Some(status) = status {
@@ -53,6 +57,17 @@ impl Metrics {
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("a String accepts every write");
         text
+    }
+}
+
+fn register_traffic(registry: &mut Registry, prefix: &str, traffic: &Traffic) {
+    for (name, help, counter) in [
+        ("calls", "Requests to servers", &traffic.calls),
+        ("sent_bytes", "Bytes of requests to servers", &traffic.sent_bytes),
+        ("received_bytes", "Bytes of responses from servers", &traffic.received_bytes),
+    ] {
+        let counter = ConstCounter::new(counter.load(Ordering::Relaxed));
+        registry.register(format!("{prefix}_{name}"), help, counter);
     }
 }
 

@@ -14,11 +14,12 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use super::channel::{
-    BACKLOG_BYTES, Channel, Event, HEARTBEAT_CALL_ID, OutgoingFrame, REFUSAL_CALL_ID,
+    BACKLOG_BYTES, Channel, Event, HEADER_BYTES, HEARTBEAT_CALL_ID, OutgoingFrame, REFUSAL_CALL_ID,
     TICK_INTERVAL, configure_socket,
 };
 use super::{CallError, Lane};
 use crate::tls::{compute_fingerprint, get_server_name};
+use crate::traffic::{BULK_TRAFFIC, FOREGROUND_TRAFFIC};
 
 /// Covers one retransmission of a SYN. A new attempt is faster than the kernel's later ones.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -110,6 +111,7 @@ pub(super) struct CallerTask {
 impl CallerTask {
     /// Runs until the connection fails or its [`RpcCaller`] is dropped.
     pub async fn exchange_frames(&mut self) -> io::Result<()> {
+        let traffic = if self.lane == Lane::Bulk { &BULK_TRAFFIC } else { &FOREGROUND_TRAFFIC };
         let mut last_call_id = HEARTBEAT_CALL_ID;
         // A sum of ticks, not elapsed time: a pause of this process is not the server's silence.
         let mut silence = Duration::ZERO;
@@ -121,6 +123,7 @@ impl CallerTask {
                     let Some(call) = call else { return Ok(()) };
                     if !call.result_sender.is_closed() {
                         last_call_id += 1;
+                        traffic.record_request(call.frame.count_bytes());
                         self.channel.queue_frame(last_call_id, call.frame);
                         self.unanswered_calls.insert(last_call_id, call.result_sender);
                     }
@@ -131,6 +134,7 @@ impl CallerTask {
                         return Err(io::ErrorKind::PermissionDenied.into());
                     }
                     Event::Frame { call_id, payload } => {
+                        traffic.record_response(HEADER_BYTES + payload.len());
                         if let Some(result_sender) = self.unanswered_calls.remove(&call_id) {
                             let _ = result_sender.send(Ok(payload));
                         }

@@ -32,7 +32,7 @@ pub(super) const REFUSAL_CALL_ID: u64 = u64::MAX;
 pub(super) const BACKLOG_BYTES: usize = 256 << 10;
 
 const LENGTH_BYTES: usize = 4;
-const HEADER_BYTES: usize = LENGTH_BYTES + 8;
+pub(super) const HEADER_BYTES: usize = LENGTH_BYTES + 8;
 /// rustls reads 4 KiB at a time. A buffer below it saves most of those system calls.
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
 /// Bytes that a connection transfers before it yields its thread to other connections.
@@ -75,6 +75,10 @@ impl OutgoingFrame {
         codec::encode_into(message, &mut bytes);
         assert_eq!(bytes.len(), HEADER_BYTES + length, "the message changed while it was encoded");
         Self(bytes)
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.0.len()
     }
 }
 

@@ -12,6 +12,7 @@ pub mod priority;
 pub mod process;
 pub mod runtimes;
 pub mod tls;
+pub mod traffic;
 
 use std::time::Duration;
 

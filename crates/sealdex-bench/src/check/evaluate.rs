@@ -3,19 +3,20 @@
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use rayon::prelude::*;
+use smallvec::SmallVec;
 
 use super::history::History;
-use crate::workload::{Keyword, hash_integer};
+use crate::workload::{Document, Keyword, hash_integer};
 
 /// Documents in a chunk: its bitmaps for the 50 `common` terms fit the level-2 cache.
 const CHUNK_LENGTH: usize = 16_384;
+/// With fewer rows, testing each is faster than intersecting bitmaps.
+const MIN_BITMAP_ROWS: usize = 16;
 
 /// A distinct query among the recorded searches.
 pub(super) struct ModelQuery<'a> {
     pub keywords: &'a [Keyword],
     pub walls: &'a [Keyword],
-    /// The largest number of IDs in an answer. A digest of more matches is never compared.
-    pub digest_limit: u64,
 }
 
 /// The documents that match one query at some time of the run.
@@ -23,7 +24,7 @@ pub(super) struct ModelQuery<'a> {
 pub(super) struct Matches {
     /// The number of matches that no update of the run targets.
     pub stable_count: u64,
-    /// Their [`compute_digest`], valid if `stable_count` is at most the query's `digest_limit`.
+    /// Their [`compute_digest`].
     pub stable_digest: u64,
     /// The matching versions of updated documents, as (number, version) in ascending order.
     pub updated: Vec<(u32, u8)>,
@@ -40,10 +41,12 @@ pub(super) fn evaluate_queries(
     numbers: &[u32],
     queries: &[ModelQuery],
 ) -> Vec<Matches> {
+    let keywords = queries.iter().flat_map(|query| query.keywords);
+    let keywords = FixedBitSet::from_iter(keywords.map(|keyword| keyword.0 as usize));
     let create_empty = || vec![Matches::default(); queries.len()];
     let partial_results =
         numbers.par_chunks(CHUNK_LENGTH).fold(create_empty, |mut results, chunk| {
-            let index = ChunkIndex::build(history, chunk, queries);
+            let index = ChunkIndex::build(history, chunk, &keywords);
             for (query, matches) in queries.iter().zip(&mut results) {
                 index.add_matches(query, matches);
             }
@@ -60,54 +63,76 @@ pub(super) fn evaluate_queries(
     merged.unwrap_or_else(create_empty)
 }
 
-/// A bitmap index of the queried keywords, with one row for each document version.
+/// An index of the queried keywords, with one row for each document version.
 struct ChunkIndex {
-    rows: Vec<(u32, u8)>,
+    rows: Vec<(Document, u8)>,
     updated_rows: FixedBitSet,
+    postings: HashMap<Keyword, SmallVec<[u32; 4]>>,
+    /// The same rows, for the keywords that have at least [`MIN_BITMAP_ROWS`].
     bitmaps: HashMap<Keyword, FixedBitSet>,
-    rows_by_client: HashMap<Keyword, Vec<usize>>,
 }
 
 impl ChunkIndex {
-    fn build(history: &History, numbers: &[u32], queries: &[ModelQuery]) -> Self {
-        let list_rows =
-            |&number: &u32| history.list_versions(number).map(move |version| (number, version));
-        let rows: Vec<_> = numbers.iter().flat_map(list_rows).collect();
-        let mut updated_rows = FixedBitSet::with_capacity(rows.len());
-        let mut bitmaps = HashMap::default();
-        for &keyword in queries.iter().flat_map(|query| query.keywords) {
-            bitmaps.entry(keyword).or_insert_with(|| FixedBitSet::with_capacity(rows.len()));
+    fn build(history: &History, numbers: &[u32], queried_keywords: &FixedBitSet) -> Self {
+        let mut rows = Vec::with_capacity(numbers.len());
+        for &number in numbers {
+            let generate_row =
+                |version| (history.corpus.generate_version(number, version), version);
+            rows.extend(history.list_versions(number).map(generate_row));
         }
-        let mut rows_by_client = HashMap::<_, Vec<_>>::default();
-        for (row, &(number, version)) in rows.iter().enumerate() {
-            rows_by_client.entry(history.corpus.get_client(number)).or_default().push(row);
-            updated_rows.set(row, history.is_updated(number));
-            for keyword in history.corpus.generate_version(number, version).keywords {
-                if let Some(bitmap) = bitmaps.get_mut(&keyword) {
-                    bitmap.insert(row);
+        let mut updated_rows = FixedBitSet::with_capacity(rows.len());
+        let mut postings = HashMap::<_, SmallVec<_>>::default();
+        for (row, (document, _)) in rows.iter().enumerate() {
+            updated_rows.set(row, history.is_updated(document.number));
+            for keyword in document.keywords {
+                if queried_keywords.contains(keyword.0 as usize) {
+                    postings.entry(keyword).or_default().push(row as u32);
                 }
             }
         }
-        Self { rows, updated_rows, bitmaps, rows_by_client }
+        let mut bitmaps = HashMap::default();
+        for (&keyword, list) in postings.iter().filter(|(_, list)| list.len() >= MIN_BITMAP_ROWS) {
+            let mut bitmap = FixedBitSet::with_capacity(rows.len());
+            bitmap.extend(list.iter().map(|&row| row as usize));
+            bitmaps.insert(keyword, bitmap);
+        }
+        Self { rows, updated_rows, postings, bitmaps }
     }
 
     fn add_matches(&self, query: &ModelQuery, matches: &mut Matches) {
-        let mut matching_rows = self.bitmaps[&query.keywords[0]].clone();
+        let get_list = |keyword| self.postings.get(keyword).map_or(&[][..], SmallVec::as_slice);
+        let shortest = query.keywords.iter().map(get_list).min_by_key(|list| list.len());
+        if let Some(list) = shortest.filter(|list| list.len() < MIN_BITMAP_ROWS) {
+            let rows = list.iter().map(|&row| row as usize);
+            let rows = rows.filter(|&row| self.rows[row].0.matches_query(query.keywords));
+            return self.add_rows(rows, query, matches);
+        }
+        let mut rows = self.bitmaps[&query.keywords[0]].clone();
         for keyword in &query.keywords[1..] {
-            matching_rows.intersect_with(&self.bitmaps[keyword]);
+            rows.intersect_with(&self.bitmaps[keyword]);
         }
-        for &row in
-            query.walls.iter().filter_map(|client| self.rows_by_client.get(client)).flatten()
-        {
-            matching_rows.remove(row);
-        }
-        let updated_matches = &matching_rows & &self.updated_rows;
-        matches.updated.extend(updated_matches.ones().map(|row| self.rows[row]));
-        matching_rows.difference_with(&self.updated_rows);
-        matches.stable_count += matching_rows.count_ones(..) as u64;
-        if matches.stable_count <= query.digest_limit {
-            let digest = compute_digest(matching_rows.ones().map(|row| self.rows[row].0));
-            matches.stable_digest = matches.stable_digest.wrapping_add(digest);
+        self.add_rows(rows.ones(), query, matches);
+    }
+
+    /// Adds those of `rows` that are not behind the walls of `query`.
+    fn add_rows(
+        &self,
+        rows: impl Iterator<Item = usize>,
+        query: &ModelQuery,
+        matches: &mut Matches,
+    ) {
+        for row in rows {
+            let (document, version) = &self.rows[row];
+            if query.walls.binary_search(&document.keywords[0]).is_ok() {
+                continue;
+            }
+            if self.updated_rows.contains(row) {
+                matches.updated.push((document.number, *version));
+            } else {
+                matches.stable_count += 1;
+                let digest = compute_digest(std::iter::once(document.number));
+                matches.stable_digest = matches.stable_digest.wrapping_add(digest);
+            }
         }
     }
 }

@@ -37,12 +37,12 @@ impl History {
         let update_count = log.first_sequence as usize + log.windows.len();
         let mut initial_versions = vec![Some(0); corpus.document_count as usize];
         initial_versions.resize(initial_versions.len() + update_count, None);
-        for update in (0..log.first_sequence).map(|sequence| corpus.get_update(sequence)) {
+        for update in (0..log.first_sequence).filter_map(|sequence| corpus.get_update(sequence)) {
             initial_versions[update.number as usize] = update.version;
         }
         let mut changes = HashMap::<_, Vec<_>>::default();
         for (sequence, &window) in (log.first_sequence..).zip(&log.windows) {
-            let update = corpus.get_update(sequence);
+            let Some(update) = corpus.get_update(sequence) else { continue };
             changes.entry(update.number).or_default().push((window, update.version));
         }
         Self { corpus, initial_versions, changes }

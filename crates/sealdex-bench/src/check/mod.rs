@@ -71,6 +71,8 @@ pub(crate) enum Violation {
     MissingStable,
     #[error("count is {actual}, expected {minimum} to {maximum}")]
     Count { actual: u64, minimum: u64, maximum: u64 },
+    #[error("the documents are not sorted by date")]
+    Order,
     #[error("the content differs from what was put")]
     Content,
 }
@@ -172,14 +174,9 @@ fn check_group(
     let searches_by_query: Vec<_> = searches
         .chunk_by(|left, right| left.query == right.query && left.walls == right.walls)
         .collect();
-    let queries = searches_by_query.iter().map(|searches| ModelQuery {
-        keywords: &searches[0].query,
-        walls: &searches[0].walls,
-        digest_limit: searches
-            .iter()
-            .map(|search| search.answer.numbers.len() as u64)
-            .fold(0, u64::max),
-    });
+    let queries = searches_by_query
+        .iter()
+        .map(|searches| ModelQuery { keywords: &searches[0].query, walls: &searches[0].walls });
     let results = evaluate_queries(history, candidates, &queries.collect::<Vec<_>>());
     searches_by_query.par_iter().zip(&results).for_each(|(searches, matches)| {
         searches.par_iter().for_each(|search| {

@@ -9,7 +9,7 @@ use smallvec::smallvec;
 use super::*;
 
 /// More than one evaluation chunk.
-const CORPUS: Corpus = Corpus { seed: 3, document_count: 17_000 };
+const CORPUS: Corpus = Corpus::new(3, 17_000);
 /// Updates before this one were acknowledged before the run.
 const FIRST_SEQUENCE: u64 = 200;
 const ADD_SEQUENCE: u64 = 220;
@@ -22,7 +22,7 @@ const UNACKNOWLEDGED_SEQUENCE: u64 = 300;
 fn scan_corpus(query: &Query, update_count: u64) -> Vec<u32> {
     let mut versions: BTreeMap<_, _> =
         (0..CORPUS.document_count).map(|number| (number, Some(0))).collect();
-    for update in (0..update_count).map(|sequence| CORPUS.get_update(sequence)) {
+    for update in (0..update_count).filter_map(|sequence| CORPUS.get_update(sequence)) {
         versions.insert(update.number, update.version);
     }
     let documents = versions

@@ -1,11 +1,13 @@
 //! The report of `sealdex bench run`, and the merge of the reports of several partitions.
 
+mod cost;
 mod file;
 mod latency;
 mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cost::SearchCost;
 pub(crate) use file::{read_json_file, write_json_file};
 pub(crate) use latency::Latencies;
 use serde::{Deserialize, Serialize};
@@ -63,6 +65,14 @@ pub(crate) enum RequestKind {
     Phrase,
     Prefix,
     Proximity,
+    /// A phrase of one document.
+    Rare,
+    /// A phrase of unrelated words.
+    Empty,
+    /// The proximity of unrelated words.
+    Unrelated,
+    /// Words, with the results sorted by date.
+    Sorted,
     Commonest,
     Update,
     Compact,
@@ -80,6 +90,8 @@ pub(crate) struct StepReport {
     pub searches_per_second: f64,
     /// `None` unless the report covers every partition and the CPU time of every process.
     pub searches_per_cpu_second: Option<f64>,
+    /// `None` in the same cases, and without searches.
+    pub search_cost: Option<SearchCost>,
     pub measurements: Measurements,
     /// `None` if `GET /v1/status` failed.
     pub usage: Option<ClusterUsage>,
@@ -130,13 +142,16 @@ impl StepReport {
         self.measurements.latencies.get(&RequestKind::Search).map_or(0, Latencies::count_successes)
     }
 
-    /// Recomputes `searches_per_second` and `searches_per_cpu_second`.
+    /// Recomputes `searches_per_second`, `searches_per_cpu_second` and `search_cost`.
     pub fn update_rates(&mut self, has_every_partition: bool) {
         let search_count = self.count_searches() as f64;
         let cpu_seconds = self.usage.as_ref().and_then(ClusterUsage::sum_cpu_seconds);
         self.searches_per_second = search_count / self.seconds;
         self.searches_per_cpu_second =
             cpu_seconds.filter(|_| has_every_partition).map(|seconds| search_count / seconds);
+        let is_complete = self.searches_per_cpu_second.is_some() && search_count > 0.0;
+        let usage = self.usage.as_ref().filter(|_| is_complete);
+        self.search_cost = usage.map(|usage| SearchCost::new(usage, search_count));
     }
 
     fn merge_from(&mut self, other: Self) {
@@ -145,6 +160,7 @@ impl StepReport {
         // Partitions observe the same servers, but possibly different gateways.
         self.usage = self.usage.take().zip(other.usage).map(|(mut usage, other_usage)| {
             usage.gateway_cpu_seconds.extend(other_usage.gateway_cpu_seconds);
+            usage.gateway_counters.extend(other_usage.gateway_counters);
             usage
         });
     }

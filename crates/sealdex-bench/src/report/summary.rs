@@ -85,6 +85,9 @@ fn print_step(settings: &RunSettings, step: &StepReport) {
     for (category, group) in &measurements.errors {
         println!("  {} {category} errors, such as: {}", group.count, group.example);
     }
+    if let Some(cost) = &step.search_cost {
+        println!("  each search: {cost}");
+    }
     if let Some(usage) = &step.usage {
         print_usage(usage, step.seconds);
         println!(

@@ -12,7 +12,7 @@ use crate::requests::build_batch;
 use crate::workload::Corpus;
 
 const TIMEOUT: Duration = Duration::from_secs(3600);
-const CORPUS: Corpus = Corpus { seed: 0, document_count: 100_000 };
+const CORPUS: Corpus = Corpus::new(0, 100_000);
 const PREFIX: &str = "background-";
 const BATCH_DOCUMENTS: u32 = 1000;
 

@@ -1,6 +1,7 @@
 //! `sealdex bench run`: sends a request mix at each level of load, then checks the answers.
 
 mod background;
+mod holds;
 mod recorder;
 mod schedule;
 mod search;
@@ -10,7 +11,7 @@ mod update;
 mod users;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use search::{GeneratedModel, RealModel, SearchModel};
 use step::RunContext;
@@ -33,6 +34,8 @@ const CONTROL_CONNECTION_LIMIT: usize = 64;
 /// An open loop starts with enough connections for replies that take this long. Handshakes during a
 /// measurement would add load and latency exactly when the cluster is slow.
 const PRECONNECTED_SECONDS: f64 = 0.25;
+/// Connections open this long before `--start-at`, so a gateway may restart until then.
+const CONNECTION_LEAD_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run_workload(
     arguments: RunArguments,
@@ -61,17 +64,24 @@ async fn run_on_generated_corpus(
     let update_pool = GatewayPool::new(settings, arguments.connections.get())?;
     let passages =
         arguments.text_file.as_deref().map(Passages::read_file).transpose()?.map(Arc::new);
-    let users = match arguments.mix {
+    let users = Arc::<[_]>::from(match arguments.mix {
         Mix::Day => users::create_users(&update_pool, &arguments).await?,
         _ => Vec::new(),
-    };
+    });
+    let is_first_partition = arguments.partition.index == 0;
+    let owns_holds = is_first_partition && arguments.mix == Mix::Day;
+    if owns_holds {
+        holds::place_holds(&update_pool).await?;
+    }
+    if let Some(start_time) = arguments.start_at {
+        sleep(start_time.saturating_sub(recorder::get_unix_time() + CONNECTION_LEAD_TIME)).await;
+    }
     let mut state_read_start = Instant::now();
     let mut state = ModelState::fetch_required(&update_pool).await?;
     let state_file = arguments.state_file.clone();
     let save_state =
         |state: ModelState| state_file.as_ref().map_or(Ok(()), |path| state.advance_file(path));
     save_state(state)?;
-    let is_first_partition = arguments.partition.index == 0;
     if is_first_partition {
         complete_reserved_updates(&update_pool, passages.as_deref(), &mut state).await?;
         let update_load = Load::Rate(arguments.get_update_rate().into());
@@ -79,7 +89,13 @@ async fn run_on_generated_corpus(
     }
     let tracker = Arc::new(UpdateTracker::new(&state));
     let writer = (is_first_partition && arguments.get_update_rate() > 0).then(|| {
-        Arc::new(UpdateWriter::new(update_pool, tracker.clone(), passages.clone(), &arguments))
+        Arc::new(UpdateWriter::new(
+            update_pool,
+            tracker.clone(),
+            passages.clone(),
+            users.clone(),
+            &arguments,
+        ))
     });
     let model: Arc<dyn SearchModel> = match passages {
         Some(passages) => {
@@ -102,7 +118,11 @@ async fn run_on_generated_corpus(
         steps
     };
     let save_result = save_state(tracker.get_state());
-    context.check_and_report(steps).await.and(save_result)
+    let result = context.check_and_report(steps).await.and(save_result);
+    if owns_holds {
+        return result.and(holds::release_holds(&context.control_pool).await.map_err(Into::into));
+    }
+    result
 }
 
 fn count_initial_connections(load: Load, partition_count: u32) -> usize {
@@ -149,7 +169,11 @@ impl RunContext {
         self.search_pool.open_connections(connection_count.unwrap_or(0)).await;
         self.control_pool.open_connections(1).await;
         if let Some(start_time) = arguments.start_at {
-            sleep(start_time.saturating_sub(recorder::get_unix_time())).await;
+            let now = recorder::get_unix_time();
+            match start_time.checked_sub(now) {
+                Some(delay) => sleep(delay).await,
+                None => eprintln!("warning: starting {:.1?} after --start-at", now - start_time),
+            }
         }
         let mut rng = create_rng(arguments.seed, arguments.partition.index.into());
         let mut steps = Vec::new();

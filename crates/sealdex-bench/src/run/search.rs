@@ -52,7 +52,7 @@ pub(super) trait SearchModel: Send + Sync {
 pub(super) struct GeneratedModel {
     tracker: Arc<UpdateTracker>,
     /// Empty unless the mix is `day`.
-    users: Vec<User>,
+    users: Arc<[User]>,
     check_fraction: f64,
     /// A `Vec` would stall every search while it grows.
     searches: Mutex<LinkedList<RecordedSearch>>,
@@ -89,7 +89,7 @@ pub(super) async fn fetch_answers(
 }
 
 impl GeneratedModel {
-    pub fn new(tracker: Arc<UpdateTracker>, users: Vec<User>, check_fraction: f64) -> Self {
+    pub fn new(tracker: Arc<UpdateTracker>, users: Arc<[User]>, check_fraction: f64) -> Self {
         Self { tracker, users, check_fraction, searches: Mutex::default() }
     }
 

@@ -82,6 +82,7 @@ pub(super) async fn run_step(
         seconds,
         searches_per_second: 0.0,
         searches_per_cpu_second: None,
+        search_cost: None,
         measurements: step.recorder.take_measurements(),
         usage: usage.inspect_err(|error| eprintln!("GET /v1/status failed: {error}")).ok(),
     };
@@ -163,8 +164,13 @@ impl Step {
     ) -> Vec<PreparedSearch> {
         let RunContext { arguments, model, sent_searches, .. } = &*self.context;
         let is_allowed = |search: &PreparedSearch| {
-            !arguments.no_repeats
-                || sent_searches.lock().insert(FixedState::default().hash_one(&search.request.body))
+            if !arguments.no_repeats {
+                return true;
+            }
+            // Each query belongs to one partition, so no two partitions send the same one.
+            let hash = hash_search(&search.request.body);
+            hash % u64::from(arguments.partition.count) == u64::from(arguments.partition.index)
+                && sent_searches.lock().insert(hash)
         };
         let mut searches = std::iter::repeat_with(|| model.clone().prepare_search(mix, rng));
         let prepare_search = |_| {
@@ -250,6 +256,12 @@ impl Step {
             }
         }
     }
+}
+
+/// Hashes the JSON `body` of a search. The order of its keywords does not matter.
+fn hash_search(body: &[u8]) -> u64 {
+    let hashes = body.split(|&byte| byte == b'"').map(|part| FixedState::default().hash_one(part));
+    hashes.fold(0, u64::wrapping_add)
 }
 
 fn split_rng(rng: &mut WorkloadRng) -> WorkloadRng {

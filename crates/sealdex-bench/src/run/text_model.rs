@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use rayon::prelude::*;
+use sealdex_api::SortKey;
 
 use super::search::{PreparedSearch, SearchModel};
 use super::update::UpdateTracker;
@@ -13,7 +15,19 @@ use crate::arguments::Mix;
 use crate::check::{CheckSummary, RecordedTextSearch, check_text_searches};
 use crate::report::RequestKind;
 use crate::requests::build_query_search;
-use crate::workload::{DocumentId, Passages, TEXT_LIMIT, TextClause, WorkloadRng};
+use crate::workload::{DocumentId, Passages, TEXT_LIMIT, TextClause, TextForm, WorkloadRng};
+
+/// Each form with its percentage of the searches.
+const FORMS: [(TextForm, RequestKind, u32); 8] = [
+    (TextForm::Words, RequestKind::Words, 56),
+    (TextForm::Phrase, RequestKind::Phrase, 22),
+    (TextForm::Prefix, RequestKind::Prefix, 10),
+    (TextForm::Proximity, RequestKind::Proximity, 4),
+    (TextForm::Rare, RequestKind::Rare, 2),
+    (TextForm::Empty, RequestKind::Empty, 2),
+    (TextForm::Unrelated, RequestKind::Unrelated, 2),
+    (TextForm::Sorted, RequestKind::Sorted, 2),
+];
 
 pub(super) struct TextModel {
     tracker: Arc<UpdateTracker>,
@@ -30,21 +44,27 @@ impl TextModel {
 
 impl SearchModel for TextModel {
     fn prepare_search(self: Arc<Self>, _mix: Mix, rng: &mut WorkloadRng) -> PreparedSearch {
-        let clauses = self.passages.generate_query(rng);
-        let kind = match &clauses[0] {
-            TextClause::Phrase(words) if words.len() == 1 => RequestKind::Words,
-            TextClause::Phrase(_) => RequestKind::Phrase,
-            TextClause::Prefix(_) => RequestKind::Prefix,
-            TextClause::Near(..) => RequestKind::Proximity,
-        };
+        let &(form, kind, _) =
+            FORMS.choose_weighted(rng, |form| form.2).expect("weights are positive");
+        let clauses = self.passages.generate_query(form, self.tracker.corpus.document_count, rng);
+        let is_sorted = form == TextForm::Sorted;
         let query = Vec::from_iter(clauses.iter().map(TextClause::format_syntax)).join(" ");
         let is_checked = rng.random_bool(self.check_fraction);
         let handle_answer = Box::new(move |answer, period| {
             if is_checked {
-                self.searches.lock().push_back(RecordedTextSearch { clauses, period, answer });
+                self.searches.lock().push_back(RecordedTextSearch {
+                    clauses,
+                    is_sorted,
+                    period,
+                    answer,
+                });
             }
         });
-        PreparedSearch { kind, request: build_query_search(&query, TEXT_LIMIT), handle_answer }
+        PreparedSearch {
+            kind,
+            request: build_query_search(&query, TEXT_LIMIT, is_sorted.then_some(SortKey::Date)),
+            handle_answer,
+        }
     }
 
     fn find_number(&self, id: &str) -> Option<u32> {

@@ -11,9 +11,9 @@ use crate::arguments::RunArguments;
 use crate::http::{GatewayPool, Request, parse_reply};
 use crate::workload::{Walls, create_rng, generate_walls, get_keyword_names};
 
-const CONCURRENT_REQUEST_COUNT: usize = 8;
+const CONCURRENT_REQUEST_COUNT: usize = 32;
 
-pub(super) struct User {
+pub(crate) struct User {
     pub authorization: HeaderValue,
     pub walls: Walls,
 }
@@ -33,12 +33,9 @@ pub(super) async fn create_users(
     let users = stream::iter(first_index..first_index + user_count).map(async |index| {
         let name = format!("bench-user-{index}");
         let revocation = Request::new(Method::DELETE, format!("/v1/api-keys/{name}"), "");
-        match pool.send_control_request(&revocation).await {
-            Ok(_) | Err(RequestError::Status(404, _)) => {}
-            Err(error) => return Err(error),
-        }
+        pool.send_unless_done(&revocation).await?;
         let walls = generate_walls(index, &mut create_rng(arguments.seed, index as u64));
-        let body = json!({ "name": name, "scope": "read", "deny": get_keyword_names(&walls) });
+        let body = json!({ "name": name, "scope": "write", "deny": get_keyword_names(&walls) });
         let creation = Request::new(Method::POST, "/v1/api-keys", body.to_string());
         let CreatedKey { key } = parse_reply(pool.send_control_request(&creation).await?)?;
         let authorization =

@@ -1,12 +1,19 @@
 //! The generated corpus. Any document is a pure function of the seed and its number.
 
+use rand::{Rng, RngCore};
 use serde::{Deserialize, Serialize};
 
 use super::distribution::{sample_client, sample_distinct_terms};
-use super::{Keyword, WorkloadRng, create_rng};
+use super::{Keyword, WorkloadRng, create_rng, hash_integer};
 
 /// One client, one year and 58 distinct terms.
 pub const KEYWORDS_PER_DOCUMENT: usize = 60;
+
+const TOPIC_COUNT: u64 = 2000;
+const TOPICS_PER_CLIENT: u64 = 4;
+const TERMS_PER_TOPIC: u64 = 256;
+const DAYS_PER_MONTH: u32 = 28;
+const DAYS_PER_YEAR: u32 = 12 * DAYS_PER_MONTH;
 
 const ID_PREFIX: &str = "case-";
 const ID_LENGTH: usize = 20;
@@ -18,6 +25,12 @@ pub struct Corpus {
     pub seed: u64,
     /// Documents `0..document_count` are imported; updates add higher numbers.
     pub document_count: u32,
+    /// Whether half of a document's terms come from one of its client's topics.
+    #[serde(default)]
+    pub is_correlated: bool,
+    /// Updates from this sequence number on leave out the documents of held clients.
+    #[serde(default)]
+    pub holds_start_sequence: u64,
 }
 
 /// One version of a generated document.
@@ -35,8 +48,8 @@ pub struct DocumentId([u8; ID_LENGTH]);
 
 impl Corpus {
     /// Describes a corpus. Nothing is generated until it is requested.
-    pub fn new(seed: u64, document_count: u32) -> Self {
-        Self { seed, document_count }
+    pub const fn new(seed: u64, document_count: u32) -> Self {
+        Self { seed, document_count, is_correlated: false, holds_start_sequence: 0 }
     }
 
     /// Generates the first version of document `number`.
@@ -49,7 +62,19 @@ impl Corpus {
         let mut keywords = [self.get_client(number); KEYWORDS_PER_DOCUMENT];
         keywords[1] = self.get_year(number);
         let mut rng = self.create_document_rng(number, 1 + u64::from(version));
-        sample_distinct_terms(&mut rng, &mut keywords[2..]);
+        let topic = self.is_correlated.then(|| {
+            let index = rng.random_range(0..TOPICS_PER_CLIENT);
+            hash_integer(u64::from(keywords[0].0) * TOPICS_PER_CLIENT + index) % TOPIC_COUNT
+        });
+        // A topic is a fixed sample of quantiles, so common terms keep their frequencies.
+        let sample_quantile = || match topic {
+            Some(topic) if rng.random() => {
+                let index = topic * TERMS_PER_TOPIC + rng.random_range(0..TERMS_PER_TOPIC);
+                hash_integer(hash_integer(self.seed) ^ index)
+            }
+            _ => rng.next_u64(),
+        };
+        sample_distinct_terms(sample_quantile, &mut keywords[2..]);
         Document { number, keywords }
     }
 
@@ -60,9 +85,27 @@ impl Corpus {
 
     /// Returns the year of document `number`. Documents added after the import have the last year.
     pub fn get_year(&self, number: u32) -> Keyword {
-        let year_count = u64::from(Keyword::YEAR_COUNT);
-        let index = u64::from(number) * year_count / u64::from(self.document_count.max(1));
-        Keyword::from_year(index.min(year_count - 1) as u32)
+        Keyword::from_year(self.get_day(number) / DAYS_PER_YEAR)
+    }
+
+    /// Returns the index of the date of document `number`, which ascends with `number`.
+    pub fn get_day(&self, number: u32) -> u32 {
+        let day_count = u64::from(Keyword::YEAR_COUNT * DAYS_PER_YEAR);
+        let index = u64::from(number) * day_count / u64::from(self.document_count.max(1));
+        index.min(day_count - 1) as u32
+    }
+
+    /// Returns the client, the year and the date of document `number` in the `text` mix.
+    pub fn get_text_labels(&self, number: u32) -> [String; 3] {
+        let year = self.get_year(number).as_str();
+        let day = self.get_day(number) % DAYS_PER_YEAR;
+        let date = format!(
+            "{}-{:02}-{:02}",
+            year.replace("year:", "date:"),
+            day / DAYS_PER_MONTH + 1,
+            day % DAYS_PER_MONTH + 1
+        );
+        [self.get_client(number).as_str().into(), year.into(), date]
     }
 
     fn create_document_rng(&self, number: u32, stream: u64) -> WorkloadRng {
@@ -74,11 +117,6 @@ impl Document {
     /// The document's ID.
     pub fn id(&self) -> DocumentId {
         DocumentId::new(self.number)
-    }
-
-    /// Returns the client and the year.
-    pub fn get_labels(&self) -> &[Keyword] {
-        &self.keywords[..2]
     }
 
     /// Whether the document has every keyword of `query`.
@@ -154,6 +192,17 @@ mod tests {
             match_count += u32::from(document.matches_query(&[Keyword::from_term(0)]));
         }
         assert!((8000..8400).contains(&match_count), "match_count = {match_count}");
+    }
+
+    #[test]
+    fn correlated_documents_of_one_client_share_more_terms() {
+        let [independent, correlated] = [false, true].map(|is_correlated| {
+            let corpus = Corpus { is_correlated, ..Corpus::new(1, 20_000) };
+            let documents = (0..20_000).map(|number| corpus.generate_document(number).keywords);
+            let documents = documents.filter(|keywords| keywords[0] == Keyword::from_client(0));
+            documents.flatten().collect::<HashSet<_>>().len()
+        });
+        assert!(correlated * 3 < independent * 2, "{correlated} and {independent} distinct terms");
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The users and the queries of the `day` mix.
+//! The users, the holds and the queries of the `day` mix.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,6 +13,15 @@ use super::query::Query;
 
 /// Number of IDs that a `day` search requests beside the exact count.
 pub const DAY_LIMIT: usize = 100;
+
+const HOLD_COUNT: u32 = 200;
+/// The difference between the ranks of held clients, who then have 2.4% of the documents.
+const HELD_RANK_STEP: u32 = 25;
+
+/// Lists the clients whose documents are under a hold.
+pub fn list_held_clients() -> impl Iterator<Item = Keyword> {
+    (1..=HOLD_COUNT).map(|index| Keyword::from_client(index * HELD_RANK_STEP))
+}
 
 /// The clients that a user is denied, in ascending order.
 pub type Walls = Arc<[Keyword]>;

@@ -36,13 +36,16 @@ pub(super) fn sample_client(rng: &mut impl Rng) -> Keyword {
 }
 
 /// Fills `terms`, sampling again whenever a term repeats.
-pub(super) fn sample_distinct_terms(rng: &mut impl Rng, terms: &mut [Keyword]) {
+pub(super) fn sample_distinct_terms(
+    mut sample_quantile: impl FnMut() -> u64,
+    terms: &mut [Keyword],
+) {
     let quantiles = TERM_QUANTILES.as_slice();
     // A filter on the low bits of the rank avoids most scans for a repeated term.
     let mut is_residue_used = [false; 1024];
     let mut term_count = 0;
     while term_count < terms.len() {
-        let term = get_term_at_quantile(quantiles, rng.next_u64());
+        let term = get_term_at_quantile(quantiles, sample_quantile());
         let may_repeat = std::mem::replace(&mut is_residue_used[term.0 as usize % 1024], true);
         if !(may_repeat && terms[..term_count].contains(&term)) {
             terms[term_count] = term;

@@ -22,13 +22,13 @@ mod text;
 mod update;
 
 pub use corpus::{Corpus, Document, DocumentId, KEYWORDS_PER_DOCUMENT};
-pub use day::{DAY_LIMIT, Walls, generate_day_query, generate_walls};
+pub use day::{DAY_LIMIT, Walls, generate_day_query, generate_walls, list_held_clients};
 pub use keyword::{Keyword, get_keyword_names};
 pub use query::{COMMON_LIMIT, Query, generate_common_query, generate_query_for_document};
 use rand::{RngCore, SeedableRng};
 use rand_xoshiro::{SplitMix64, Xoshiro256PlusPlus};
 pub use real::{RealCorpus, RealDocument, intersect_lists};
-pub use text::{Passages, TEXT_LIMIT, TextClause};
+pub use text::{Passages, TEXT_LIMIT, TextClause, TextForm};
 pub use update::Update;
 
 /// A generator whose output is the same on every platform.

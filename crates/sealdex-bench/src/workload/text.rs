@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde::Deserialize;
 
-use super::create_rng;
+use super::{WorkloadRng, create_rng};
 use crate::BenchError;
 
 /// Number of IDs that a `text` search requests, without a count.
@@ -16,6 +16,8 @@ pub const TEXT_LIMIT: usize = 20;
 /// With English prose, a document then has about 1,000 distinct words.
 const PASSAGES_PER_DOCUMENT: usize = 16;
 const WORDS_PER_PASSAGE: usize = 200;
+/// The random streams below this one select the passages of each version.
+const TITLE_STREAM: u64 = 256;
 const PROXIMITY: usize = 5;
 const PREFIX_LENGTH: usize = 5;
 /// Has [`PROXIMITY`] words that no query uses, so that no match spans two passages.
@@ -37,6 +39,27 @@ pub enum TextClause {
     Prefix(Box<str>),
     /// Two different words that are at most 5 apart.
     Near(Box<str>, Box<str>),
+}
+
+/// A class of queries whose latency is reported separately.
+#[derive(Clone, Copy, PartialEq)]
+pub enum TextForm {
+    /// 1 to 4 words of a passage.
+    Words,
+    /// 2 to 4 adjacent words of a passage.
+    Phrase,
+    /// The first 5 letters of a word.
+    Prefix,
+    /// Two nearby words of a passage.
+    Proximity,
+    /// The title of one document, as a phrase.
+    Rare,
+    /// A phrase of words from three passages, which almost never has a match.
+    Empty,
+    /// The proximity of words from two passages.
+    Unrelated,
+    /// Like `Words`, newest first.
+    Sorted,
 }
 
 impl Passages {
@@ -81,47 +104,72 @@ impl Passages {
         std::array::from_fn(|_| rng.random_range(0..self.passages.len()))
     }
 
-    /// Generates the text of one version of document `number`.
-    pub fn generate_text(&self, number: u32, version: u8) -> String {
+    /// Returns the title of a document version: one word from each of its first passages. Passages
+    /// repeat in a large corpus, but a title is a rare phrase.
+    pub fn generate_title(&self, number: u32, version: u8) -> [Box<str>; 3] {
         let indexes = self.list_indexes(number, version);
-        indexes.map(|index| self.passages[index].join(" ")).join(PASSAGE_SEPARATOR)
+        let mut rng = create_rng(number.into(), TITLE_STREAM + u64::from(version));
+        std::array::from_fn(|index| choose_word(&self.passages[indexes[index]], &mut rng))
     }
 
-    /// Generates a query from a random passage: 60% have 1 to 4 words, 25% a phrase of 2 to 4, 10% a
-    /// prefix and 5% two nearby words.
-    pub fn generate_query(&self, rng: &mut impl Rng) -> Vec<TextClause> {
-        let words = self.passages.choose(rng).expect("there is a passage");
-        let form = rng.random_range(0..100);
-        let length = rng.random_range(match form {
-            0..60 => 1..=4,
-            60..85 => 2..=4,
-            _ => 2..=PROXIMITY + 1,
-        });
-        let mut choose_span = |length| {
-            *Vec::from_iter(list_spans(words, length))
-                .choose(rng)
-                .expect("a passage has such a span")
-        };
-        match form {
-            0..60 => (0..length).map(|_| TextClause::Phrase(choose_span(2)[..1].into())).collect(),
-            60..85 => vec![TextClause::Phrase(choose_span(length).into())],
-            85..95 => vec![TextClause::Prefix(get_stem(&choose_span(2)[0]).into())],
-            _ => {
-                let span = choose_span(length);
-                vec![TextClause::Near(span[0].clone(), span[length - 1].clone())]
+    /// Generates the text of one version of document `number`.
+    pub fn generate_text(&self, number: u32, version: u8) -> String {
+        let passages =
+            self.list_indexes(number, version).map(|index| self.passages[index].join(" "));
+        let title = self.generate_title(number, version).join(" ");
+        [title, passages.join(PASSAGE_SEPARATOR)].join(PASSAGE_SEPARATOR)
+    }
+
+    /// Generates a query of `form` for a corpus of `document_count` documents.
+    pub fn generate_query(
+        &self,
+        form: TextForm,
+        document_count: u32,
+        rng: &mut WorkloadRng,
+    ) -> Vec<TextClause> {
+        let choose_passage = |rng: &mut _| self.passages.choose(rng).expect("there is a passage");
+        let choose_any_word = |rng: &mut _| choose_word(choose_passage(rng), rng);
+        let words = choose_passage(rng);
+        let clause = match form {
+            TextForm::Words | TextForm::Sorted => {
+                let indexes = 0..rng.random_range(1..=4);
+                return indexes
+                    .map(|_| TextClause::Phrase(vec![choose_word(words, rng)]))
+                    .collect();
             }
-        }
+            TextForm::Phrase => {
+                TextClause::Phrase(choose_span(words, rng.random_range(2..=4), rng).into())
+            }
+            TextForm::Prefix => TextClause::Prefix(get_stem(&choose_word(words, rng)).into()),
+            TextForm::Proximity => {
+                let span = choose_span(words, rng.random_range(2..=PROXIMITY + 1), rng);
+                TextClause::Near(span[0].clone(), span[span.len() - 1].clone())
+            }
+            TextForm::Rare => TextClause::Phrase(
+                self.generate_title(rng.random_range(0..document_count), 0).into(),
+            ),
+            TextForm::Empty => TextClause::Phrase((0..3).map(|_| choose_any_word(rng)).collect()),
+            TextForm::Unrelated => {
+                let first = choose_any_word(rng);
+                let span = choose_span(words, 2, rng);
+                let second = span[usize::from(span[0] == first)].clone();
+                TextClause::Near(first, second)
+            }
+        };
+        vec![clause]
     }
 
     /// Whether one version of document `number` satisfies all of `clauses`.
     pub fn matches_document(&self, clauses: &[TextClause], number: u32, version: u8) -> bool {
         let indexes = self.list_indexes(number, version);
-        clauses
-            .iter()
-            .all(|clause| indexes.iter().any(|&index| clause.matches_words(&self.passages[index])))
+        clauses.iter().all(|clause| {
+            indexes.iter().any(|&index| clause.matches_words(&self.passages[index]))
+                || clause.matches_words(&self.generate_title(number, version))
+        })
     }
 
-    /// Returns passage indexes of which each document that satisfies all `clauses` has one.
+    /// Returns passage indexes of which each document that satisfies all `clauses` has one,
+    /// unless it needs two words of its title for that.
     pub fn find_candidates(&self, clauses: &[TextClause]) -> impl Iterator<Item = usize> {
         let get_indexes = |clause: &TextClause| match clause {
             TextClause::Phrase(words) => &self.indexes_by_stem[get_stem(&words[0])],
@@ -155,7 +203,7 @@ impl TextClause {
             Self::Phrase(phrase) => words.windows(phrase.len()).any(|span| span == phrase),
             Self::Prefix(prefix) => words.iter().any(|word| word.starts_with(&**prefix)),
             Self::Near(first, second) => words
-                .windows(PROXIMITY + 1)
+                .windows(words.len().min(PROXIMITY + 1))
                 .any(|span| span.contains(first) && span.contains(second)),
         }
     }
@@ -171,4 +219,12 @@ fn list_spans(words: &[Box<str>], length: usize) -> impl Iterator<Item = &[Box<s
     words.windows(length).filter(move |span| {
         span[0].len() >= PREFIX_LENGTH && span[length - 1].len() > 3 && span[0] != span[length - 1]
     })
+}
+
+fn choose_span<'a>(words: &'a [Box<str>], length: usize, rng: &mut WorkloadRng) -> &'a [Box<str>] {
+    Vec::from_iter(list_spans(words, length)).choose(rng).expect("a passage has such a span")
+}
+
+fn choose_word(words: &[Box<str>], rng: &mut WorkloadRng) -> Box<str> {
+    choose_span(words, 2, rng)[0].clone()
 }

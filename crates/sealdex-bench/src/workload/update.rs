@@ -3,8 +3,9 @@
 //! Documents form a queue: the imported ones in a scattered order, then the added ones. Adds append
 //! to it, deletes remove its head, and replacements target its middle. So every update changes a
 //! live document, the corpus keeps its size, and updates of one document are far apart.
+//! The sequence numbers that would target the document of a held client have no update.
 
-use super::{Corpus, Document};
+use super::{Corpus, Document, list_held_clients};
 
 /// Updates `0..18` of a block alternate between add and delete; the last two are replacements.
 const BLOCK_LENGTH: u64 = 20;
@@ -24,8 +25,8 @@ pub struct Update {
 }
 
 impl Corpus {
-    /// Returns the update with the given sequence number.
-    pub fn get_update(&self, sequence: u64) -> Update {
+    /// Returns the update with the given sequence number, or `None` if its client is held.
+    pub fn get_update(&self, sequence: u64) -> Option<Update> {
         let queue_length = u64::from(self.document_count);
         let (head, offset) = (sequence / BLOCK_LENGTH * ADDS_PER_BLOCK, sequence % BLOCK_LENGTH);
         let (position, previous_version, version) = if offset >= 2 * ADDS_PER_BLOCK {
@@ -41,7 +42,10 @@ impl Corpus {
         let is_imported = position < queue_length;
         let number =
             if is_imported { position * SCATTER_MULTIPLIER % queue_length } else { position };
-        Update { number: number as u32, version, previous_version }
+        let client = self.get_client(number as u32);
+        let is_held =
+            sequence >= self.holds_start_sequence && list_held_clients().any(|held| held == client);
+        (!is_held).then_some(Update { number: number as u32, version, previous_version })
     }
 
     /// A lower bound on the difference between the sequence numbers of one document's updates.
@@ -49,11 +53,12 @@ impl Corpus {
         u64::from(self.document_count / 2)
     }
 
-    /// Generates the one or two document versions that update `sequence` removes or puts.
+    /// Generates the document versions that update `sequence` removes or puts.
     pub fn generate_updated_versions(&self, sequence: u64) -> impl Iterator<Item = Document> {
-        let update = self.get_update(sequence);
-        let versions = update.previous_version.into_iter().chain(update.version);
-        versions.map(move |version| self.generate_version(update.number, version))
+        self.get_update(sequence).into_iter().flat_map(move |update| {
+            let versions = update.previous_version.into_iter().chain(update.version);
+            versions.map(move |version| self.generate_version(update.number, version))
+        })
     }
 }
 
@@ -66,13 +71,16 @@ mod tests {
     #[test]
     fn updates_have_the_stated_proportions_and_spacing_and_name_the_live_version() {
         for document_count in [1000, 1001, 4096] {
-            let corpus = Corpus::new(1, document_count);
+            let corpus = Corpus { holds_start_sequence: 20_000, ..Corpus::new(1, document_count) };
             let mut versions: HashMap<u32, u8> =
                 (0..document_count).zip(std::iter::repeat(0)).collect();
             let mut last_sequences = HashMap::new();
             let (mut add_count, mut delete_count) = (0, 0);
-            for sequence in 0..20_000 {
-                let update = corpus.get_update(sequence);
+            for sequence in 0..40_000 {
+                if sequence == corpus.holds_start_sequence {
+                    assert_eq!((add_count, delete_count), (9000, 9000));
+                }
+                let Some(update) = corpus.get_update(sequence) else { continue };
                 let live_version = match update.version {
                     Some(version) => versions.insert(update.number, version),
                     None => versions.remove(&update.number),
@@ -85,7 +93,7 @@ mod tests {
                 add_count += u32::from(live_version.is_none());
                 delete_count += u32::from(update.version.is_none());
             }
-            assert_eq!((add_count, delete_count), (9000, 9000));
+            assert!((17_700..17_850).contains(&add_count), "add_count = {add_count}");
         }
     }
 }

@@ -91,6 +91,11 @@ async fn each_answer_of_a_multi_search_is_checked() {
     run_command(&gateway, &command, &[report.path()]).await.unwrap();
     let search_count = gateway.store.lock().search_count;
     assert_eq!(read_report(report.path())["check"]["checked_answers"], search_count);
+    let cost = &read_report(report.path())["steps"][0]["search_cost"];
+    assert!(
+        (2.0..=3.0).contains(&cost["calls"].as_f64().unwrap()) && cost["bytes"].is_null(),
+        "{cost}"
+    );
     gateway.store.lock().defect = Some(Defect::OmitLastMatch);
     let result = run_command(&gateway, &command, &[report.path()]).await;
     assert!(matches!(result, Err(BenchError::WrongAnswers(_))), "{result:?}");

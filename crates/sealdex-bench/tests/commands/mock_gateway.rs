@@ -57,9 +57,11 @@ impl MockGateway {
             )
             .route("/v1/batch", post(apply_batch))
             .route("/v1/import", post(import_documents))
+            .route("/v1/import/buckets", post(list_buckets))
             .route("/v1/search", post(search_documents))
             .route("/v1/multi-search", post(search_many))
             .route("/v1/status", get(get_status))
+            .route("/metrics", get(get_metrics))
             .layer(DefaultBodyLimit::disable())
             .with_state(store.clone());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -125,6 +127,12 @@ async fn import_documents(store: State<SharedStore>, lines: String) {
     }
 }
 
+async fn list_buckets(Json(body): Json<sealdex_api::BucketsBody>) -> Json<Value> {
+    let hash_id =
+        |id: &String| id.bytes().fold(0, |hash: u8, byte| (hash ^ byte).wrapping_mul(167));
+    Json(json!({ "buckets": Vec::from_iter(body.ids.iter().map(hash_id)) }))
+}
+
 async fn search_documents(store: State<SharedStore>, Json(body): Json<Body>) -> Json<Value> {
     let mut store = store.lock();
     store.search_count += 1;
@@ -147,6 +155,11 @@ async fn search_many(store: State<SharedStore>, Json(mut body): Json<Value>) -> 
         results.push(search_documents(store.clone(), Json(search)).await.0);
     }
     Json(json!({ "results": results }))
+}
+
+/// Reports three calls for each search, and no bytes.
+async fn get_metrics(store: State<SharedStore>) -> String {
+    format!("sealdex_server_calls_total {}\n# EOF\n", 1000 + 3 * store.lock().search_count)
 }
 
 /// Reports one millisecond of gateway CPU time for each search.

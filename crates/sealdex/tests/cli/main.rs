@@ -1,6 +1,7 @@
 //! The client commands, run as a user runs them, against local clusters of real processes.
 
 mod backup;
+mod bench;
 mod deployment;
 mod files;
 mod harness;

@@ -10,18 +10,21 @@ use tokio::sync::watch;
 use super::{STATE_INTERVAL, UpdateTracker};
 use crate::arguments::RunArguments;
 use crate::http::{GatewayPool, Request};
+use crate::run::users::User;
 use crate::state::ModelState;
-use crate::workload::{Corpus, DocumentId, Passages, create_rng, get_keyword_names};
+use crate::workload::{Corpus, DocumentId, Passages, Update, create_rng, get_keyword_names};
 use crate::{RequestError, requests};
 
 /// Sequence numbers are reserved for this many seconds of updates.
 const RESERVATION_SECONDS: u64 = 10;
-const RECOVERY_BATCH_LENGTH: usize = 1000;
+const RECOVERY_BATCH_LENGTH: u64 = 1000;
 
 pub(crate) struct UpdateWriter {
     pool: GatewayPool,
     tracker: Arc<UpdateTracker>,
     passages: Option<Arc<Passages>>,
+    /// Their keys send the updates. Empty unless the mix is `day`.
+    users: Arc<[User]>,
     content: Vec<u8>,
     reservation_length: u64,
     next_sequence: AtomicU64,
@@ -35,6 +38,7 @@ impl UpdateWriter {
         pool: GatewayPool,
         tracker: Arc<UpdateTracker>,
         passages: Option<Arc<Passages>>,
+        users: Arc<[User]>,
         arguments: &RunArguments,
     ) -> Self {
         let mut content = vec![0; arguments.content_bytes];
@@ -42,7 +46,16 @@ impl UpdateWriter {
         let reservation_length = RESERVATION_SECONDS * u64::from(arguments.get_update_rate());
         let first_sequence = tracker.get_state().acknowledged;
         let (next_sequence, reserved) = (first_sequence.into(), watch::Sender::new(first_sequence));
-        Self { pool, tracker, passages, content, reservation_length, next_sequence, reserved }
+        Self {
+            pool,
+            tracker,
+            passages,
+            users,
+            content,
+            reservation_length,
+            next_sequence,
+            reserved,
+        }
     }
 
     /// Publishes the progress so far and reserves the next sequence numbers.
@@ -78,14 +91,9 @@ impl UpdateWriter {
         deadline: Instant,
         report_result: impl FnOnce(Option<RequestError>),
     ) {
-        let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
-        let request = self.build_request(sequence).with_idempotency_key();
-        let mut reserved = self.reserved.subscribe();
-        {
-            // The guard keeps the reservation from being released before the window is open.
-            let _guard = reserved.wait_for(|&reserved| sequence < reserved).await;
-            self.tracker.open_windows(sequence + 1, Instant::now());
-        }
+        let (sequence, update) = self.start_next_update().await;
+        let mut request = self.build_request(update).with_idempotency_key();
+        request.authorization = self.choose_user(update).map(|user| user.authorization.clone());
         match self.pool.select_gateway().send_request(&request, deadline).await {
             Ok(_) => {
                 self.tracker.close_window(sequence);
@@ -100,11 +108,34 @@ impl UpdateWriter {
         }
     }
 
-    fn build_request(&self, sequence: u64) -> Request {
-        if let Some(passages) = &self.passages {
-            return build_text_update(&self.tracker.corpus, passages, sequence);
+    /// Opens the window of the next update, and returns it with its sequence number.
+    async fn start_next_update(&self) -> (u64, Update) {
+        let mut reserved = self.reserved.subscribe();
+        loop {
+            let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
+            // The guard keeps the reservation from being released before the window is open.
+            let _guard = reserved.wait_for(|&reserved| sequence < reserved).await;
+            self.tracker.open_windows(sequence + 1, Instant::now());
+            match self.tracker.corpus.get_update(sequence) {
+                Some(update) => return (sequence, update),
+                None => self.tracker.close_window(sequence),
+            }
         }
-        match describe_update(&self.tracker.corpus, sequence) {
+    }
+
+    /// Returns a user whose walls do not hide the document of `update`.
+    fn choose_user(&self, update: Update) -> Option<&User> {
+        let client = self.tracker.corpus.get_client(update.number);
+        let start = (update.number as usize).checked_rem(self.users.len())?;
+        let mut users = self.users[start..].iter().chain(&self.users[..start]);
+        users.find(|user| user.walls.binary_search(&client).is_err())
+    }
+
+    fn build_request(&self, update: Update) -> Request {
+        if let Some(passages) = &self.passages {
+            return build_text_update(&self.tracker.corpus, passages, update);
+        }
+        match describe_update(&self.tracker.corpus, update) {
             (id, None) => requests::build_delete(id.as_str()),
             (id, Some(keywords)) if self.content.is_empty() => {
                 requests::build_put(id.as_str(), &keywords)
@@ -123,36 +154,39 @@ pub(crate) async fn complete_reserved_updates(
     while let Some(passages) = passages
         && state.acknowledged < state.reserved
     {
-        let request = build_text_update(&state.corpus, passages, state.acknowledged);
-        pool.send_control_request(&request.with_idempotency_key()).await?;
+        if let Some(update) = state.corpus.get_update(state.acknowledged) {
+            let request = build_text_update(&state.corpus, passages, update);
+            pool.send_control_request(&request.with_idempotency_key()).await?;
+        }
         state.acknowledged += 1;
         pool.send_control_request(&state.build_put()).await?;
     }
     while state.acknowledged < state.reserved {
-        let sequences = (state.acknowledged..state.reserved).take(RECOVERY_BATCH_LENGTH);
-        let updates: Vec<_> =
-            sequences.map(|sequence| describe_update(&state.corpus, sequence)).collect();
+        let end = state.reserved.min(state.acknowledged + RECOVERY_BATCH_LENGTH);
+        let updates =
+            (state.acknowledged..end).filter_map(|sequence| state.corpus.get_update(sequence));
+        let updates = Vec::from_iter(updates.map(|update| describe_update(&state.corpus, update)));
         let batch = requests::build_batch(
             updates.iter().map(|(id, keywords)| (id.as_str(), keywords.as_deref())),
         );
-        pool.send_control_request(&batch.with_idempotency_key()).await?;
-        state.acknowledged += updates.len() as u64;
+        if !updates.is_empty() {
+            pool.send_control_request(&batch.with_idempotency_key()).await?;
+        }
+        state.acknowledged = end;
         pool.send_control_request(&state.build_put()).await?;
     }
     Ok(())
 }
 
-fn build_text_update(corpus: &Corpus, passages: &Passages, sequence: u64) -> Request {
-    let update = corpus.get_update(sequence);
+fn build_text_update(corpus: &Corpus, passages: &Passages, update: Update) -> Request {
     let id = DocumentId::new(update.number);
     let Some(version) = update.version else { return requests::build_delete(id.as_str()) };
-    let labels = get_keyword_names(corpus.generate_version(update.number, version).get_labels());
+    let labels = corpus.get_text_labels(update.number);
     requests::build_text_put(id.as_str(), &labels, &passages.generate_text(update.number, version))
 }
 
-/// Returns the ID that update `sequence` targets, and the new keywords unless it is a delete.
-fn describe_update(corpus: &Corpus, sequence: u64) -> (DocumentId, Option<Vec<&'static str>>) {
-    let update = corpus.get_update(sequence);
+/// Returns the ID that `update` targets, and the new keywords unless it is a delete.
+fn describe_update(corpus: &Corpus, update: Update) -> (DocumentId, Option<Vec<&'static str>>) {
     let document = update.version.map(|version| corpus.generate_version(update.number, version));
     (DocumentId::new(update.number), document.map(|document| get_keyword_names(&document.keywords)))
 }
