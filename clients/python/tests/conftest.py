@@ -21,7 +21,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, Any]
     directory = tmp_path_factory.mktemp("cluster")
     manifest_path = directory / "cluster.json"
     arguments = ["local", "--data-dir", str(directory), "--servers", "3", "--port", "0"]
-    with subprocess.Popen([os.environ["SEALDEX_BIN"], *arguments]) as process:
+    with subprocess.Popen([os.environ["SEALDEX_BIN"], *arguments, "--gateways", "2"]) as process:
         try:
             deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
             while not manifest_path.exists():

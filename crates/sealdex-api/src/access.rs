@@ -4,21 +4,22 @@ use clap::{ArgAction, Args, ValueEnum};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// Each scope includes the ones before it.
-#[derive(
-    Debug, Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize, ToSchema, ValueEnum,
-)]
+/// `write` includes `read`, and `admin` includes `write`. `monitor` allows only status and metrics.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema, ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Scope {
     Read,
     Write,
     Admin,
+    // Format 1 of the key table stores the index of a variant.
+    Monitor,
 }
 
 /// What a request needs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Permission {
+    Monitor,
     Read,
     Export,
     Write,
@@ -31,7 +32,7 @@ pub enum Permission {
 pub struct ApiKeyDescription {
     /// The name in the audit log and in walls
     pub name: String,
-    /// Each scope includes the ones before it
+    /// write includes read, and admin includes write. monitor allows only status and metrics
     #[arg(long, default_value = "read")]
     pub scope: Scope,
     /// Allow only documents with all of these keywords
@@ -42,7 +43,7 @@ pub struct ApiKeyDescription {
     #[arg(long, value_name = "KEYWORD")]
     #[serde(default)]
     pub deny: Vec<String>,
-    /// The person who uses the key. Their walls apply to it, and the audit log names them
+    /// The person who uses the key. It gets no more than their groups and walls allow
     #[arg(long)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub person: Option<String>,
@@ -71,7 +72,7 @@ pub struct Group {
     /// The group as the identity provider names it, in any letter case
     #[serde(default)]
     pub name: String,
-    /// Each scope includes the ones before it
+    /// write includes read, and admin includes write. monitor allows only status and metrics
     #[arg(long, default_value = "read")]
     pub scope: Scope,
     /// Allow the documents with any of these labels
@@ -102,7 +103,7 @@ pub struct Wall {
     #[arg(long = "person", value_name = "NAME")]
     #[serde(default)]
     pub people: Vec<String>,
-    /// From the signed-in members of these groups
+    /// From the members of these groups, and their API keys
     #[arg(long = "group", value_name = "NAME")]
     #[serde(default)]
     pub groups: Vec<String>,
@@ -133,10 +134,10 @@ pub struct SignOnSettings {
     /// Where browsers reach the gateways. The redirect URI is this and /v1/sign-on/callback
     #[arg(long, value_name = "URL")]
     pub public_url: String,
-    /// The ID token's claim that names a person [default: email]
+    /// The claim that names a person [default: email, or else preferred_username]
     #[arg(long, value_name = "CLAIM")]
     pub name_claim: Option<String>,
-    /// The ID token's claim that lists their groups [default: groups]
+    /// The claim that lists their groups [default: groups]
     #[arg(long, value_name = "CLAIM")]
     pub groups_claim: Option<String>,
     /// Scopes to request beside openid, email and profile
@@ -146,6 +147,17 @@ pub struct SignOnSettings {
     /// How long a sign-in lasts, and so how late a change of groups can apply [default: 3600]
     #[arg(long, value_name = "SECONDS")]
     pub token_seconds: Option<u32>,
+}
+
+/// A person who has signed in.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct PersonDescription {
+    /// Derived from the issuer and the subject. It is accepted wherever a person's name is.
+    pub id: String,
+    /// The name at the latest sign-in.
+    pub name: String,
+    pub former_names: Vec<String>,
+    pub groups: Vec<String>,
 }
 
 /// Who sent a request.

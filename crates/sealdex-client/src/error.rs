@@ -23,6 +23,11 @@ pub enum Error {
     /// `id` is `None` if a concurrent put moved it there.
     #[error("{} is outside the keywords that the caller may access", id.as_ref().map_or("a document".into(), |id| format!("document {id:?}")))]
     Forbidden { id: Option<String> },
+    /// The update removes a label that a wall denies, and the caller is no administrator.
+    #[error(
+        "removing the label {label:?} from document {id:?} needs the scope \"admin\", because a wall denies it"
+    )]
+    ProtectedLabel { id: String, label: String },
     /// The operation needs a document that does not exist.
     #[error("no document has the ID {id:?}")]
     NotFound { id: String },

@@ -1,7 +1,12 @@
-//! Keyword rules that limit which documents a caller may access.
+//! Keyword rules that limit which documents a caller may access, and which labels it may remove.
 
-use std::sync::Arc;
+use std::borrow::Cow;
+use std::sync::{Arc, OnceLock};
 
+use foldhash::{HashMap, HashSet};
+use parking_lot::RwLock;
+use sealdex_scheme::keys::{Keys, KeywordDigest};
+use sealdex_text::list_implied_labels;
 use sealdex_text::query::{Query, parse_denied_keyword};
 use serde::{Deserialize, Serialize};
 
@@ -9,63 +14,259 @@ use crate::document::validate_keywords;
 use crate::record::Record;
 use crate::{Error, Result};
 
-/// Allows the documents that have every required keyword and no denied one. The default allows all.
-/// A clone is cheap.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// The parsed keywords of one wall, group or API key. Clones share them.
+#[derive(Clone, Debug, Default)]
+pub struct KeywordSet(Arc<ParsedKeywords>);
+
+#[derive(Debug, Default)]
+struct ParsedKeywords {
+    keywords: Vec<String>,
+    queries: Box<[Query]>,
+    digests: OnceLock<Box<[Option<KeywordDigest>]>>,
+}
+
+impl KeywordSet {
+    /// Normalizes and validates required or granted `keywords`.
+    pub fn from_allowed(keywords: &[String]) -> Result<Self> {
+        Ok(Self::parse_allowed(validate_keywords("require", keywords)?))
+    }
+
+    /// Normalizes and validates denied `keywords`. Each covers everything that it may have been
+    /// meant as, such as both labels of `matter:a|matter:b`, and is refused if that is unknown.
+    pub fn from_denied(keywords: &[String]) -> Result<Self> {
+        let keywords = validate_keywords("deny", keywords)?;
+        match keywords.iter().find_map(|keyword| parse_denied_keyword(keyword).err()) {
+            Some(error) => Err(Error::from_input("deny", error.to_string())),
+            None => Ok(Self::parse_denied(keywords)),
+        }
+    }
+
+    /// Like [`Self::from_allowed`], for `keywords` that were validated when they were stored.
+    pub fn parse_allowed(keywords: Vec<String>) -> Self {
+        let queries = keywords.iter().map(|keyword| Query::from_keyword(keyword)).collect();
+        Self(Arc::new(ParsedKeywords { keywords, queries, digests: OnceLock::new() }))
+    }
+
+    /// Like [`Self::from_denied`], for `keywords` that were validated when they were stored.
+    pub fn parse_denied(keywords: Vec<String>) -> Self {
+        // Only an update that an older version logged has an invalid keyword, and took it literally.
+        let queries = Box::from_iter(keywords.iter().flat_map(|keyword| {
+            parse_denied_keyword(keyword).unwrap_or_else(|_| vec![Query::from_keyword(keyword)])
+        }));
+        Self(Arc::new(ParsedKeywords { keywords, queries, digests: OnceLock::new() }))
+    }
+
+    /// Returns a query for each meaning of a keyword. The leaves of denied ones are all terms.
+    pub fn get_queries(&self) -> &[Query] {
+        &self.0.queries
+    }
+
+    /// Returns the digest of each query that is a single term. `keys` must be equal in all calls.
+    pub fn get_digests(&self, keys: &Keys) -> &[Option<KeywordDigest>] {
+        let digest_query = |query: &Query| match query {
+            Query::Term(term) => Some(keys.digest_keyword(term.as_bytes())),
+            _ => None,
+        };
+        self.0.digests.get_or_init(|| self.0.queries.iter().map(digest_query).collect())
+    }
+}
+
+impl PartialEq for KeywordSet {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0) || self.0.keywords == other.0.keywords
+    }
+}
+
+/// The labels that walls deny, each with its number of occurrences. Clones share one table.
+#[derive(Clone, Debug, Default)]
+pub struct WallLabels(Arc<RwLock<HashMap<String, usize>>>);
+
+impl WallLabels {
+    /// Replaces the keywords of one wall atomically. `None` stands for an absent wall.
+    pub fn replace_wall(&self, old: Option<&KeywordSet>, new: Option<&KeywordSet>) {
+        let mut counts = self.0.write();
+        for (set, increment) in [(new, 1), (old, -1)] {
+            for query in set.into_iter().flat_map(KeywordSet::get_queries) {
+                query.visit_leaves(&mut |leaf| {
+                    let Query::Term(term) = leaf else { return };
+                    let count = counts.entry(term.to_string()).or_default();
+                    *count = count.saturating_add_signed(increment);
+                    if *count == 0 {
+                        counts.remove(&**term);
+                    }
+                });
+            }
+        }
+    }
+
+    fn find_removed_label(&self, old: &Record, new: &Record) -> Option<String> {
+        let mut labels = Vec::from_iter(iter_label_meanings(old));
+        labels.retain(|label| self.0.read().contains_key(&**label));
+        if labels.is_empty() {
+            return None;
+        }
+        let kept = HashSet::from_iter(iter_label_meanings(new));
+        labels.into_iter().find(|label| !kept.contains(label)).map(Cow::into_owned)
+    }
+}
+
+fn iter_label_meanings(record: &Record) -> impl Iterator<Item = Cow<'_, str>> {
+    record.list_labels().into_iter().flat_map(|label| {
+        list_implied_labels(label).into_iter().map(Cow::Owned).chain([Cow::Borrowed(label)])
+    })
+}
+
+/// What one caller may access. The default allows everything. A clone is cheap.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Keywords", into = "Keywords")]
 pub struct Restriction(Option<Arc<Rule>>);
 
-/// The form in which updates in the log store a restriction.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Keywords {
-    /// The required keywords, and then an empty string and the grants if there are any.
-    require: Vec<String>,
-    deny: Vec<String>,
+#[derive(Clone, Debug, Default)]
+struct Rule {
+    required: KeywordSet,
+    granted: Vec<KeywordSet>,
+    denied: Vec<KeywordSet>,
+    /// Further denied sets, in a list that all callers share.
+    shared_denied: Arc<[KeywordSet]>,
+    /// The ascending indexes of the sets in `shared_denied` that do not apply.
+    exempt_indexes: Vec<usize>,
+    protected_labels: Option<WallLabels>,
 }
 
-#[derive(Debug)]
-struct Rule {
-    keywords: Keywords,
-    required: Vec<Query>,
-    denied: Vec<Query>,
-    /// All of `required` and none of `denied`.
-    allowed: Query,
+impl Rule {
+    fn iter_shared_denied(&self) -> impl Iterator<Item = &KeywordSet> + Clone {
+        let exempt_indexes = self.exempt_indexes.iter().copied();
+        let starts = [0].into_iter().chain(exempt_indexes.clone().map(|index| index + 1));
+        let ends = exempt_indexes.chain([self.shared_denied.len()]);
+        starts.zip(ends).flat_map(|(start, end)| &self.shared_denied[start..end])
+    }
+}
+
+impl PartialEq for Rule {
+    fn eq(&self, other: &Self) -> bool {
+        let is_list_identical = Arc::ptr_eq(&self.shared_denied, &other.shared_denied)
+            && self.exempt_indexes == other.exempt_indexes;
+        self.required == other.required
+            && self.granted == other.granted
+            && self.denied == other.denied
+            && self.protected_labels.is_some() == other.protected_labels.is_some()
+            && (is_list_identical || self.iter_shared_denied().eq(other.iter_shared_denied()))
+    }
 }
 
 impl Restriction {
-    /// Normalizes and validates the keywords. A denied one covers everything that it may have been
-    /// meant as, such as both labels of `matter:a|matter:b`, and is refused if that is unknown.
+    /// Allows the documents that have every keyword of `require` and none of `deny`.
     pub fn new(require: &[String], deny: &[String]) -> Result<Self> {
-        Self::with_grants(require, deny, &[])
+        Ok(Self::from_sets(KeywordSet::from_allowed(require)?, KeywordSet::from_denied(deny)?))
     }
 
-    /// Like [`Self::new`], but a document also needs one of `grants`, unless there are none.
-    pub fn with_grants(require: &[String], deny: &[String], grants: &[String]) -> Result<Self> {
-        let mut require = validate_keywords("require", require)?;
-        if !grants.is_empty() {
-            require.push(String::new());
-            require.extend(validate_keywords("grant", grants)?);
+    fn from_sets(required: KeywordSet, denied: KeywordSet) -> Self {
+        let mut restriction = Self::default();
+        if !required.get_queries().is_empty() {
+            restriction.get_rule_mut().required = required;
         }
-        let deny = validate_keywords("deny", deny)?;
-        if let Some(error) = deny.iter().find_map(|keyword| parse_denied_keyword(keyword).err()) {
-            return Err(Error::from_input("deny", error.to_string()));
+        restriction.add_denied(denied);
+        restriction
+    }
+
+    fn get_rule_mut(&mut self) -> &mut Rule {
+        Arc::make_mut(self.0.get_or_insert_default())
+    }
+
+    /// Adds a granted set. Once there is one, a document needs a keyword of any of them.
+    pub fn add_granted(&mut self, set: KeywordSet) {
+        self.get_rule_mut().granted.push(set);
+    }
+
+    /// Hides the documents with a keyword of `set`.
+    pub fn add_denied(&mut self, set: KeywordSet) {
+        if !set.get_queries().is_empty() {
+            self.get_rule_mut().denied.push(set);
         }
-        Ok(Keywords { require, deny }.into())
+    }
+
+    /// Denies all `sets` but those at the strictly ascending `exempt_indexes`, without a copy.
+    pub fn set_shared_denied(&mut self, sets: &Arc<[KeywordSet]>, exempt_indexes: Vec<usize>) {
+        if exempt_indexes.len() < sets.len() {
+            let rule = self.get_rule_mut();
+            rule.shared_denied = sets.clone();
+            rule.exempt_indexes = exempt_indexes;
+        }
+    }
+
+    /// Forbids removing any of `labels` from a document, unless `labels` is empty now.
+    pub fn protect_labels(&mut self, labels: &WallLabels) {
+        if !labels.0.read().is_empty() {
+            self.get_rule_mut().protected_labels = Some(labels.clone());
+        }
+    }
+
+    fn get_protected_labels(&self) -> Option<&WallLabels> {
+        self.0.as_ref()?.protected_labels.as_ref()
+    }
+
+    pub(crate) fn protects_label(&self, label: &str) -> bool {
+        self.get_protected_labels().is_some_and(|labels| labels.0.read().contains_key(label))
     }
 
     /// Whether every document is allowed.
     pub fn is_empty(&self) -> bool {
-        self.0.is_none()
+        self.get_required_set().is_none()
+            && self.get_granted_sets().is_empty()
+            && self.iter_denied_sets().next().is_none()
     }
 
-    /// Returns the queries that an allowed document matches.
-    pub fn get_required(&self) -> &[Query] {
-        self.0.as_ref().map_or(&[], |rule| &rule.required)
+    /// Whether an update must read the versions that it replaces.
+    pub fn needs_records(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Returns the set whose queries an allowed document all matches.
+    pub fn get_required_set(&self) -> Option<&KeywordSet> {
+        Some(&self.0.as_ref()?.required).filter(|set| !set.get_queries().is_empty())
+    }
+
+    /// Unless there are none, an allowed document matches a query of one of these sets.
+    pub fn get_granted_sets(&self) -> &[KeywordSet] {
+        self.0.as_ref().map_or(&[], |rule| &rule.granted)
+    }
+
+    /// An allowed document matches no query of these sets.
+    pub fn iter_denied_sets(&self) -> impl Iterator<Item = &KeywordSet> + Clone {
+        self.0.iter().flat_map(|rule| rule.denied.iter().chain(rule.iter_shared_denied()))
+    }
+
+    /// Returns the queries that an allowed document matches, with the grants as one.
+    pub fn iter_required(&self) -> impl Iterator<Item = Query> {
+        let sets = self.get_granted_sets();
+        let granted = (!sets.is_empty())
+            .then(|| Query::any(sets.iter().flat_map(KeywordSet::get_queries).cloned()));
+        self.get_required_set()
+            .into_iter()
+            .flat_map(KeywordSet::get_queries)
+            .cloned()
+            .chain(granted)
     }
 
     /// Returns the queries that it does not match. Their leaves are all terms.
-    pub fn get_denied(&self) -> &[Query] {
-        self.0.as_ref().map_or(&[], |rule| &rule.denied)
+    pub fn iter_denied(&self) -> impl Iterator<Item = &Query> + Clone {
+        self.iter_denied_sets().flat_map(KeywordSet::get_queries)
+    }
+
+    /// Fails unless both versions of a document are allowed, and `new` keeps each protected label.
+    pub(crate) fn check_replacement(
+        &self,
+        old: Option<&Record>,
+        new: Option<&Record>,
+    ) -> Result<()> {
+        self.check_records(old.into_iter().chain(new))?;
+        if let Some(labels) = self.get_protected_labels()
+            && let Some((old, new)) = old.zip(new)
+            && let Some(label) = labels.find_removed_label(old, new)
+        {
+            return Err(Error::ProtectedLabel { id: old.get_id(), label });
+        }
+        Ok(())
     }
 
     /// Fails with [`Error::Forbidden`] unless all `records` are allowed.
@@ -80,30 +281,46 @@ impl Restriction {
     }
 
     pub(crate) fn allows_record(&self, record: &Record) -> bool {
-        self.0.as_ref().is_none_or(|rule| record.matches(&rule.allowed))
+        if self.is_empty() {
+            return true;
+        }
+        let record = record.upgrade();
+        let terms = HashSet::from_iter(record.get_header().iter_keywords());
+        let matches = |query| record.matches_with(query, |term| Some(terms.contains(term)));
+        let granted = self.get_granted_sets();
+        self.get_required_set().is_none_or(|set| set.get_queries().iter().all(matches))
+            && (granted.is_empty() || granted.iter().flat_map(KeywordSet::get_queries).any(matches))
+            && !self.iter_denied().any(matches)
     }
 }
 
+/// The form in which updates in the log store a restriction.
+#[derive(Serialize, Deserialize)]
+struct Keywords {
+    /// The required keywords, and then an empty string and the grants if there are any.
+    require: Vec<String>,
+    deny: Vec<String>,
+}
+
 impl From<Keywords> for Restriction {
-    fn from(keywords: Keywords) -> Self {
-        if keywords.require.is_empty() && keywords.deny.is_empty() {
-            return Self(None);
-        }
-        let parts = keywords.require.split(String::is_empty);
-        let mut parts = parts.map(|part| part.iter().map(|keyword| Query::from_keyword(keyword)));
-        let mut required = Vec::from_iter(parts.next().into_iter().flatten());
-        required.extend(parts.map(Query::any));
-        // Only an update that an older version logged has an invalid keyword, and took it literally.
-        let denied = Vec::from_iter(keywords.deny.iter().flat_map(|keyword| {
-            parse_denied_keyword(keyword).unwrap_or_else(|_| vec![Query::from_keyword(keyword)])
-        }));
-        let allowed = Query::all([Query::all(required.clone()), !Query::any(denied.clone())]);
-        Self(Some(Arc::new(Rule { keywords, required, denied, allowed })))
+    fn from(Keywords { require, deny }: Keywords) -> Self {
+        let parts = require.split(String::is_empty);
+        let mut sets = parts.map(|keywords| KeywordSet::parse_allowed(keywords.to_vec()));
+        let required = sets.next().unwrap_or_default();
+        let mut restriction = Self::from_sets(required, KeywordSet::parse_denied(deny));
+        sets.for_each(|set| restriction.add_granted(set));
+        restriction
     }
 }
 
 impl From<Restriction> for Keywords {
     fn from(restriction: Restriction) -> Self {
-        restriction.0.map(|rule| rule.keywords.clone()).unwrap_or_default()
+        let list_keywords = |set: &KeywordSet| set.0.keywords.clone();
+        let mut require = restriction.get_required_set().map(list_keywords).unwrap_or_default();
+        if let granted @ [_, ..] = restriction.get_granted_sets() {
+            require.push(String::new());
+            require.extend(granted.iter().flat_map(list_keywords));
+        }
+        Self { require, deny: restriction.iter_denied_sets().flat_map(list_keywords).collect() }
     }
 }

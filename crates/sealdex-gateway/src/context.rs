@@ -12,7 +12,7 @@ use sealdex_scheme::keys::MasterKey;
 use sealdex_text::ExtractOptions;
 use serde::Serialize;
 
-use crate::access::{Caller, CallerAuthenticator};
+use crate::access::{BuiltInKey, Caller, CallerAuthenticator};
 use crate::admission::{Admission, RequestPermit};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
@@ -39,7 +39,7 @@ pub(crate) struct GatewayState {
 }
 
 impl GatewayState {
-    pub fn new(client: Client, config: &GatewayConfig) -> Result<Self, GatewayError> {
+    pub async fn new(client: Client, config: &GatewayConfig) -> Result<Self, GatewayError> {
         let spool_directory = config.data_directory.join("upload-spool");
         let audit_directory = config.data_directory.join("audit");
         // Removes the plaintext of uploads that a crash interrupted.
@@ -48,8 +48,9 @@ impl GatewayState {
             let created = DirBuilder::new().recursive(true).mode(0o700).create(directory);
             created.map_err(|error| GatewayError::DataDirectory(directory.clone(), error))?;
         }
+        let built_in_key = BuiltInKey::register(&client, config).await?;
         Ok(Self {
-            access: CallerAuthenticator::new(client.clone(), config.admin_api_key.trim()),
+            access: CallerAuthenticator::new(client.clone(), built_in_key),
             admission: Admission::new(client.get_memory_budget().clone()),
             client,
             health_barrier: SharedBarrier::default(),

@@ -87,7 +87,7 @@ impl From<sealdex_client::Error> for ApiError {
         let code = match &error {
             Error::InvalidInput { .. } => ErrorCode::InvalidInput,
             Error::TooLarge { .. } => ErrorCode::TooLarge,
-            Error::Forbidden { .. } => ErrorCode::Forbidden,
+            Error::Forbidden { .. } | Error::ProtectedLabel { .. } => ErrorCode::Forbidden,
             Error::IdempotencyKeyReused => ErrorCode::IdempotencyKeyReused,
             Error::NotFound { .. } => ErrorCode::NotFound,
             Error::PreconditionFailed { .. } => ErrorCode::PreconditionFailed,

@@ -92,12 +92,16 @@ pub const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Bytes that the built-in API key must have.
 pub const MIN_API_KEY_BYTES: usize = 16;
-/// API keys, groups and walls of a cluster.
+/// API keys, groups, walls and people of a cluster.
 pub const MAX_DIRECTORY_ENTRIES: usize = 50_000;
 /// Their total size as JSON. They are part of the replicated state.
 pub const MAX_DIRECTORY_BYTES: usize = 64 << 20;
 /// Callers whose rights a gateway keeps in memory.
 pub const MAX_CACHED_CALLERS: usize = 50_000;
+/// One person's revoked tokens that have not expired. One more revokes all of their tokens.
+pub const MAX_REVOKED_TOKENS: usize = 64;
+/// How long a revocation outlasts its token, because the clocks of gateways differ.
+pub const REVOKED_TOKEN_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// Sign-ins that are waiting for the identity provider.
 pub const MAX_CONCURRENT_SIGN_INS: usize = 64;
 /// How long one request to the identity provider may take.

@@ -23,7 +23,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::head_exchange::{HEAD_PATH, answer_head_message};
 use crate::response::charge_body;
 use crate::routes::table::ENDPOINTS;
-use crate::routes::{cluster, conditions, openapi, sign_on, web};
+use crate::routes::{cluster, conditions, openapi, sign_in, web};
 
 /// Turns requests into responses.
 #[derive(Clone)]
@@ -64,9 +64,10 @@ impl Dispatcher {
 fn build_router(state: &Arc<GatewayState>) -> Router {
     let mut router = web::build_router()
         .route("/health", get(cluster::get_health))
-        .route("/v1/sign-on/availability", get(sign_on::get_sign_on_availability))
-        .route("/v1/sign-on/start", get(sign_on::start_sign_in))
-        .route("/v1/sign-on/callback", get(sign_on::finish_sign_in))
+        .route("/v1/sign-on/availability", get(sign_in::get_sign_on_availability))
+        .route("/v1/sign-on/start", get(sign_in::start_sign_in))
+        .route("/v1/sign-on/callback", get(sign_in::finish_sign_in))
+        .route("/v1/sign-out", post(sign_in::sign_out))
         .route(HEAD_PATH, post(answer_head_message))
         .route("/openapi.json", get(openapi::get_openapi));
     for &endpoint in ENDPOINTS {

@@ -70,7 +70,7 @@ impl Gateway {
             url,
         };
         let client = connect_client(&config.client, &options).await?;
-        let state = Arc::new(GatewayState::new(client, &config)?);
+        let state = Arc::new(GatewayState::new(client, &config).await?);
         let first_arrival = *state.client.subscribe_to_arrivals().borrow();
         let listener = socket.listen(LISTEN_BACKLOG).map_err(listen_error)?;
         let local_address = listener.local_addr().map_err(listen_error)?;

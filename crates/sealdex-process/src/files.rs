@@ -50,7 +50,9 @@ pub fn write_json_file(path: &Path, content: &impl Serialize) -> Result<()> {
 
 /// Replaces `path` atomically and durably with a file of mode 0600.
 pub fn write_private_file(path: &Path, bytes: &[u8]) -> Result<()> {
-    let directory = path.parent().context("the path has no parent directory")?;
+    // The parent of a bare file name is the empty path, which cannot be opened.
+    let directory =
+        &Path::new(".").join(path.parent().context("the path has no parent directory")?);
     let write_file = || {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.write_all(bytes)?;

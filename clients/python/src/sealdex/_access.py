@@ -7,7 +7,7 @@ from sealdex._transport import Transport
 
 
 class Access:
-    """The access control of a cluster, as `Client.access`. All but `get_identity` need admin."""
+    """The access control of a cluster, as `Client.access`. Most methods need admin."""
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
@@ -41,9 +41,13 @@ class Access:
         """Remove the rights of the group `name`."""
         self._request_json("DELETE", "groups", name)
 
-    def put_wall(self, name: str, deny: list[str], **fields: object) -> None:
-        """Create or replace the wall `name`, which hides the documents with a label of `deny`."""
-        self._request_json("PUT", "walls", name, json={"deny": deny, **fields})
+    def put_wall(self, name: str, deny: list[str], **fields: object) -> list[str]:
+        """Create or replace the wall `name`, which hides the documents with a label of `deny`.
+
+        Return a warning for each person or group that matches nobody known.
+        """
+        reply = self._request_json("PUT", "walls", name, json={"deny": deny, **fields})
+        return list(reply["warnings"])
 
     def list_walls(self) -> list[dict[str, Any]]:
         """Return all walls."""
@@ -64,6 +68,18 @@ class Access:
     def remove_sign_on(self) -> None:
         """Remove the identity provider, and sign everyone out."""
         self._request_json("DELETE", "sign-on")
+
+    def list_people(self) -> list[dict[str, Any]]:
+        """Return the people who have signed in."""
+        return list(self._request_json("GET", "people")["people"])
+
+    def sign_out_person(self, name: str) -> None:
+        """Revoke every sign-in token of the person with the name or ID `name`."""
+        self._request_json("POST", "people", name, "sign-out")
+
+    def sign_out(self) -> None:
+        """Revoke the sign-in token of this client. This needs no scope."""
+        self._request_json("POST", "sign-out")
 
     def _request_json(self, method: str, *segments: str, **body: Any) -> Any:
         path = "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)

@@ -54,7 +54,7 @@ impl Plan {
     ) -> Self {
         let formula = Formula::new(keys, query, false);
         let mut rest = Conjunction::default();
-        if let denied @ [_, ..] = search.restriction.get_denied() {
+        if let denied @ [_, ..] = &*Vec::from_iter(search.restriction.iter_denied().cloned()) {
             let wall = Formula::from_alternatives(keys, denied, true);
             rest.parts.push(Arc::new(Formula::Not(Box::new(wall))));
         }

@@ -97,8 +97,8 @@ impl PreparedSearch {
                 "must contain at least one keyword to match",
             ));
         }
-        if !restriction.get_required().is_empty() {
-            query = Query::all(restriction.get_required().iter().cloned().chain([query]));
+        if restriction.get_required_set().is_some() || !restriction.get_granted_sets().is_empty() {
+            query = Query::all(restriction.iter_required().chain([query]));
         }
         let mut leaf_count = 0;
         let mut needs_checks = false;

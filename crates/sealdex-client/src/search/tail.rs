@@ -12,8 +12,8 @@ pub(super) fn find_tail_matches(snapshot: &Snapshot, search: &PreparedSearch) ->
     snapshot.tail.visit_matches(&search.query, |hash, record| {
         matches.push(HashedRecord { hash, record: record.clone() });
     });
-    let denied = search.restriction.get_denied();
-    if !matches.is_empty() && !denied.is_empty() {
+    let mut denied = search.restriction.iter_denied().peekable();
+    if !matches.is_empty() && denied.peek().is_some() {
         let is_denied = create_wall_test(denied);
         matches.retain(|hashed| !is_denied(&hashed.record));
     }
@@ -21,7 +21,7 @@ pub(super) fn find_tail_matches(snapshot: &Snapshot, search: &PreparedSearch) ->
 }
 
 /// Returns a test for any of `denied` whose time does not grow with the number of plain terms.
-fn create_wall_test(denied: &[Query]) -> impl Fn(&Record) -> bool {
+fn create_wall_test<'a>(denied: impl Iterator<Item = &'a Query>) -> impl Fn(&Record) -> bool {
     let mut terms = HashSet::default();
     let mut others = Vec::new();
     for query in denied {

@@ -114,10 +114,10 @@ impl QueryUpdate {
         Ok(batches)
     }
 
-    /// Fails before the first batch if a hold would refuse a later one.
+    /// Fails before the first batch if a hold or a wall would refuse a later one.
     async fn check_holds(&self, batches: &[Vec<DocumentHash>]) -> Result<()> {
         let holds = self.client.0.holds.load_table(&self.client.0.cluster)?;
-        if holds.is_empty() {
+        if holds.is_empty() && !self.selection.removes_protected_label() {
             return Ok(());
         }
         for hashes in batches.iter().skip(1) {
@@ -173,6 +173,11 @@ impl QueryUpdate {
 }
 
 impl Selection {
+    fn removes_protected_label(&self) -> bool {
+        let MatchChange::Relabel(change) = &self.change else { return false };
+        change.removed.iter().any(|label| self.restriction.protects_label(label))
+    }
+
     fn list_operations(&self, records: &Records) -> Result<Vec<LoggedOperation>> {
         let mut operations = Vec::new();
         for (&hash, record) in records {

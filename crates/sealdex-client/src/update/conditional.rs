@@ -193,7 +193,7 @@ pub(super) fn check_operations(
 ) -> Result<()> {
     for operation in operations {
         let old = records.get(&operation.get_hash());
-        restriction.check_records(old.into_iter().chain(&operation.record))?;
+        restriction.check_replacement(old, operation.record.as_ref())?;
         let Some((old, holds)) = old.zip(holds) else { continue };
         match holds.check_replacement(old, operation.record.as_ref()) {
             // The name of a hold can reveal a matter that is behind the caller's wall.

@@ -12,7 +12,7 @@ use crate::record::Record;
 pub struct LabelChange {
     added: Vec<String>,
     /// Ascending, and with the labels that each evidently means.
-    removed: Vec<String>,
+    pub(super) removed: Vec<String>,
 }
 
 impl LabelChange {

@@ -145,7 +145,7 @@ impl Client {
     async fn commit_batch(&self, batch: PreparedBatch, restriction: &Restriction) -> Result<()> {
         let commit_without_reading = || async {
             let holds = self.0.holds.load_table(&self.0.cluster)?;
-            if !(restriction.is_empty() && holds.is_empty()) {
+            if restriction.needs_records() || !holds.is_empty() {
                 return Ok(None);
             }
             let commit = Commit {
@@ -161,7 +161,7 @@ impl Client {
         match retry_operation(commit_without_reading).await {
             Ok(None) | Err(Error::IdempotencyKeyReused) => {
                 let hold_check =
-                    if restriction.is_empty() { HoldCheck::Only } else { HoldCheck::Included };
+                    if restriction.needs_records() { HoldCheck::Included } else { HoldCheck::Only };
                 Box::pin(self.commit_checked_batch(batch, restriction, hold_check, |_| Ok(())))
                     .await
             }

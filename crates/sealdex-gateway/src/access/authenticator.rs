@@ -8,6 +8,7 @@ use sealdex_api::access::Permission;
 use sealdex_client::Client;
 
 use super::api_key::{SecretHash, hash_secret};
+use super::built_in_key::BuiltInKey;
 use super::caller::{Caller, CallerKind};
 use super::directory::DirectoryStore;
 use crate::error::{ApiError, ErrorCode};
@@ -18,20 +19,23 @@ pub(crate) struct CallerAuthenticator {
     pub directory: DirectoryStore,
     client: Client,
     barrier: SharedBarrier,
-    built_in_hash: SecretHash,
+    built_in_key: BuiltInKey,
     built_in_caller: Arc<Caller>,
     cached_callers: RwLock<HashMap<(SecretHash, Permission), Arc<Caller>>>,
 }
 
 impl CallerAuthenticator {
-    pub fn new(client: Client, admin_secret: &str) -> Self {
+    pub fn new(client: Client, built_in_key: BuiltInKey) -> Self {
         Self {
             directory: DirectoryStore::new(client.clone()),
             client,
             barrier: SharedBarrier::default(),
-            built_in_hash: hash_secret(admin_secret.as_bytes()),
-            built_in_caller: Caller::from_built_in_key(admin_secret.as_bytes(), Permission::Admin)
-                .into(),
+            built_in_caller: Caller::from_built_in_key(
+                built_in_key.secret.as_bytes(),
+                Permission::Admin,
+            )
+            .into(),
+            built_in_key,
             cached_callers: RwLock::default(),
         }
     }
@@ -46,7 +50,7 @@ impl CallerAuthenticator {
             ApiError::new(ErrorCode::Unauthorized, "send the header `Authorization: Bearer KEY`")
         })?;
         if let Ok(caller) = self.find_caller(token, permission)
-            && caller.has_permission
+            && caller.refusal.is_none()
         {
             return Ok(caller);
         }
@@ -65,7 +69,7 @@ impl CallerAuthenticator {
         }
         let current = self.find_caller(&caller.token, caller.permission)?;
         current.check_permission()?;
-        Ok(Some(current).filter(|current| current.rule != caller.rule))
+        Ok(Some(current).filter(|current| current.restriction != caller.restriction))
     }
 
     /// Fails if `caller` has lost its permission, or if its rule has changed.
@@ -83,26 +87,33 @@ impl CallerAuthenticator {
         let mut permissions =
             vec![Permission::Read, Permission::Export, Permission::Write, Permission::Admin];
         permissions.retain(|&permission| {
-            self.find_caller(&caller.token, permission).is_ok_and(|caller| caller.has_permission)
+            self.find_caller(&caller.token, permission).is_ok_and(|caller| caller.refusal.is_none())
         });
         permissions
     }
 
     fn find_caller(&self, token: &[u8], permission: Permission) -> Result<Arc<Caller>, ApiError> {
         let cache_key = (hash_secret(token), permission);
-        if cache_key.0 == self.built_in_hash {
+        if cache_key.0 == self.built_in_key.hash {
+            if self.built_in_key.is_replaced {
+                let message =
+                    "this admin key was replaced; put the current one in the gateway's api.key";
+                return Err(ApiError::new(ErrorCode::Unauthorized, message));
+            }
             return Ok(self.built_in_caller.clone());
         }
         let version = self.client.count_setting_writes();
         let cached = self.cached_callers.read().get(&cache_key).cloned();
-        let caller = match cached.filter(|caller| caller.directory_version >= version) {
-            Some(caller) => caller,
-            None => {
-                let caller = Arc::new(Caller::from_directory(
-                    &*self.directory.load_directory()?,
-                    token,
-                    permission,
-                )?);
+        let caller = match cached {
+            Some(caller) if caller.directory_version >= version => caller,
+            outdated => {
+                let mut caller =
+                    Caller::from_directory(&*self.directory.load_directory()?, token, permission)?;
+                // An unchanged rule keeps what searches have cached in it.
+                if let Some(old) = outdated.filter(|old| old.restriction == caller.restriction) {
+                    caller.restriction = old.restriction.clone();
+                }
+                let caller = Arc::new(caller);
                 let mut callers = self.cached_callers.write();
                 if callers.len() >= MAX_CACHED_CALLERS {
                     callers.clear();

@@ -1,14 +1,17 @@
 //! Who sent a request, and which documents they may access with it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use sealdex_api::access::{Permission, Scope, Wall};
+use sealdex_api::access::{ApiKeyDescription, Permission, Scope};
+use sealdex_client::Restriction;
 
 use super::api_key::hash_secret;
 use super::directory::Directory;
-use super::entry::{DirectoryEntry, DirectoryEntryId, normalize_name, parse_expiry};
-use super::rule::AccessRule;
+use super::entry::{DirectoryEntry, parse_expiry};
+use super::index::DirectoryIndex;
+use super::principal::Principal;
 use super::token::TokenClaims;
 use crate::error::{ApiError, ErrorCode};
 
@@ -20,10 +23,12 @@ pub(crate) struct Caller {
     pub name: String,
     pub kind: CallerKind,
     pub person: Option<String>,
-    pub groups: Vec<String>,
+    /// Set for [`CallerKind::SignedIn`].
+    pub claims: Option<TokenClaims>,
     pub expiry: Option<SystemTime>,
-    pub has_permission: bool,
-    pub rule: AccessRule,
+    pub restriction: Restriction,
+    /// Why the caller lacks the permission.
+    pub(super) refusal: Option<String>,
     pub(super) permission: Permission,
     pub(super) token: Arc<[u8]>,
     pub(super) directory_version: u64,
@@ -42,10 +47,10 @@ impl Caller {
             name: BUILT_IN_KEY_NAME.to_owned(),
             kind: CallerKind::BuiltInKey,
             person: None,
-            groups: Vec::new(),
+            claims: None,
             expiry: None,
-            has_permission: true,
-            rule: AccessRule::default(),
+            restriction: Restriction::default(),
+            refusal: None,
             permission,
             token: token.into(),
             directory_version: 0,
@@ -58,82 +63,40 @@ impl Caller {
         token: &[u8],
         permission: Permission,
     ) -> Result<Self, ApiError> {
-        let base = Self {
-            directory_version: directory.version,
-            ..Self::from_built_in_key(token, permission)
-        };
-        let key = directory.keys_by_secret.get(&hash_secret(token));
-        let mut caller = match key
-            .or(directory.entries.get(&DirectoryEntryId::SignOn))
-            .map(Arc::as_ref)
+        let index = &directory.index;
+        let mut caller = Self::from_built_in_key(token, permission);
+        caller.directory_version = directory.version;
+        let restriction = if let Some(indexed) = index.keys_by_secret.get(&hash_secret(token))
+            && let DirectoryEntry::ApiKey { description: key, .. } = &*indexed.entry
         {
-            Some(DirectoryEntry::ApiKey { description: key, .. }) => Self {
-                name: key.name.clone(),
-                kind: CallerKind::ApiKey,
-                person: key.person.clone(),
-                expiry: key.expires.as_deref().map(parse_expiry).transpose()?,
-                has_permission: includes_permission(
-                    key.scope,
-                    key.export != Some(false),
-                    permission,
-                ),
-                rule: AccessRule::from_stored(key.require.clone(), key.deny.clone()),
-                ..base
-            },
-            Some(DirectoryEntry::SignOn { token_key, .. })
-                if let Some(claims) = TokenClaims::decode_token(token, token_key) =>
-            {
-                Self::from_claims(directory, claims, base)
+            caller.name = key.name.clone();
+            caller.kind = CallerKind::ApiKey;
+            caller.person = key.person.clone();
+            caller.expiry = key.expires.as_deref().map(parse_expiry).transpose()?;
+            // An older version accepted rules that have no safe reading. They permit nothing.
+            match indexed.restriction.get_or_init(|| Restriction::new(&key.require, &key.deny)) {
+                Ok(own) => Principal::from_key(index, key).resolve_rights(own.clone(), permission),
+                Err(error) => {
+                    Err(format!("an administrator must correct this API key's rule: {error}"))
+                }
             }
-            _ => return Err(ApiError::new(ErrorCode::Unauthorized, "unknown or revoked API key")),
+        } else if let Some((person, claims)) = index.verify_token(token) {
+            caller.name = person.name.clone();
+            caller.kind = CallerKind::SignedIn;
+            caller.person = Some(person.name.clone());
+            caller.expiry = Some(claims.expiry);
+            caller.claims = Some(claims);
+            let principal = Principal { index, key: None, people: vec![person] };
+            principal.resolve_rights(Restriction::default(), permission)
+        } else {
+            let message = "unknown or revoked API key or sign-in";
+            return Err(ApiError::new(ErrorCode::Unauthorized, message));
         };
-        let name = normalize_name(&caller.name);
-        for entry in directory.entries.values() {
-            let DirectoryEntry::Wall(wall) = &**entry else { break };
-            if caller.is_behind_wall(&name, wall) {
-                caller.rule.deny.extend_from_slice(&wall.deny);
-            }
+        match restriction {
+            Ok(restriction) => caller.restriction = restriction,
+            Err(refusal) => caller.refusal = Some(refusal),
         }
         Ok(caller)
-    }
-
-    /// Only the groups that have the permission grant documents, so that reading everything
-    /// through one group does not widen the writes of another.
-    fn from_claims(directory: &Directory, claims: TokenClaims, base: Self) -> Self {
-        let find_group = |name: &String| match &**directory
-            .entries
-            .get(&DirectoryEntryId::Group(name.clone()))?
-        {
-            DirectoryEntry::Group(group)
-                if includes_permission(group.scope, group.export, base.permission) =>
-            {
-                Some(group)
-            }
-            _ => None,
-        };
-        let groups = Vec::from_iter(claims.groups.iter().filter_map(find_group));
-        let mut rule = AccessRule::default();
-        if !groups.iter().any(|group| group.all_documents) {
-            rule.grant = groups.iter().flat_map(|group| group.grant.clone()).collect();
-        }
-        Self {
-            name: claims.person.clone(),
-            kind: CallerKind::SignedIn,
-            person: Some(claims.person),
-            groups: claims.groups,
-            expiry: Some(claims.expiry),
-            has_permission: !groups.is_empty(),
-            rule,
-            ..base
-        }
-    }
-
-    fn is_behind_wall(&self, normalized_name: &String, wall: &Wall) -> bool {
-        let is_named_in = |names: &[String]| {
-            self.person.iter().chain([normalized_name]).any(|name| names.contains(name))
-        };
-        let is_in_group = || self.groups.iter().any(|group| wall.groups.contains(group));
-        is_named_in(&wall.people) || (wall.everyone || is_in_group()) && !is_named_in(&wall.except)
     }
 
     pub(super) fn check_not_expired(&self) -> Result<(), ApiError> {
@@ -147,26 +110,52 @@ impl Caller {
     }
 
     pub fn check_permission(&self) -> Result<(), ApiError> {
-        if self.has_permission {
-            return Ok(());
+        match &self.refusal {
+            Some(refusal) => Err(ApiError::new(ErrorCode::Forbidden, refusal)),
+            None => Ok(()),
         }
-        let noun = if self.permission == Permission::Export { "permission" } else { "scope" };
-        let message = format!(
-            "this request needs the {noun} {}, which {:?} lacks",
-            serde_json::json!(self.permission),
-            self.name
-        );
-        Err(ApiError::new(ErrorCode::Forbidden, message))
     }
 
     /// Refuses `feature`, which describes all documents, to a caller who may see only some.
     pub fn check_unrestricted(&self, feature: &str) -> Result<(), ApiError> {
-        if self.rule.is_restricted() {
+        if !self.restriction.is_empty() {
             let message =
                 format!("{feature} is not available with a wall, a grant, require or deny");
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         Ok(())
+    }
+
+    /// Fails if the new `key` could read documents that a wall hides from this caller.
+    pub fn check_new_key(
+        &self,
+        index: &DirectoryIndex,
+        key: &ApiKeyDescription,
+    ) -> Result<(), ApiError> {
+        if key.scope == Scope::Monitor || self.restriction.is_empty() {
+            return Ok(());
+        }
+        let mut restriction = Restriction::new(&[], &key.deny)?;
+        Principal::from_key(index, key).apply_walls(&mut restriction);
+        let denied: HashSet<_> = restriction.iter_denied().collect();
+        if self.restriction.iter_denied().all(|query| denied.contains(query)) {
+            return Ok(());
+        }
+        let message = format!(
+            "the API key {:?} would be outside a wall of {:?}; create it with person {:?}, or \
+             deny the labels of that wall",
+            key.name,
+            self.name,
+            self.person.as_ref().unwrap_or(&self.name)
+        );
+        Err(ApiError::new(ErrorCode::Forbidden, message))
+    }
+
+    /// Returns the groups that the identity provider gave this caller or the key's person.
+    pub fn list_groups(&self, index: &DirectoryIndex) -> Vec<String> {
+        let name = self.claims.as_ref().map(|claims| &claims.person_id).or(self.person.as_ref());
+        let people = name.map(|name| index.find_people(name)).unwrap_or_default();
+        Principal { index, key: None, people }.iter_groups().cloned().collect()
     }
 
     pub fn get_key_name(&self) -> Option<&str> {
@@ -175,17 +164,7 @@ impl Caller {
 
     /// Maps an `Idempotency-Key` into this caller's own namespace, which outlasts a sign-in.
     pub fn scope_idempotency_key(&self, idempotency_key: &[u8]) -> String {
-        let owner =
-            if self.kind == CallerKind::SignedIn { self.name.as_bytes() } else { &self.token };
+        let owner = self.claims.as_ref().map_or(&*self.token, |claims| claims.person_id.as_bytes());
         blake3::keyed_hash(&hash_secret(owner), idempotency_key).to_string()
-    }
-}
-
-fn includes_permission(scope: Scope, can_export: bool, permission: Permission) -> bool {
-    match permission {
-        Permission::Read => true,
-        Permission::Export => can_export,
-        Permission::Write => scope >= Scope::Write,
-        Permission::Admin => scope == Scope::Admin,
     }
 }

@@ -1,17 +1,17 @@
-//! The directory of API keys, groups and walls, which every gateway follows.
+//! The directory of API keys, groups, walls and people, which every gateway follows.
 //!
 //! Entries are spread over encrypted cluster settings, the *buckets*, by a keyed hash of their IDs.
 //! A change rewrites one bucket, and other gateways decrypt only that one.
 
-use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, LazyLock};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use sealdex_api::access::SignOnSettings;
 use sealdex_client::{Attempt, Client};
 
-use super::api_key::SecretHash;
 use super::entry::{DirectoryEntry, DirectoryEntryId, Format1Key};
+use super::index::DirectoryIndex;
+use super::person::{Person, Profile};
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{MAX_DIRECTORY_BYTES, MAX_DIRECTORY_ENTRIES};
 
@@ -37,8 +37,7 @@ pub(crate) struct DirectoryStore {
 pub(super) struct Directory {
     /// See [`Client::count_setting_writes`].
     pub version: u64,
-    pub entries: BTreeMap<DirectoryEntryId, Arc<DirectoryEntry>>,
-    pub keys_by_secret: HashMap<SecretHash, Arc<DirectoryEntry>>,
+    pub index: DirectoryIndex,
     buckets: Vec<Bucket>,
 }
 
@@ -68,12 +67,12 @@ impl DirectoryStore {
     /// Returns the latest entries, sorted by ID.
     pub async fn list_entries(&self) -> Result<Vec<DirectoryEntry>, ApiError> {
         self.client.synchronize().await?;
-        Ok(self.load_directory()?.entries.values().map(|entry| (**entry).clone()).collect())
+        Ok(self.load_directory()?.index.entries.values().map(|entry| (**entry).clone()).collect())
     }
 
     /// Returns the sign-on settings and the key of their tokens, as of the last read barrier.
     pub fn get_sign_on(&self) -> Result<(SignOnSettings, [u8; 32]), ApiError> {
-        match self.load_directory()?.entries.get(&DirectoryEntryId::SignOn).map(Arc::as_ref) {
+        match self.load_directory()?.index.entries.get(&DirectoryEntryId::SignOn).map(Arc::as_ref) {
             Some(DirectoryEntry::SignOn { settings, token_key }) => {
                 Ok((settings.clone(), *token_key))
             }
@@ -130,6 +129,53 @@ impl DirectoryStore {
         }
     }
 
+    /// Stores the name and the groups of `profile` unless they are unchanged, and returns the person.
+    pub async fn record_sign_in(
+        &self,
+        profile: &Profile,
+        attempt: &Attempt,
+    ) -> Result<Person, ApiError> {
+        self.put_person(&[], attempt, |index| Some(index.build_person(profile))).await
+    }
+
+    /// Revokes tokens of the person `id` through `revoke`.
+    pub async fn revoke_tokens(
+        &self,
+        id: &str,
+        attempt: &Attempt,
+        revoke: impl Fn(&mut Person),
+    ) -> Result<(), ApiError> {
+        let build_person = |index: &DirectoryIndex| {
+            let mut person = index.get_person(id)?.clone();
+            revoke(&mut person);
+            Some(person)
+        };
+        self.put_person(id.as_bytes(), attempt, build_person).await.map(drop)
+    }
+
+    async fn put_person(
+        &self,
+        request: &[u8],
+        attempt: &Attempt,
+        build_person: impl Fn(&DirectoryIndex) -> Option<Person>,
+    ) -> Result<Person, ApiError> {
+        let mut person = None;
+        let encode_write = |directory: &Directory| {
+            person = build_person(&directory.index);
+            let is_changed = |new: &Person| directory.index.get_person(&new.id) != Some(new);
+            let Some(new) = person.clone().filter(is_changed) else { return Ok(None) };
+            let entry = DirectoryEntry::Person(new);
+            self.encode_change(directory, &entry.get_id(), &Change::Put(entry.into()))
+        };
+        self.write_bucket(request, attempt, encode_write).await?;
+        person.ok_or_else(|| ApiError::new(ErrorCode::NotFound, "the person has not signed in"))
+    }
+
+    /// Calls `read` with the entries as of the last read barrier.
+    pub fn read_index<T>(&self, read: impl FnOnce(&DirectoryIndex) -> T) -> Result<T, ApiError> {
+        Ok(read(&self.load_directory()?.index))
+    }
+
     pub(super) fn load_directory(&self) -> Result<RwLockReadGuard<'_, Directory>, ApiError> {
         let version = self.client.count_setting_writes();
         let directory = self.directory.read();
@@ -160,12 +206,23 @@ impl DirectoryStore {
             change => serde_json::to_vec(&(id, change)),
         };
         let request = request.expect("a change serializes");
+        self.write_bucket(&request, attempt, |directory| self.encode_change(directory, id, &change))
+            .await
+    }
+
+    /// Repeats `encode_write` until its write applies. Returns `false` if it has none.
+    async fn write_bucket(
+        &self,
+        request: &[u8],
+        attempt: &Attempt,
+        mut encode_write: impl FnMut(&Directory) -> Result<Option<BucketWrite>, ApiError>,
+    ) -> Result<bool, ApiError> {
         loop {
             self.client.synchronize().await?;
-            let Some((name, version, value)) = self.encode_change(id, &change)? else {
+            let Some((name, version, value)) = encode_write(&*self.load_directory()?)? else {
                 return Ok(false);
             };
-            if attempt.put_setting(&request, name, version, &value).await? {
+            if attempt.put_setting(request, name, version, &value).await? {
                 return Ok(true);
             }
         }
@@ -173,11 +230,11 @@ impl DirectoryStore {
 
     fn encode_change(
         &self,
+        directory: &Directory,
         id: &DirectoryEntryId,
         change: &Change,
     ) -> Result<Option<BucketWrite>, ApiError> {
-        let directory = self.load_directory()?;
-        let previous = directory.entries.get(id);
+        let previous = directory.index.entries.get(id);
         let new_entry = match (change, previous) {
             (Change::Add(_), Some(_)) | (Change::Remove, None) => return Ok(None),
             (Change::Add(entry) | Change::Put(entry), _) => Some(entry),
@@ -199,11 +256,11 @@ impl DirectoryStore {
 
         let total_bytes: usize = directory.buckets.iter().map(|bucket| bucket.byte_count).sum();
         let added_bytes = value.len().saturating_sub(bucket.byte_count);
-        if previous.is_none() && directory.entries.len() >= MAX_DIRECTORY_ENTRIES
+        if previous.is_none() && directory.index.entries.len() >= MAX_DIRECTORY_ENTRIES
             || new_entry.is_some() && total_bytes + added_bytes > MAX_DIRECTORY_BYTES
         {
             let message = format!(
-                "API keys, groups and walls are at their limit of {MAX_DIRECTORY_ENTRIES} entries or {MAX_DIRECTORY_BYTES} bytes"
+                "API keys, groups, walls and people are at their limit of {MAX_DIRECTORY_ENTRIES} entries or {MAX_DIRECTORY_BYTES} bytes"
             );
             return Err(ApiError::new(ErrorCode::TooLarge, message));
         }
@@ -224,30 +281,24 @@ impl Directory {
                     format!("the setting {name} is not in format 1 or {FORMAT_VERSION}"),
                 )
             })?;
+            // An unchanged entry keeps its parsed keywords.
+            for entry in &entries {
+                match self.index.entries.get_mut(&entry.get_id()) {
+                    Some(indexed) if indexed == entry => *indexed = entry.clone(),
+                    _ => self.index.replace_entry(entry.get_id(), Some(entry)),
+                }
+            }
             let new_bucket =
                 Bucket { version: setting.version, byte_count: setting.value.len(), entries };
             for entry in std::mem::replace(bucket, new_bucket).entries {
-                // A key of format 1 may already have a successor of its name in another bucket.
-                if self.entries.get(&entry.get_id()).is_some_and(|other| Arc::ptr_eq(other, &entry))
-                {
-                    self.entries.remove(&entry.get_id());
-                }
-                if let DirectoryEntry::ApiKey { secret_hash, .. } = &*entry
-                    && self
-                        .keys_by_secret
-                        .get(secret_hash)
-                        .is_some_and(|other| Arc::ptr_eq(other, &entry))
-                {
-                    self.keys_by_secret.remove(secret_hash);
-                }
-            }
-            for entry in &bucket.entries {
-                self.entries.insert(entry.get_id(), entry.clone());
-                if let DirectoryEntry::ApiKey { secret_hash, .. } = **entry {
-                    self.keys_by_secret.insert(secret_hash, entry.clone());
+                // The entry may have a successor of its name, even in another bucket.
+                let id = entry.get_id();
+                if self.index.entries.get(&id).is_some_and(|other| Arc::ptr_eq(other, &entry)) {
+                    self.index.replace_entry(id, None);
                 }
             }
         }
+        self.index.walls.update_shared_sets();
         Ok(())
     }
 }

@@ -6,7 +6,8 @@ use sealdex_api::access::{ApiKeyDescription, Group, Scope, SignOnSettings, Wall}
 use serde::{Deserialize, Serialize};
 
 use super::api_key::{SecretHash, hash_secret};
-use super::rule::AccessRule;
+use super::person::Person;
+use super::rule::{normalize_rule, normalize_single_keywords};
 use crate::error::ApiError;
 use crate::limits::MAX_NAME_BYTES;
 
@@ -16,6 +17,7 @@ use crate::limits::MAX_NAME_BYTES;
 pub(crate) enum DirectoryEntry {
     Wall(Wall),
     Group(Group),
+    Person(Person),
     ApiKey {
         description: ApiKeyDescription,
         #[serde(with = "hex")]
@@ -29,14 +31,15 @@ pub(crate) enum DirectoryEntry {
     },
 }
 
-/// Walls sort first, so that a restore adds them before anything that gives access.
+/// What limits access sorts first, so that a restore adds it before anything that gives access.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub(crate) enum DirectoryEntryId {
     Wall(String),
+    Person(String),
+    SignOn,
     /// The name is in lower case.
     Group(String),
     ApiKey(String),
-    SignOn,
 }
 
 /// An API key in format 1 of the key table and of backups.
@@ -74,8 +77,14 @@ impl DirectoryEntry {
             return Err(ApiError::invalid_input("name must start with a letter or a digit"));
         }
         normalize_names("person", description.person.as_mut_slice())?;
-        let rule = AccessRule::new(&description.require, &description.deny)?;
-        if description.scope == Scope::Admin && rule.is_restricted() {
+        normalize_rule(&mut description.require, &mut description.deny)?;
+        let has_rule = !description.require.is_empty() || !description.deny.is_empty();
+        if description.scope == Scope::Monitor && (has_rule || description.export == Some(true)) {
+            let message =
+                "scope monitor cannot have require, deny or export, as it reads no documents";
+            return Err(ApiError::invalid_input(message));
+        }
+        if description.scope == Scope::Admin && has_rule {
             let message = "scope admin cannot have require or deny, as it can create other keys";
             return Err(ApiError::invalid_input(message));
         }
@@ -86,14 +95,12 @@ impl DirectoryEntry {
             }
             *expires = humantime::format_rfc3339_seconds(time).to_string();
         }
-        let description =
-            ApiKeyDescription { require: rule.require, deny: rule.deny, ..description };
         Ok(Self::ApiKey { description, secret_hash: hash_secret(secret.as_bytes()) })
     }
 
     pub fn from_group(mut group: Group) -> Result<Self, ApiError> {
         normalize_names("name", std::slice::from_mut(&mut group.name))?;
-        if group.all_documents != group.grant.is_empty() {
+        if group.scope != Scope::Monitor && group.all_documents != group.grant.is_empty() {
             return Err(ApiError::invalid_input("a group needs either grant or all_documents"));
         }
         if group.scope == Scope::Admin && !group.all_documents {
@@ -101,7 +108,7 @@ impl DirectoryEntry {
                 "scope admin needs all_documents, as it can edit groups",
             ));
         }
-        group.grant = AccessRule::parse_single_keywords("grant", &group.grant)?;
+        normalize_single_keywords("grant", &mut group.grant)?;
         Ok(Self::Group(group))
     }
 
@@ -126,8 +133,16 @@ impl DirectoryEntry {
         if let Some(name) = wall.people.iter().find(|name| wall.except.contains(name)) {
             return Err(ApiError::invalid_input(format!("{name:?} is in both people and except")));
         }
-        wall.deny = AccessRule::new(&[], &wall.deny)?.deny;
+        normalize_rule(&mut [], &mut wall.deny)?;
         Ok(Self::Wall(wall))
+    }
+
+    pub fn as_wall(&self) -> Option<&Wall> {
+        if let Self::Wall(wall) = self { Some(wall) } else { None }
+    }
+
+    pub fn as_person(&self) -> Option<&Person> {
+        if let Self::Person(person) = self { Some(person) } else { None }
     }
 
     pub fn get_id(&self) -> DirectoryEntryId {
@@ -135,6 +150,7 @@ impl DirectoryEntry {
             Self::Wall(wall) => DirectoryEntryId::Wall(wall.name.clone()),
             Self::Group(group) => DirectoryEntryId::Group(group.name.clone()),
             Self::ApiKey { description, .. } => DirectoryEntryId::ApiKey(description.name.clone()),
+            Self::Person(person) => DirectoryEntryId::Person(person.id.clone()),
             Self::SignOn { .. } => DirectoryEntryId::SignOn,
         }
     }
@@ -146,6 +162,7 @@ impl std::fmt::Display for DirectoryEntryId {
             Self::Wall(name) => write!(formatter, "wall with the name {name:?}"),
             Self::Group(name) => write!(formatter, "group with the name {name:?}"),
             Self::ApiKey(name) => write!(formatter, "API key with the name {name:?}"),
+            Self::Person(id) => write!(formatter, "person with the ID {id:?}"),
             Self::SignOn => formatter.write_str("sign-on provider"),
         }
     }

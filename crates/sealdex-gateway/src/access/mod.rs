@@ -2,15 +2,21 @@
 
 mod api_key;
 mod authenticator;
+mod built_in_key;
 mod caller;
 mod directory;
 mod entry;
+mod index;
+mod person;
+mod principal;
 mod provider;
 mod rule;
 mod token;
+mod walls;
 
 pub use api_key::generate_api_key;
 pub(crate) use authenticator::CallerAuthenticator;
+pub(crate) use built_in_key::BuiltInKey;
 pub(crate) use caller::{BUILT_IN_KEY_NAME, Caller, CallerKind};
 pub(crate) use entry::{DirectoryEntry, DirectoryEntryId, Format1Key, normalize_name};
 pub(crate) use provider::{AttemptSecret, Provider};

@@ -1,33 +1,40 @@
 //! The authorization code flow of OpenID Connect, with PKCE.
 
 use std::error::Error;
-use std::time::{Duration, SystemTime};
 
 use axum::http;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use http_body_util::{BodyExt, Limited};
-use openidconnect::core::{CoreAuthenticationFlow, CoreClient, CoreProviderMetadata};
+use openidconnect::core::{
+    CoreAuthPrompt, CoreAuthenticationFlow, CoreClient, CoreProviderMetadata,
+};
 use openidconnect::url::Url;
 use openidconnect::{
     AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet, EndpointNotSet,
-    EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce, PkceCodeChallenge, PkceCodeVerifier,
-    RedirectUrl, Scope, TokenResponse,
+    EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce, OAuth2TokenResponse,
+    PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, Scope, TokenResponse,
 };
 use sealdex_api::access::SignOnSettings;
 use sealdex_api::is_loopback_host;
 use serde_json::Value;
 
 use super::entry::normalize_name;
-use super::token::TokenClaims;
+use super::person::Profile;
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::{MAX_REQUEST_JSON_BYTES, PROVIDER_TIMEOUT};
 
-const DEFAULT_TOKEN_SECONDS: u32 = 3600;
+/// Okta and Dex omit the groups unless this scope is requested.
+const GROUPS_SCOPE: &str = "groups";
+/// Ends an [`AttemptSecret`] whose sign-in requests [`GROUPS_SCOPE`] without being configured to.
+const GROUPS_SCOPE_SUFFIX: &str = "-groups";
+
+type Claims = serde_json::Map<String, Value>;
 
 /// An identity provider whose metadata and signing keys have just been fetched.
 pub(crate) struct Provider {
-    settings: SignOnSettings,
+    pub settings: SignOnSettings,
+    has_groups_scope: bool,
     client: CoreClient<
         EndpointSet,
         EndpointNotSet,
@@ -43,6 +50,15 @@ pub(crate) struct Provider {
 pub(crate) struct AttemptSecret(pub String);
 
 impl AttemptSecret {
+    pub fn generate(adds_groups_scope: bool) -> Self {
+        let suffix = if adds_groups_scope { GROUPS_SCOPE_SUFFIX } else { "" };
+        Self(hex::encode(rand::random::<[u8; 32]>()) + suffix)
+    }
+
+    pub fn adds_groups_scope(&self) -> bool {
+        self.0.ends_with(GROUPS_SCOPE_SUFFIX)
+    }
+
     pub fn has_state(&self, state: &str) -> bool {
         blake3::Hash::from_hex(state).is_ok_and(|state| state == self.derive_value("state"))
     }
@@ -72,28 +88,42 @@ impl Provider {
         let metadata = CoreProviderMetadata::discover_async(issuer, &send_request).await;
         let metadata =
             metadata.map_err(|error| describe_failure(ErrorCode::Unavailable, &error))?;
+        let has_groups_scope =
+            metadata.scopes_supported().into_iter().flatten().any(|scope| **scope == GROUPS_SCOPE);
         let client_secret = settings.client_secret.clone().map(ClientSecret::new);
         let client = CoreClient::from_provider_metadata(
             metadata,
             ClientId::new(settings.client_id.clone()),
             client_secret,
         );
-        Ok(Self { settings, client: client.set_redirect_uri(RedirectUrl::from_url(redirect_url)) })
+        let client = client.set_redirect_uri(RedirectUrl::from_url(redirect_url));
+        Ok(Self { settings, has_groups_scope, client })
     }
 
-    /// Returns the provider's page at which the person signs in.
-    pub fn build_authorization_url(&self, secret: &AttemptSecret) -> Url {
+    /// Whether the provider advertises a scope for groups that the settings do not request.
+    pub fn needs_groups_scope(&self) -> bool {
+        self.has_groups_scope
+            && !self.settings.extra_scopes.iter().any(|scope| scope == GROUPS_SCOPE)
+    }
+
+    /// Returns the provider's page at which the person signs in. With `forces_login`, the provider
+    /// ignores its own session.
+    pub fn build_authorization_url(&self, secret: &AttemptSecret, forces_login: bool) -> Url {
         let state = CsrfToken::new(secret.derive_value("state").to_string());
         let nonce = secret.get_nonce();
         let scopes = ["email", "profile"]
-            .map(String::from)
             .into_iter()
+            .chain(secret.adds_groups_scope().then_some(GROUPS_SCOPE))
+            .map(String::from)
             .chain(self.settings.extra_scopes.clone());
-        let request = self.client.authorize_url(
+        let mut request = self.client.authorize_url(
             CoreAuthenticationFlow::AuthorizationCode,
             || state,
             || nonce,
         );
+        if forces_login {
+            request = request.add_prompt(CoreAuthPrompt::Login);
+        }
         let challenge = PkceCodeChallenge::from_code_verifier_sha256(&secret.get_verifier());
         request.add_scopes(scopes.map(Scope::new)).set_pkce_challenge(challenge).url().0
     }
@@ -103,48 +133,18 @@ impl Provider {
         &self,
         code: String,
         secret: &AttemptSecret,
-    ) -> Result<TokenClaims, ApiError> {
+    ) -> Result<Profile, ApiError> {
         let claims = self.fetch_verified_claims(code, secret).await;
         let claims = claims.map_err(|error| describe_failure(ErrorCode::Unauthorized, &*error))?;
-        let name_claim = self.settings.name_claim.as_deref().unwrap_or("email");
-        let is_unverified = match claims.get("email_verified") {
-            Some(value) => name_claim == "email" && value != true && value != "true",
-            None => self.settings.name_claim.is_none(),
-        };
-        // The lower case of the Kelvin sign is `k`, which would make it another name.
-        let is_distinct =
-            |name: &&str| !name.is_empty() && !name.contains(['\u{2126}', '\u{212A}', '\u{212B}']);
-        let person = claims[name_claim]
-            .as_str()
-            .filter(|name| !is_unverified && is_distinct(name))
-            .ok_or_else(|| {
-                ApiError::new(
-                    ErrorCode::Unauthorized,
-                    format!("the ID token has no verified claim {name_claim:?}"),
-                )
-            })?;
-        let groups = match &claims[self.settings.groups_claim.as_deref().unwrap_or("groups")] {
-            Value::Array(groups) => groups,
-            group => std::slice::from_ref(group),
-        };
-        let seconds = self.settings.token_seconds.unwrap_or(DEFAULT_TOKEN_SECONDS);
-        Ok(TokenClaims {
-            person: normalize_name(person),
-            groups: groups
-                .iter()
-                .filter_map(Value::as_str)
-                .filter(is_distinct)
-                .map(normalize_name)
-                .collect(),
-            expiry: SystemTime::now() + Duration::from_secs(seconds.into()),
-        })
+        parse_profile(&self.settings, &claims)
+            .map_err(|message| ApiError::new(ErrorCode::Unauthorized, message))
     }
 
     async fn fetch_verified_claims(
         &self,
         code: String,
         secret: &AttemptSecret,
-    ) -> Result<Value, Box<dyn Error + Send + Sync>> {
+    ) -> Result<Claims, Box<dyn Error + Send + Sync>> {
         let request = self.client.exchange_code(AuthorizationCode::new(code))?;
         let response =
             request.set_pkce_verifier(secret.get_verifier()).request_async(&send_request).await?;
@@ -154,8 +154,86 @@ impl Provider {
         let id_token = id_token.to_string();
         let payload =
             BASE64_URL_SAFE_NO_PAD.decode(id_token.split('.').nth(1).unwrap_or_default())?;
-        Ok(serde_json::from_slice(&payload)?)
+        let mut claims: Claims = serde_json::from_slice(&payload)?;
+        if let Some(url) = self.client.user_info_url()
+            && !has_group_overage(&self.settings, &claims)
+            && !get_claim_names(&self.settings).iter().all(|&name| claims.contains_key(name))
+        {
+            let user_info = fetch_user_info(url, response.access_token().secret()).await?;
+            if user_info.get("sub") != claims.get("sub") {
+                return Err("its userinfo endpoint and its ID token have different subjects".into());
+            }
+            claims = user_info.into_iter().chain(claims).collect();
+        }
+        Ok(claims)
     }
+}
+
+async fn fetch_user_info(
+    url: &str,
+    access_token: &str,
+) -> Result<Claims, Box<dyn Error + Send + Sync>> {
+    let request = http::Request::get(url)
+        .header(http::header::AUTHORIZATION, format!("Bearer {access_token}"))
+        .header(http::header::ACCEPT, "application/json");
+    let response = send_request(request.body(Vec::new())?).await?;
+    if !response.status().is_success() {
+        return Err(format!("its userinfo endpoint returned {}", response.status()).into());
+    }
+    Ok(serde_json::from_slice(response.body())?)
+}
+
+/// Returns the claims that hold a person's name and groups.
+fn get_claim_names(settings: &SignOnSettings) -> [&str; 2] {
+    [
+        settings.name_claim.as_deref().unwrap_or("email"),
+        settings.groups_claim.as_deref().unwrap_or("groups"),
+    ]
+}
+
+/// Entra replaces more than 200 groups with a reference to its own API.
+fn has_group_overage(settings: &SignOnSettings, claims: &Claims) -> bool {
+    let [_, groups_claim] = get_claim_names(settings);
+    claims.get("_claim_names").is_some_and(|names| names.get(groups_claim).is_some())
+}
+
+fn parse_profile(settings: &SignOnSettings, claims: &Claims) -> Result<Profile, String> {
+    let get_claim = |name| claims.get(name).unwrap_or(&Value::Null);
+    let [mut name_claim, groups_claim] = get_claim_names(settings);
+    if settings.name_claim.is_none() && get_claim(name_claim).is_null() {
+        name_claim = "preferred_username";
+    }
+    // Entra and Okta omit `email_verified`.
+    let is_unverified = name_claim == "email"
+        && claims.get("email_verified").is_some_and(|value| value != true && value != "true");
+    // The lower case of the Kelvin sign is `k`, which would make it another name.
+    let is_distinct =
+        |name: &&str| !name.is_empty() && !name.contains(['\u{2126}', '\u{212A}', '\u{212B}']);
+    let name = get_claim(name_claim).as_str().filter(|name| !is_unverified && is_distinct(name));
+    let name = name.ok_or_else(|| {
+        format!(
+            "the ID token has no verified claim {name_claim:?}; verify it at the identity \
+             provider, or set name_claim"
+        )
+    })?;
+    if has_group_overage(settings, claims) {
+        return Err(format!(
+            "the identity provider omitted the claim {groups_claim:?} because {name:?} has too \
+             many groups; have it send only the groups that are assigned to this application"
+        ));
+    }
+    let groups = match get_claim(groups_claim) {
+        Value::Array(groups) => groups,
+        group => std::slice::from_ref(group),
+    };
+    let groups = groups.iter().filter_map(Value::as_str).filter(is_distinct);
+    Ok(Profile {
+        issuer: settings.issuer.clone(),
+        client_id: settings.client_id.clone(),
+        subject: get_claim("sub").as_str().ok_or("the ID token has no subject")?.to_owned(),
+        name: normalize_name(name),
+        groups: groups.map(normalize_name).collect(),
+    })
 }
 
 fn parse_secure_url(text: &str) -> std::io::Result<Url> {

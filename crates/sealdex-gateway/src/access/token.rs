@@ -1,4 +1,5 @@
-//! The bearer token of a person who has signed in. Every gateway accepts it until it expires.
+//! The bearer token of a person who has signed in. Names and groups stay in the directory, so its
+//! size is constant.
 
 use std::time::SystemTime;
 
@@ -8,18 +9,19 @@ use serde::{Deserialize, Serialize};
 
 const PREFIX: &str = "sdt_";
 
-/// What the identity provider said of a person.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TokenClaims {
-    pub person: String,
-    pub groups: Vec<String>,
+    pub person_id: String,
+    /// The person's `token_generation` at the sign-in.
+    pub generation: u64,
+    pub token_id: u64,
     pub expiry: SystemTime,
 }
 
 impl TokenClaims {
     pub fn encode_token(&self, token_key: &[u8; 32]) -> String {
         let mut bytes = postcard::to_stdvec(self).expect("claims serialize");
-        bytes.extend(blake3::keyed_hash(token_key, &bytes).as_bytes());
+        bytes.extend(compute_tag(token_key, &bytes).as_bytes());
         format!("{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 
@@ -27,7 +29,11 @@ impl TokenClaims {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(token.strip_prefix(PREFIX.as_bytes())?).ok()?;
         let (claims, tag) = bytes.split_last_chunk::<32>()?;
         // `blake3::Hash` compares in constant time.
-        (blake3::keyed_hash(token_key, claims) == *tag)
-            .then(|| postcard::from_bytes(claims).ok())?
+        (compute_tag(token_key, claims) == *tag).then(|| postcard::from_bytes(claims).ok())?
     }
+}
+
+/// Format 1 used `token_key` itself, so none of its tokens verifies.
+fn compute_tag(token_key: &[u8; 32], claims: &[u8]) -> blake3::Hash {
+    blake3::keyed_hash(&blake3::derive_key("sealdex sign-in token 2", token_key), claims)
 }

@@ -50,7 +50,7 @@ pub(crate) async fn export_by_query(
     let (query, mut ids) =
         find_matches(context, &body.query, |id| MEMORY_PER_DOCUMENT + 3 * id.len()).await?;
     ids.sort_unstable();
-    let restriction = context.caller.rule.to_restriction()?;
+    let restriction = context.caller.restriction.clone();
     let selection = Arc::new((context.state.clone(), context.caller.clone(), query, restriction));
     let reads = futures::stream::iter(ids).map(move |id| {
         let selection = selection.clone();

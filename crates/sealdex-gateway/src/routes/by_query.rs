@@ -57,7 +57,7 @@ async fn change_matches(
     let attempt = context.get_attempt().clone();
     let (query, ids) = find_matches(context, query_text, |id| 64 + id.len()).await?;
     let matched = ids.len() as u64;
-    let restriction = context.caller.rule.to_restriction()?;
+    let restriction = context.caller.restriction.clone();
     let mut update =
         context.state.client.begin_query_update((query_text, query), change, attempt, restriction);
     let result = update.apply_to_matches(ids, || context.check_not_revoked()).await;

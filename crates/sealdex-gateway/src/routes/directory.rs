@@ -28,6 +28,8 @@ struct GroupList {
 #[derive(Serialize, ToSchema)]
 struct WallList {
     walls: Vec<Wall>,
+    /// One for each name in a wall that matches no API key and nobody who has signed in.
+    warnings: Vec<String>,
 }
 
 /// Get the caller's name and permissions
@@ -38,9 +40,9 @@ pub(crate) async fn get_identity(context: &mut RequestContext, _: Request) -> Ha
     Ok(respond_with_json(&Identity {
         api_key: caller.get_key_name().map(str::to_owned),
         person: caller.person.clone(),
-        groups: caller.groups.clone(),
+        groups: context.state.access.directory.read_index(|index| caller.list_groups(index))?,
         permissions: context.state.access.list_permissions(caller),
-        restricted: caller.rule.is_restricted(),
+        restricted: !caller.restriction.is_empty(),
         expires: caller.expiry.map(|time| humantime::format_rfc3339_seconds(time).to_string()),
     }))
 }
@@ -68,6 +70,10 @@ pub(crate) async fn create_api_key(
     context.set_audit_target(&description);
     let created = CreatedApiKey { name: description.name.clone(), key: generate_api_key() };
     let entry = DirectoryEntry::from_api_key(description, &created.key)?;
+    if let DirectoryEntry::ApiKey { description, .. } = &entry {
+        let directory = &context.state.access.directory;
+        directory.read_index(|index| context.caller.check_new_key(index, description))??;
+    }
     if created.name == BUILT_IN_KEY_NAME
         || !context.state.access.directory.add_entry(entry, context.get_attempt()).await?
     {
@@ -120,17 +126,18 @@ pub(crate) async fn remove_group(context: &mut RequestContext, request: Request)
 #[utoipa::path(get, path = "/v1/walls",
     responses((status = 200, description = "All walls", body = WallList)))]
 pub(crate) async fn list_walls(context: &mut RequestContext, _: Request) -> HandlerResult {
-    let entries = context.state.access.directory.list_entries().await?.into_iter();
-    let walls = entries.filter_map(|entry| match entry {
-        DirectoryEntry::Wall(wall) => Some(wall),
-        _ => None,
-    });
-    Ok(respond_with_json(&WallList { walls: walls.collect() }))
+    let directory = &context.state.access.directory;
+    let entries = directory.list_entries().await?;
+    let walls = Vec::from_iter(entries.iter().filter_map(DirectoryEntry::as_wall).cloned());
+    let warnings = directory.read_index(|index| {
+        walls.iter().flat_map(|wall| index.list_wall_warnings(wall)).collect()
+    })?;
+    Ok(respond_with_json(&WallList { walls, warnings }))
 }
 
 /// Create or replace a wall
 #[utoipa::path(put, path = "/v1/walls/{name}", params(("name" = String, Path)), request_body = Wall,
-    responses((status = 200, description = "It holds on every gateway", body = Object)))]
+    responses((status = 200, description = "It holds everywhere; `warnings` has unknown names", body = Object)))]
 pub(crate) async fn put_wall(context: &mut RequestContext, mut request: Request) -> HandlerResult {
     let name = read_path_parameter(&mut request).await?;
     let wall = Wall { name: name.clone(), ..read_json(context, request.into_body()).await? };
@@ -150,8 +157,13 @@ async fn put_entry(
     name: &str,
     entry: DirectoryEntry,
 ) -> HandlerResult {
-    context.state.access.directory.put_entry(entry, context.get_attempt()).await?;
-    Ok(respond_with_json(&json!({ "name": name })))
+    let directory = &context.state.access.directory;
+    directory.put_entry(entry.clone(), context.get_attempt()).await?;
+    let mut reply = json!({ "name": name });
+    if let Some(wall) = entry.as_wall() {
+        reply["warnings"] = directory.read_index(|index| index.list_wall_warnings(wall))?.into();
+    }
+    Ok(respond_with_json(&reply))
 }
 
 async fn remove_entry(

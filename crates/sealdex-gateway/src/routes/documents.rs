@@ -101,7 +101,7 @@ pub(super) async fn find_permitted_document(
 ) -> Result<StoredDocument, ApiError> {
     let id = read_document_id(&mut request).await?;
     context.set_audit_target(&id);
-    let restriction = context.caller.rule.to_restriction()?;
+    let restriction = context.caller.restriction.clone();
     let document = context.state.client.get_document(&id).await?;
     document
         .filter(|document| restriction.allows_document(document))

@@ -26,7 +26,7 @@ pub(crate) async fn export_documents(
     request: Request,
 ) -> HandlerResult {
     let has_end_marker = read_boolean_parameter(&request, "end_marker")?;
-    let restriction = context.caller.rule.to_restriction()?;
+    let restriction = context.caller.restriction.clone();
     let is_allowed = move |document: &StoredDocument| restriction.allows_document(document);
     let mut scan =
         DocumentScan::start(context.state.client.clone(), is_allowed, context.get_permit())?;

@@ -46,7 +46,7 @@ pub(crate) async fn import_documents(
     let reader = LineBlockReader::new(request.into_body(), BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
     let imported = if is_atomic {
         import_as_one_batch(context, reader.limit_body(MAX_DOCUMENT_JSON_BYTES)).await?
-    } else if context.caller.rule.is_restricted() {
+    } else if context.caller.restriction.needs_records() {
         import_as_checked_batches(context, reader).await?
     } else {
         import_as_segments(context, reader).await?

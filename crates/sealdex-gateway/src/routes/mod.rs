@@ -21,6 +21,7 @@ pub(crate) mod search;
 mod search_explanation;
 mod search_reply;
 mod search_request;
+pub(crate) mod sign_in;
 pub(crate) mod sign_on;
 pub(crate) mod table;
 pub(crate) mod text;

@@ -8,7 +8,7 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
     archive, backup, by_query, cluster, directory, documents, export, holds, import, membership,
-    multi_search, restore, search, sign_on, text, updates,
+    multi_search, restore, search, sign_in, sign_on, text, updates,
 };
 use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
 
@@ -50,9 +50,12 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         sign_on::get_sign_on,
         sign_on::put_sign_on,
         sign_on::remove_sign_on,
-        sign_on::get_sign_on_availability,
-        sign_on::start_sign_in,
-        sign_on::finish_sign_in,
+        sign_on::list_people,
+        sign_on::sign_out_person,
+        sign_in::get_sign_on_availability,
+        sign_in::start_sign_in,
+        sign_in::finish_sign_in,
+        sign_in::sign_out,
         cluster::get_health,
         cluster::get_status,
         cluster::get_metrics,

@@ -23,7 +23,7 @@ pub(crate) fn build_search_request(
         any_of: body.any_of.unwrap_or_default(),
         exclude: body.exclude.unwrap_or_default(),
         query: typed.into_iter().chain(source).reduce(|typed, source| Query::all([typed, source])),
-        restriction: caller.rule.to_restriction()?,
+        restriction: caller.restriction.clone(),
         limit: body.limit,
         cursor: body.cursor,
         sort: body.sort.map_or(SortOrder::Hash, |SortKey::Date| SortOrder::Date),

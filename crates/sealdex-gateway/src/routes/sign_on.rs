@@ -1,29 +1,22 @@
-//! Signing in with OpenID Connect, and its settings.
+//! The sign-on settings, and the people who have signed in.
 
-use std::collections::HashMap;
-use std::net::SocketAddr;
-use std::sync::Arc;
-
-use axum::Extension;
-use axum::extract::{Request, State};
-use axum::http::header::{CACHE_CONTROL, COOKIE, SET_COOKIE};
-use axum::http::{HeaderMap, Uri};
-use axum::response::{IntoResponse, Redirect, Response};
-use openidconnect::url::form_urlencoded;
-use sealdex_api::access::SignOnSettings;
+use axum::extract::Request;
+use sealdex_api::access::{PersonDescription, SignOnSettings};
+use serde::Serialize;
 use serde_json::json;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use utoipa::ToSchema;
 
-use crate::access::{AttemptSecret, DirectoryEntry, DirectoryEntryId, Provider};
-use crate::audit::AuditRecord;
-use crate::context::{GatewayState, RequestContext};
+use crate::access::{DirectoryEntry, DirectoryEntryId, Provider, normalize_name};
+use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
-use crate::limits::MAX_CONCURRENT_SIGN_INS;
-use crate::request::read_json;
+use crate::request::{read_json, read_path_parameter};
 use crate::response::respond_with_json;
 
-const ATTEMPT_SECONDS: u32 = 600;
+#[derive(Serialize, ToSchema)]
+struct PersonList {
+    people: Vec<PersonDescription>,
+}
 
 /// Get the sign-on settings, without the client secret
 #[utoipa::path(get, path = "/v1/sign-on",
@@ -59,127 +52,50 @@ pub(crate) async fn remove_sign_on(context: &mut RequestContext, _: Request) -> 
     Ok(respond_with_json(&json!({})))
 }
 
-/// Say whether people can sign in
-#[utoipa::path(get, path = "/v1/sign-on/availability", security(()),
-    responses((status = 200, description = "`enabled` is true or false", body = Object)))]
-pub(crate) async fn get_sign_on_availability(State(state): State<Arc<GatewayState>>) -> Response {
-    respond_with_json(&json!({ "enabled": state.access.directory.get_sign_on().is_ok() }))
+/// List the people who have signed in
+#[utoipa::path(get, path = "/v1/people",
+    responses((status = 200, description = "All people, by name", body = PersonList)))]
+pub(crate) async fn list_people(context: &mut RequestContext, _: Request) -> HandlerResult {
+    let entries = context.state.access.directory.list_entries().await?;
+    let people = entries.iter().filter_map(DirectoryEntry::as_person);
+    let mut people = Vec::from_iter(people.map(|person| PersonDescription {
+        id: person.id.clone(),
+        name: person.name.clone(),
+        former_names: person.names.keys().filter(|&name| *name != person.name).cloned().collect(),
+        groups: person.groups.clone(),
+    }));
+    people.sort_by(|left, right| left.name.cmp(&right.name));
+    Ok(respond_with_json(&PersonList { people }))
 }
 
-/// Send a browser to the identity provider
-#[utoipa::path(get, path = "/v1/sign-on/start", security(()),
-    responses((status = 303, description = "To the provider's sign-in page")))]
-pub(crate) async fn start_sign_in(State(state): State<Arc<GatewayState>>) -> HandlerResult {
-    let _permit = admit_sign_in(&state).await?;
-    let (settings, _) = state.access.directory.get_sign_on()?;
-    let secret = AttemptSecret(hex::encode(rand::random::<[u8; 32]>()));
-    let url = Provider::discover(settings.clone()).await?.build_authorization_url(&secret);
-    Ok(redirect_with_cookie(&settings, url.as_str(), &secret.0, ATTEMPT_SECONDS))
-}
-
-/// Receive a browser from the identity provider
-#[utoipa::path(get, path = "/v1/sign-on/callback", security(()),
-    responses((status = 303, description = "To the page, with a bearer token after `#token=`")))]
-pub(crate) async fn finish_sign_in(
-    State(state): State<Arc<GatewayState>>,
-    Extension(peer): Extension<SocketAddr>,
-    uri: Uri,
-    headers: HeaderMap,
-) -> Response {
-    let (person, response) = match issue_token(&state, &uri, &headers).await {
-        Ok((person, response)) => (Some(person), response),
-        Err(error) => (None, error.into_response()),
-    };
-    state.audit_log.append_record(&AuditRecord {
-        api_key: None,
-        person: person.as_deref(),
-        peer: peer.ip(),
-        operation: "finish_sign_in",
-        status: response.status().as_u16(),
-        target_json: &[],
-    });
-    response
-}
-
-/// Returns the person's name, and the response that carries their token.
-async fn issue_token(
-    state: &GatewayState,
-    uri: &Uri,
-    headers: &HeaderMap,
-) -> Result<(String, Response), ApiError> {
-    let _permit = admit_sign_in(state).await?;
-    let (settings, token_key) = state.access.directory.get_sign_on()?;
-    let query = uri.query().unwrap_or_default();
-    let mut parameters: HashMap<_, _> =
-        form_urlencoded::parse(query.as_bytes()).into_owned().collect();
-    let mut take_parameter = |name| parameters.remove(name).unwrap_or_default();
-    let cookies = headers
-        .get_all(COOKIE)
-        .into_iter()
-        .flat_map(|header| header.to_str())
-        .flat_map(|header| header.split(';'));
-    let secrets = Vec::from_iter(
-        cookies.filter_map(|cookie| cookie.trim().strip_prefix(get_cookie_form(&settings).0)),
-    );
-    let secret = secrets
-        .into_iter()
-        .find(|secret| !secret.is_empty())
-        .map(|secret| AttemptSecret(secret.to_owned()));
-    let secret =
-        secret.filter(|secret| secret.has_state(&take_parameter("state"))).ok_or_else(|| {
-            ApiError::new(
-                ErrorCode::Unauthorized,
-                "this sign-in has expired or began in another browser; sign in again",
-            )
-        })?;
-    let code = take_parameter("code");
-    if code.is_empty() {
-        let message = format!(
-            "the identity provider refused: {} {}",
-            take_parameter("error"),
-            take_parameter("error_description")
-        );
-        return Err(ApiError::new(ErrorCode::Unauthorized, message));
-    }
-    let claims = Provider::discover(settings.clone()).await?.redeem_code(code, &secret).await?;
-    let url = format!(
-        "{}/#token={}",
-        settings.public_url.trim_end_matches('/'),
-        claims.encode_token(&token_key)
-    );
-    Ok((claims.person, redirect_with_cookie(&settings, &url, "", 0)))
-}
-
-/// Bounds the calls to the provider, which anyone can cause, and loads the latest settings.
-async fn admit_sign_in(state: &GatewayState) -> Result<SemaphorePermit<'static>, ApiError> {
-    static PERMITS: Semaphore = Semaphore::const_new(MAX_CONCURRENT_SIGN_INS);
-    let permit = PERMITS.try_acquire().map_err(|_| {
-        ApiError::new(
-            ErrorCode::Overloaded,
-            format!("{MAX_CONCURRENT_SIGN_INS} sign-ins are in progress"),
-        )
+/// Sign one person out everywhere, by name or ID
+#[utoipa::path(post, path = "/v1/people/{name}/sign-out", params(("name" = String, Path)),
+    responses((status = 200, description = "Every gateway refuses their tokens", body = Object)))]
+pub(crate) async fn sign_out_person(
+    context: &mut RequestContext,
+    mut request: Request,
+) -> HandlerResult {
+    let name = normalize_name(&read_path_parameter(&mut request).await?);
+    context.set_audit_target(&name);
+    context.state.client.synchronize().await?;
+    let directory = &context.state.access.directory;
+    let ids = directory.read_index(|index| {
+        let mut people = index.find_people(&name);
+        if people.iter().any(|person| person.name == name) {
+            people.retain(|person| person.name == name);
+        }
+        Vec::from_iter(people.into_iter().map(|person| person.id.clone()))
     })?;
-    state.health_barrier.synchronize(&state.client).await?;
-    Ok(permit)
-}
-
-/// Returns the cookie's start and its last attribute. No other host can set a `__Host-` cookie.
-fn get_cookie_form(settings: &SignOnSettings) -> (&'static str, &'static str) {
-    match settings.public_url.starts_with("http:") {
-        true => ("sealdex-sign-in=", ""),
-        false => ("__Host-sealdex-sign-in=", "; Secure"),
+    if ids.is_empty() {
+        return Err(ApiError::new(
+            ErrorCode::NotFound,
+            format!("nobody has signed in as {name:?}"),
+        ));
     }
-}
-
-fn redirect_with_cookie(
-    settings: &SignOnSettings,
-    url: &str,
-    value: &str,
-    seconds: u32,
-) -> Response {
-    let (prefix, secure) = get_cookie_form(settings);
-    let cookie =
-        format!("{prefix}{value}; Path=/; Max-Age={seconds}; HttpOnly; SameSite=Lax{secure}");
-    ([(SET_COOKIE, cookie.as_str()), (CACHE_CONTROL, "no-store")], Redirect::to(url))
-        .into_response()
+    let mut attempt = context.get_attempt().clone();
+    for id in ids {
+        directory.revoke_tokens(&id, &attempt, |person| person.revoke_all_tokens()).await?;
+        attempt = attempt.begin_next_part();
+    }
+    Ok(respond_with_json(&json!({ "name": name })))
 }

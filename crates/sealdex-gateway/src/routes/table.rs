@@ -30,8 +30,8 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(GET "/v1/documents/{id}/content", Read, Read, documents::get_content),
     endpoint!(POST "/v1/documents/{id}/text", Read, Read, text::get_text),
     endpoint!(GET "/v1/export", Export, Transfer, export::export_documents),
-    endpoint!(GET "/v1/status", Read, Read, cluster::get_status),
-    endpoint!(GET "/metrics", Read, Read, cluster::get_metrics),
+    endpoint!(GET "/v1/status", Monitor, Read, cluster::get_status),
+    endpoint!(GET "/metrics", Monitor, Read, cluster::get_metrics),
     endpoint!(PUT "/v1/documents/{id}", Write, Update, updates::put_document),
     endpoint!(DELETE "/v1/documents/{id}", Write, Update, updates::delete_document),
     endpoint!(PATCH "/v1/documents/{id}", Write, Update, updates::patch_document),
@@ -66,4 +66,6 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(GET "/v1/sign-on", Admin, Administration, sign_on::get_sign_on),
     endpoint!(PUT "/v1/sign-on", Admin, Administration, sign_on::put_sign_on),
     endpoint!(DELETE "/v1/sign-on", Admin, Administration, sign_on::remove_sign_on),
+    endpoint!(GET "/v1/people", Admin, Administration, sign_on::list_people),
+    endpoint!(POST "/v1/people/{name}/sign-out", Admin, Administration, sign_on::sign_out_person),
 ];

@@ -68,7 +68,7 @@ pub(crate) async fn patch_document(
         .set_audit_target(&json!({ "id": id, "add_keywords": added, "remove_keywords": removed }));
     let change = LabelChange::new(&added, &removed)?;
     context.check_not_revoked()?;
-    let restriction = context.caller.rule.to_restriction()?;
+    let restriction = context.caller.restriction.clone();
     let client = &context.state.client;
     let relabeled =
         client.change_labels(&id, change, condition, context.get_attempt(), &restriction).await?;
@@ -134,7 +134,7 @@ async fn apply_conditionally(
     condition: Condition,
 ) -> Result<Option<String>, ApiError> {
     context.check_not_revoked()?;
-    let restriction = context.caller.rule.to_restriction()?;
+    let restriction = context.caller.restriction.clone();
     let client = &context.state.client;
     Ok(client
         .apply_conditionally(operation, condition, context.get_attempt(), &restriction)
@@ -167,6 +167,6 @@ pub(super) async fn apply_operations(
 ) -> Result<(), ApiError> {
     // The body can arrive long after the request head was authenticated.
     context.check_not_revoked()?;
-    let (client, restriction) = (&context.state.client, context.caller.rule.to_restriction()?);
+    let (client, restriction) = (&context.state.client, context.caller.restriction.clone());
     Ok(client.apply_attempt(operations, context.get_attempt(), &restriction).await?)
 }

@@ -26,7 +26,7 @@ async fn every_described_route_checks_the_key_and_its_scope() {
                 }
                 "search_documents" | "search_many" | "get_document" | "get_content"
                 | "get_text" | "export_documents" | "get_status" | "get_metrics"
-                | "get_identity" | "export_by_query" => &[],
+                | "get_identity" | "sign_out" | "export_by_query" => &[],
                 "put_document" | "delete_document" | "apply_batch" | "import_documents"
                 | "get_import_buckets" | "patch_document" | "update_by_query"
                 | "delete_by_query" => &[&reader],

@@ -2,6 +2,7 @@
 
 mod access;
 mod connections;
+mod directory;
 mod documents;
 mod fairness;
 mod harness;
@@ -15,4 +16,5 @@ mod operation;
 mod queries;
 mod query_model;
 mod transfer;
+mod wall_labels;
 mod walls;

@@ -63,6 +63,13 @@ pub enum SignOnCommand {
     Show,
     /// Remove the identity provider, and sign everyone out
     Remove,
+    /// List the people who have signed in
+    People,
+    /// Sign one person out everywhere. Their API keys keep working
+    SignOut {
+        /// The person's name or ID
+        name: String,
+    },
 }
 
 /// A reply, and its text for people.
@@ -100,6 +107,9 @@ impl<C: Subcommand> AccessArguments<C> {
         run: impl AsyncFnOnce(GatewayClient, C) -> Result<Output>,
     ) -> Result<()> {
         let (reply, text) = run(self.connection.connect()?, self.command).await?;
+        for warning in reply["warnings"].as_array().into_iter().flatten() {
+            eprintln!("warning: {}", format_value(warning));
+        }
         if self.json { print_json(&reply) } else { write_output(text) }
     }
 }
@@ -161,6 +171,14 @@ async fn run_sign_on_command(gateway: GatewayClient, command: SignOnCommand) -> 
         }
         SignOnCommand::Show => (Method::GET, None, ""),
         SignOnCommand::Remove => (Method::DELETE, None, "Everyone is signed out.\n"),
+        SignOnCommand::People => {
+            return list_entries(gateway, "people", ["name", "id", "former_names", "groups"]).await;
+        }
+        SignOnCommand::SignOut { name } => {
+            let path = build_item_path("people", &name)? + "/sign-out";
+            let reply = gateway.request_json(Method::POST, &path, None).await?;
+            return Ok((reply, format!("{name:?} is signed out everywhere.\n")));
+        }
     };
     let reply = gateway.request_json(method, "/v1/sign-on", body.as_ref()).await?;
     let text = format_fields(&reply) + text;

@@ -148,7 +148,7 @@ impl Deployment {
         let key_file = KeyFile::read(&self.directory.join(MASTER_KEY_FILE))?;
         create_private_directory(&bundle)?;
         key_file.write(&bundle.join(MASTER_KEY_FILE))?;
-        write_private_file(&bundle.join(API_KEY_FILE), read_api_key(&self.directory)?.as_bytes())?;
+        write_private_file(&bundle.join(API_KEY_FILE), self.read_latest_api_key()?.as_bytes())?;
         if !address.is_loopback() {
             let hosts = [address.host.as_str(), "localhost", "127.0.0.1"].map(String::from);
             let https = authority.issue_https(&hosts)?;
@@ -174,6 +174,21 @@ impl Deployment {
         self.inventory.gateways.push(address.clone());
         self.write_inventory()?;
         Ok(bundle)
+    }
+
+    /// Returns the admin key. An operator may have replaced it in a gateway's bundle only.
+    fn read_latest_api_key(&self) -> Result<String> {
+        let numbers = 1..=self.inventory.gateways.len();
+        let bundles = numbers.map(|number| get_gateway_bundle(&self.directory, number));
+        let get_modification_time =
+            |directory: &PathBuf| directory.join(API_KEY_FILE).metadata().ok()?.modified().ok();
+        let directories = bundles.chain([self.directory.clone()]);
+        let latest = directories.max_by_key(get_modification_time).expect("it is not empty");
+        let key = read_api_key(&latest)?;
+        if read_api_key(&self.directory).ok().as_ref() != Some(&key) {
+            eprintln!("Using the newer admin key in {}", latest.join(API_KEY_FILE).display());
+        }
+        Ok(key)
     }
 
     pub fn write_inventory(&self) -> Result<()> {

@@ -103,6 +103,30 @@ fn bundles_run_a_growing_cluster_with_https_and_a_passphrase() {
 }
 
 #[test]
+fn new_gateway_bundle_has_the_replaced_admin_key() {
+    let home = TempDir::new().unwrap();
+    let run_command =
+        |arguments| capture_output(&mut build_command(&home, arguments)).assert_success();
+    run_command("init firm --servers a.invalid:1");
+    for (path, key) in [("firm/gateway-1/api.key", "second-key"), ("firm/api.key", "third-key")] {
+        // Modification times have the resolution of a timer tick.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        fs::write(home.path().join(path), key).unwrap();
+        let bundle = run_command("bundle gateway firm b.invalid:1");
+        assert_eq!(read_text(&home, &format!("{}/api.key", bundle.trim())), key);
+    }
+}
+
+#[test]
+fn protect_key_accepts_a_bare_file_name() {
+    let home = TempDir::new().unwrap();
+    capture_output(&mut build_command(&home, "init . --servers a.invalid:1")).assert_success();
+    let mut command = build_command(&home, "protect-key master.key --passphrase");
+    capture_output(command.env("SEALDEX_PASSPHRASE", "correct horse")).assert_success();
+    assert!(read_text(&home, "master.key").contains("argon2id"));
+}
+
+#[test]
 fn completions_cover_the_subcommands() {
     let home = TempDir::new().unwrap();
     let script = capture_output(&mut build_command(&home, "completions bash")).assert_success();

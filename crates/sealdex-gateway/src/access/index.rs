@@ -1,0 +1,147 @@
+//! The entries of the directory, with the tables that resolve a caller. Each is parsed once.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, OnceLock};
+
+use sealdex_api::access::{Group, Wall};
+use sealdex_client::{KeywordSet, Restriction};
+
+use super::api_key::SecretHash;
+use super::entry::{DirectoryEntry, DirectoryEntryId, normalize_name};
+use super::person::{Person, Profile};
+use super::token::TokenClaims;
+use super::walls::{NameIndex, WallIndex, iter_group_spellings, iter_wall_groups};
+
+#[derive(Default)]
+pub(crate) struct DirectoryIndex {
+    pub(super) entries: BTreeMap<DirectoryEntryId, Arc<DirectoryEntry>>,
+    pub(super) keys_by_secret: HashMap<SecretHash, IndexedKey>,
+    pub(super) walls: WallIndex,
+    grants: HashMap<String, KeywordSet>,
+    keys_by_name: NameIndex,
+    people_by_name: NameIndex,
+    people_by_group: NameIndex,
+}
+
+pub(super) struct IndexedKey {
+    pub entry: Arc<DirectoryEntry>,
+    /// The key's own `require` and `deny`.
+    pub restriction: OnceLock<sealdex_client::Result<Restriction>>,
+}
+
+impl DirectoryIndex {
+    /// Adds, replaces or, if `new` is `None`, removes the entry `id`.
+    pub(super) fn replace_entry(
+        &mut self,
+        id: DirectoryEntryId,
+        new: Option<&Arc<DirectoryEntry>>,
+    ) {
+        let old = match new {
+            Some(new) => self.entries.insert(id, new.clone()),
+            None => self.entries.remove(&id),
+        };
+        let [old_wall, new_wall] = [old.as_ref(), new].map(|entry| entry?.as_wall());
+        self.walls.replace_wall(old_wall, new_wall);
+        if let Some(old) = &old {
+            self.remove_from_tables(old);
+        }
+        if let Some(new) = new {
+            self.add_to_tables(new);
+        }
+    }
+
+    fn add_to_tables(&mut self, entry: &Arc<DirectoryEntry>) {
+        match &**entry {
+            DirectoryEntry::ApiKey { description: key, secret_hash } => {
+                let names = key.person.clone().into_iter().chain([normalize_name(&key.name)]);
+                self.keys_by_name.insert_entry(names, &key.name);
+                let key = IndexedKey { entry: entry.clone(), restriction: OnceLock::new() };
+                self.keys_by_secret.insert(*secret_hash, key);
+            }
+            DirectoryEntry::Group(group) => {
+                self.grants
+                    .insert(group.name.clone(), KeywordSet::parse_allowed(group.grant.clone()));
+            }
+            DirectoryEntry::Person(person) => {
+                self.people_by_name.insert_entry(person.iter_names(), &person.id);
+                self.people_by_group.insert_entry(iter_person_groups(person), &person.id);
+            }
+            DirectoryEntry::Wall(_) | DirectoryEntry::SignOn { .. } => {}
+        }
+    }
+
+    fn remove_from_tables(&mut self, entry: &DirectoryEntry) {
+        match entry {
+            DirectoryEntry::ApiKey { description: key, secret_hash } => {
+                let names = key.person.clone().into_iter().chain([normalize_name(&key.name)]);
+                self.keys_by_name.remove_entry(names, &key.name);
+                self.keys_by_secret.remove(secret_hash);
+            }
+            DirectoryEntry::Group(group) => _ = self.grants.remove(&group.name),
+            DirectoryEntry::Person(person) => {
+                self.people_by_name.remove_entry(person.iter_names(), &person.id);
+                self.people_by_group.remove_entry(iter_person_groups(person), &person.id);
+            }
+            DirectoryEntry::Wall(_) | DirectoryEntry::SignOn { .. } => {}
+        }
+    }
+
+    /// Returns the group that the provider calls `name`. Keycloak writes a top-level one as `/name`.
+    pub(super) fn find_group(&self, name: &str) -> Option<(&Group, &KeywordSet)> {
+        let found = self.grants.get_key_value(name);
+        let (name, grant) = found.or_else(|| self.grants.get_key_value(name.strip_prefix('/')?))?;
+        match &**self.entries.get(&DirectoryEntryId::Group(name.clone()))? {
+            DirectoryEntry::Group(group) => Some((group, grant)),
+            _ => None,
+        }
+    }
+
+    pub fn get_person(&self, id: &str) -> Option<&Person> {
+        self.entries.get(&DirectoryEntryId::Person(id.to_owned()))?.as_person()
+    }
+
+    /// Returns everyone who has signed in under the normalized `name`, or has it as their ID.
+    pub fn find_people(&self, name: &str) -> Vec<&Person> {
+        let ids = self.people_by_name.find_entries(&[name]);
+        ids.into_iter().filter_map(|id| self.get_person(id)).collect()
+    }
+
+    /// Returns the entry of the person who signs in with `profile`.
+    pub fn build_person(&self, profile: &Profile) -> Person {
+        let namespace = profile.format_subject_namespace();
+        let is_name_taken = self
+            .find_people(&profile.name)
+            .iter()
+            .any(|holder| holder.subject_namespace == namespace || holder.id == profile.name);
+        Person::from_profile(self.get_person(&profile.compute_person_id()), profile, !is_name_taken)
+    }
+
+    /// Returns the holder and the claims of a sign-in `token` that is authentic and not revoked.
+    pub(super) fn verify_token(&self, token: &[u8]) -> Option<(&Person, TokenClaims)> {
+        let DirectoryEntry::SignOn { token_key, .. } =
+            &**self.entries.get(&DirectoryEntryId::SignOn)?
+        else {
+            return None;
+        };
+        let claims = TokenClaims::decode_token(token, token_key)?;
+        let person = self.get_person(&claims.person_id)?;
+        (!person.is_token_revoked(&claims)).then_some((person, claims))
+    }
+
+    /// Describes each name in `wall` that matches no API key and nobody who has signed in.
+    pub fn list_wall_warnings(&self, wall: &Wall) -> Vec<String> {
+        let people = wall.people.iter().chain(&wall.except).filter(|name| {
+            !self.people_by_name.contains_name(name) && !self.keys_by_name.contains_name(name)
+        });
+        let people =
+            people.map(|name| format!("{name:?}, but no API key and no sign-in has had that name"));
+        let groups =
+            iter_wall_groups(wall).filter(|name| !self.people_by_group.contains_name(name));
+        let groups = groups.map(|name| format!("the group {name:?}, but no member has signed in"));
+        people.chain(groups).map(|text| format!("the wall {:?} names {text}", wall.name)).collect()
+    }
+}
+
+pub(super) fn iter_person_groups(person: &Person) -> impl Iterator<Item = &str> {
+    person.groups.iter().flat_map(|group| iter_group_spellings(group))
+}

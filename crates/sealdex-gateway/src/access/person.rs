@@ -1,0 +1,98 @@
+//! What the directory stores of a person who has signed in.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+use super::token::TokenClaims;
+use crate::limits::{MAX_REVOKED_TOKENS, REVOKED_TOKEN_RETENTION};
+
+/// What the identity provider said at one sign-in. Names are normalized.
+pub(crate) struct Profile {
+    pub issuer: String,
+    pub client_id: String,
+    pub subject: String,
+    pub name: String,
+    pub groups: Vec<String>,
+}
+
+impl Profile {
+    pub fn compute_person_id(&self) -> String {
+        let identity = postcard::to_stdvec(&(&self.issuer, &self.subject)).expect("it serializes");
+        hex::encode(&blake3::hash(&identity).as_bytes()[..16])
+    }
+
+    pub fn format_subject_namespace(&self) -> String {
+        format!("{} {}", self.issuer, self.client_id)
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Person {
+    /// A hash of the issuer and the subject.
+    pub id: String,
+    /// Within it, different subjects are different people. Entra's subjects differ for each client.
+    pub subject_namespace: String,
+    /// The name and the groups at the latest sign-in.
+    pub name: String,
+    pub groups: Vec<String>,
+    /// Every name so far, and whether this person was its first holder.
+    pub names: BTreeMap<String, bool>,
+    token_generation: u64,
+    /// The expiry of each revoked token of this generation, by token ID.
+    revoked_tokens: BTreeMap<u64, SystemTime>,
+}
+
+impl Person {
+    /// Returns `previous` after a sign-in with `profile`.
+    pub fn from_profile(previous: Option<&Self>, profile: &Profile, is_name_free: bool) -> Self {
+        let mut person = Self {
+            id: profile.compute_person_id(),
+            subject_namespace: profile.format_subject_namespace(),
+            name: profile.name.clone(),
+            groups: profile.groups.clone(),
+            ..previous.cloned().unwrap_or_default()
+        };
+        person.names.entry(profile.name.clone()).or_insert(is_name_free);
+        person
+    }
+
+    /// Returns the names by which walls and API keys refer to this person.
+    pub fn iter_names(&self) -> impl Iterator<Item = &String> {
+        self.names.keys().chain([&self.id])
+    }
+
+    /// Whether an exception for `name` applies. It does not pass to a later holder of the name.
+    pub fn owns_name(&self, name: &str) -> bool {
+        self.id == name || self.names.get(name) == Some(&true)
+    }
+
+    pub fn create_claims(&self, lifetime: Duration) -> TokenClaims {
+        TokenClaims {
+            person_id: self.id.clone(),
+            generation: self.token_generation,
+            token_id: rand::random(),
+            expiry: SystemTime::now() + lifetime,
+        }
+    }
+
+    pub fn is_token_revoked(&self, claims: &TokenClaims) -> bool {
+        claims.generation != self.token_generation
+            || self.revoked_tokens.contains_key(&claims.token_id)
+    }
+
+    pub fn revoke_token(&mut self, claims: &TokenClaims) {
+        let now = SystemTime::now();
+        self.revoked_tokens.retain(|_, expiry| *expiry + REVOKED_TOKEN_RETENTION > now);
+        self.revoked_tokens.insert(claims.token_id, claims.expiry);
+        if self.revoked_tokens.len() > MAX_REVOKED_TOKENS {
+            self.revoke_all_tokens();
+        }
+    }
+
+    pub fn revoke_all_tokens(&mut self) {
+        self.token_generation += 1;
+        self.revoked_tokens.clear();
+    }
+}

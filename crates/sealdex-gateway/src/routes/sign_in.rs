@@ -1,0 +1,254 @@
+//! The routes through which a browser signs in with OpenID Connect, and signs out.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::State;
+use axum::http::header::{
+    ACCEPT, AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, COOKIE, SET_COOKIE,
+};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri};
+use axum::response::{AppendHeaders, Html, IntoResponse, Redirect, Response};
+use openidconnect::url::form_urlencoded;
+use sealdex_api::access::{Permission, SignOnSettings};
+use sealdex_client::{Arrival, Attempt};
+use serde_json::json;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::access::{AttemptSecret, Provider};
+use crate::audit::AuditRecord;
+use crate::context::GatewayState;
+use crate::endpoint::HandlerResult;
+use crate::error::{ApiError, ErrorCode};
+use crate::limits::MAX_CONCURRENT_SIGN_INS;
+use crate::response::respond_with_json;
+
+const DEFAULT_TOKEN_SECONDS: u32 = 3600;
+/// Holds the [`AttemptSecret`].
+const ATTEMPT_COOKIE: Cookie = Cookie { name: "sealdex-sign-in", lifetime_seconds: 600 };
+/// Makes sign-ins ignore the provider's session, from a sign-out until the next success.
+const SIGNED_OUT_COOKIE: Cookie =
+    Cookie { name: "sealdex-signed-out", lifetime_seconds: 365 * 24 * 3600 };
+
+/// Say whether people can sign in
+#[utoipa::path(get, path = "/v1/sign-on/availability", security(()),
+    responses((status = 200, description = "`enabled` is true or false", body = Object)))]
+pub(crate) async fn get_sign_on_availability(State(state): State<Arc<GatewayState>>) -> Response {
+    respond_with_json(&json!({ "enabled": state.access.directory.get_sign_on().is_ok() }))
+}
+
+/// Send a browser to the identity provider
+#[utoipa::path(get, path = "/v1/sign-on/start", security(()),
+    responses((status = 303, description = "To the provider's sign-in page")))]
+pub(crate) async fn start_sign_in(
+    State(state): State<Arc<GatewayState>>,
+    headers: HeaderMap,
+) -> Response {
+    let redirect = async {
+        let _permit = admit_sign_in(&state).await?;
+        let provider = Provider::discover(state.access.directory.get_sign_on()?.0).await?;
+        Ok(redirect_to_provider(&provider, &headers, provider.needs_groups_scope()))
+    };
+    redirect.await.unwrap_or_else(|error| render_failure(error, &headers))
+}
+
+/// Receive a browser from the identity provider
+#[utoipa::path(get, path = "/v1/sign-on/callback", security(()),
+    responses((status = 303, description = "To the page, with a bearer token after `#token=`")))]
+pub(crate) async fn finish_sign_in(
+    State(state): State<Arc<GatewayState>>,
+    Extension(peer): Extension<SocketAddr>,
+    Extension(arrival): Extension<Arrival>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Response {
+    let mut request = BrowserRequest::new(&state, &headers, arrival);
+    let response =
+        request.issue_token(&uri).await.unwrap_or_else(|error| render_failure(error, &headers));
+    request.audit_response(peer, "finish_sign_in", response)
+}
+
+/// Revoke the request's sign-in token, and make this browser's next sign-in ask for a login
+#[utoipa::path(post, path = "/v1/sign-out",
+    responses((status = 200, description = "Every gateway refuses the token", body = Object)))]
+pub(crate) async fn sign_out(
+    State(state): State<Arc<GatewayState>>,
+    Extension(peer): Extension<SocketAddr>,
+    Extension(arrival): Extension<Arrival>,
+    headers: HeaderMap,
+) -> Response {
+    // In its own task, the revocation is completed even if the person closes the tab.
+    let task = tokio::spawn(async move {
+        let mut request = BrowserRequest::new(&state, &headers, arrival);
+        let result = request.revoke_token().await;
+        // The provider's session outlasts an expired token, so a failure sets the cookie too.
+        let settings = state.access.directory.get_sign_on().ok();
+        let cookie = settings.map(|(settings, _)| SIGNED_OUT_COOKIE.build_header(&settings, "1"));
+        request.audit_response(peer, "sign_out", (AppendHeaders(cookie), result).into_response())
+    });
+    task.await.map_err(ApiError::from).into_response()
+}
+
+/// A request that may change the entry of the person who sent it.
+struct BrowserRequest<'a> {
+    state: &'a GatewayState,
+    headers: &'a HeaderMap,
+    attempt: Attempt,
+    /// The person's name, once it is known.
+    person: Option<String>,
+}
+
+impl<'a> BrowserRequest<'a> {
+    fn new(state: &'a GatewayState, headers: &'a HeaderMap, arrival: Arrival) -> Self {
+        let attempt = state.client.begin_attempt(None, Some(arrival));
+        Self { state, headers, attempt, person: None }
+    }
+
+    async fn issue_token(&mut self, uri: &Uri) -> HandlerResult {
+        let _permit = admit_sign_in(self.state).await?;
+        let directory = &self.state.access.directory;
+        let (settings, token_key) = directory.get_sign_on()?;
+        let query = uri.query().unwrap_or_default();
+        let parameters: HashMap<_, _> = form_urlencoded::parse(query.as_bytes()).collect();
+        let [state, code, error, description] = ["state", "code", "error", "error_description"]
+            .map(|name| parameters.get(name).map_or("", AsRef::as_ref));
+        let secret = ATTEMPT_COOKIE.find_value(&settings, self.headers).map(AttemptSecret);
+        let Some(secret) = secret.filter(|secret| secret.has_state(state)) else {
+            let message = "this sign-in has expired or began in another browser; sign in again";
+            return Err(ApiError::new(ErrorCode::Unauthorized, message));
+        };
+        let provider = Provider::discover(settings.clone()).await?;
+        // Keycloak advertises the scopes of all its clients, and refuses those of another one.
+        if error == "invalid_scope" && secret.adds_groups_scope() {
+            return Ok(redirect_to_provider(&provider, self.headers, false));
+        }
+        if code.is_empty() {
+            let message = format!("the identity provider refused: {error} {description}");
+            return Err(ApiError::new(ErrorCode::Unauthorized, message));
+        }
+        let profile = provider.redeem_code(code.to_owned(), &secret).await?;
+        self.person = Some(profile.name.clone());
+        let person = directory.record_sign_in(&profile, &self.attempt).await?;
+        let seconds = settings.token_seconds.unwrap_or(DEFAULT_TOKEN_SECONDS);
+        let token =
+            person.create_claims(Duration::from_secs(seconds.into())).encode_token(&token_key);
+        let url = format!("{}/#token={token}", settings.public_url.trim_end_matches('/'));
+        let cookies = [ATTEMPT_COOKIE, SIGNED_OUT_COOKIE];
+        Ok(redirect_with_cookies(&url, cookies.map(|cookie| cookie.build_header(&settings, ""))))
+    }
+
+    async fn revoke_token(&mut self) -> HandlerResult {
+        let access = &self.state.access;
+        let authorization = self.headers.get(AUTHORIZATION).map(HeaderValue::as_bytes);
+        let caller = access.authenticate_caller(authorization, Permission::Read).await?;
+        self.person = caller.person.clone();
+        if let Some(claims) = &caller.claims {
+            let id = &claims.person_id;
+            access
+                .directory
+                .revoke_tokens(id, &self.attempt, |person| person.revoke_token(claims))
+                .await?;
+        }
+        Ok(respond_with_json(&json!({})))
+    }
+
+    fn audit_response(
+        self,
+        peer: SocketAddr,
+        operation: &'static str,
+        response: Response,
+    ) -> Response {
+        self.state.audit_log.append_record(&AuditRecord {
+            api_key: None,
+            person: self.person.as_deref(),
+            peer: peer.ip(),
+            operation,
+            status: response.status().as_u16(),
+            target_json: &[],
+        });
+        response
+    }
+}
+
+/// Bounds the calls to the provider, which anyone can cause, and loads the latest settings.
+async fn admit_sign_in(state: &GatewayState) -> Result<SemaphorePermit<'static>, ApiError> {
+    static PERMITS: Semaphore = Semaphore::const_new(MAX_CONCURRENT_SIGN_INS);
+    let permit = PERMITS.try_acquire().map_err(|_| {
+        ApiError::new(
+            ErrorCode::Overloaded,
+            format!("{MAX_CONCURRENT_SIGN_INS} sign-ins are in progress"),
+        )
+    })?;
+    state.health_barrier.synchronize(&state.client).await?;
+    Ok(permit)
+}
+
+fn redirect_to_provider(
+    provider: &Provider,
+    headers: &HeaderMap,
+    adds_groups_scope: bool,
+) -> Response {
+    let secret = AttemptSecret::generate(adds_groups_scope);
+    let forces_login = SIGNED_OUT_COOKIE.find_value(&provider.settings, headers).is_some();
+    let url = provider.build_authorization_url(&secret, forces_login);
+    redirect_with_cookies(
+        url.as_str(),
+        [ATTEMPT_COOKIE.build_header(&provider.settings, &secret.0)],
+    )
+}
+
+fn redirect_with_cookies<const COUNT: usize>(
+    url: &str,
+    cookies: [(HeaderName, String); COUNT],
+) -> Response {
+    (AppendHeaders(cookies), [(CACHE_CONTROL, "no-store")], Redirect::to(url)).into_response()
+}
+
+/// Returns `error` as a page to a browser, and as JSON to any other client.
+fn render_failure(error: ApiError, headers: &HeaderMap) -> Response {
+    let accepted = headers.get(ACCEPT).and_then(|value| value.to_str().ok());
+    if !accepted.is_some_and(|accepted| accepted.contains("text/html")) {
+        return error.into_response();
+    }
+    let message = quick_xml::escape::partial_escape(error.message.as_str());
+    let page = include_str!("sign_in_failure.html").replace("{message}", &message);
+    let policy = "default-src 'none'; style-src 'self'; img-src data:; frame-ancestors 'none'";
+    let headers = [(CONTENT_SECURITY_POLICY, policy), (CACHE_CONTROL, "no-store")];
+    (error.get_status(), headers, Html(page)).into_response()
+}
+
+struct Cookie {
+    name: &'static str,
+    lifetime_seconds: u32,
+}
+
+impl Cookie {
+    /// Returns the cookie's start and its last attribute. No other host can set a `__Host-` cookie.
+    fn format_affixes(&self, settings: &SignOnSettings) -> (String, &'static str) {
+        match settings.public_url.starts_with("http:") {
+            true => (format!("{}=", self.name), ""),
+            false => (format!("__Host-{}=", self.name), "; Secure"),
+        }
+    }
+
+    fn find_value(&self, settings: &SignOnSettings, headers: &HeaderMap) -> Option<String> {
+        let (prefix, _) = self.format_affixes(settings);
+        let lists = headers.get_all(COOKIE).into_iter().flat_map(HeaderValue::to_str);
+        let cookies = lists.flat_map(|list| list.split(';'));
+        let mut values = cookies.filter_map(|cookie| cookie.trim().strip_prefix(&prefix));
+        values.find(|value| !value.is_empty()).map(str::to_owned)
+    }
+
+    /// An empty `value` deletes the cookie.
+    fn build_header(&self, settings: &SignOnSettings, value: &str) -> (HeaderName, String) {
+        let (prefix, secure) = self.format_affixes(settings);
+        let seconds = if value.is_empty() { 0 } else { self.lifetime_seconds };
+        (
+            SET_COOKIE,
+            format!("{prefix}{value}; Path=/; Max-Age={seconds}; HttpOnly; SameSite=Lax{secure}"),
+        )
+    }
+}

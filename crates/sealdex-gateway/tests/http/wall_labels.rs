@@ -1,0 +1,70 @@
+//! Only an administrator removes a label that a wall denies.
+
+use serde_json::json;
+
+use crate::harness::{ExpectResponse, start_single_server};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_route_lets_a_writer_remove_the_label_of_a_wall() {
+    let (system, admin) = start_single_server().await;
+    let gateway = system.start_gateway("other").await;
+    let writer = admin.create_key(json!({ "name": "writer", "scope": "write" })).await;
+    let writer = gateway.with_key(&writer.key);
+    let description = json!({ "name": "walled", "scope": "read", "deny": ["tag:own"] });
+    let walled = admin.create_key(description).await;
+    writer.put_document("a.txt", json!({ "keywords": ["lease", "Client: Acme", "tag:own"] })).await;
+    let wall = json!({ "deny": ["client:beta|acme"], "people": ["walled"] });
+    for route in ["PUT /v1/walls/first", "PUT /v1/walls/second", "DELETE /v1/walls/first"] {
+        admin.request(route).json(&wall).expect_json().await;
+    }
+
+    let document = json!({ "id": "a.txt", "keywords": ["lease"] });
+    let put = json!({ "op": "put", "id": "a.txt", "keywords": ["lease"] });
+    let batch = json!({ "operations": [{ "op": "delete", "id": "a.txt" }, put] });
+    let removal = json!({ "remove_keywords": ["client:acme"] });
+    let removal_by_query = json!({ "query": "lease", "remove_keywords": ["client:acme"] });
+    for _ in 0..2 {
+        for request in [
+            writer.request("PUT /v1/documents/a.txt").json(&document),
+            writer.upload_file("a.txt", b"lease", "client:other"),
+            writer.request("POST /v1/batch").json(&batch),
+            writer.import_lines([document.clone()]),
+            writer.request("POST /v1/import?atomic=true").json(&document),
+            writer.request("PATCH /v1/documents/a.txt").json(&removal),
+            writer.request("POST /v1/update-by-query").json(&removal_by_query),
+        ] {
+            request.expect_error(403, "removing the label \"client:acme\"").await;
+        }
+        admin.request("POST /v1/compact").expect_json().await;
+    }
+
+    // A key's own deny protects nothing, and another spelling keeps the label.
+    writer.put_document("a.txt", json!({ "keywords": ["lease", "client:acme"] })).await;
+    assert!(walled.search_ids("lease").await.is_empty());
+    let deputy = admin.create_key(json!({ "name": "deputy", "scope": "admin" })).await;
+    deputy.request("PATCH /v1/documents/a.txt").json(&removal).expect_json().await;
+    assert_eq!(walled.search_ids("lease").await, ["a.txt"]);
+    writer.put_document("a.txt", json!({ "keywords": ["client:acme"] })).await;
+    admin.request("DELETE /v1/walls/second").expect_json().await;
+    writer.put_document("a.txt", document).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_removal_by_query_changes_no_document() {
+    let (_system, admin) = start_single_server().await;
+    let writer = admin.create_key(json!({ "name": "writer", "scope": "write" })).await;
+    let document_count = 2 * sealdex_protocol::limits::MAX_MATCH_BATCH_DOCUMENTS;
+    let lines =
+        (0..document_count).map(|id| json!({ "id": id.to_string(), "keywords": ["draft"] }));
+    admin.import_lines(lines).expect_json().await;
+    let wall = json!({ "deny": ["matter:0..9"], "people": ["walled"] });
+    admin.request("PUT /v1/walls/conflict").json(&wall).expect_json().await;
+    for id in 0..10 {
+        let labels = ["draft".to_owned(), format!("matter:{id}")];
+        admin.put_document(&id.to_string(), json!({ "keywords": labels })).await;
+        let removal = json!({ "query": "draft", "remove_keywords": labels });
+        writer.request("POST /v1/update-by-query").json(&removal).expect_error(403, "a wall").await;
+    }
+    let search = admin.request("POST /v1/search").json(&json!({ "query": "draft", "limit": 1 }));
+    assert_eq!(search.expect_json().await["count"], document_count);
+}
