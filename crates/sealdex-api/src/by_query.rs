@@ -56,6 +56,9 @@ pub struct HoldResponse {
     pub created_by: String,
     /// In RFC 3339.
     pub created_at: String,
+    /// The query meant something else in the release that stored it. The hold covers both meanings.
+    #[serde(default)]
+    pub has_two_meanings: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

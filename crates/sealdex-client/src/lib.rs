@@ -65,7 +65,7 @@ pub use config::{ClientConfig, IndexerConfig};
 pub use document::{Body, BodyKind, Content, Document, Operation};
 pub use error::{Error, Result};
 pub use gateway_list::GatewaySummary;
-pub use holds::Hold;
+pub use holds::{Hold, LegacyHold};
 pub use indexer::{EncodedDocuments, Importer, StalledTask};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation};
 pub use read::StoredDocument;

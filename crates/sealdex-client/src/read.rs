@@ -11,7 +11,7 @@ use sealdex_protocol::command::{Rejection, Task};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 use sealdex_text::term::is_internal;
-use sealdex_text::{DocumentDate, ExtractedText, FileFields, restore_text};
+use sealdex_text::{DocumentDate, ExtractedText, FileFields};
 use sealdex_transport::Lane;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -73,12 +73,9 @@ impl StoredDocument {
     }
 
     /// Returns what indexes a copy of this file as it is indexed now, together with its `words`.
-    /// The text is normalized. An outdated document has none.
+    /// The text is normalized. A document of which only the words are known has none.
     pub fn get_extracted_text(&self) -> Option<ExtractedText> {
-        let details = self.record.get_details().filter(|_| !self.record.is_outdated())?;
-        let stream = &details.stream[..details.text_stream_bytes as usize];
-        let text = restore_text(&self.record.list_words(), stream);
-        Some(ExtractedText { text, fields: details.fields, warning: self.warning.clone() })
+        self.record.restore_extracted_text()
     }
 
     fn decode(cluster: &Cluster, record: Record) -> Self {

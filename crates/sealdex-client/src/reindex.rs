@@ -4,7 +4,7 @@
 use foldhash::HashMap;
 use sealdex_text::ExtractedText;
 use sealdex_text::query::Query;
-use sealdex_text::term::IS_OUTDATED;
+use sealdex_text::term::{HAS_PREVIOUS_ANALYSIS, IS_OUTDATED};
 
 use crate::snapshot::LoggedOperation;
 use crate::update::{ConditionalUpdate, HoldCheck, Records};
@@ -29,7 +29,7 @@ impl Client {
 
     /// Returns the IDs of up to `limit` outdated documents.
     pub async fn list_outdated_ids(&self, limit: usize) -> Result<Vec<String>> {
-        let query = Some(Query::from_term(IS_OUTDATED));
+        let query = Some(Query::any([IS_OUTDATED, HAS_PREVIOUS_ANALYSIS].map(Query::from_term)));
         let request = SearchRequest { query, limit: Some(limit), ..SearchRequest::default() };
         self.search(request).await?.collect_ids().await
     }
@@ -60,7 +60,7 @@ impl Client {
             let operations = Vec::from_iter(records.iter().filter_map(|(hash, record)| {
                 let Reindexing { document, content_hash, extracted } = &reindexings[hash];
                 (record.is_outdated() && record.hash_content() == document.record.hash_content())
-                    .then(|| record.replace_analysis(extracted, *content_hash))
+                    .then(|| record.replace_analysis(extracted.clone(), *content_hash))
                     .map(|record| LoggedOperation::new(*hash, Some(record)))
             }));
             let document_count = operations.len();

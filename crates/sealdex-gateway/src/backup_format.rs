@@ -19,7 +19,7 @@ use sealdex_api::encode_backup_trailer;
 use sealdex_client::{MemoryAccount, MemoryReservation};
 use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
 use sealdex_scheme::keys::{Keys, MasterKey, Purpose};
-use sealdex_text::ExtractedText;
+use sealdex_text::{ExtractedText, FileFields};
 use serde::{Deserialize, Serialize};
 
 use crate::access::Format1Key;
@@ -58,6 +58,7 @@ pub(crate) enum Entry {
     Manifest(Vec<VersionHash>),
     /// An API key, a group, a wall or the sign-on settings, as JSON.
     Directory(String),
+    LegacyHold(sealdex_client::LegacyHold),
     Hold(sealdex_client::Hold),
 }
 
@@ -70,6 +71,14 @@ pub(crate) enum EntryKind {
         name: String,
         media_type: String,
         words: Vec<String>,
+    },
+    /// Only version 2 of the analyzer has this, with the text, the fields and the warning.
+    FileWithoutMembers {
+        name: String,
+        media_type: String,
+        words: Vec<String>,
+        source: Option<String>,
+        extracted: Box<Option<(String, FileFields, Option<String>)>>,
     },
     ExtractedFile {
         name: String,

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use sealdex_client::{BodyKind, Reindexing, StoredDocument};
 use sealdex_text::limits::{MAX_OVERFLOW_BYTES, MAX_TEXT_BYTES};
-use sealdex_text::{ExtractedText, Extraction, extract_file};
+use sealdex_text::{ExtractedText, extract_file};
 use sealdex_transport::priority::get_core_count;
 use sha2::{Digest, Sha256};
 use tokio::time::sleep;
@@ -117,9 +117,7 @@ async fn read_document(
         BodyKind::File { name, .. } => {
             let options = state.extract_options.clone();
             let extract_text = move || extract_file(spool.path(), &name, &options);
-            let Extraction { text, fields, warning, .. } =
-                tokio::task::spawn_blocking(extract_text).await?;
-            ExtractedText { text, fields, warning }
+            tokio::task::spawn_blocking(extract_text).await?.into()
         }
         BodyKind::Text | BodyKind::Empty => {
             let text = tokio::fs::read_to_string(spool.path()).await?;

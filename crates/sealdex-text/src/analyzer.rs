@@ -8,10 +8,10 @@ use crate::fold::{fold_words, is_unspaced};
 use crate::limits::{MAX_FIELD_WORDS, MAX_STREAM_BYTES};
 use crate::stream::{Symbol, iter_symbols};
 use crate::term::{Field, Term};
-use crate::tokenizer::{Token, join_group, visit_token_groups};
+use crate::tokenizer::{Token, iter_groups, join_group, visit_token_spans};
 
 /// Version of the analyzer and its Unicode data. It changes whenever a text would give other terms.
-pub const ANALYZER_VERSION: u8 = 2;
+pub const ANALYZER_VERSION: u8 = 3;
 
 /// The words and the token stream of one document, as its parts are added.
 pub struct Analyzer {
@@ -45,7 +45,7 @@ impl Analyzer {
     /// Adds `text` to `field`. No phrase spans two calls or a [`PART_SEPARATOR`].
     pub fn add_text(&mut self, field: Field, text: &str) {
         self.words.reserve((text.len() / 16).min(2048));
-        for part in text.split(PART_SEPARATOR) {
+        for part in text.strip_suffix(PART_SEPARATOR).unwrap_or(text).split(PART_SEPARATOR) {
             let folded = fold_words(part);
             self.add_tokens(field, &folded);
             self.append_symbol(Symbol::PartEnd);
@@ -106,26 +106,37 @@ impl Analyzer {
 
     fn add_tokens(&mut self, field: Field, folded: &str) {
         let mut previous: Option<Token> = None;
-        visit_token_groups(folded, |group| {
-            if group.len() > 1
-                && let Some(word_index) = self.insert_word(field.build_term(&join_group(group)))
-            {
-                let token_count = group.len() as u32;
-                self.append_symbol(Symbol::JoinedWord { word_index, token_count });
+        visit_token_spans(folded, |span, term| {
+            if let Some(term) = term {
+                self.add_joined_word(field.build_term(term), span);
             }
-            for &token in group {
-                match previous.replace(token) {
-                    Some(previous) if !(previous.is_unspaced && token.is_unspaced) => {}
-                    Some(previous) if token.is_attached() => {
-                        self.insert_word(field.build_term(&join_group(&[previous, token])));
-                    }
-                    Some(_) => self.append_symbol(Symbol::Gap),
-                    None => {}
+            for group in iter_groups(span) {
+                if group.len() > 1 {
+                    self.add_joined_word(field.build_term(&join_group(group)), group);
                 }
-                let word_index = self.insert_word(field.build_term(token.word));
-                self.append_symbol(word_index.map_or(Symbol::PartEnd, Symbol::Word));
+                for &token in group {
+                    self.add_token(field, previous.replace(token), token);
+                }
             }
         });
+    }
+
+    fn add_joined_word(&mut self, word: Term, tokens: &[Token]) {
+        if let Some(word_index) = self.insert_word(word) {
+            self.append_symbol(Symbol::JoinedWord { word_index, token_count: tokens.len() as u32 });
+        }
+    }
+
+    fn add_token(&mut self, field: Field, previous: Option<Token>, token: Token) {
+        match previous.filter(|previous| previous.is_unspaced && token.is_unspaced) {
+            Some(previous) if token.is_attached() => {
+                self.insert_word(field.build_term(&join_group(&[previous, token])));
+            }
+            Some(_) => self.append_symbol(Symbol::Gap),
+            None => {}
+        }
+        let word_index = self.insert_word(field.build_term(token.word));
+        self.append_symbol(word_index.map_or(Symbol::PartEnd, Symbol::Word));
     }
 
     fn insert_word(&mut self, word: Term) -> Option<u32> {
@@ -152,30 +163,4 @@ pub fn extract_words(text: &str) -> Vec<String> {
     let mut analyzer = Analyzer::default();
     analyzer.add_text(Field::Text, text);
     analyzer.words.into_iter().map(String::from).collect()
-}
-
-/// Returns a text whose token stream is `stream`, which is the result of one
-/// [`Analyzer::add_text`] with [`Field::Text`]. Case, accents and punctuation are lost.
-pub fn restore_text(words: &[&str], stream: &[u8]) -> String {
-    let mut text = String::with_capacity(stream.len() * 4);
-    let mut pending_join_count = 0;
-    for symbol in iter_symbols(stream) {
-        match symbol {
-            Symbol::Word(word_index) => {
-                let word = words[word_index as usize];
-                text.push_str(word);
-                if pending_join_count > 0 {
-                    pending_join_count -= 1;
-                    text.push('\u{200b}');
-                } else if !word.starts_with(is_unspaced) {
-                    text.push(' ');
-                }
-            }
-            Symbol::JoinedWord { token_count, .. } => pending_join_count = token_count - 1,
-            Symbol::Gap => text.push(';'),
-            Symbol::PartEnd => text.push(PART_SEPARATOR),
-        }
-    }
-    text.truncate(text.strip_suffix(PART_SEPARATOR).unwrap_or(&text).len());
-    text
 }

@@ -9,6 +9,7 @@
 
 #![forbid(unsafe_code)]
 
+mod amount;
 mod analyzer;
 mod compound;
 mod date;
@@ -19,21 +20,24 @@ mod fold;
 mod label;
 pub mod limits;
 mod normalize;
+pub mod previous_version;
 pub mod query;
+mod restore;
 mod stream;
 pub mod term;
 mod tokenizer;
 mod vocabulary;
 
-pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words, restore_text};
+pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words};
 pub use date::DocumentDate;
 #[cfg(feature = "extract")]
 pub use extract::{
     ExtractOptions, Extraction, WORKER_SUBCOMMAND, extract_file, run_extraction_worker,
 };
-pub use extracted::{ExtractedText, FileDate, FileFields};
+pub use extracted::{ExtractedText, FileDate, FileFields, Member};
 pub use label::{list_implied_labels, may_imply_labels};
 pub use normalize::normalize_keyword;
+pub use restore::restore_text;
 pub use stream::visit_adjacent_words;
 pub use vocabulary::Vocabulary;
 

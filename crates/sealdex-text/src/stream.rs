@@ -9,7 +9,7 @@ const FIRST_WORD: u32 = 3;
 pub(crate) enum Symbol {
     /// The word with this index takes the next position.
     Word(u32),
-    /// The next `token_count` words also read as the word `word_index`.
+    /// The next `token_count` words also read as the word `word_index`. One may lie inside another.
     JoinedWord { word_index: u32, token_count: u32 },
     /// The unspaced characters on either side are not in one word.
     Gap,
@@ -43,27 +43,32 @@ pub(crate) fn iter_symbols(mut stream: &[u8]) -> impl Iterator<Item = Symbol> {
 
 /// Calls `on_pair` with the indexes of any two words of `stream` that a phrase can match in a row.
 pub fn visit_adjacent_words(stream: &[u8], mut on_pair: impl FnMut(u32, u32)) {
-    // The word and the joined word that end here.
-    let mut previous = [None; 2];
-    // A joined word that has begun, and the number of its tokens that remain.
-    let mut joined: Option<(u32, u32)> = None;
+    // The word and the joined words that end here.
+    let mut previous = Vec::new();
+    // The joined words that have begun, and the number of their tokens that remain.
+    let mut joined: Vec<(u32, u32)> = Vec::new();
     for symbol in iter_symbols(stream) {
         if let Symbol::Word(word_index) | Symbol::JoinedWord { word_index, .. } = symbol {
-            previous.into_iter().flatten().for_each(|first| on_pair(first, word_index));
+            previous.iter().for_each(|&first| on_pair(first, word_index));
         }
         match symbol {
             Symbol::Word(word_index) => {
-                let ended = joined.take_if(|(_, remaining_count)| {
+                let ended = joined.extract_if(.., |(_, remaining_count)| {
                     *remaining_count -= 1;
                     *remaining_count == 0
                 });
-                previous = [Some(word_index), ended.map(|(word_index, _)| word_index)];
+                previous.clear();
+                previous.push(word_index);
+                previous.extend(ended.map(|(word_index, _)| word_index));
             }
             Symbol::JoinedWord { word_index, token_count } => {
-                joined = Some((word_index, token_count))
+                joined.push((word_index, token_count))
             }
             Symbol::Gap => {}
-            Symbol::PartEnd => previous = [None; 2],
+            Symbol::PartEnd => {
+                previous.clear();
+                joined.clear();
+            }
         }
     }
 }

@@ -14,7 +14,13 @@ pub const HAS_TEXT: &str = "M:text";
 pub const HAS_WARNING: &str = "M:warning";
 /// The document has further dates besides the one that it is sorted by.
 pub const HAS_SEVERAL_DATES: &str = "M:dates";
-/// The document's content has not been indexed by the current analyzer.
+/// Its file has dates that are not the document's own, such as those of attachments.
+pub const HAS_FOREIGN_DATES: &str = "M:foreign-dates";
+/// The document is a mailbox or archive that may have several members.
+pub const HAS_MEMBERS: &str = "M:members";
+/// The [previous version](crate::previous_version) of the analyzer indexed the document's content.
+pub const HAS_PREVIOUS_ANALYSIS: &str = "M:analyzer-2";
+/// Only the words of the document's content are known, without positions or fields.
 pub const IS_OUTDATED: &str = "M:outdated";
 /// That content is a file, so even its list of words may be incomplete.
 pub const IS_OUTDATED_FILE: &str = "M:outdated-file";
@@ -51,6 +57,11 @@ pub fn build_label_only_term(word: &str) -> Term {
     build_tagged_term("L", word)
 }
 
+/// Returns the term of the documents in which reindexing may find the abbreviation `word`.
+pub(crate) fn build_possible_term(word: &str) -> Term {
+    build_tagged_term("A:", word)
+}
+
 /// Whether `term` is neither a label nor a word of the text.
 pub fn is_internal(term: &[u8]) -> bool {
     term.first().is_some_and(u8::is_ascii_uppercase)
@@ -58,7 +69,8 @@ pub fn is_internal(term: &[u8]) -> bool {
 
 /// Whether `term` is of a field, a date or a warning, which an outdated document lacks.
 pub(crate) fn is_extracted(term: &str) -> bool {
-    term.starts_with(['F', 'T', 'N']) || term == HAS_WARNING || term == HAS_SEVERAL_DATES
+    term.starts_with(['F', 'T', 'N'])
+        || [HAS_WARNING, HAS_SEVERAL_DATES, HAS_FOREIGN_DATES].contains(&term)
 }
 
 fn build_tagged_term(tag: &str, word: &str) -> Term {

@@ -1,11 +1,16 @@
 //! Splits folded text into tokens. Documents and queries both go through it.
 
+use crate::amount::{find_symbol, format_amount};
 use crate::fold::{
-    is_hangul, is_invisible, is_letter, is_letter_or_digit, is_mark, is_mark_of, is_unspaced,
+    is_digit, is_hangul, is_invisible, is_letter, is_letter_or_digit, is_mark, is_mark_of,
+    is_unspaced,
 };
+use crate::label::QUOTES;
 
 /// The most tokens that are also indexed as one word.
 const MAX_GROUP_TOKENS: usize = 64;
+/// The most white space after a period inside an abbreviation.
+const MAX_ABBREVIATION_SPACE_BYTES: usize = 3;
 
 /// A run of letters and digits, or one character of an unspaced script with its marks.
 #[derive(Clone, Copy)]
@@ -13,7 +18,11 @@ pub(crate) struct Token<'text> {
     /// What stands between the previous token and this one.
     pub separator: &'text str,
     pub word: &'text str,
+    /// All text after the token.
+    following: &'text str,
     pub is_unspaced: bool,
+    /// Whether a reader can take the previous token and this one for one word.
+    continues_group: bool,
 }
 
 impl Token<'_> {
@@ -24,6 +33,12 @@ impl Token<'_> {
             is_invisible(character)
                 || character.is_ascii_whitespace() && !self.word.starts_with(is_hangul)
         })
+    }
+
+    /// Whether the token is a prefix in a query: it ends with `*` or `!`.
+    pub fn has_wildcard(&self) -> bool {
+        let rest = self.following.trim_start_matches(QUOTES).strip_prefix(['*', '!']);
+        !self.is_unspaced && rest.is_some_and(|rest| !rest.starts_with(is_letter_or_digit))
     }
 
     /// Whether a reader can take `previous` and this token for one word.
@@ -49,25 +64,125 @@ fn is_hyphenated_line_end(separator: &str) -> bool {
     spaces.is_some_and(|spaces| spaces.contains('\n') && spaces.trim_ascii().is_empty())
 }
 
-/// Calls `on_group` for each token of `folded`, or for several that also read as one word:
-/// `l.l.c`, or a word with a zero-width space or a hyphenated line end inside.
-pub(crate) fn visit_token_groups<'text>(
-    mut folded: &'text str,
-    mut on_group: impl FnMut(&[Token<'text>]),
-) {
-    let mut group: Vec<Token> = Vec::new();
-    while let Some(token) = split_token(&mut folded) {
-        if group.len() == MAX_GROUP_TOKENS
-            || group.last().is_some_and(|previous| !token.continues_word(previous))
+/// The tokens of a text, with one of lookahead.
+#[derive(Clone, Copy)]
+struct Tokens<'text> {
+    previous: Option<Token<'text>>,
+    next: Option<Token<'text>>,
+}
+
+impl<'text> Tokens<'text> {
+    /// Appends the next group to `span`.
+    fn read_group(&mut self, span: &mut Vec<Token<'text>>) {
+        let start = span.len();
+        while let Some(token) = self.next
+            && (span.len() == start || token.continues_group)
         {
-            on_group(&group);
-            group.clear();
+            span.push(token);
+            self.previous = Some(token);
+            self.next = read_token(token.following).map(|next| Token {
+                continues_group: span.len() < MAX_GROUP_TOKENS && next.continues_word(&token),
+                ..next
+            });
         }
-        group.push(token);
     }
-    if !group.is_empty() {
-        on_group(&group);
+
+    /// Appends the rest of the number that `span` starts, and returns its term if it is an amount.
+    fn read_amount(&mut self, span: &mut Vec<Token<'text>>, is_first: bool) -> Option<String> {
+        let mut lookahead = *self;
+        let group_length = span.len();
+        while span.len() < MAX_GROUP_TOKENS && lookahead.is_between_digits(&[".", ","]) {
+            lookahead.read_group(span);
+        }
+        let preceding = span[0].separator;
+        let Some(symbol) = find_symbol(preceding, span[span.len() - 1].following) else {
+            span.truncate(group_length);
+            return None;
+        };
+        *self = lookahead;
+        // The period of `.5%` is a decimal point, unless it ends a word or a row of periods.
+        let has_point = preceding
+            .strip_suffix('.')
+            .is_some_and(|rest| !rest.ends_with('.') && (is_first || !rest.is_empty()));
+        let mut number = String::from_iter([if has_point { "." } else { "" }, span[0].word]);
+        for token in &span[1..] {
+            number.extend([if token.continues_group { "" } else { token.separator }, token.word]);
+        }
+        Some(format_amount(&number, symbol))
     }
+
+    /// Appends the initials that follow those of `span`, and returns all letters if there are any.
+    fn read_abbreviation(&mut self, span: &mut Vec<Token<'text>>) -> Option<String> {
+        let group_length = span.len();
+        while span.len() < MAX_GROUP_TOKENS
+            && let Some(spaces) = self.next.and_then(|next| next.separator.strip_prefix('.'))
+            && spaces.len() <= MAX_ABBREVIATION_SPACE_BYTES
+            && spaces.trim().is_empty()
+        {
+            let mut lookahead = *self;
+            let start = span.len();
+            lookahead.read_group(span);
+            if !are_initials(&span[start..]) {
+                span.truncate(start);
+                break;
+            }
+            *self = lookahead;
+        }
+        (span.len() > group_length).then(|| join_group(span))
+    }
+
+    fn is_between_digits(&self, separators: &[&str]) -> bool {
+        self.previous.as_ref().zip(self.next.as_ref()).is_some_and(|(previous, next)| {
+            next.word.starts_with(is_digit)
+                && separators.contains(&next.separator)
+                && previous.word.ends_with(is_digit)
+        })
+    }
+}
+
+pub(crate) fn is_single_letter(word: &str) -> bool {
+    word.strip_prefix(|first| is_letter(first) && !is_unspaced(first)) == Some("")
+}
+
+/// Whether `group` is like `u.` or `u.s.`, and not the `v.` of a case name or the end of `it's.`.
+fn are_initials(group: &[Token]) -> bool {
+    let [first, last] = [&group[0], &group[group.len() - 1]];
+    let is_one_of = |words: &str| group.len() == 1 && words.contains(first.word);
+    group.iter().all(|token| is_single_letter(token.word))
+        && !is_one_of("vV")
+        && !matches!(first.separator, "'" | "’")
+        && (last.following.starts_with('.')
+            || !is_one_of("aiAI") && !last.following.starts_with(['\'', '’', '-']))
+}
+
+/// Calls `on_span` for each group of `folded`, or with their term for the groups of an amount or of
+/// an abbreviation such as `u. s. c.`. A group is one token, or several that also read as one word:
+/// `l.l.c`, or a word with a zero-width space or a hyphenated line end inside.
+pub(crate) fn visit_token_spans<'text>(
+    folded: &'text str,
+    mut on_span: impl FnMut(&[Token<'text>], Option<&str>),
+) {
+    let mut tokens = Tokens { previous: None, next: read_token(folded) };
+    let mut span = Vec::new();
+    while tokens.next.is_some() {
+        let is_first = tokens.previous.is_none();
+        let is_inside_number = tokens.is_between_digits(&[".", ",", "/", "⁄"]);
+        span.clear();
+        tokens.read_group(&mut span);
+        let term = if span[0].word.starts_with(is_digit) && !span[0].is_unspaced {
+            (!is_inside_number).then(|| tokens.read_amount(&mut span, is_first)).flatten()
+        } else {
+            are_initials(&span).then(|| tokens.read_abbreviation(&mut span)).flatten()
+        };
+        on_span(&span, term.as_deref());
+    }
+}
+
+/// Splits `span` into its groups.
+pub(crate) fn iter_groups<'a, 'text>(
+    span: &'a [Token<'text>],
+) -> impl Iterator<Item = &'a [Token<'text>]> {
+    span.chunk_by(|_, next| next.continues_group)
 }
 
 /// Returns the one word that the tokens of `group` read as.
@@ -75,7 +190,7 @@ pub(crate) fn join_group(group: &[Token]) -> String {
     group.iter().map(|token| token.word).collect()
 }
 
-fn split_token<'text>(text: &mut &'text str) -> Option<Token<'text>> {
+fn read_token(text: &str) -> Option<Token<'_>> {
     let (start, first) = text.char_indices().find(|&(_, next)| is_letter_or_digit(next))?;
     let (separator, rest) = text.split_at(start);
     let starts_unspaced = is_unspaced(first);
@@ -87,7 +202,6 @@ fn split_token<'text>(text: &mut &'text str) -> Option<Token<'text>> {
         }
     };
     let end = rest.char_indices().skip(1).find(|&(_, next)| !continues_token(next));
-    let (word, rest) = rest.split_at(end.map_or(rest.len(), |(index, _)| index));
-    *text = rest;
-    Some(Token { separator, word, is_unspaced: starts_unspaced })
+    let (word, following) = rest.split_at(end.map_or(rest.len(), |(index, _)| index));
+    Some(Token { separator, word, following, is_unspaced: starts_unspaced, continues_group: false })
 }

@@ -3,6 +3,7 @@
 use fst::automaton::{Automaton, Str};
 use fst::{IntoStreamer, Set, Streamer};
 
+use crate::amount::is_currency_symbol;
 use crate::term::Term;
 
 /// A set of words that can be listed by prefix.
@@ -12,6 +13,7 @@ impl Vocabulary {
     /// Whether a prefix can stand for `term`. A compound is found through its first word.
     pub fn accepts_term(term: &[u8]) -> bool {
         term.iter().all(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
+            || str::from_utf8(term).is_ok_and(|term| term.starts_with(is_currency_symbol))
     }
 
     /// Encodes `words`, which may repeat. The result is empty if they are.

@@ -73,6 +73,13 @@ fn restored_text_gives_the_same_token_stream() {
     let restored = analyze_text("Acmé, L.L.C.\u{1e}合同，法律x 관계 약속");
     assert_eq!(restored, "acme l\u{200b}l\u{200b}c \u{1e}合同;法律x 관계;약속");
     assert_eq!(analyze_text(&restored), restored);
+    for (text, expected) in [
+        ("$ 1,500.00 and 7", "$1,500.00; and 7 "),
+        ("0.5 %, (.5%), 20 €", "0.5%; .5%; €20; "),
+        ("U.S. C. x", "u.s. c. x. ;"),
+    ] {
+        assert_eq!([analyze_text(text), analyze_text(expected)], [expected; 2]);
+    }
 }
 
 /// Stored indexes depend on this. If new Unicode data changes it, raise `ANALYZER_VERSION`.
@@ -86,7 +93,7 @@ fn terms_of_every_character_are_pinned() {
             .bytes()
             .for_each(|byte| hash = (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
     }
-    assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (2, 6_793_498_722_064_629_677));
+    assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (3, 8_912_198_519_339_257_378));
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use rand::prelude::*;
 use sealdex_text::query::SyntaxProblem::*;
 use sealdex_text::query::{
-    Query, QueryError, QueryHint, join_arguments, list_hints, list_required_operands,
-    parse_denied_keyword, parse_query,
+    Query, QueryError, QueryHint, check_query_argument, join_arguments, list_hints,
+    list_required_operands, parse_denied_keyword, parse_legacy_query, parse_query,
 };
 use sealdex_text::{Vocabulary, limits};
 
@@ -36,7 +36,12 @@ fn equivalent_spellings_give_one_tree() {
         &["\"a b\", \"c\"", "\"a b\",\"c\""],
         &["a -\"b c\"", "a NOT\"b c\""],
         &["\"a b\" w/5 c", "\"a b\"w/5 c", "\"a b\"/5\"c\""],
-        &["a -365", "a NOT § 365", "a -§§ 365", "a AND NOT $ 365"],
+        &["a -365", "a NOT § 365", "a -§§ 365"],
+        &["a -\"$ 365\"", "a AND NOT $ 365"],
+        &["42 \"U. S. C.\" 1983", "42 U. S. C. § 1983"],
+        &["a b", "a and b", "a And b", "(a)and(b)"],
+        &["a -b", "a and not b", "a AND not b", "a and NOT b", "a And Not(b)", "a and -b"],
+        &["\"and\" a \"and\"", "and a and"],
         &["a 4 -.", "a \u{97} 4 -."],
         &["a AND -. AND 4", "a -. 4"],
         &["\"wit:——\"", "wit:——"],
@@ -87,7 +92,9 @@ fn refusals_give_the_position_and_the_problem() {
         ("a w/sentence b", 3, UnsupportedScope),
         ("a –\"b c\"", 3, AmbiguousDash),
         ("a \u{2011}b", 3, AmbiguousDash),
-        ("year:1950 TO 2000", 11, InvalidRange),
+        ("amt:1.5..10", 1, InexactRange),
+        ("amt:$1,500..2000", 1, InexactRange),
+        ("amt:-5..10", 1, InexactRange),
         ("year:1950 .. 2000", 11, InvalidRange),
         ("leas!/5 b", 1, UnsupportedWildcard),
         ("licen?e", 1, UnsupportedWildcard),
@@ -127,13 +134,45 @@ fn refusals_give_the_position_and_the_problem() {
 }
 
 #[test]
-fn text_that_resembles_an_operator_gets_a_hint() {
-    let [or, not] = ["OR", "NOT"].map(|operator| QueryHint::LowerCaseOperator { operator });
+fn a_word_that_may_be_an_operator_is_refused_with_both_spellings() {
     for (query, expected) in [
-        ("(a or b Or c) not d", &[or, not][..]),
-        ("\"terminat! for cause\"", &[QueryHint::QuotedWildcard]),
+        (r#""a b" or "c d""#, [r#""a b" OR "c d""#, r#""a b" "or" "c d""#]),
+        ("(a Or b) not c", ["(a OR b) NOT c", r#"(a "Or" b) "not" c"#]),
+        ("a but not b", ["a BUT NOT b", r#"a but "not" b"#]),
+        ("a and/or b", ["a OR b", r#"a "and/or" b"#]),
+        ("date:2010 to 2015", ["date:2010..2015", r#"date:2010 "to" 2015"#]),
+        ("year: 1950 TO 2000", ["year: 1950..2000", r#"year: 1950 "TO" 2000"#]),
+    ] {
+        let Err(QueryError::AmbiguousWord { as_operator, as_word, .. }) = parse_query(query) else {
+            panic!("{query} is not refused as ambiguous")
+        };
+        assert_eq!([as_operator, as_word], expected);
+        assert!(expected.iter().all(|spelling| parse_query(spelling).is_ok()), "{query}");
+    }
+}
+
+#[test]
+fn a_query_argument_of_only_words_is_refused_with_both_readings() {
+    for (query, expected_words) in
+        [("change of control", "change AND of AND control"), ("a and not b", "a AND NOT b")]
+    {
+        let expected = QueryError::AmbiguousPhrase {
+            as_phrase: format!("\"{query}\""),
+            as_words: expected_words.into(),
+        };
+        assert_eq!(check_query_argument(query), Err(expected));
+    }
+    for query in ["a", "\"a b\"", "a AND b", "a -b", "client:acme lease", "tag:a and not tag:b"] {
+        assert_eq!(check_query_argument(query), Ok(()), "{query}");
+    }
+}
+
+#[test]
+fn text_that_resembles_an_operator_gets_a_hint() {
+    for (query, expected) in [
+        ("\"licen?e fee\"", &[QueryHint::QuotedWildcard][..]),
         ("‘force majeure’", &[QueryHint::UnsupportedQuotes]),
-        ("a OR \"b or c\" OR \"force maj\"* OR '90s OR or", &[]),
+        ("a OR \"b or c\" OR \"forc! maj\"* OR '90s", &[]),
     ] {
         assert_eq!(list_hints(query), expected, "{query}");
     }
@@ -177,6 +216,9 @@ fn an_argument_with_spaces_and_no_operator_is_one_term() {
         (&["force majeure", " -work product"][..], r#""force majeure" -"work product""#),
         (&["client:Acme (UK) Ltd"], r#"client:"Acme (UK) Ltd""#),
         (&["Smith - Jones & Co"], r#""Smith - Jones & Co""#),
+        (&["terms and conditions", "whether or not"], r#""terms and conditions" "whether or not""#),
+        (&["tag:responsive and not draft"], "tag:responsive and not draft"),
+        (&["date:2010 to 2015"], "date:2010 to 2015"),
         (&["a", "OR", "b"], "a OR b"),
         (&["x", "a OR b"], "x (a OR b)"),
         (&["x", "(a", "OR", "b", ")"], "x (a OR b )"),
@@ -196,7 +238,7 @@ fn expansions_are_padded_and_limited() {
         Vec::from_iter((0..=limits::MAX_PREFIX_EXPANSIONS).map(|index| format!("w{index}")));
     let vocabulary =
         Vocabulary::open(Vocabulary::build(words.iter().map(String::as_bytes))).unwrap();
-    let expand_query = |query| parse_query(query).unwrap().expand_prefixes(&[&vocabulary]);
+    let expand_query = |query| parse_query(query).unwrap().expand_prefixes(&[&vocabulary], false);
     // Two more terms are the label that the prefix spells and the marker of documents with text.
     for (query, expected_count) in [("x*", 4 + 2), ("w999*", 16 + 2), ("w9*", 2048 + 2)] {
         let mut term_count = 0;
@@ -204,17 +246,25 @@ fn expansions_are_padded_and_limited() {
         assert_eq!(term_count, expected_count, "{query}");
     }
     assert_eq!(expand_query("w*"), Err(QueryError::TooManyExpansions { prefix: "w".into() }));
+    let broad = parse_query("w* indemn*").unwrap();
+    broad.expand_prefixes(&[&vocabulary], true).unwrap();
+    assert_eq!(broad.check_prefix_lengths(100_000), Ok(()));
+    assert_eq!(
+        broad.check_prefix_lengths(50_000_000),
+        Err(QueryError::ShortPrefix { prefix: "w".into() })
+    );
 }
 
 #[test]
 fn random_input_is_parsed_or_refused_inside_the_query() {
-    let pieces = "a é 合 9 date: from: x: \" “ ( ) | - + * ! .. / w/2 AND OR NOT \u{200b} . ,";
+    let pieces = "a é 合 9 date: from: x: \" “ ( ) | - + * ! .. / w/2 AND OR NOT and not to $ % \u{200b} . ,";
     let pieces = Vec::from_iter(pieces.split(' ').chain([" "; 8]));
     let mut random = StdRng::seed_from_u64(1);
     let mut accepted_count = 0;
     for _ in 0..50_000 {
         let query = String::from_iter((0..7).map(|_| *pieces.choose(&mut random).unwrap()));
         join_arguments(std::slice::from_ref(&query));
+        _ = (check_query_argument(&query), parse_legacy_query(&query));
         match parse_query(&query) {
             Err(QueryError::Syntax { position, excerpt, .. }) => {
                 assert!(String::from_iter(query.chars().skip(position - 1)).starts_with(&excerpt));

@@ -74,12 +74,16 @@ class Document:
 
 @dataclass(frozen=True)
 class Hold:
-    """Protects the present and future matches of `query` from deletion and replacement."""
+    """Protects the present and future matches of `query` from deletion and replacement.
+
+    With `has_two_meanings`, it also covers what `query` meant in the release that stored it.
+    """
 
     name: str
     query: str
     created_by: str
     created_at: str
+    has_two_meanings: bool = False
 
 
 @dataclass(frozen=True)

@@ -8,8 +8,6 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use sealdex_protocol::RunId;
 use sealdex_protocol::limits::HOLD_COVERAGE_TIMEOUT;
-use sealdex_text::query::Query;
-use sealdex_text::term::IS_OUTDATED;
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -56,7 +54,7 @@ impl CoverageCache {
             }
             let mut runs =
                 HashMap::from_iter(ids.filter_map(|id| Some((id, find_run(id)?.clone()))));
-            let query = Query::any([holds.union.clone(), Query::from_term(IS_OUTDATED)]);
+            let query = holds.union.include_outdated_documents();
             let context = Arc::new(SearchContext::new(snapshots.clone()));
             let catalog = catalog.clone();
             // The task outlives a timeout, so that later updates get its result.

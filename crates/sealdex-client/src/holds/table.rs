@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sealdex_protocol::codec;
 use sealdex_protocol::proposal::SettingVersion;
-use sealdex_text::query::{Query, parse_query};
+use sealdex_text::query::{Query, parse_legacy_query, parse_query};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
@@ -14,7 +14,7 @@ use crate::record::Record;
 use crate::settings::get_setting;
 
 pub(super) const HOLDS_SETTING: &str = "holds";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// Protects every document that matches a query, now or later.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,17 @@ pub struct Hold {
     pub created_by: String,
     /// When it was placed, in RFC 3339.
     pub created_at: String,
+    /// Whether an earlier release stored it. It then covers what `query` meant there, too.
+    pub is_legacy: bool,
+}
+
+/// The first four fields of a [`Hold`], as earlier releases stored them.
+pub type LegacyHold = [String; 4];
+
+impl From<LegacyHold> for Hold {
+    fn from([name, query, created_by, created_at]: LegacyHold) -> Self {
+        Self { name, query, created_by, created_at, is_legacy: true }
+    }
 }
 
 pub(crate) struct HoldTable {
@@ -56,16 +67,10 @@ impl HoldCache {
 impl HoldTable {
     /// Parses the table in the log's replica.
     pub fn read(cluster: &Cluster) -> Result<Self> {
-        let (version, (format, holds)): (_, (u8, Vec<Hold>)) =
-            match get_setting(cluster, HOLDS_SETTING)? {
-                Some(setting) => (setting.version, codec::decode(&setting.value)?),
-                None => (0, (FORMAT_VERSION, Vec::new())),
-            };
-        if format != FORMAT_VERSION {
-            return Err(Error::Corrupt {
-                reason: format!("the holds are not in format {FORMAT_VERSION}"),
-            });
-        }
+        let (version, holds) = match get_setting(cluster, HOLDS_SETTING)? {
+            Some(setting) => (setting.version, decode_holds(&setting.value)?),
+            None => (0, Vec::new()),
+        };
         let queries: Vec<_> = holds.iter().map(Hold::parse_query).collect::<Result<_>>()?;
         Ok(Self { version, holds, union: Query::any(queries.clone()), queries })
     }
@@ -108,11 +113,31 @@ impl HoldTable {
     }
 }
 
+fn decode_holds(bytes: &[u8]) -> Result<Vec<Hold>> {
+    match bytes {
+        [1, holds @ ..] => {
+            Ok(codec::decode::<Vec<LegacyHold>>(holds)?.into_iter().map(Hold::from).collect())
+        }
+        [FORMAT_VERSION, holds @ ..] => Ok(codec::decode(holds)?),
+        _ => {
+            Err(Error::Corrupt { reason: format!("the holds are not in format {FORMAT_VERSION}") })
+        }
+    }
+}
+
 impl Hold {
+    /// Whether `query` meant something else when the hold was placed, so that it covers both meanings.
+    pub fn has_two_meanings(&self) -> bool {
+        self.is_legacy && parse_legacy_query(&self.query).is_ok_and(|meanings| meanings.len() > 1)
+    }
+
     pub(super) fn parse_query(&self) -> Result<Query> {
         let refuse = |reason| Error::from_input("query", reason);
-        let query =
-            parse_query(&self.query).map_err(|error| refuse(format!("is invalid: {error}")))?;
+        let query = match self.is_legacy {
+            true => parse_legacy_query(&self.query).map(Query::any),
+            false => parse_query(&self.query),
+        };
+        let query = query.map_err(|error| refuse(format!("is invalid: {error}")))?;
         match query.is_bounded() {
             true => Ok(query),
             false => Err(refuse("needs a term that is not excluded".into())),

@@ -6,6 +6,9 @@ use bytes::Bytes;
 use foldhash::{HashSet, HashSetExt};
 use sealdex_protocol::codec;
 use sealdex_protocol::limits::{MAX_CONTENT_BYTES, MAX_DOCUMENT_KEYWORDS, MAX_FILE_NAME_BYTES};
+use sealdex_text::previous_version::{
+    PREVIOUS_ANALYZER_VERSION, is_exported_by_previous_version, list_possible_abbreviations,
+};
 use sealdex_text::query::Query;
 use sealdex_text::term::{self, Field};
 use sealdex_text::{ANALYZER_VERSION, Analyzer, DocumentDate, ExtractedText};
@@ -34,6 +37,13 @@ impl Record {
                 parts.details.content_hash = Some(content.get_hash());
                 parts.details.source = source.as_deref();
                 let mut analysis = Analysis::from_file(name, extracted.as_ref());
+                if !words.is_empty()
+                    && extracted
+                        .as_ref()
+                        .is_some_and(|file| is_exported_by_previous_version(&file.text))
+                {
+                    analysis.analyzer_version = PREVIOUS_ANALYZER_VERSION;
+                }
                 for word in words {
                     analysis.analyzer.add_unordered_word(&validate_keyword("words", word)?);
                 }
@@ -58,10 +68,13 @@ impl Record {
 
     /// Returns this version as indexed by `extracted`. It keeps its words, which an access rule may
     /// deny and an import may have supplied.
-    pub fn replace_analysis(&self, extracted: &ExtractedText, content_hash: [u8; 32]) -> Self {
+    pub fn replace_analysis(&self, mut extracted: ExtractedText, content_hash: [u8; 32]) -> Self {
         let mut parts = Parts::decode(self);
         let mut analysis = match &parts.kind {
-            BodyKind::File { name, .. } => Analysis::from_file(name, Some(extracted)),
+            BodyKind::File { name, .. } => {
+                self.complete_extraction(&mut extracted);
+                Analysis::from_file(name, Some(&extracted))
+            }
             BodyKind::Text | BodyKind::Empty => Analysis::from_text(&extracted.text),
         };
         let words = parts.words.iter().filter(|word| !term::is_internal(word.as_bytes()));
@@ -75,7 +88,9 @@ impl Record {
     /// folded and its labels get their evident meaning. It stays outdated.
     pub fn upgrade(&self) -> Self {
         if self.get_header().format == RECORD_FORMAT {
-            return self.clone();
+            let is_current = self.get_analyzer_version() != PREVIOUS_ANALYZER_VERSION
+                || self.get_details().is_some_and(|details| details.members.is_some());
+            return if is_current { self.clone() } else { Parts::decode(self).encode() };
         }
         let name = match self.get_kind() {
             BodyKind::Empty if self.get_header().iter_keywords().all(is_plain_label) => {
@@ -178,6 +193,7 @@ impl<'a> Parts<'a> {
         details.stream = analysis.analyzer.get_stream();
         details.text_stream_bytes = analysis.text_stream_bytes as u32;
         details.fields = analysis.extracted.map(|text| text.fields.clone()).unwrap_or_default();
+        details.members = analysis.extracted.map(|text| text.members.clone());
         details.warning = analysis.warning.as_deref();
     }
 
@@ -196,9 +212,9 @@ impl<'a> Parts<'a> {
             terms.append_terms(labels);
             explicit_count = terms.count;
         } else {
-            self.details.dates = self.list_dates();
             terms.append_terms(&self.words);
             self.append_labels(&mut terms);
+            self.assign_dates(&mut terms);
             self.append_markers(&mut terms);
             details = codec::encode(&self.details);
         }
@@ -209,18 +225,19 @@ impl<'a> Parts<'a> {
         Record(bytes.into())
     }
 
-    fn list_dates(&self) -> Vec<DocumentDate> {
-        let labels = self.details.labels.iter();
-        let extracted = self.details.fields.dates.iter();
-        let implied = Vec::from_iter(labels.clone().flat_map(|label| list_implied_labels(label)));
-        labels
-            .map(|label| label.as_bytes())
-            .chain(implied.iter().map(String::as_bytes))
-            .filter_map(DocumentDate::from_label)
-            .chain(
-                extracted.map(|date| DocumentDate::new(date.unix_seconds, date.utc_offset_seconds)),
-            )
-            .collect()
+    /// Dates the document by its labels, or else by its file, and appends the markers of those dates.
+    fn assign_dates(&mut self, terms: &mut PackedTerms) {
+        let Details { labels, fields, members, dates, .. } = &mut self.details;
+        let implied = Vec::from_iter(labels.iter().flat_map(|label| list_implied_labels(label)));
+        let labels = labels.iter().copied().chain(implied.iter().map(String::as_str));
+        *dates = labels.map(str::as_bytes).filter_map(DocumentDate::from_label).collect();
+        let mut file_dates = fields.list_own_dates(members.get_or_insert_default());
+        file_dates.retain(|_| dates.is_empty());
+        terms.append_terms(
+            (file_dates.len() < fields.dates.len()).then_some(term::HAS_FOREIGN_DATES),
+        );
+        dates.extend(file_dates.into_iter().map(DocumentDate::from));
+        terms.append_terms((dates.len() > 1).then_some(term::HAS_SEVERAL_DATES));
     }
 
     fn append_labels(&self, terms: &mut PackedTerms) {
@@ -233,7 +250,7 @@ impl<'a> Parts<'a> {
         }
         for label in labels.filter(|label| missing.remove(label)) {
             terms.append_terms([label]);
-            if self.details.analyzer_version == ANALYZER_VERSION && !label.contains([':', ' ']) {
+            if self.details.analyzer_version > 0 && !label.contains([':', ' ']) {
                 terms.append_terms([term::build_label_only_term(label)]);
             }
         }
@@ -242,15 +259,21 @@ impl<'a> Parts<'a> {
     fn append_markers(&self, terms: &mut PackedTerms) {
         let details = &self.details;
         let has_text = self.kind != BodyKind::Empty;
-        let is_outdated = has_text && details.analyzer_version < ANALYZER_VERSION;
+        let is_outdated = has_text && details.analyzer_version == 0;
         let markers = [
             has_text.then_some(term::HAS_TEXT),
             details.warning.map(|_| term::HAS_WARNING),
-            (details.dates.len() > 1).then_some(term::HAS_SEVERAL_DATES),
+            (details.members.iter().flatten().count() > 1
+                || has_unknown_members(&self.kind, details.analyzer_version))
+            .then_some(term::HAS_MEMBERS),
             is_outdated.then_some(term::IS_OUTDATED),
             (is_outdated && self.kind != BodyKind::Text).then_some(term::IS_OUTDATED_FILE),
         ];
         terms.append_terms(markers.into_iter().flatten());
+        if details.analyzer_version == PREVIOUS_ANALYZER_VERSION {
+            terms.append_terms([term::HAS_PREVIOUS_ANALYSIS]);
+            terms.append_terms(list_possible_abbreviations(&self.words, details.stream));
+        }
         let source = details.source.unwrap_or_default();
         let directories = source.match_indices('/').map(|(index, _)| &source[..=index]);
         terms.append_terms(directories.map(build_source_term));
@@ -275,6 +298,13 @@ impl PackedTerms {
             self.count += 1;
         }
     }
+}
+
+/// Whether the document is a mailbox or archive that was indexed without its members.
+pub(super) fn has_unknown_members(kind: &BodyKind, analyzer_version: u8) -> bool {
+    const MEDIA_TYPES: [&str; 3] = ["application/zip", "application/gzip", "application/mbox"];
+    analyzer_version < ANALYZER_VERSION
+        && matches!(kind, BodyKind::File { media_type, .. } if MEDIA_TYPES.contains(&&**media_type))
 }
 
 /// Whether nothing is derived from `label`: no date and no other label.

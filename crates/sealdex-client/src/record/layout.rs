@@ -5,12 +5,13 @@
 //! format 2 = header details body_kind content_location
 //! ```
 //!
-//! The details are empty for a document that has only plain labels.
+//! The details are empty for a document that has only plain labels. Earlier releases wrote them
+//! without the last field.
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
 use sealdex_text::term::is_internal;
-use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, Vocabulary};
+use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, Member, Vocabulary};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Extents;
@@ -45,7 +46,7 @@ pub(crate) struct Details<'a> {
     pub analyzer_version: u8,
     /// The first this many index terms are the words, as the token stream numbers them.
     pub word_count: u32,
-    /// Those of the labels, then those of the file.
+    /// Those of the labels, or else the own dates of the file.
     pub dates: Vec<DocumentDate>,
     pub labels: Vec<&'a str>,
     /// The tokens of the text, then those of the file name and the fields.
@@ -57,6 +58,16 @@ pub(crate) struct Details<'a> {
     /// SHA-256.
     pub content_hash: Option<[u8; 32]>,
     pub source: Option<&'a str>,
+    /// `None` until [`Record::upgrade`] if an earlier release wrote the record.
+    #[serde(deserialize_with = "deserialize_members")]
+    pub members: Option<Vec<Member>>,
+}
+
+/// A record is authenticated, so the only possible error is that the details end before this field.
+fn deserialize_members<'a, D: serde::Deserializer<'a>>(
+    deserializer: D,
+) -> Result<Option<Vec<Member>>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
 fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -145,8 +156,12 @@ impl Record {
 
     /// Whether the content has to be indexed again.
     pub fn is_outdated(&self) -> bool {
-        self.get_kind() != BodyKind::Empty
-            && self.get_details().is_none_or(|details| details.analyzer_version < ANALYZER_VERSION)
+        self.get_analyzer_version() < ANALYZER_VERSION && self.get_kind() != BodyKind::Empty
+    }
+
+    /// Returns [`Details::analyzer_version`] without decoding the other details.
+    pub fn get_analyzer_version(&self) -> u8 {
+        split_details(&mut &self.0[..]).expect(WELL_FORMED).first().copied().unwrap_or(0)
     }
 
     /// Returns the offset of `keyword`, which must be a slice from this record's header.

@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 
 use foldhash::HashSet;
 use sealdex_text::Vocabulary;
+use sealdex_text::previous_version::PREVIOUS_ANALYZER_VERSION;
 use sealdex_text::query::{DocumentText, Query};
 use sealdex_text::term::is_internal;
 
@@ -20,6 +21,9 @@ impl Record {
             return self.matches(query);
         }
         let record = self.upgrade();
+        if record.get_analyzer_version() == PREVIOUS_ANALYZER_VERSION {
+            return record.matches(query) || record.matches(&query.select_affected_documents());
+        }
         let is_file = matches!(record.get_kind(), BodyKind::File { .. });
         record.matches(&query.remove_leaves(|leaf| {
             let is_label = matches!(leaf, Query::Term(term) if term.contains(':') && !is_internal(term.as_bytes()));
@@ -56,10 +60,12 @@ impl Record {
             Query::Date(days) => {
                 details.dates.first().is_some_and(|date| days.contains(&date.get_day()))
             }
-            Query::Check(check) => {
-                let (stream, dates) = (details.stream, &details.dates);
-                check.matches(DocumentText { words: &words, stream, dates })
-            }
+            Query::Check(check) => check.matches(DocumentText {
+                words: &words,
+                stream: details.stream,
+                dates: &details.dates,
+                file_dates: &details.fields.dates,
+            }),
             Query::All(_) | Query::Any(_) | Query::Not(_) => unreachable!("it is not a leaf"),
         };
         query.evaluate(&mut |leaf| Some(evaluate_leaf(leaf))) == Some(true)

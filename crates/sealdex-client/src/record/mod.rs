@@ -1,6 +1,7 @@
 //! Records: the stored form of one document version.
 
 mod encode;
+mod extracted;
 mod layout;
 mod matching;
 #[cfg(test)]

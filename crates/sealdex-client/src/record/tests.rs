@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use rand::prelude::*;
 use sealdex_protocol::codec;
-use sealdex_text::query::{Query, parse_query};
-use sealdex_text::{ExtractedText, FileDate, FileFields};
+use sealdex_text::query::{Query, parse_legacy_query, parse_query};
+use sealdex_text::{ExtractedText, FileDate, FileFields, Member};
 
 use super::{ContentLocation, Record, build_source_query};
 use crate::{Body, BodyKind, Document, Restriction};
@@ -58,8 +58,26 @@ fn text_is_found_as_people_type_it() {
     for (text, matching, others) in [
         (
             "Force\r\n(Majeure)",
-            r#""force majeure";force-majeure;maj*;maj!"#,
-            r#""majeure force";"maj*""#,
+            r#""force majeure";force-majeure;maj*;maj!;"force maj*";"for! majeure";"fo* ma*""#,
+            r#""majeure force";"maj* force";"for maj*""#,
+        ),
+        (
+            "fees of $ 500.00, 5 % or 20 €",
+            r#"$500;$ 500;500;$50*;5%;5 %;€20;20€;"of $500, 5% or";"of 500""#,
+            "$5;500%;€500",
+        ),
+        (
+            "500 of $500,000, $1,500 or $500.50; 5, 2.5%, .5%, 15%",
+            "500;5;$500,000;0.5%;2.5%",
+            "$500;5%",
+        ),
+        ("in 2019 $ 7", "$7", "$2019"),
+        ("42 U. S. C. § 1983", r#""42 USC 1983";"42 U.S.C. 1983";42 usc 1983"#, "us;sc"),
+        ("42 USC 1983", r#""42 U. S. C. § 1983";42 U. S. C. 1983"#, ""),
+        (
+            "42 U.S. C. 1983, U. S. v. Roe, the U. S. A court",
+            r#""42 USC 1983";"42 US";"US v Roe""#,
+            "usa;usv",
         ),
         ("Nestlé, Łódź, Straße, ﬁling", "Nestle;NESTLÉ;lodz;strasse;filing", "nest"),
         ("Acme, L.L.C. of the U.S.", r#"LLC;"acme llc of";L.L.C.;US;U.S."#, "ll"),
@@ -142,6 +160,7 @@ fn fields_survive_a_change_of_labels() {
             text: "hot potato".into(),
             fields,
             warning: Some("damaged".into()),
+            members: Vec::new(),
         }),
     };
     let matching = "from:renee@acme.example;from:\"renee roy\";from:*@acme.example;to:an*;draft;\
@@ -259,4 +278,102 @@ fn every_word_of_format_1_still_denies_its_text() {
     }
     assert!(outdated.upgrade().is_outdated() && !encode_text(text).is_outdated());
     assert_matches(&outdated, "cafe;US", "tea");
+}
+
+fn encode_file(labels: &[&str], extracted: ExtractedText) -> Record {
+    let body = Body::File {
+        name: "mail".into(),
+        media_type: "application/mbox".into(),
+        words: vec!["imported".into()],
+        content: Bytes::new().into(),
+        source: None,
+        extracted: Some(extracted),
+    };
+    encode_record(labels, body)
+}
+
+/// Returns a file with the dates 2026, 2005 and 2008, whose members have the dates at `date_indexes`.
+fn create_mail(date_indexes: &[Option<u32>]) -> ExtractedText {
+    let dates = [1_770_000_000, 1_110_000_000, 1_210_000_000];
+    let dates = dates.map(|unix_seconds| FileDate { unix_seconds, utc_offset_seconds: 0 });
+    let members = (0..).zip(date_indexes).map(|(index, &date)| Member {
+        parts: index..index + 1,
+        from: vec![index],
+        to: Vec::new(),
+        date,
+    });
+    ExtractedText {
+        text: "Lease, draft\u{1e}Lease, final".into(),
+        fields: FileFields {
+            from: vec!["Ann".into(), "Bo".into()],
+            to: Vec::new(),
+            dates: dates.into(),
+        },
+        warning: None,
+        members: members.collect(),
+    }
+}
+
+#[test]
+fn a_document_has_the_date_of_its_label_or_else_its_own() {
+    let message = create_mail(&[Some(0)]);
+    assert_matches(&encode_file(&[], message.clone()), "date:2026", "date:..2010");
+    assert_matches(&encode_file(&["date:1999-01-02"], message), "date:1999", "date:2000..");
+    assert_matches(&encode_file(&[], create_mail(&[None])), "", "date:1900..");
+    assert_matches(
+        &encode_file(&[], create_mail(&[Some(0), Some(1)])),
+        "date:2026;date:2005",
+        "date:2008",
+    );
+}
+
+#[test]
+fn a_deletion_needs_every_member_to_match() {
+    for (date_indexes, query, expected) in [
+        ([Some(1), Some(2)], "client:a lease date:..2010", true),
+        ([Some(1), Some(2)], "draft OR from:bo", true),
+        ([Some(1), Some(0)], "date:..2010", false),
+        ([Some(1), None], "date:..2010", false),
+        ([Some(1), Some(2)], "draft", false),
+        ([Some(1), Some(2)], "from:ann", false),
+    ] {
+        let record = encode_file(&["client:a"], create_mail(&date_indexes));
+        let parsed = parse_query(query).unwrap();
+        assert!(record.matches(&parsed), "{query}");
+        assert_eq!(record.matches_in_all_members(&parsed), expected, "{query} {date_indexes:?}");
+    }
+}
+
+#[test]
+fn a_legacy_query_has_its_former_and_its_current_meaning() {
+    for (query, record, expected) in [
+        (r#""force majeure" or "act of god""#, encode_text("act of God"), &[false, true][..]),
+        ("client:a x or y", encode_text("y"), &[false, true]),
+        ("a and not b", encode_text("a and not b"), &[true, false]),
+        ("a and not b", encode_text("a"), &[false, true]),
+        ("$500", encode_text("500"), &[true, false]),
+        (r#""trade secret*""#, encode_text("trade secrets"), &[false, true]),
+        ("date:2005", encode_file(&[], create_mail(&[Some(0)])), &[true, false]),
+        ("date:2020 to 2030", encode_file(&[], create_mail(&[Some(0)])), &[false, true]),
+        ("amt:1.5..10", encode_record(&["amt:1.7"], Body::Empty), &[true]),
+        (r#"client:a OR "b c" OR indemn*"#, encode_text("indemnity"), &[true]),
+    ] {
+        let meanings = parse_legacy_query(query).unwrap();
+        assert_eq!(
+            Vec::from_iter(meanings.iter().map(|meaning| record.matches(meaning))),
+            expected,
+            "{query}"
+        );
+    }
+}
+
+#[test]
+fn reindexing_keeps_text_and_fields_that_the_new_extraction_lacks() {
+    let record = encode_file(&[], create_mail(&[]));
+    let extracted = ExtractedText { text: "$5 lease draft".into(), ..ExtractedText::default() };
+    assert_matches(
+        &record.replace_analysis(extracted, [0; 32]),
+        "$5;\"lease final\";from:bo;date:2026",
+        "",
+    );
 }

@@ -21,11 +21,11 @@ use super::probe::{BranchMatches, probe_candidates};
 use super::request::{PreparedSearch, SearchRequest};
 use super::round::Route;
 use super::scan::scan_runs;
-use super::tail::find_tail_matches;
+use super::tail::find_tail_candidates;
 use super::trace::TraceMessage;
+use crate::Result;
 use crate::cluster::{Assignment, SegmentIndexes};
 use crate::snapshot::{CatalogView, OrdinalSet, Snapshots};
-use crate::{Error, Result};
 
 /// With fewer scans in a batch, waking other threads costs more than it saves.
 const MIN_PARALLEL_SCANS: usize = 256;
@@ -155,8 +155,7 @@ impl SearchContext {
         let mut expanded = None;
         if search.query.has_prefix() {
             let vocabularies = snapshot.catalog.load_vocabularies(cluster).await?;
-            let query = search.query.expand_prefixes(&vocabularies);
-            expanded = Some(query.map_err(|error| Error::from_input("query", error.to_string()))?);
+            expanded = Some(search.expand_prefixes(&vocabularies, &snapshot.catalog)?);
         }
         let query = expanded.as_ref().unwrap_or(&search.query);
         let plans = Arc::from([Plan::new(&cluster.keys, search, query, &snapshot.catalog)]);
@@ -174,7 +173,7 @@ impl SearchContext {
     async fn read_snapshot(&self, searches: Vec<&PreparedSearch>) -> Result<SnapshotView> {
         let snapshot = self.snapshots.lock_snapshot().await?;
         let matches = searches.into_iter().map(|search| {
-            let tail = find_tail_matches(&snapshot, search);
+            let tail = find_tail_candidates(&snapshot, search);
             Matches {
                 catalog: snapshot.catalog.clone(),
                 runs: Default::default(),

@@ -21,7 +21,7 @@ pub(super) struct Matches {
     /// Its runs are loaded.
     pub catalog: Arc<CatalogView>,
     pub runs: SmallVec<[RunMatches; 1]>,
-    /// The matches in the tail, which need no check.
+    /// The candidates in the tail, which [`super::tail`] checks first.
     pub tail: Vec<HashedRecord>,
     pub trace: Vec<TraceMessage>,
 }

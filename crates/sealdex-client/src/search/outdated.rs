@@ -40,30 +40,25 @@ fn is_unknown_for_files(search: &PreparedSearch, leaf: &Query) -> bool {
 
 async fn wait_for_reindexing(client: &Client, search: &PreparedSearch) -> Result<()> {
     let deadline = Instant::now() + REINDEXING_TIMEOUT;
-    loop {
-        match Box::pin(count_outdated_candidates(client, search)).await? {
-            0 => return Ok(()),
-            _ if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-            document_count => {
-                return Err(Error::Unavailable {
-                    reason: format!(
-                        "the query depends on {document_count} documents that are being indexed again; \
-                     retry later, or search for whole words and labels with allow_outdated"
-                    ),
-                });
-            }
+    while Box::pin(has_outdated_candidate(client, search)).await? {
+        if Instant::now() >= deadline {
+            let reason = "the query depends on documents that are being indexed again; retry \
+                          later, or search for whole words and labels with allow_outdated";
+            return Err(Error::Unavailable { reason: reason.into() });
         }
+        sleep(POLL_INTERVAL).await;
     }
+    Ok(())
 }
 
-async fn count_outdated_candidates(client: &Client, search: &PreparedSearch) -> Result<u64> {
+async fn has_outdated_candidate(client: &Client, search: &PreparedSearch) -> Result<bool> {
     let snapshots = &client.0.snapshots;
     let outdated_version = snapshots.retry_read(|| async {
         snapshots.cluster.run_barrier().await?;
         Ok(snapshots.lock_snapshot().await?.get_outdated_version())
     });
     if outdated_version.await?.is_none() {
-        return Ok(0);
+        return Ok(false);
     }
     let files = search.query.remove_leaves(|leaf| is_unknown_for_files(search, leaf));
     let mut candidates = vec![Query::all([Query::from_term(IS_OUTDATED_FILE), files])];
@@ -71,12 +66,14 @@ async fn count_outdated_candidates(client: &Client, search: &PreparedSearch) -> 
         let texts = search.query.remove_leaves(Query::needs_current_analyzer);
         candidates.push(Query::all([Query::from_term(IS_OUTDATED), texts]));
     }
+    candidates.extend((!search.allows_outdated).then(|| search.query.select_affected_documents()));
     let request = SearchRequest {
         query: Some(Query::any(candidates)),
         restriction: search.restriction.clone(),
-        limit: Some(0),
+        limit: Some(1),
+        skip_count: true,
         ..SearchRequest::default()
     };
     let search = Arc::new(PreparedSearch::new(&snapshots.cluster.keys, request)?);
-    Ok(client.0.searcher.run_search(&search).await?.count())
+    Ok(client.0.searcher.run_search(&search).await?.count() > 0)
 }

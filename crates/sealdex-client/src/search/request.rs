@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use sealdex_protocol::limits::{MAX_PAGE_IDS, MAX_SEARCH_KEYWORDS};
 use sealdex_scheme::keys::Keys;
-use sealdex_text::query::Query;
+use sealdex_text::Vocabulary;
+use sealdex_text::query::{Query, QueryError};
 use tokio::sync::Semaphore;
 
 use super::cursor::{Position, SortOrder};
 use crate::Restriction;
 use crate::document::validate_keyword;
 use crate::error::{Error, Result, check_limit};
+use crate::snapshot::CatalogView;
 
 /// A query with more terms does not join a batch.
 const MAX_BATCHED_TERMS: usize = 64;
@@ -127,11 +129,27 @@ impl PreparedSearch {
             query,
         })
     }
+
+    /// Returns the query without prefixes. No refusal depends on a word that the caller may not read.
+    pub fn expand_prefixes(
+        &self,
+        vocabularies: &[&Vocabulary],
+        catalog: &CatalogView,
+    ) -> Result<Query> {
+        let convert_error = |error: QueryError| Error::from_input("query", error.to_string());
+        let is_restricted = !self.restriction.is_empty();
+        if is_restricted {
+            self.query
+                .check_prefix_lengths(catalog.stored_document_count)
+                .map_err(convert_error)?;
+        }
+        self.query.expand_prefixes(vocabularies, is_restricted).map_err(convert_error)
+    }
 }
 
 fn convert_keywords(field: &str, keywords: &[String]) -> Result<Vec<Query>> {
     keywords
         .iter()
-        .map(|keyword| Ok(Query::from_keyword(&validate_keyword(field, keyword)?)))
+        .map(|keyword| Ok(Query::from_keyword_or_phrase(&validate_keyword(field, keyword)?)))
         .collect()
 }

@@ -16,6 +16,7 @@ use super::plan::Plan;
 use super::prefilter::apply_pair_filters;
 use super::request::{Page, PreparedSearch};
 use super::results::{MAX_BATCH_IDS, SearchResults};
+use super::tail::{check_tail_candidates, needs_tail_checks};
 use crate::cluster::{Cluster, OPERATION_TIMEOUT};
 use crate::snapshot::{CatalogView, Snapshots};
 use crate::{Error, Result};
@@ -142,7 +143,9 @@ fn is_quick(search: &PreparedSearch, matches: &Matches) -> bool {
         (page.order == SortOrder::Hash && page.limit <= MAX_FOREGROUND_CANDIDATES)
             || matches.count_candidates() <= MAX_FOREGROUND_CANDIDATES
     };
-    matches.count_unchecked() == 0 && search.page.is_none_or(is_small)
+    matches.count_unchecked() == 0
+        && (matches.tail.is_empty() || !needs_tail_checks(search))
+        && search.page.is_none_or(is_small)
 }
 
 async fn build_results(
@@ -150,6 +153,7 @@ async fn build_results(
     search: &Arc<PreparedSearch>,
     mut matches: Matches,
 ) -> Result<SearchResults> {
+    check_tail_candidates(search, &mut matches.tail).await?;
     if search.needs_checks {
         Box::pin(apply_pair_filters(cluster, &search.query, &mut matches)).await?;
     }

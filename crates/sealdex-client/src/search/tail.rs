@@ -1,15 +1,25 @@
 //! Searches the updates that are not in a run yet.
 
+use std::sync::Arc;
+
 use foldhash::HashSet;
 use sealdex_text::query::Query;
+use sealdex_transport::runtimes::get_large_runtime;
+use tokio::sync::oneshot;
 
 use super::request::PreparedSearch;
+use crate::Result;
 use crate::record::Record;
 use crate::snapshot::{HashedRecord, Snapshot};
 
-pub(super) fn find_tail_matches(snapshot: &Snapshot, search: &PreparedSearch) -> Vec<HashedRecord> {
+/// Runs under the snapshot's lock, so it leaves phrases and prefixes to [`check_tail_candidates`].
+pub(super) fn find_tail_candidates(
+    snapshot: &Snapshot,
+    search: &PreparedSearch,
+) -> Vec<HashedRecord> {
+    let relaxed = needs_tail_checks(search).then(|| search.query.remove_leaves(reads_text));
     let mut matches = Vec::new();
-    snapshot.tail.visit_matches(&search.query, |hash, record| {
+    snapshot.tail.visit_matches(relaxed.as_ref().unwrap_or(&search.query), |hash, record| {
         matches.push(HashedRecord { hash, record: record.clone() });
     });
     let mut denied = search.restriction.iter_denied().peekable();
@@ -18,6 +28,34 @@ pub(super) fn find_tail_matches(snapshot: &Snapshot, search: &PreparedSearch) ->
         matches.retain(|hashed| !is_denied(&hashed.record));
     }
     matches
+}
+
+/// Whether a candidate of [`find_tail_candidates`] may fail to match.
+pub(super) fn needs_tail_checks(search: &PreparedSearch) -> bool {
+    search.query.has_leaf(reads_text)
+}
+
+/// Removes the `candidates` that do not match, on a blocking thread that stops if this is dropped.
+pub(super) async fn check_tail_candidates(
+    search: &Arc<PreparedSearch>,
+    candidates: &mut Vec<HashedRecord>,
+) -> Result<()> {
+    if candidates.is_empty() || !needs_tail_checks(search) {
+        return Ok(());
+    }
+    let search = search.clone();
+    let mut records = std::mem::take(candidates);
+    let (sender, receiver) = oneshot::channel();
+    get_large_runtime().spawn_blocking(move || {
+        records.retain(|hashed| !sender.is_closed() && hashed.record.matches(&search.query));
+        _ = sender.send(records);
+    });
+    *candidates = receiver.await?;
+    Ok(())
+}
+
+fn reads_text(leaf: &Query) -> bool {
+    matches!(leaf, Query::Check(_) | Query::Prefix(_))
 }
 
 /// Returns a test for any of `denied` whose time does not grow with the number of plain terms.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use fixedbitset::FixedBitSet;
 use sealdex_protocol::RunId;
 use sealdex_protocol::state::ClusterState;
+use sealdex_scheme::keys::DocumentHash;
 
 use super::refusals::get_refusals;
 use super::run::RunFormat;
@@ -44,26 +45,18 @@ impl Snapshot {
         }
     }
 
-    /// Whether this snapshot can reach the index of `state` without a change of its catalog.
-    pub(super) fn can_keep_catalog(&self, state: &ClusterState) -> bool {
-        let version = self.catalog.source.version;
-        (state.catalog.import_version..state.catalog.version).contains(&version)
-            && self.index >= state.catalog.sealed_index
+    fn count_sealed_updates(&self, catalog: &CatalogView) -> usize {
+        self.tail.updates.partition_point(|(index, _)| *index <= catalog.source.sealed_index)
     }
 
-    /// Moves to `index`. All I/O precedes the first change, so an error leaves `self` as it was.
-    pub(super) async fn advance_to(
+    /// Moves to `index`, with the `updates` and `superseded` versions of [`Self::prepare_updates`].
+    pub(super) fn apply_updates(
         &mut self,
-        cluster: &Arc<Cluster>,
         index: u64,
         catalog: Arc<CatalogView>,
-        mut updates: Vec<(u64, LoggedUpdate)>,
-    ) -> Result<()> {
-        let sealed_count =
-            self.tail.updates.partition_point(|(index, _)| *index <= catalog.source.sealed_index);
-        clear_refused_updates(&self.tail.versions, &mut updates);
-        let superseded = self.find_superseded(cluster, &catalog, sealed_count, &updates).await?;
-
+        updates: Vec<(u64, LoggedUpdate)>,
+        superseded: Vec<(RunId, u32)>,
+    ) {
         if catalog.source.version != self.catalog.source.version {
             let hidden = catalog.runs.iter().map(|run| {
                 let mut hidden = run.deleted.clone();
@@ -83,21 +76,20 @@ impl Snapshot {
                 Arc::make_mut(hidden).insert(ordinal as usize);
             }
         }
-        self.tail.remove_sealed(sealed_count);
+        self.tail.remove_sealed(self.count_sealed_updates(&catalog));
         self.tail.append_updates(updates);
         (self.index, self.catalog) = (index, catalog);
-        Ok(())
     }
 
-    /// Finds the versions in `catalog` that the tail supersedes and that are not hidden yet. Only
-    /// runs that are newer than an update's own lookup need another one.
-    async fn find_superseded(
+    /// Clears the refused ones of `new_updates`, and lists the versions in `catalog` that the tail
+    /// supersedes and that are not hidden yet.
+    pub(super) fn prepare_updates(
         &self,
-        cluster: &Arc<Cluster>,
         catalog: &CatalogView,
-        sealed_count: usize,
-        new_updates: &[(u64, LoggedUpdate)],
-    ) -> Result<Vec<(RunId, u32)>> {
+        new_updates: &mut [(u64, LoggedUpdate)],
+    ) -> SupersededVersions {
+        clear_refused_updates(&self.tail.versions, new_updates);
+        let sealed_count = self.count_sealed_updates(catalog);
         let known_version = self.catalog.source.version;
         let newest_version = catalog.runs.last().map_or(0, |run| run.run.version);
         let kept =
@@ -105,7 +97,7 @@ impl Snapshot {
         let mut superseded = Vec::new();
         let mut unresolved = Vec::new();
         let mut oldest_version = newest_version;
-        for (updates, applied_version) in [(kept, known_version), (new_updates, 0)] {
+        for (updates, applied_version) in [(kept, known_version), (&*new_updates, 0)] {
             for (_, update) in updates {
                 superseded.extend(update.operations.iter().map(LoggedOperation::get_superseded));
                 let resolved_version = update.resolved_version.max(applied_version);
@@ -115,6 +107,32 @@ impl Snapshot {
                 }
             }
         }
+        SupersededVersions { superseded, unresolved, oldest_version }
+    }
+}
+
+/// Whether a snapshot at `index` can reach that of `state` with its catalog of `version`.
+pub(super) fn can_keep_catalog(index: u64, version: u64, state: &ClusterState) -> bool {
+    (state.catalog.import_version..state.catalog.version).contains(&version)
+        && index >= state.catalog.sealed_index
+}
+
+pub(super) struct SupersededVersions {
+    /// Those that their writers found.
+    superseded: Vec<(RunId, u32)>,
+    /// The documents that may also be in a run that is newer than `oldest_version`.
+    unresolved: Vec<DocumentHash>,
+    oldest_version: u64,
+}
+
+impl SupersededVersions {
+    /// Returns the run and the ordinal of each version. This may read tables.
+    pub async fn resolve_ordinals(
+        self,
+        cluster: &Arc<Cluster>,
+        catalog: &CatalogView,
+    ) -> Result<Vec<(RunId, u32)>> {
+        let Self { mut superseded, mut unresolved, oldest_version } = self;
         if !unresolved.is_empty() {
             unresolved.sort_unstable();
             unresolved.dedup();

@@ -23,6 +23,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 pub(crate) use advance::Snapshot;
+use advance::can_keep_catalog;
 pub(crate) use catalog::CatalogView;
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 pub(crate) use lookup::{Resolution, find_ordinals};
@@ -64,6 +65,9 @@ pub(crate) struct Snapshots {
     required_version: AtomicU64,
     /// Counts the changes between snapshots without and with outdated documents.
     outdated_change_count: AtomicU64,
+    /// Held while the changes to `current` are loaded and applied.
+    advancing: Mutex<()>,
+    /// Never held across I/O.
     current: RwLock<Snapshot>,
 }
 
@@ -82,6 +86,7 @@ impl Snapshots {
             cached_catalog: parking_lot::Mutex::default(),
             required_version: AtomicU64::new(0),
             outdated_change_count: AtomicU64::new(0),
+            advancing: Mutex::default(),
             current: RwLock::default(),
         }
     }
@@ -167,40 +172,49 @@ impl Snapshots {
         let is_current = |snapshot: &Snapshot| {
             snapshot.index >= required_index && snapshot.catalog.source.version >= required_version
         };
-        if let Ok(snapshot) = self.current.try_read()
-            && is_current(&snapshot)
-        {
-            return Ok(snapshot);
+        let mut advancing = None;
+        loop {
+            let snapshot = self.current.read().await;
+            if is_current(&snapshot) {
+                return Ok(snapshot);
+            }
+            let (index, catalog) = (snapshot.index, snapshot.catalog.clone());
+            drop(snapshot);
+            match advancing {
+                None => advancing = Some(self.advancing.lock().await),
+                Some(_) => self.advance_snapshot(index, catalog).await?,
+            }
         }
-        let mut snapshot = self.current.write().await;
-        while !is_current(&snapshot) {
-            self.advance_snapshot(&mut snapshot).await?;
-        }
-        Ok(snapshot.downgrade())
     }
 
-    /// Moves `snapshot` to the replica's index, unless that turns out to need a newer catalog.
-    async fn advance_snapshot(self: &Arc<Self>, snapshot: &mut Snapshot) -> Result<()> {
+    /// Moves the snapshot from `start_index` and `catalog` to the replica's index, unless that turns
+    /// out to need a newer catalog. The caller holds `advancing`. An error changes nothing.
+    async fn advance_snapshot(
+        self: &Arc<Self>,
+        start_index: u64,
+        mut catalog: Arc<CatalogView>,
+    ) -> Result<()> {
+        let start_version = catalog.source.version;
         let required_version = self.required_version.load(Ordering::Relaxed);
         let read_changes = |catalog: &CatalogView, may_be_previous: bool| {
             self.cluster.read_state(|state| {
-                if state.catalog.version > snapshot.catalog.source.version.max(required_version) {
+                if state.catalog.version > start_version.max(required_version) {
                     self.start_transition();
                 }
-                let entries = state.get_tail_after(snapshot.index).cloned();
+                let entries = state.get_tail_after(start_index).cloned();
                 let is_usable = Arc::ptr_eq(&state.catalog, &catalog.source)
-                    || (may_be_previous && snapshot.can_keep_catalog(state));
+                    || (may_be_previous && can_keep_catalog(start_index, start_version, state));
                 is_usable.then(|| (state.index, Vec::from_iter(entries)))
             })
         };
-        let mut catalog = snapshot.catalog.clone();
         let mut changes = read_changes(&catalog, catalog.source.version >= required_version);
         if changes.is_none() {
             catalog = self.advance_catalog().await?;
             changes = read_changes(&catalog, false);
         }
         let Some((index, entries)) = changes else { return Ok(()) };
-        let updates = load_updates(&self.cluster, &entries, &self.own_updates, Lane::Large).await?;
+        let mut updates =
+            load_updates(&self.cluster, &entries, &self.own_updates, Lane::Large).await?;
         // Such an update names its superseded versions in runs that `catalog` lacks.
         let version = catalog.source.version;
         if updates.iter().any(|(_, update)| update.resolved_version > version)
@@ -209,8 +223,11 @@ impl Snapshots {
             self.require_latest_catalog();
             return Ok(());
         }
-        snapshot.advance_to(&self.cluster, index, catalog.clone(), updates).await?;
-        self.update_epoch(snapshot);
+        let superseded = self.current.read().await.prepare_updates(&catalog, &mut updates);
+        let superseded = superseded.resolve_ordinals(&self.cluster, &catalog).await?;
+        let mut snapshot = self.current.write().await;
+        snapshot.apply_updates(index, catalog.clone(), updates, superseded);
+        self.update_epoch(&snapshot);
         *self.cached_catalog.lock() = catalog;
         Ok(())
     }

@@ -6,7 +6,13 @@ use sealdex_protocol::command::{Command, Task};
 use super::*;
 
 fn create_hold(query: &str) -> Hold {
-    Hold { name: "hold".into(), query: query.into(), created_by: "a".into(), created_at: "".into() }
+    Hold {
+        name: "hold".into(),
+        query: query.into(),
+        created_by: "a".into(),
+        created_at: "".into(),
+        is_legacy: false,
+    }
 }
 
 fn create_text(id: &str, labels: &str, text: &str) -> Document {

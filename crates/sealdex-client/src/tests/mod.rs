@@ -16,6 +16,7 @@ mod races;
 mod reindexing;
 mod retries;
 mod searches;
+mod snapshot_lock;
 mod transitions;
 mod walls;
 

@@ -99,3 +99,46 @@ async fn only_queries_that_depend_on_an_outdated_document_are_refused() {
         assert!(error.unwrap().to_string().contains("being indexed again"));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_analyzer_delays_only_the_queries_that_it_changes() {
+    let (_servers, client) = start_cluster(1).await;
+    let mut document = create_outdated_file("letter", "Pay $500 under 42 U. S. C. ");
+    let Body::File { extracted, .. } = &mut document.body else { unreachable!() };
+    let text = "pay 500 under 42 u s c ".into();
+    *extracted = Some(ExtractedText { text, ..ExtractedText::default() });
+    import_documents(&client, vec![document]).await;
+    for query in ["pay", "\"pay 500\"", "und* -$7", "pay w/3 42", "client:a"] {
+        assert_eq!(query_ids(&client, query).await, ["letter"], "{query}");
+    }
+    for query in ["llc", "$7", "$500 lease", "client:b usc", "date:2002", "from:ann"] {
+        assert!(query_ids(&client, query).await.is_empty(), "{query}");
+    }
+    let affected = ["$500", "\"42 usc\"", "pay -$500"];
+    let searches = affected.map(|query| client.search(create_query(query)));
+    for result in futures::future::join_all(searches).await {
+        assert!(result.err().unwrap().to_string().contains("being indexed again"));
+    }
+    assert_eq!(client.reindex_documents(read_reindexings(&client).await).await.unwrap(), 1);
+    for (query, expected_count) in affected.into_iter().zip([1, 1, 0]) {
+        assert_eq!(query_ids(&client, query).await.len(), expected_count, "{query}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_hold_of_an_earlier_release_covers_both_meanings() {
+    let (_servers, client) = start_cluster(1).await;
+    let documents = [("former", "lease not draft"), ("current", "lease"), ("free", "lease draft")];
+    import_documents(&client, documents.map(|(id, words)| create_document(id, words)).into()).await;
+    let holds = vec![["changed", "lease not draft", "", ""], ["same", "rent", "", ""]];
+    let value = sealdex_protocol::codec::encode(&(1u8, holds));
+    assert!(client.begin_attempt(None, None).put_setting(b"", "holds", 0, &value).await.unwrap());
+    let holds = client.list_holds().await.unwrap();
+    assert_eq!(Vec::from_iter(holds.iter().map(Hold::has_two_meanings)), [true, false]);
+    // This rewrites the table in the current format.
+    client.remove_hold("same", &client.begin_attempt(None, None)).await.unwrap();
+    for id in ["former", "current"] {
+        assert!(matches!(client.delete_document(id).await, Err(Error::OnHold { .. })), "{id}");
+    }
+    client.delete_document("free").await.unwrap();
+}

@@ -23,6 +23,7 @@ pub(crate) async fn create_hold(context: &mut RequestContext, request: Request) 
         query: body.query.clone(),
         created_by: context.caller.name.clone(),
         created_at: humantime::format_rfc3339_seconds(SystemTime::now()).to_string(),
+        is_legacy: false,
     };
     let hold = context.state.client.add_hold(hold, context.get_attempt()).await?;
     if hold.query != body.query {
@@ -56,6 +57,8 @@ pub(crate) async fn release_hold(
     Ok(respond_with_json(&describe_hold(hold)))
 }
 
-fn describe_hold(Hold { name, query, created_by, created_at }: Hold) -> HoldResponse {
-    HoldResponse { name, query, created_by, created_at }
+fn describe_hold(hold: Hold) -> HoldResponse {
+    let has_two_meanings = hold.has_two_meanings();
+    let Hold { name, query, created_by, created_at, .. } = hold;
+    HoldResponse { name, query, created_by, created_at, has_two_meanings }
 }

@@ -127,6 +127,7 @@ impl Restore {
             for entry in entries {
                 match entry {
                     Entry::Generation(number) => generation = number,
+                    Entry::LegacyHold(hold) => self.holds.push(hold.into()),
                     Entry::Hold(hold) => self.holds.push(hold),
                     Entry::ApiKeys(api_keys) => {
                         self.directory_entries.extend(api_keys.into_iter().map(Into::into))
@@ -203,6 +204,15 @@ impl Restore {
                 return text.map(Body::Text).map_err(|_| build_error("a text is not valid UTF-8"));
             }
             EntryKind::File { name, media_type, words } => (name, media_type, words, None, None),
+            EntryKind::FileWithoutMembers { name, media_type, words, source, extracted } => {
+                let extracted = extracted.map(|(text, fields, warning)| ExtractedText {
+                    text,
+                    fields,
+                    warning,
+                    members: Vec::new(),
+                });
+                (name, media_type, words, source, extracted)
+            }
             EntryKind::ExtractedFile { name, media_type, words, source, extracted } => {
                 (name, media_type, words, source, *extracted)
             }

@@ -15,7 +15,10 @@ impl RequiredTerms {
     pub fn new(body: &SearchBody) -> Self {
         let keywords = body.keywords.iter().flatten().map(std::slice::from_ref);
         let groups = keywords.chain(body.any_of.iter().flatten().map(Vec::as_slice)).map(|group| {
-            (group.join("|"), Query::any(group.iter().map(|keyword| Query::from_keyword(keyword))))
+            (
+                group.join("|"),
+                Query::any(group.iter().map(|keyword| Query::from_keyword_or_phrase(keyword))),
+            )
         });
         let typed = body.query.iter().flat_map(|query| list_required_operands(query)).flatten();
         let typed = typed.map(|(text, query)| (text.to_owned(), query));

@@ -94,9 +94,9 @@ pub(super) async fn receive_upload(
     let reader = tokio::fs::File::open(&path).await.map_err(ApiError::from_spool_error)?;
     let options = state.extract_options.clone();
     let extract_text = move || {
-        let Extraction { media_type, text, fields, warning, .. } =
+        let Extraction { media_type, text, fields, warning, members, .. } =
             sealdex_text::extract_file(&path, &name, &options);
-        let extracted = ExtractedText { text, fields, warning };
+        let extracted = ExtractedText { text, fields, warning, members };
         let (analyzer, warning) = extracted.analyze_text();
         (media_type, extracted, analyzer.iter_words().len(), warning)
     };

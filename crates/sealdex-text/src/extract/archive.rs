@@ -20,6 +20,7 @@ pub(super) fn extract_zip(bytes: &[u8], output: &mut Output) -> Result {
         return package::extract_text(bytes, archive, &names, format, output);
     }
     for (index, name) in names.iter().enumerate().filter(|(_, name)| is_user_file(name)) {
+        output.begin_member();
         output.add_part(name);
         output.read_nested(&format_label("member", name), |output| {
             extract_member(open_member(&mut archive, index)?, name, output)
@@ -39,7 +40,7 @@ pub(super) fn extract_gzip(bytes: &[u8], output: &mut Output) -> Result {
 fn extract_member(decompressor: impl Read, name: &str, output: &mut Output) -> Result {
     let mut bytes = Vec::new();
     output.decompress_member(decompressor, &mut bytes)?;
-    output.parse_file(name, &bytes)
+    output.parse_member(name, &bytes)
 }
 
 fn list_members(archive: &mut Archive) -> Result<Vec<String>> {

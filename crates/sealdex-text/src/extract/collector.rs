@@ -9,8 +9,9 @@ use indexmap::IndexSet;
 use super::event::{Event, Field};
 use super::format::OfficeFormat;
 use super::limits::{MAX_FIELD_BYTES, MAX_FIELD_VALUES, MAX_WARNING_BYTES, MAX_WARNINGS};
+use super::members::Members;
 use crate::limits::MAX_OVERFLOW_BYTES;
-use crate::{FileFields, PART_SEPARATOR};
+use crate::{ExtractedText, FileFields, Member, PART_SEPARATOR};
 
 /// What was found in a file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -23,8 +24,16 @@ pub struct Extraction {
     pub readable_bytes: usize,
     /// Senders, recipients and dates.
     pub fields: FileFields,
+    /// See [`ExtractedText::members`](crate::ExtractedText::members).
+    pub members: Vec<Member>,
     /// Why `text` is empty or incomplete. It may quote the file, so do not log it.
     pub warning: Option<String>,
+}
+
+impl From<Extraction> for ExtractedText {
+    fn from(Extraction { text, fields, warning, members, .. }: Extraction) -> Self {
+        Self { text, fields, warning, members }
+    }
 }
 
 #[derive(Default)]
@@ -37,6 +46,7 @@ pub(super) struct Collector {
     overflow_hashes: HashSet<u64>,
     hasher: RandomState,
     fields: IndexSet<Field>,
+    members: Members,
     format: Option<OfficeFormat>,
     warnings: IndexSet<String>,
     omitted_warning_count: usize,
@@ -57,18 +67,33 @@ impl Collector {
                 let text = self.limit_text(&text);
                 append_text(&mut self.alternatives, &format!("{PART_SEPARATOR}{text}"));
             }
-            Event::Field(_) if self.fields.len() >= MAX_FIELD_VALUES => self.add_warning(format!(
-                "only the first {MAX_FIELD_VALUES} senders, recipients and dates are indexed as fields"
-            )),
-            Event::Field(mut field) => {
-                if let Field::From(mailbox) | Field::To(mailbox) = &mut field {
-                    mailbox.truncate(mailbox.floor_char_boundary(MAX_FIELD_BYTES));
-                }
-                self.fields.insert(field);
+            Event::Field(field) => self.add_field(field, false),
+            Event::OwnDate(date) => self.add_field(Field::Date(date), true),
+            Event::Member { depth } => {
+                append_text(&mut self.text, &PART_SEPARATOR.to_string());
+                self.members.begin_member(depth, self.text.len());
             }
             Event::Warning(warning) => self.add_warning(warning),
             Event::Format(format) => self.format = Some(format),
-            Event::Image(image) => self.add_warning(image.location + "the image was not read by OCR"),
+            Event::Image(image) => {
+                self.add_warning(image.location + "the image was not read by OCR")
+            }
+        }
+    }
+
+    fn add_field(&mut self, mut field: Field, is_own_date: bool) {
+        if self.fields.len() >= MAX_FIELD_VALUES {
+            return self.add_warning(format!(
+                "only the first {MAX_FIELD_VALUES} senders, recipients and dates are indexed as fields"
+            ));
+        }
+        if let Field::From(mailbox) | Field::To(mailbox) = &mut field {
+            mailbox.truncate(mailbox.floor_char_boundary(MAX_FIELD_BYTES));
+        }
+        let is_own = is_own_date || !matches!(field, Field::Date(_));
+        let (field_index, _) = self.fields.insert_full(field);
+        if is_own {
+            self.members.add_field(field_index);
         }
     }
 
@@ -136,14 +161,7 @@ impl Collector {
         if !text.contains(char::is_alphanumeric) {
             warnings.insert(0, "no text was found".to_owned());
         }
-        let mut fields = FileFields::default();
-        for field in self.fields {
-            match field {
-                Field::From(mailbox) => fields.from.push(mailbox),
-                Field::To(mailbox) => fields.to.push(mailbox),
-                Field::Date(date) => fields.dates.push(date),
-            }
-        }
+        let (fields, members) = self.members.finish(&text[..readable_bytes], self.fields);
         Extraction {
             media_type: self
                 .format
@@ -153,6 +171,7 @@ impl Collector {
             text,
             readable_bytes,
             fields,
+            members,
             warning: (!warnings.is_empty()).then(|| warnings.join("; ")),
         }
     }

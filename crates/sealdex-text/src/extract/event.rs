@@ -13,6 +13,12 @@ pub(super) enum Event {
     /// Another reading of a passage, which is indexed but not displayed.
     Alternative(String),
     Field(Field),
+    /// When the current member, or else the file, was sent or created.
+    OwnDate(FileDate),
+    /// A message of a mailbox or a file of an archive begins, at this depth of nesting.
+    Member {
+        depth: usize,
+    },
     Warning(String),
     /// The format that the outermost container turned out to hold.
     Format(OfficeFormat),

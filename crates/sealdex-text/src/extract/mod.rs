@@ -15,6 +15,7 @@ mod format;
 mod html;
 mod limits;
 mod mail;
+mod members;
 mod metafile;
 mod ocr;
 mod office;

@@ -28,6 +28,8 @@ pub(super) struct Output<'a> {
     is_part_ended: bool,
     /// While set, text is indexed but not displayed.
     pub is_alternative: bool,
+    /// While set, the content is attached to or embedded in a document, and does not date it.
+    pub is_attachment: bool,
     /// Whether the receiver of the events can recognize images.
     pub has_ocr: bool,
 }
@@ -41,6 +43,7 @@ impl<'a> Output<'a> {
             decompressed_bytes: 0,
             is_part_ended: false,
             is_alternative: false,
+            is_attachment: false,
             has_ocr,
         }
     }
@@ -108,7 +111,11 @@ impl<'a> Output<'a> {
         if let Some(date) = date.filter(DateTime::is_valid) {
             let unix_seconds = date.to_timestamp();
             let utc_offset_seconds = (date.to_timestamp_local() - unix_seconds) as i32;
-            (self.sink)(Event::Field(Field::Date(FileDate { unix_seconds, utc_offset_seconds })));
+            let date = FileDate { unix_seconds, utc_offset_seconds };
+            (self.sink)(match self.is_attachment {
+                true => Event::Field(Field::Date(date)),
+                false => Event::OwnDate(date),
+            });
         }
     }
 
@@ -163,7 +170,22 @@ impl<'a> Output<'a> {
     }
 
     pub(super) fn parse_bytes(&mut self, bytes: &[u8], format: Format) -> Result {
-        (self.parse)(bytes, format, self)
+        let was_attachment = std::mem::replace(&mut self.is_attachment, true);
+        let result = (self.parse)(bytes, format, self);
+        self.is_attachment = was_attachment;
+        result
+    }
+
+    /// Like [`Self::parse_file`], for a file of an archive, which keeps its own date.
+    pub(super) fn parse_member(&mut self, name: &str, bytes: &[u8]) -> Result {
+        (self.parse)(bytes, Format::detect(bytes, name), self)
+    }
+
+    /// Starts the next message of a mailbox or file of an archive, unless that is an attachment.
+    pub(super) fn begin_member(&mut self) {
+        if !self.is_attachment {
+            (self.sink)(Event::Member { depth: self.labels.len() });
+        }
     }
 
     /// Like [`Self::read_section`], for content that is a part of its own.
@@ -181,12 +203,14 @@ impl<'a> Output<'a> {
         }
         self.labels.push(label.to_owned());
         let was_alternative = self.is_alternative;
+        let was_attachment = self.is_attachment;
         let result = catch_unwind(AssertUnwindSafe(|| read(self)))
             .unwrap_or_else(|_| Err(ExtractError::ParserFailed { reason: "panic".into() }));
         if let Err(error) = result {
             self.add_warning(error);
         }
         self.is_alternative = was_alternative;
+        self.is_attachment = was_attachment;
         self.labels.pop();
     }
 

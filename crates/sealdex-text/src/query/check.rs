@@ -6,6 +6,7 @@ use foldhash::HashMap;
 
 use super::pattern::Pattern;
 use crate::date::DocumentDate;
+use crate::extracted::FileDate;
 use crate::stream::{Symbol, iter_selected_symbols};
 
 /// A condition that the index cannot decide.
@@ -16,6 +17,8 @@ pub struct Check(pub(super) Condition);
 pub(super) enum Condition {
     Pattern(Pattern),
     AnyDate(RangeInclusive<i32>),
+    /// Only holds of earlier releases match the dates of attachments.
+    AnyFileDate(RangeInclusive<i32>),
 }
 
 /// What an [`Analyzer`](crate::Analyzer) produced for a document, and its dates.
@@ -25,8 +28,10 @@ pub struct DocumentText<'a> {
     pub words: &'a [&'a [u8]],
     /// The token stream.
     pub stream: &'a [u8],
-    /// All dates of the document.
+    /// The document's own dates.
     pub dates: &'a [DocumentDate],
+    /// All dates in its file.
+    pub file_dates: &'a [FileDate],
 }
 
 impl Check {
@@ -48,6 +53,10 @@ impl Check {
             }
             Condition::AnyDate(days) => {
                 document.dates.iter().any(|date| days.contains(&date.get_day()))
+            }
+            Condition::AnyFileDate(days) => {
+                let mut dates = document.file_dates.iter();
+                dates.any(|&date| days.contains(&DocumentDate::from(date).get_day()))
             }
         }
     }

@@ -15,12 +15,29 @@ pub enum QueryError {
     /// The `excerpt` that starts at the character `position`, counted from 1, has a `problem`.
     #[error("`{excerpt}` at position {position}: {problem}")]
     Syntax { position: usize, excerpt: String, problem: SyntaxProblem },
+    /// The `word` at the character `position` may be an operator or text.
+    #[error(
+        "`{word}` at position {position} may be an operator or a word; write `{as_operator}` for \
+         the operator, or `{as_word}` for the word"
+    )]
+    AmbiguousWord { position: usize, word: String, as_operator: String, as_word: String },
+    /// A command's argument has only words and spaces, which `search` alone reads as a phrase.
+    #[error(
+        "the query may be a phrase or separate words; write `{as_phrase}` for the phrase, or \
+         `{as_words}` for the words in any position"
+    )]
+    AmbiguousPhrase { as_phrase: String, as_words: String },
     /// The query's prefixes stand for too many words, and `prefix` passed the limit.
     #[error(
         "with `{prefix}*`, the query's prefixes stand for more than {MAX_PREFIX_EXPANSIONS} words; \
          write a longer prefix"
     )]
     TooManyExpansions { prefix: String },
+    /// The query's prefixes are too short for the number of documents, and `prefix` is the shortest.
+    #[error(
+        "`{prefix}*` is too short for a collection of this size; write a longer prefix, or fewer short ones"
+    )]
+    ShortPrefix { prefix: String },
 }
 
 /// What is wrong with a part of a query. Each message gives an alternative.
@@ -66,6 +83,11 @@ pub enum SyntaxProblem {
          `year:2018..2021`; otherwise put the text in quotes"
     )]
     InvalidRange,
+    #[error(
+        "a range lists labels with whole numbers from 0, without separators; write \
+         `amt:1.5|amt:2..10`, or put the text in quotes"
+    )]
+    InexactRange,
     #[error(
         "write `date:2002`, `date:2002-08` or `date:2002-08-01..2002-08-31`, earlier day first"
     )]

@@ -9,11 +9,12 @@ use super::check::{Condition, DocumentText, find_token_ranges};
 use super::pattern::Pattern;
 use super::tree::Query;
 use crate::PART_SEPARATOR;
+use crate::amount::is_amount_symbol;
 use crate::compound::is_word_or_compound;
 use crate::fold::fold_words;
 use crate::stream::Symbol;
 use crate::term::{Field, Term, is_internal};
-use crate::tokenizer::{join_group, visit_token_groups};
+use crate::tokenizer::{iter_groups, join_group, visit_token_spans};
 
 /// Returns the ascending, disjoint byte ranges of `text` that match a word, prefix, phrase or
 /// proximity of `query`. Labels and exclusions are not marked.
@@ -25,7 +26,8 @@ pub fn find_matches(query: &Query, text: &str) -> Vec<Range<usize>> {
     }
     let tokens = LocatedTokens::from_text(text);
     let words = Vec::from_iter(tokens.words.iter().map(|word| word.as_bytes()));
-    let document = DocumentText { words: &words, stream: &tokens.stream, dates: &[] };
+    let document =
+        DocumentText { words: &words, stream: &tokens.stream, dates: &[], file_dates: &[] };
     let mut matches: Vec<Range<usize>> = Vec::new();
     for span in find_token_ranges(&Pattern::Any(patterns), document) {
         let range = tokens.ranges[span.start].start..tokens.ranges[span.end - 1].end;
@@ -40,9 +42,11 @@ pub fn find_matches(query: &Query, text: &str) -> Vec<Range<usize>> {
 
 fn collect_patterns(query: &Query, patterns: &mut Vec<Pattern>) {
     match query {
-        Query::Term(term) if !is_internal(term.as_bytes()) && is_word_or_compound(term) => {
-            patterns
-                .extend(Pattern::from_text(Field::Text, term, false).map(|(pattern, _)| pattern));
+        Query::Term(term)
+            if !is_internal(term.as_bytes())
+                && is_word_or_compound(term.trim_matches(is_amount_symbol)) =>
+        {
+            patterns.extend(Pattern::from_text(Field::Text, term).map(|(pattern, _)| pattern));
         }
         Query::Prefix(prefix) => patterns.push(Pattern::Prefix(prefix.clone())),
         Query::Any(parts) => parts.iter().for_each(|part| collect_patterns(part, patterns)),
@@ -95,17 +99,23 @@ impl LocatedTokens {
         let mut insert_word = |word: &str| {
             tokens.words.insert_full(Field::Text.build_term(fold_words(word).trim())).0 as u32
         };
-        visit_token_groups(text, |group| {
-            if group.len() > 1 {
-                let word_index = insert_word(&join_group(group));
-                Symbol::JoinedWord { word_index, token_count: group.len() as u32 }
+        visit_token_spans(text, |span, term| {
+            if let Some(word_index) = term.map(&mut insert_word) {
+                Symbol::JoinedWord { word_index, token_count: span.len() as u32 }
                     .append_to(&mut tokens.stream);
             }
-            for token in group {
-                let start =
-                    tokens.ranges.last().map_or(0, |previous| previous.end) + token.separator.len();
-                tokens.ranges.push(start..start + token.word.len());
-                Symbol::Word(insert_word(token.word)).append_to(&mut tokens.stream);
+            for group in iter_groups(span) {
+                if group.len() > 1 {
+                    let word_index = insert_word(&join_group(group));
+                    Symbol::JoinedWord { word_index, token_count: group.len() as u32 }
+                        .append_to(&mut tokens.stream);
+                }
+                for token in group {
+                    let start = tokens.ranges.last().map_or(0, |previous| previous.end)
+                        + token.separator.len();
+                    tokens.ranges.push(start..start + token.word.len());
+                    Symbol::Word(insert_word(token.word)).append_to(&mut tokens.stream);
+                }
             }
         });
         tokens
@@ -119,12 +129,13 @@ mod tests {
 
     #[test]
     fn marks_what_the_query_matches() {
-        let text = "NESTLÉ L.L.C. must force a Force\nMajeure draft; third-party indemnities. 秘密保持契約 end\u{1e}note";
+        let text = "NESTLÉ L.L.C. must force a Force\nMajeure draft; third-party indemnities. 秘密保持契約 $500 of 500 U. S. C. end\u{1e}note";
         for (query, expected) in [
             ("nestle llc", &["NESTLÉ", "L.L.C"][..]),
             ("\"force majeure\" -draft client:must", &["Force\nMajeure"]),
             ("indemn* OR \"third party\"", &["third-party", "indemnities"]),
             ("draft w/2 party", &["draft; third-party"]),
+            ("$500 usc", &["500", "U. S. C"]),
             ("契約", &["契約"]),
             ("\"end note\"", &[]),
         ] {

@@ -3,7 +3,6 @@
 //! They are not refused, because pasted text has them too.
 
 use super::lexer::{LexemeKind, split_lexemes};
-use super::operand::strip_wildcard;
 use crate::fold::is_letter;
 use crate::label::QUOTES;
 
@@ -11,9 +10,7 @@ use crate::label::QUOTES;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum QueryHint {
-    #[error("“{}” was searched as a word; write {operator} for the operator", operator.to_lowercase())]
-    LowerCaseOperator { operator: &'static str },
-    #[error("inside quotes, * and ! are not wildcards; write terminat* pre/1 \"for cause\"")]
+    #[error("* and ? inside a word are not wildcards; write \"licen* fee\"")]
     QuotedWildcard,
     #[error("only double quotes make a phrase, as in \"force majeure\"")]
     UnsupportedQuotes,
@@ -29,13 +26,8 @@ pub fn list_hints(query: &str) -> Vec<QueryHint> {
         }
         let source = &query[lexeme.span.clone()];
         let has_successor = index + 1 < lexemes.len();
-        let operator =
-            ["AND", "OR", "NOT"].into_iter().find(|name| source.eq_ignore_ascii_case(name));
-        if let Some(operator) = operator.filter(|_| has_successor) {
-            hints.insert(QueryHint::LowerCaseOperator { operator });
-        }
         let quoted_parts = source.split(QUOTES).skip(1).step_by(2);
-        if quoted_parts.flat_map(str::split_whitespace).any(|word| strip_wildcard(word).is_some()) {
+        if quoted_parts.flat_map(str::split_whitespace).any(has_inner_wildcard) {
             hints.insert(QueryHint::QuotedWildcard);
         }
         let unquoted = source.trim_start_matches(['\'', '‘', '`', '«', '»', '＂']);
@@ -44,4 +36,8 @@ pub fn list_hints(query: &str) -> Vec<QueryHint> {
         }
     }
     hints.into_iter().collect()
+}
+
+fn has_inner_wildcard(word: &str) -> bool {
+    word.split(['*', '?']).skip(1).any(|rest| rest.starts_with(is_letter)) && !word.contains("://")
 }

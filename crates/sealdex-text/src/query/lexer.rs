@@ -16,6 +16,17 @@ const DASHES: [char; 5] = ['\u{2010}', '\u{2011}', '–', '—', '−'];
 /// Operators of other search tools that take a number, as in `NEAR5`, `ADJ/5` or `ATLEAST5(a)`.
 const NUMBERED_OPERATORS: [&str; 6] = ["NEAR", "ONEAR", "ADJ", "PRE", "WITHIN", "ATLEAST"];
 
+/// The rules by which a query is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Syntax {
+    Current,
+    /// Like `Current`, but `a b OR c` is `(a b) OR c`, the reading with the most matches.
+    WidestOr,
+    /// As in earlier releases: only upper case makes an operator, symbols and quoted wildcards are
+    /// punctuation, and `date:` also matches attachments.
+    Legacy,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum LexemeKind {
     Operand,
@@ -24,6 +35,8 @@ pub(super) enum LexemeKind {
     And,
     Or,
     Not,
+    /// `and`, `or`, `and/or` or `not`, unless in upper case.
+    OperatorOrWord,
     /// `-` directly before what it excludes.
     Minus,
     Pipe,
@@ -174,7 +187,8 @@ fn measure_inner_parenthesis(text: &str) -> Option<usize> {
 fn starts_with_subsections(text: &str) -> bool {
     let measure_short = |text| measure_inner_parenthesis(text).filter(|&length| length <= 6);
     measure_short(text).is_some_and(|length| {
-        text[length..].starts_with(|next: char| next.is_ascii_lowercase())
+        let word = text[length..].split(is_delimiter).next().unwrap_or_default();
+        word.starts_with(|next: char| next.is_ascii_lowercase()) && !is_operator(word)
             || measure_short(&text[length..]).is_some()
     })
 }
@@ -189,15 +203,19 @@ fn classify_word(preceding: &str, word: &str, following: &str) -> LexemeKind {
         "NOT" | "ANDNOT" => return LexemeKind::Not,
         "BUT" if following.split(is_delimiter).next() == Some("NOT") => return LexemeKind::And,
         "TO" if get_previous_word().contains(['[', '{']) => SyntaxProblem::InvalidRange,
-        "TO" | ".."
-            if split_label(get_previous_word()).is_some()
-                && preceding.ends_with(is_digit)
-                && following.starts_with(is_digit) =>
+        ".." if split_label(get_previous_word()).is_some()
+            && preceding.ends_with(is_digit)
+            && following.starts_with(is_digit) =>
         {
             SyntaxProblem::InvalidRange
         }
         "NEAR" | "ONEAR" | "ADJ" | "XOR" | "ANDANY" | "AND/OR" if is_infix => {
             SyntaxProblem::UnsupportedOperator
+        }
+        _ if ["and", "or", "not"].iter().any(|name| word.eq_ignore_ascii_case(name))
+            || is_infix && word.eq_ignore_ascii_case("and/or") =>
+        {
+            return LexemeKind::OperatorOrWord;
         }
         "xfirstword" | "xlastword" => SyntaxProblem::UnsupportedOperator,
         _ if is_foreign_operator(word, is_infix) => SyntaxProblem::UnsupportedOperator,

@@ -3,11 +3,12 @@
 use icu_properties::props::GeneralCategoryGroup;
 
 use super::error::SyntaxProblem;
-use super::lexer::measure_passage;
+use super::lexer::{Syntax, measure_passage};
 use super::pattern::Pattern;
-use super::range::{expand_range, lower_dates};
+use super::range::{expand_range, has_inexact_start, lower_dates};
 use super::text::lower_label_or_pattern;
 use super::tree::Query;
+use crate::amount::is_amount_symbol;
 use crate::date::DocumentDate;
 use crate::fold::{is_in_category, is_invisible, is_letter_or_digit, is_mark};
 use crate::label::{QUOTES, iter_apostrophe_spellings, list_implied_labels, split_label};
@@ -31,32 +32,39 @@ impl From<Query> for Operand {
 }
 
 /// Lowers `source`, which is an operand as typed, with its quotation marks.
-pub(super) fn lower_operand(source: &str) -> Result<Operand, SyntaxProblem> {
+pub(super) fn lower_operand(source: &str, syntax: Syntax) -> Result<Operand, SyntaxProblem> {
     let keyword = normalize_keyword(&source.replace(QUOTES, "")).into_owned();
     if keyword.is_empty() {
         return Err(SyntaxProblem::MissingOperand);
     }
     if let Some(required) = source.strip_prefix('+').filter(|rest| split_label(rest).is_some()) {
-        return lower_operand(required);
+        return lower_operand(required, syntax);
     }
     let range = if source.contains(QUOTES) { Ok(None) } else { expand_range(&keyword) };
+    let range = match range {
+        Ok(Some(_)) if syntax != Syntax::Legacy && has_inexact_start(&keyword) => {
+            Err(SyntaxProblem::InexactRange)
+        }
+        range => range,
+    };
+    let lower_field = |field, text| lower_text(field, text, &keyword, syntax);
     // `wit:—` is pasted text.
     let has_value = |(_, value): &(&str, &str)| !value.trim_matches(['-', '–', '—']).is_empty();
     let Some((name, value)) = split_label(source).filter(has_value) else {
         return match range? {
             Some(keywords) => Ok(lower_keywords(keywords)),
-            None => lower_text(Field::Text, source, &keyword),
+            None => lower_field(Field::Text, source),
         };
     };
     match name.to_ascii_lowercase().as_str() {
         _ if value.starts_with(['[', '{', '<', '>', '(']) && !value.contains('@') => {
             Err(SyntaxProblem::InexactLabel)
         }
-        "date" => lower_date_operand(value, &keyword, range.unwrap_or_default()),
+        "date" => lower_date_operand(value, &keyword, range.unwrap_or_default(), syntax),
         _ if matches!(range, Ok(Some(_))) => Ok(lower_keywords(range?.unwrap_or_default())),
-        "from" => lower_text(Field::From, value, &keyword),
-        "to" => lower_text(Field::To, value, &keyword),
-        "name" => lower_text(Field::Name, value, &keyword),
+        "from" => lower_field(Field::From, value),
+        "to" => lower_field(Field::To, value),
+        "name" => lower_field(Field::Name, value),
         "has" if keyword == "has:warning" => {
             Ok(Query::any([lower_label(&keyword), Query::from_term(HAS_WARNING)]).into())
         }
@@ -113,8 +121,9 @@ fn lower_date_operand(
     value: &str,
     keyword: &str,
     range: Option<Vec<String>>,
+    syntax: Syntax,
 ) -> Result<Operand, SyntaxProblem> {
-    let dates = lower_dates(&value.replace(QUOTES, ""));
+    let dates = lower_dates(&value.replace(QUOTES, ""), syntax);
     let is_date_like = value.contains(|next: char| next.is_ascii_digit() || "*.".contains(next));
     if dates.is_none() && range.is_none() && is_date_like {
         return Err(SyntaxProblem::InvalidDate);
@@ -126,7 +135,12 @@ fn lower_date_operand(
     Ok(Operand { query: Query::any([labels.query].into_iter().chain(dates)), ..labels })
 }
 
-fn lower_text(field: Field, source: &str, keyword: &str) -> Result<Operand, SyntaxProblem> {
+fn lower_text(
+    field: Field,
+    source: &str,
+    keyword: &str,
+    syntax: Syntax,
+) -> Result<Operand, SyntaxProblem> {
     // A field matches any of its words, so `name:*.pdf` and `from:*@acme.com` need no wildcard.
     let is_redundant = |rest: &&str| field != Field::Text && rest.starts_with(['.', '@']);
     let source = source.strip_prefix('*').filter(is_redundant).unwrap_or(source);
@@ -134,7 +148,12 @@ fn lower_text(field: Field, source: &str, keyword: &str) -> Result<Operand, Synt
     let text = stem.unwrap_or(source);
     check_symbols(&mask_quoted(text))?;
     let label = lower_label(keyword);
-    let Some((pattern, word_count)) = Pattern::from_text(field, text, stem.is_some()) else {
+    let mut phrase = source.to_owned();
+    if syntax == Syntax::Legacy {
+        phrase = text.replace(|next| is_amount_symbol(next) || "*!".contains(next), ";");
+        phrase.extend(stem.map(|_| '*'));
+    }
+    let Some((pattern, word_count)) = Pattern::from_text(field, &phrase) else {
         return Ok(label.into());
     };
     let query = lower_label_or_pattern(label, &pattern);

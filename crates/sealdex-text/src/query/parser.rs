@@ -12,24 +12,38 @@
 use std::ops::Range;
 
 use super::error::{QueryError, SyntaxProblem};
-use super::lexer::{Lexeme, LexemeKind, split_lexemes};
+use super::lexer::{Lexeme, LexemeKind, Syntax, split_lexemes};
 use super::operand::{Operand, is_punctuation, lower_operand};
 use super::pattern::Pattern;
 use super::range::expand_range;
+use super::spaced_terms::join_spaced_terms;
 use super::text::lower_pattern;
 use super::tree::Query;
+use super::word_operators::{check_ambiguities, resolve_conjunctions};
 use crate::label::split_label;
 use crate::limits::{MAX_PROXIMITY_DEPTH, MAX_QUERY_DEPTH, MAX_QUERY_WORDS};
 
 /// Parses and lowers `query`. The result may be only exclusions: see [`Query::is_bounded`].
 pub fn parse_query(query: &str) -> Result<Query, QueryError> {
-    Ok(Query::all(Parser::parse_clauses(query)?.into_iter().map(|clause| clause.operand.query)))
+    parse_with_syntax(query, Syntax::Current)
+}
+
+pub(super) fn parse_with_syntax(query: &str, syntax: Syntax) -> Result<Query, QueryError> {
+    let clauses = Parser::parse_clauses(query, syntax)?;
+    Ok(Query::all(clauses.into_iter().map(|clause| clause.operand.query)))
+}
+
+/// Returns the lexemes of `query` in the current syntax. Some words may still have two readings.
+pub(super) fn read_lexemes(query: &str) -> Result<Vec<Lexeme>, QueryError> {
+    let mut lexemes = join_spaced_terms(query, &split_lexemes(query)?);
+    resolve_conjunctions(query, &mut lexemes);
+    Ok(lexemes)
 }
 
 /// Returns the text and the query of each part of `query` that every match must satisfy, without
 /// the exclusions.
 pub fn list_required_operands(query: &str) -> Result<Vec<(&str, Query)>, QueryError> {
-    let clauses = Parser::parse_clauses(query)?.into_iter();
+    let clauses = Parser::parse_clauses(query, Syntax::Current)?.into_iter();
     let operands = clauses.map(|clause| (&query[clause.span], clause.operand.query));
     Ok(operands.filter(|(_, query)| query.is_bounded()).collect())
 }
@@ -45,6 +59,7 @@ struct Clause {
 
 struct Parser<'a> {
     query: &'a str,
+    syntax: Syntax,
     lexemes: Vec<Lexeme>,
     next_index: usize,
     depth: usize,
@@ -52,12 +67,21 @@ struct Parser<'a> {
 }
 
 impl<'a> Parser<'a> {
-    fn parse_clauses(query: &'a str) -> Result<Vec<Clause>, QueryError> {
-        let lexemes = split_lexemes(query)?;
+    fn parse_clauses(query: &'a str, syntax: Syntax) -> Result<Vec<Clause>, QueryError> {
+        let lexemes = if syntax == Syntax::Legacy {
+            let mut lexemes = split_lexemes(query)?;
+            let words = lexemes.iter_mut().filter(|next| next.kind == LexemeKind::OperatorOrWord);
+            words.for_each(|word| word.kind = LexemeKind::Operand);
+            lexemes
+        } else {
+            let lexemes = read_lexemes(query)?;
+            check_ambiguities(query, &lexemes)?;
+            lexemes
+        };
         if lexemes.is_empty() {
             return Err(QueryError::Empty);
         }
-        let mut parser = Self { query, lexemes, next_index: 0, depth: 0, word_count: 0 };
+        let mut parser = Self { query, syntax, lexemes, next_index: 0, depth: 0, word_count: 0 };
         let clauses = parser.parse_group()?;
         match parser.peek_kind() {
             None => Ok(clauses),
@@ -83,7 +107,9 @@ impl<'a> Parser<'a> {
         let span = first[0].span.start..last[kept_count - 1].span.end;
         conjunctions.push(last);
         // Those tools disagree on whether `a b OR c` needs `a`.
-        if conjunctions.iter().flatten().any(|clause| clause.is_juxtaposed) {
+        if self.syntax == Syntax::Current
+            && conjunctions.iter().flatten().any(|clause| clause.is_juxtaposed)
+        {
             return Err(self.build_error(or_index, SyntaxProblem::AmbiguousOr));
         }
         let operand = join_alternatives(conjunctions.into_iter().map(join_clauses).collect());
@@ -208,7 +234,7 @@ impl<'a> Parser<'a> {
         self.next_index += 1;
         let words = Query::all([operand.query, self.lower_lexeme(index + 1)?.query]);
         let value = self.get_source(index + 1);
-        let label = lower_operand(&[source, value].concat());
+        let label = lower_operand(&[source, value].concat(), self.syntax);
         if matches!(expand_range(value), Ok(Some(_))) {
             return label.map_err(|problem| self.build_error(index + 1, problem));
         }
@@ -216,7 +242,7 @@ impl<'a> Parser<'a> {
     }
 
     fn lower_lexeme(&mut self, index: usize) -> Result<Operand, QueryError> {
-        let operand = lower_operand(self.get_source(index))
+        let operand = lower_operand(self.get_source(index), self.syntax)
             .map_err(|problem| self.build_error(index, problem))?;
         self.word_count += operand.word_count;
         if self.word_count > MAX_QUERY_WORDS {

@@ -1,11 +1,12 @@
 //! Conditions on the positions of words.
 
+use crate::amount::is_amount_symbol;
 use crate::fold::fold_words;
 use crate::term::{Field, Term};
-use crate::tokenizer::{Token, join_group, visit_token_groups};
+use crate::tokenizer::{Token, iter_groups, join_group, visit_token_spans};
 
 /// An abbreviation of fewer letters does not match the undotted word: `U.S.` is not `us`.
-const MIN_JOINED_CHARACTERS: usize = 3;
+pub(super) const MIN_JOINED_CHARACTERS: usize = 3;
 
 /// Matches spans of a document's tokens.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -29,20 +30,33 @@ pub(super) enum Pattern {
 
 impl Pattern {
     /// Returns the phrase of the tokens of `text` and their number, or `None` if it has none.
-    pub fn from_text(field: Field, text: &str, is_prefix: bool) -> Option<(Self, usize)> {
+    pub fn from_text(field: Field, text: &str) -> Option<(Self, usize)> {
         let folded = fold_words(text);
-        let mut groups = Vec::new();
-        visit_token_groups(&folded, |group| groups.push(group.to_vec()));
-        let elements = Vec::from_iter(groups.iter().enumerate().map(|(index, group)| {
-            let previous = groups[..index].last().and_then(|previous| previous.last());
-            Self::from_group(field, previous, group, is_prefix && index + 1 == groups.len())
-        }));
+        let mut elements = Vec::new();
+        let mut token_count = 0;
+        let mut previous = None;
+        visit_token_spans(&folded, |span, term| {
+            let last = span[span.len() - 1];
+            let groups = iter_groups(span).map(|group| Self::from_group(field, previous, group));
+            match term {
+                Some(term) if term.contains(is_amount_symbol) => {
+                    elements.push(Self::from_word(field, term, last));
+                }
+                Some(term) if span.len() >= MIN_JOINED_CHARACTERS => {
+                    let joined = Self::from_word(field, term, last);
+                    elements.push(Self::Any(vec![Self::Sequence(groups.collect()), joined]));
+                }
+                _ => elements.extend(groups),
+            }
+            token_count += span.len();
+            previous = Some(last);
+        });
         let pattern = match <[Self; 1]>::try_from(elements) {
             Ok([only]) => only,
             Err(elements) if elements.is_empty() => return None,
             Err(elements) => Self::Sequence(elements),
         };
-        Some((pattern, groups.iter().map(Vec::len).sum()))
+        Some((pattern, token_count))
     }
 
     pub fn get_parts(&self) -> &[Self] {
@@ -79,18 +93,15 @@ impl Pattern {
         usize::from(matches!(self, Self::Near { .. })) + nested_depth.unwrap_or(0)
     }
 
-    fn from_group(
-        field: Field,
-        previous: Option<&Token>,
-        group: &[Token],
-        is_prefix: bool,
-    ) -> Self {
-        let build_leaf = |word: &str, is_prefix| {
-            let term = field.build_term(word);
-            if is_prefix { Self::Prefix(term) } else { Self::Word(term) }
-        };
+    /// Returns `word`, as a prefix if a wildcard follows its `last` token.
+    fn from_word(field: Field, word: &str, last: Token) -> Self {
+        let term = field.build_term(word);
+        if last.has_wildcard() { Self::Prefix(term) } else { Self::Word(term) }
+    }
+
+    fn from_group(field: Field, previous: Option<Token>, group: &[Token]) -> Self {
         match (previous, group) {
-            (Some(&previous), &[token])
+            (Some(previous), &[token])
                 if previous.is_unspaced
                     && token.is_unspaced
                     && token.is_attached()
@@ -99,17 +110,15 @@ impl Pattern {
                 let pair = field.build_term(&join_group(&[previous, token]));
                 Self::Attached { word: field.build_term(token.word), pair }
             }
-            (_, [token]) => build_leaf(token.word, is_prefix && !token.is_unspaced),
+            (_, &[token]) => Self::from_word(field, token.word, token),
             _ => {
-                let leaves = (1..).zip(group).map(|(number, token)| {
-                    build_leaf(token.word, is_prefix && number == group.len())
-                });
+                let leaves = group.iter().map(|&token| Self::from_word(field, token.word, token));
                 let separate = Self::Sequence(leaves.collect());
                 let joined = join_group(group);
                 if joined.chars().count() < MIN_JOINED_CHARACTERS && group[1].separator == "." {
                     return separate;
                 }
-                Self::Any(vec![separate, build_leaf(&joined, is_prefix)])
+                Self::Any(vec![separate, Self::from_word(field, &joined, group[group.len() - 1])])
             }
         }
     }

@@ -4,11 +4,13 @@ use std::ops::RangeInclusive;
 
 use super::check::{Check, Condition};
 use super::error::SyntaxProblem;
+use super::lexer::Syntax;
 use super::tree::Query;
+use crate::amount::is_currency_symbol;
 use crate::date::{format_day, parse_day, parse_period};
 use crate::label::split_label;
 use crate::limits::{MAX_QUERY_WORDS, MAX_TERM_BYTES};
-use crate::term::HAS_SEVERAL_DATES;
+use crate::term::{HAS_FOREIGN_DATES, HAS_SEVERAL_DATES};
 
 /// Lists the keywords of `year:2018..2021` or `signed:2002-08-01..2002-08-31`. Returns `None` if
 /// the normalized `keyword` does not look like a range.
@@ -25,6 +27,17 @@ pub(super) fn expand_range(keyword: &str) -> Result<Option<Vec<String>>, SyntaxP
     let (prefix, first) = head.split_at(head.trim_end_matches(is_digit).len());
     let keywords = expand_numbers(prefix, first, last).or_else(|| expand_days(head, last));
     keywords.map(Some).ok_or(SyntaxProblem::InvalidRange)
+}
+
+/// Whether the range `keyword` starts with a negative, decimal or grouped number, as `amt:1.5..10`
+/// does. [`expand_range`] would count only through its last digits.
+pub(super) fn has_inexact_start(keyword: &str) -> bool {
+    let value = split_label(keyword).map_or(keyword, |(_, value)| value);
+    let first = value.rsplit_once("..").unwrap_or_default().0.replace(is_currency_symbol, "");
+    let number = first.strip_prefix('-').unwrap_or(&first);
+    number.bytes().all(|byte| byte.is_ascii_digit() || b".,".contains(&byte))
+        && number.matches('.').count() <= 1
+        && first.contains(['-', '.', ','])
 }
 
 /// Pads each number with zeros to the width of `first`.
@@ -45,10 +58,22 @@ fn expand_days(head: &str, last: &str) -> Option<Vec<String>> {
 }
 
 /// Returns the query for the value of `date:`, which is a period or a range with optional ends.
-pub(super) fn lower_dates(value: &str) -> Option<Query> {
+pub(super) fn lower_dates(value: &str, syntax: Syntax) -> Option<Query> {
     let days = parse_days(value).filter(|days| !days.is_empty())?;
-    let check = Query::Check(Box::new(Check(Condition::AnyDate(days.clone()))));
-    Some(Query::any([Query::Date(days), Query::all([Query::from_term(HAS_SEVERAL_DATES), check])]))
+    let later =
+        Query::all([Query::from_term(HAS_SEVERAL_DATES), Query::from_any_date(days.clone())]);
+    let foreign = (syntax == Syntax::Legacy).then(|| {
+        let check = Query::Check(Box::new(Check(Condition::AnyFileDate(days.clone()))));
+        Query::all([Query::from_term(HAS_FOREIGN_DATES), check])
+    });
+    Some(Query::any([Query::Date(days), later].into_iter().chain(foreign)))
+}
+
+impl Query {
+    /// Returns the check that any of a document's own dates is among `days`.
+    pub(crate) fn from_any_date(days: RangeInclusive<i32>) -> Self {
+        Self::Check(Box::new(Check(Condition::AnyDate(days))))
+    }
 }
 
 fn parse_days(value: &str) -> Option<RangeInclusive<i32>> {

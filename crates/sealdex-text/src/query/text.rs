@@ -3,8 +3,10 @@
 use super::check::{Check, Condition};
 use super::pattern::Pattern;
 use super::tree::Query;
+use crate::amount::is_amount_symbol;
 use crate::compound::is_word_or_compound;
 use crate::fold::{fold_words, is_unspaced};
+use crate::label::split_label;
 use crate::normalize::normalize_keyword;
 use crate::term::{Field, HAS_TEXT, Term, build_label_only_term, is_internal};
 
@@ -23,13 +25,37 @@ impl Query {
         let pattern = if !is_word_or_compound(&folded) {
             None
         } else if folded.contains(is_unspaced) {
-            Pattern::from_text(Field::Text, &folded, false).map(|(pattern, _)| pattern)
+            Pattern::from_text(Field::Text, &folded).map(|(pattern, _)| pattern)
         } else {
             Some(Pattern::Word(Field::Text.build_term(&folded)))
         };
         match pattern {
             Some(pattern) => lower_label_or_pattern(label, &pattern),
             None => label,
+        }
+    }
+
+    /// Like [`Self::from_keyword`], but a `keyword` that no single term of a text can spell, such
+    /// as `force majeure` or `§1983`, also matches as a phrase. Access rules cannot use this.
+    pub fn from_keyword_or_phrase(keyword: &str) -> Self {
+        let label = Self::from_keyword(keyword);
+        if keyword.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            || split_label(keyword).is_some()
+        {
+            return label;
+        }
+        let folded = fold_words(keyword.trim());
+        if is_word_or_compound(&folded) {
+            return label;
+        }
+        // A single word with punctuation, such as `c++` or `-5`, is only a label.
+        let is_marked_number =
+            folded.contains(|next| is_amount_symbol(next) || "§¶".contains(next));
+        match Pattern::from_text(Field::Text, &folded.replace(['*', '!'], " ")) {
+            Some((pattern, token_count)) if token_count > 1 || is_marked_number => {
+                lower_label_or_pattern(label, &pattern)
+            }
+            _ => label,
         }
     }
 }

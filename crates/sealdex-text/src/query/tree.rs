@@ -36,6 +36,11 @@ impl Query {
         Self::combine_parts(parts, false)
     }
 
+    /// Returns the query that every document matches, or none.
+    pub fn from_constant(value: bool) -> Self {
+        Self::combine_parts([], value)
+    }
+
     /// Returns the query for exactly this index term.
     pub fn from_term(term: impl Into<Term>) -> Self {
         Self::Term(term.into())
@@ -103,7 +108,7 @@ impl Query {
         self.evaluate(&mut |_| Some(false)) == Some(false)
     }
 
-    /// Whether this leaf is unknown for a document that an older analyzer indexed.
+    /// Whether this leaf is unknown for a document of which only the words are known.
     pub fn needs_current_analyzer(&self) -> bool {
         let Self::Term(term) = self else { return true };
         term.contains(is_unspaced) || is_extracted(term)
@@ -111,17 +116,28 @@ impl Query {
 
     /// Returns a query for the documents that may match, whatever the unknown leaves' values are.
     pub fn remove_leaves(&self, is_unknown: impl Fn(&Self) -> bool) -> Self {
-        self.replace_unknown_leaves(&is_unknown, true)
+        self.replace_leaves(&|leaf, is_positive| match is_unknown(leaf) {
+            true => Self::from_constant(is_positive),
+            false => leaf.clone(),
+        })
     }
 
-    fn replace_unknown_leaves(&self, is_unknown: &impl Fn(&Self) -> bool, value: bool) -> Self {
-        let replace = |part: &Self| part.replace_unknown_leaves(is_unknown, value);
+    /// `replace_leaf` gets each leaf, and whether an even number of negations applies to it.
+    pub(crate) fn replace_leaves(&self, replace_leaf: &impl Fn(&Self, bool) -> Self) -> Self {
+        self.replace_leaves_under(replace_leaf, true)
+    }
+
+    fn replace_leaves_under(
+        &self,
+        replace_leaf: &impl Fn(&Self, bool) -> Self,
+        is_positive: bool,
+    ) -> Self {
+        let replace = |part: &Self| part.replace_leaves_under(replace_leaf, is_positive);
         match self {
             Self::All(parts) => Self::all(parts.iter().map(replace)),
             Self::Any(parts) => Self::any(parts.iter().map(replace)),
-            Self::Not(part) => !part.replace_unknown_leaves(is_unknown, !value),
-            leaf if is_unknown(leaf) => Self::combine_parts([], value),
-            leaf => leaf.clone(),
+            Self::Not(part) => !part.replace_leaves_under(replace_leaf, !is_positive),
+            leaf => replace_leaf(leaf, is_positive),
         }
     }
 

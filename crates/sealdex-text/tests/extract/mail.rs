@@ -1,9 +1,11 @@
 //! MIME messages, mailboxes and Outlook items.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use sealdex_text::{Extraction, FileDate};
+use sealdex_text::{DocumentDate, Extraction, FileDate, PART_SEPARATOR};
 
-use crate::helpers::{LEASE_PDF, assert_phrases, assert_warns, build_compound_file, extract_bytes};
+use crate::helpers::{
+    LEASE_PDF, assert_phrases, assert_warns, build_compound_file, build_zip, extract_bytes,
+};
 
 const MESSAGE: &str = "From: Ada <ada@firm.example>\nBcc: eli@firm.example\nSubject: Offer\n\
     Date: Thu, 1 Aug 2002 22:00:00 -0500\nContent-Transfer-Encoding: quoted-printable\n\n\
@@ -18,6 +20,39 @@ fn extract_part(headers: &str, content: &[u8]) -> Extraction {
             "Content-Type: multipart/mixed; boundary=b\n\n--b\n{headers}\nContent-Transfer-Encoding: base64\n\n{encoded}\n"
         ),
     )
+}
+
+#[test]
+fn members_have_their_own_text_and_date_and_attachments_date_nothing() {
+    let attachment = r"{\rtf1{\info{\creatim\yr2005\mo3\dy4}}draft}";
+    let forwarded = format!(
+        "From: bo@firm.example\nSubject: Renewal\nContent-Type: multipart/mixed; boundary=b\n\n\
+         --b\nContent-Type: application/rtf\n\n{attachment}\n\
+         --b\nContent-Type: message/rfc822\n\n{MESSAGE}\n--b--\n"
+    );
+    let dated = format!("Date: Mon, 2 Feb 2026 10:00:00 +0000\n{forwarded}");
+    let mailbox = format!("From bo 10:00\n{dated}\nFrom ada 22:00\n{MESSAGE}");
+    let archive =
+        build_zip(&[("a.mbox", mailbox.as_str()), ("b.txt", "notes"), ("c.rtf", attachment)]);
+    let expected = ["Renewal 2026-02-02", "Offer 2002-08-01", "b.txt ", "c.rtf 2005-03-04"];
+    for (extraction, expected) in [
+        (extract_bytes("a.eml", &forwarded), &["Renewal "][..]),
+        (extract_bytes("a.eml", &dated), &expected[..1]),
+        (extract_bytes("a.mbox", &mailbox), &expected[..2]),
+        (extract_bytes("a.zip", archive), &expected),
+    ] {
+        let parts = Vec::from_iter(extraction.text.split(PART_SEPARATOR));
+        let members = extraction.members.iter().map(|member| {
+            let own_parts = &parts[member.parts.start as usize..member.parts.end as usize];
+            let title = own_parts.iter().find(|part| !part.contains('@')).unwrap();
+            let dates = extraction.fields.select_member(member).dates.into_iter();
+            format!(
+                "{title} {}",
+                String::from_iter(dates.map(|date| DocumentDate::from(date).to_string()))
+            )
+        });
+        assert_eq!(Vec::from_iter(members), expected);
+    }
 }
 
 #[test]

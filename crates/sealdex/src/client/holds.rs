@@ -54,11 +54,19 @@ pub(super) async fn run_hold_command(arguments: HoldArguments) -> Result<()> {
             let list: HoldListResponse = gateway.get_json("/v1/holds").await?;
             let mut rows = vec![["NAME", "CREATED", "BY", "QUERY"].map(String::from)];
             rows.extend(list.holds.iter().map(
-                |HoldResponse { name, query, created_by, created_at }| {
+                |HoldResponse { name, query, created_by, created_at, .. }| {
                     [name, created_at, created_by, query].map(|cell| escape_text(cell).into_owned())
                 },
             ));
-            (json!(list), format_table(&rows))
+            let mut text = format_table(&rows);
+            for hold in list.holds.iter().filter(|hold| hold.has_two_meanings) {
+                text += &format!(
+                    "warning: the query of {:?} had a different meaning in the release that stored it; \
+                     the hold covers both the old and the new meaning\n",
+                    hold.name
+                );
+            }
+            (json!(list), text)
         }
         HoldCommand::Release { name } => {
             let reply = gateway

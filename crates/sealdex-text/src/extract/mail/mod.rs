@@ -37,6 +37,7 @@ pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) -> Result {
     messages.push(&bytes[start..]);
     messages.retain(|message| !message.trim_ascii().is_empty());
     for (index, message) in messages.into_iter().enumerate() {
+        output.begin_member();
         output.read_nested(&format!("message {}", index + 1), |output| {
             extract_message(message, output)
         });
@@ -83,6 +84,7 @@ fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Resu
         };
     };
     headers::extract_headers(&message, output);
+    output.is_attachment = true;
     let media_type = match message.content_type() {
         Some(value) => format!("{}/{}", value.ctype(), value.subtype().unwrap_or_default()),
         None => default_type.to_owned(),

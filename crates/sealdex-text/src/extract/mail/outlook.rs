@@ -55,6 +55,7 @@ pub(in crate::extract) fn extract_message(
     let fixed_properties = storages.read_stream(path, PROPERTIES_STREAM)?.unwrap_or_default();
     let mut item = Item { storages, path, fixed_properties };
     output.read_nested("", |output| item.extract_headers(output));
+    output.is_attachment = true;
     output.read_nested("", |output| item.extract_bodies(output));
     for attachment in item.storages.list_storages(path, "__attach") {
         let name = item.read_string(&attachment, ATTACHMENT_NAME)?;

@@ -1,0 +1,91 @@
+//! The text and the members of a file, as its record has them.
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use sealdex_text::query::Query;
+use sealdex_text::{
+    ANALYZER_VERSION, ExtractedText, Member, PART_SEPARATOR, extract_words, restore_text,
+};
+
+use super::encode::has_unknown_members;
+use super::layout::Record;
+use crate::document::{Body, BodyKind, Document};
+
+impl Record {
+    /// Returns `None` if only the words of the content are known.
+    pub fn restore_extracted_text(&self) -> Option<ExtractedText> {
+        let details = self.get_details().filter(|details| details.analyzer_version > 0)?;
+        let stream = &details.stream[..details.text_stream_bytes as usize];
+        let mut text = restore_text(&self.list_words(), stream);
+        // See `is_exported_by_previous_version`.
+        text.truncate(text.trim_end_matches(PART_SEPARATOR).len());
+        text.extend((details.analyzer_version == ANALYZER_VERSION).then_some(PART_SEPARATOR));
+        Some(ExtractedText {
+            text,
+            fields: details.fields,
+            warning: details.warning.map(str::to_owned),
+            members: details.members.unwrap_or_default(),
+        })
+    }
+
+    /// Adds to a new extraction of this file what only the record has: an import may have supplied
+    /// it, or OCR that this gateway lacks.
+    pub fn complete_extraction(&self, extracted: &mut ExtractedText) {
+        let Some(stored) = self.restore_extracted_text() else { return };
+        let words = HashSet::from_iter(extract_words(&extracted.text));
+        for part in stored.text.split(PART_SEPARATOR) {
+            if extract_words(part).iter().any(|word| !words.contains(word)) {
+                extracted.text.push(PART_SEPARATOR);
+                extracted.text.push_str(part);
+            }
+        }
+        let fields = &mut extracted.fields;
+        if fields.dates.is_empty() {
+            fields.dates = stored.fields.dates;
+        }
+        for (values, stored) in
+            [(&mut fields.from, stored.fields.from), (&mut fields.to, stored.fields.to)]
+        {
+            let known = HashSet::from_iter(values.clone());
+            values.extend(stored.into_iter().filter(|value| !known.contains(value)));
+        }
+    }
+
+    /// Whether the document matches `query`, and so does each member if it is a mailbox or archive.
+    /// A member has the labels and the file name of the whole.
+    pub fn matches_in_all_members(&self, query: &Query) -> bool {
+        let BodyKind::File { name, .. } = self.get_kind() else {
+            return self.matches(query);
+        };
+        let mut members =
+            self.get_details().and_then(|details| details.members).unwrap_or_default();
+        if has_unknown_members(&self.get_kind(), self.get_analyzer_version()) {
+            // The members are unknown, so one may have no text and no date.
+            members.push(Member::default());
+        } else if members.len() < 2 {
+            return self.matches(query);
+        }
+        let file = self.restore_extracted_text().unwrap_or_default();
+        let parts = Vec::from_iter(file.text.split_inclusive(PART_SEPARATOR));
+        let keywords = Vec::from_iter(self.list_labels().into_iter().map(str::to_owned));
+        let matches_member = |member: &Member| {
+            let own_parts = parts.iter().skip(member.parts.start as usize).take(member.parts.len());
+            let body = Body::File {
+                name: name.clone(),
+                media_type: String::new(),
+                words: Vec::new(),
+                content: Bytes::new().into(),
+                source: None,
+                extracted: Some(ExtractedText {
+                    text: own_parts.copied().collect(),
+                    fields: file.fields.select_member(member),
+                    warning: file.warning.clone(),
+                    members: Vec::new(),
+                }),
+            };
+            let document = Document { id: self.get_id(), keywords: keywords.clone(), body };
+            Self::encode(&document).is_ok_and(|record| record.matches(query))
+        };
+        self.matches(query) && members.iter().all(matches_member)
+    }
+}

@@ -1,0 +1,113 @@
+//! Words that may be operators or text: `and`, `or` and `not` in lower case, and `to` in a range.
+
+use std::ops::Range;
+
+use super::error::QueryError;
+use super::lexer::{Lexeme, LexemeKind};
+use crate::label::split_label;
+
+/// A refusal shows this many bytes of the query on either side of the word.
+const CONTEXT_BYTES: usize = 60;
+
+/// A word with two readings.
+struct Ambiguity {
+    span: Range<usize>,
+    /// The bytes that `operator` replaces.
+    operator_span: Range<usize>,
+    operator: &'static str,
+}
+
+/// Turns an `and` between two operands, and a `not` after it, into operators.
+pub(super) fn resolve_conjunctions(query: &str, lexemes: &mut [Lexeme]) {
+    use LexemeKind::{And, Close, Minus, Not, Open, Operand, OperatorOrWord};
+    for index in 0..lexemes.len() {
+        if lexemes[index].kind != OperatorOrWord {
+            continue;
+        }
+        let is_word = |lexeme: &Lexeme, word| query[lexeme.span.clone()].eq_ignore_ascii_case(word);
+        let previous = lexemes[..index].last();
+        let neighbors = [previous, lexemes.get(index + 1)].map(|lexeme| Some(lexeme?.kind));
+        if is_word(&lexemes[index], "and") {
+            lexemes[index].kind = match neighbors {
+                [Some(Operand | Close), Some(Operand | Open | Not | Minus | OperatorOrWord)] => And,
+                _ => Operand,
+            };
+        } else if is_word(&lexemes[index], "not")
+            && previous.is_some_and(|lexeme| lexeme.kind == And && is_word(lexeme, "and"))
+        {
+            lexemes[index].kind = Not;
+        }
+    }
+}
+
+/// Refuses `query` with both spellings if a word of it has two readings.
+pub(super) fn check_ambiguities(query: &str, lexemes: &[Lexeme]) -> Result<(), QueryError> {
+    let mut ambiguities = list_ambiguities(query, lexemes);
+    let Some(span) = ambiguities.first().map(|first| first.span.clone()) else { return Ok(()) };
+    let first = lexemes.partition_point(|lexeme| lexeme.span.start + CONTEXT_BYTES < span.start);
+    let last = lexemes.partition_point(|lexeme| lexeme.span.end <= span.end + CONTEXT_BYTES) - 1;
+    let start = lexemes[first].span.start.min(ambiguities[0].operator_span.start);
+    let end = lexemes[last].span.end.max(ambiguities[0].operator_span.end);
+    ambiguities.retain(|ambiguity| ambiguity.operator_span.end <= end);
+    let quoted = ambiguities
+        .iter()
+        .map(|Ambiguity { span, .. }| (span.clone(), format!("\"{}\"", &query[span.clone()])));
+    Err(QueryError::AmbiguousWord {
+        position: query[..span.start].chars().count() + 1,
+        word: query[span].to_owned(),
+        as_operator: write_operators(query, start..end, &ambiguities),
+        as_word: replace_spans(query, start..end, quoted),
+    })
+}
+
+/// Returns `query` with each word that has two readings written as the operator.
+pub(super) fn spell_operators(query: &str, lexemes: &[Lexeme]) -> String {
+    write_operators(query, 0..query.len(), &list_ambiguities(query, lexemes))
+}
+
+fn list_ambiguities(query: &str, lexemes: &[Lexeme]) -> Vec<Ambiguity> {
+    let get_source = |index: usize| lexemes.get(index).map_or("", |next| &query[next.span.clone()]);
+    let ambiguities = lexemes.iter().enumerate().filter_map(|(index, Lexeme { kind, span })| {
+        let [name, previous] = [2, 1].map(|offset| get_source(index.wrapping_sub(offset)));
+        let is_range = || {
+            (split_label(previous).is_some() || matches!(split_label(name), Some((_, ""))))
+                && previous.ends_with(|last: char| last.is_ascii_digit())
+                && get_source(index + 1).starts_with(|first: char| first.is_ascii_digit())
+        };
+        let is_word = |word| get_source(index).eq_ignore_ascii_case(word);
+        let (operator_span, operator) = match kind {
+            LexemeKind::OperatorOrWord if !is_word("not") => (span.clone(), "OR"),
+            LexemeKind::OperatorOrWord if previous.eq_ignore_ascii_case("but") => {
+                (lexemes[index - 1].span.start..span.end, "BUT NOT")
+            }
+            LexemeKind::OperatorOrWord => (span.clone(), "NOT"),
+            LexemeKind::Operand
+                if ["to", "through", "thru", "until"].into_iter().any(is_word) && is_range() =>
+            {
+                (lexemes[index - 1].span.end..lexemes[index + 1].span.start, "..")
+            }
+            _ => return None,
+        };
+        Some(Ambiguity { span: span.clone(), operator_span, operator })
+    });
+    ambiguities.collect()
+}
+
+fn write_operators(query: &str, range: Range<usize>, ambiguities: &[Ambiguity]) -> String {
+    let replacements = ambiguities.iter().map(|word| (word.operator_span.clone(), word.operator));
+    replace_spans(query, range, replacements)
+}
+
+/// Returns the `range` of `query`, with the ascending `replacements` applied.
+fn replace_spans(
+    query: &str,
+    mut range: Range<usize>,
+    replacements: impl Iterator<Item = (Range<usize>, impl AsRef<str>)>,
+) -> String {
+    let mut text = String::new();
+    for (span, replacement) in replacements {
+        text.extend([&query[range.start..span.start], replacement.as_ref()]);
+        range.start = span.end;
+    }
+    text + &query[range]
+}
