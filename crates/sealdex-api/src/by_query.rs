@@ -12,6 +12,9 @@ pub struct UpdateByQueryBody {
     pub query: String,
     pub add_keywords: Option<Vec<String>>,
     pub remove_keywords: Option<Vec<String>>,
+    /// Changes nothing, and returns a `DryRunResponse`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub dry_run: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -25,8 +28,29 @@ pub struct UpdateByQueryResponse {
 #[serde(deny_unknown_fields)]
 pub struct DeleteByQueryBody {
     pub query: String,
-    /// Nothing is deleted unless this is the number of matches.
-    pub expected_count: u64,
+    /// Nothing is deleted unless this is the count of a dry run, which alone may omit it.
+    pub expected_count: Option<u64>,
+    /// Changes nothing, and returns a `DryRunResponse`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub dry_run: bool,
+}
+
+/// What a change by query would apply to.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct DryRunResponse {
+    /// The number of `ids`.
+    pub count: u64,
+    pub ids: Vec<String>,
+    /// The mailboxes and archives that a deletion leaves, because only some of their members match.
+    pub excluded_ids: Vec<String>,
+}
+
+/// The reply `T` to a change by query, or that to its dry run.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum ChangeResponse<T> {
+    Applied(T),
+    DryRun(DryRunResponse),
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -43,6 +43,7 @@ mod limits;
 mod log;
 mod membership;
 mod memory;
+mod partial_matches;
 mod read;
 mod record;
 mod reindex;

@@ -99,18 +99,33 @@ class Client:
         )
 
     def update_by_query(
-        self, query: str, add_keywords: Iterable[str] = (), remove_keywords: Iterable[str] = ()
+        self,
+        query: str,
+        add_keywords: Iterable[str] = (),
+        remove_keywords: Iterable[str] = (),
+        *,
+        dry_run: bool = False,
     ) -> int:
-        """Change the labels of every match, and return the number of changed documents."""
-        body = {"query": query, **encode_label_change(add_keywords, remove_keywords)}
-        response = self._transport.send_request("POST", "/v1/update-by-query", json=body)
-        return int(response.json()["updated"])
+        """Change the labels of every match, and return the number of changed documents.
 
-    def delete_by_query(self, query: str, expected_count: int) -> int:
-        """Delete every match if there are `expected_count`, and return the number of deletes."""
-        body = {"query": query, "expected_count": expected_count}
+        With `dry_run`, change nothing and return the number of matches.
+        """
+        change = encode_label_change(add_keywords, remove_keywords)
+        body = {"query": query, "dry_run": dry_run, **change}
+        response = self._transport.send_request("POST", "/v1/update-by-query", json=body)
+        return int(response.json()["count" if dry_run else "updated"])
+
+    def delete_by_query(
+        self, query: str, expected_count: int | None = None, *, dry_run: bool = False
+    ) -> int:
+        """Delete every match if there are `expected_count`, and return the number of deletes.
+
+        A mailbox or archive counts only if all its members match. With `dry_run`, delete nothing
+        and return the value for `expected_count`.
+        """
+        body = {"query": query, "expected_count": expected_count, "dry_run": dry_run}
         response = self._transport.send_request("POST", "/v1/delete-by-query", json=body)
-        return int(response.json()["deleted"])
+        return int(response.json()["count" if dry_run else "deleted"])
 
     def export_by_query(self, query: str, path: str | os.PathLike[str]) -> None:
         """Write the contents of all matches and manifest.csv to the ZIP archive at `path`."""

@@ -185,7 +185,9 @@ impl Selection {
                 continue;
             }
             let new_version = match &self.change {
-                MatchChange::Delete { .. } => Some(None),
+                MatchChange::Delete { .. } => {
+                    record.matches_in_all_members(&self.query).then_some(None)
+                }
                 MatchChange::Relabel(change) => change.apply_to_record(record)?.map(Some),
             };
             operations.extend(new_version.map(|record| LoggedOperation::new(hash, record)));

@@ -2,9 +2,11 @@
 
 use axum::extract::Request;
 use sealdex_api::{
-    DeleteByQueryBody, DeleteByQueryResponse, UpdateByQueryBody, UpdateByQueryResponse,
+    ChangeResponse, DeleteByQueryBody, DeleteByQueryResponse, DryRunResponse, UpdateByQueryBody,
+    UpdateByQueryResponse,
 };
 use sealdex_client::{LabelChange, MatchChange};
+use sealdex_text::query::Query;
 use serde::Serialize;
 use serde_json::json;
 
@@ -18,7 +20,7 @@ use crate::response::respond_with_json;
 /// Add labels to every match of a query, and remove others
 #[utoipa::path(post, path = "/v1/update-by-query", request_body = UpdateByQueryBody,
     params(("Idempotency-Key" = Option<String>, Header)),
-    responses((status = 200, description = "All changes are durable", body = UpdateByQueryResponse)))]
+    responses((status = 200, description = "All changes are durable", body = ChangeResponse<UpdateByQueryResponse>)))]
 pub(crate) async fn update_by_query(
     context: &mut RequestContext,
     request: Request,
@@ -27,6 +29,9 @@ pub(crate) async fn update_by_query(
     context.set_audit_target(&body);
     let [added, removed] = [&body.add_keywords, &body.remove_keywords].map(Option::as_deref);
     let change = LabelChange::new(added.unwrap_or_default(), removed.unwrap_or_default())?;
+    if body.dry_run {
+        return Ok(respond_with_json(&select_documents(context, &body.query, false).await?.1));
+    }
     Ok(respond_with_json(
         &change_matches(context, &body, &body.query, MatchChange::Relabel(change)).await?,
     ))
@@ -35,14 +40,20 @@ pub(crate) async fn update_by_query(
 /// Delete every match of a query, if their number is as expected and none is on hold
 #[utoipa::path(post, path = "/v1/delete-by-query", request_body = DeleteByQueryBody,
     params(("Idempotency-Key" = Option<String>, Header)),
-    responses((status = 200, description = "All deletes are durable", body = DeleteByQueryResponse)))]
+    responses((status = 200, description = "All deletes are durable", body = ChangeResponse<DeleteByQueryResponse>)))]
 pub(crate) async fn delete_by_query(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
     let body: DeleteByQueryBody = read_json(context, request.into_body()).await?;
     context.set_audit_target(&body);
-    let change = MatchChange::Delete { expected_count: body.expected_count };
+    if body.dry_run {
+        return Ok(respond_with_json(&select_documents(context, &body.query, true).await?.1));
+    }
+    let expected_count = body.expected_count.ok_or_else(|| {
+        ApiError::invalid_input("missing field `expected_count`; `dry_run` returns its value")
+    })?;
+    let change = MatchChange::Delete { expected_count };
     let deleted = change_matches(context, &body, &body.query, change).await?.updated;
     Ok(respond_with_json(&DeleteByQueryResponse { deleted }))
 }
@@ -55,8 +66,9 @@ async fn change_matches(
     change: MatchChange,
 ) -> Result<UpdateByQueryResponse, ApiError> {
     let attempt = context.get_attempt().clone();
-    let (query, ids) = find_matches(context, query_text, |id| 64 + id.len()).await?;
-    let matched = ids.len() as u64;
+    let is_deletion = matches!(change, MatchChange::Delete { .. });
+    let (query, DryRunResponse { count: matched, ids, .. }) =
+        select_documents(context, query_text, is_deletion).await?;
     let restriction = context.caller.restriction.clone();
     let mut update =
         context.state.client.begin_query_update((query_text, query), change, attempt, restriction);
@@ -68,4 +80,20 @@ async fn change_matches(
     context.set_audit_target(&target);
     result.map_err(|error| error.with_applied_count(updated))?;
     Ok(UpdateByQueryResponse { matched, updated })
+}
+
+/// Returns the parsed `query_text` and the documents that a change by it applies to.
+async fn select_documents(
+    context: &mut RequestContext,
+    query_text: &str,
+    is_deletion: bool,
+) -> Result<(Query, DryRunResponse), ApiError> {
+    let (query, mut ids) = find_matches(context, query_text, |id| 64 + 2 * id.len()).await?;
+    let mut excluded_ids = Vec::new();
+    if is_deletion {
+        let restriction = context.caller.restriction.clone();
+        excluded_ids = context.state.client.list_partial_matches(&query, restriction).await?;
+    }
+    ids.retain(|id| excluded_ids.binary_search(id).is_err());
+    Ok((query, DryRunResponse { count: ids.len() as u64, ids, excluded_ids }))
 }

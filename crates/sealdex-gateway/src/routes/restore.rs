@@ -10,6 +10,7 @@ use sealdex_api::RestoreResponse;
 use sealdex_client::{
     Body, Content, Document, EncodedDocuments, Hold, Importer, MemoryAccount, MemoryReservation,
 };
+use sealdex_text::ExtractedText;
 use tempfile::SpooledTempFile;
 use tokio_util::io::ReaderStream;
 use tokio_util::task::AbortOnDropHandle;

@@ -12,6 +12,9 @@ async fn a_query_joins_the_other_fields_or_is_refused_with_its_position() {
     let search = |body: Value| api.request("POST /v1/search").json(&body);
     let result = search(json!({"keywords": ["lease"], "query": "-draft"})).expect_json().await;
     assert_eq!(result, json!({"ids": ["final"], "count": 1, "cursor": null}));
+    let without_phrase = json!({"keywords": ["lease"], "exclude": ["Draft Lease"]});
+    assert_eq!(search(without_phrase).expect_json().await, result);
+    search(json!({"query": "lease not draft"})).expect_error(400, "`lease NOT draft`").await;
     assert_eq!(search(json!({"keywords": ["leas*"]})).expect_json().await["count"], 0);
     search(json!({"query": "lease OR NOT draft"})).expect_error(400, "not excluded").await;
     for fragment in ["`/s` at position 7", "a w/15 b"] {

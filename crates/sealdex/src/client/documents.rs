@@ -6,11 +6,13 @@ use anyhow::{Context, Result};
 use indicatif::HumanCount;
 use reqwest::Method;
 use sealdex_api::{
-    BatchBody, BatchOperation, BatchResponse, DeleteByQueryBody, DeleteByQueryResponse,
+    BatchBody, BatchOperation, BatchResponse, ChangeResponse, DeleteByQueryBody,
+    DeleteByQueryResponse,
 };
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 
 use super::ConnectionArguments;
+use super::by_query::{check_query_option, print_dry_run};
 use super::download::{Download, write_download};
 use super::gateway::build_document_path;
 use super::output::{escape_text, format_count, print_json, write_output};
@@ -30,16 +32,26 @@ pub struct GetArguments {
 }
 
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("confirmation").multiple(true)))]
 pub struct DeleteArguments {
     /// Exact document IDs. An unknown ID gets a warning
     #[arg(required_unless_present = "query", value_name = "ID")]
     ids: Vec<String>,
     /// Delete every document that matches this query
-    #[arg(long, conflicts_with = "ids", requires = "expected_count", allow_hyphen_values = true)]
+    #[arg(long, conflicts_with = "ids", requires = "confirmation", allow_hyphen_values = true)]
     query: Option<String>,
-    /// Delete nothing unless the query has exactly this many matches
-    #[arg(long, requires = "query", conflicts_with = "ids", value_name = "COUNT")]
+    /// Delete nothing unless the query selects exactly this many documents
+    #[arg(
+        long,
+        group = "confirmation",
+        requires = "query",
+        conflicts_with = "ids",
+        value_name = "COUNT"
+    )]
     expected_count: Option<u64>,
+    /// List the documents that the query selects, and change nothing
+    #[arg(long, requires = "query", conflicts_with = "ids", group = "confirmation")]
+    dry_run: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -60,11 +72,16 @@ pub(super) async fn get_document(arguments: GetArguments) -> Result<()> {
 
 pub(super) async fn delete_documents(arguments: DeleteArguments) -> Result<()> {
     let gateway = arguments.connection.connect()?;
-    if let Some((query, expected_count)) = arguments.query.zip(arguments.expected_count) {
-        let body = DeleteByQueryBody { query, expected_count };
-        let DeleteByQueryResponse { deleted } =
-            gateway.send_json(Method::POST, "/v1/delete-by-query", &body).await?;
-        return write_output(format!("Deleted {}.\n", format_count(deleted, "document")));
+    if let Some(query) = arguments.query {
+        check_query_option(&query)?;
+        let DeleteArguments { expected_count, dry_run, .. } = arguments;
+        let body = DeleteByQueryBody { query, expected_count, dry_run };
+        return match gateway.send_json(Method::POST, "/v1/delete-by-query", &body).await? {
+            ChangeResponse::DryRun(reply) => print_dry_run(reply, "delete"),
+            ChangeResponse::Applied(DeleteByQueryResponse { deleted }) => {
+                write_output(format!("Deleted {}.\n", format_count(deleted, "document")))
+            }
+        };
     }
     let mut ids = arguments.ids;
     ids.sort_unstable();

@@ -3,6 +3,7 @@
 mod access;
 mod add;
 mod archive;
+mod by_query;
 mod documents;
 mod download;
 mod error;

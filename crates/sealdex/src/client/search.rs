@@ -13,6 +13,7 @@ use sealdex_api::{Decompressor, ReplyParser, ReplySummary, SearchBody, SortKey, 
 use sealdex_text::query::{join_arguments, parse_query};
 
 use super::ConnectionArguments;
+use super::by_query::check_query_option;
 use super::output::{escape_text, format_count, write_output};
 
 const EXAMPLE: &str = "sealdex search client:acme 'force majeure' 'indemn*' -draft year:2018..2021";
@@ -22,8 +23,11 @@ const EXAMPLE: &str = "sealdex search client:acme 'force majeure' 'indemn*' -dra
 pub struct SearchArguments {
     /// Words, labels, prefixes (indemn*) and operators: AND, OR, NOT, a|b, -draft, w/5, parentheses.
     /// An argument with spaces and no operator is one phrase
-    #[arg(required = true, allow_hyphen_values = true, value_name = "QUERY")]
+    #[arg(required_unless_present = "query", allow_hyphen_values = true, value_name = "TERM")]
     terms: Vec<String>,
+    /// The whole query as one argument, read as `label`, `delete` and `export` read it
+    #[arg(long, conflicts_with = "terms", allow_hyphen_values = true)]
+    query: Option<String>,
     /// Print the reply as JSON, with the exact count and the cursor
     #[arg(long)]
     json: bool,
@@ -78,7 +82,10 @@ pub(super) fn parse_arguments() -> SearchArguments {
 }
 
 pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
-    let query = join_arguments(&arguments.terms);
+    let query = match arguments.query {
+        Some(query) => check_query_option(&query).map(|()| query)?,
+        None => join_arguments(&arguments.terms),
+    };
     parse_query(&query).map_err(|error| anyhow!("{error}\nhint: an example is `{EXAMPLE}`"))?;
     let body = SearchBody {
         query: Some(query),

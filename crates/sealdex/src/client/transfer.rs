@@ -15,6 +15,7 @@ use tokio_util::io::ReaderStream;
 
 use super::ConnectionArguments;
 use super::archive::export_matches;
+use super::by_query::check_query_option;
 use super::download::{Download, EndMarker, READ_BUFFER_BYTES, RequestBody, write_download};
 use super::output::{format_count, start_progress, write_output};
 
@@ -88,6 +89,7 @@ fn find_manifest(path: &Path) -> Result<u64> {
 pub(super) async fn export_documents(arguments: ExportArguments) -> Result<()> {
     let gateway = &arguments.connection.connect()?;
     if let Some(query) = arguments.query {
+        check_query_option(&query)?;
         return export_matches(gateway, query, &arguments.file).await;
     }
     let path = "/v1/export?end_marker=true";

@@ -10,4 +10,5 @@ mod local;
 mod membership;
 mod operation;
 mod process;
+mod queries;
 mod records;

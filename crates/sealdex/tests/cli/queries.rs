@@ -1,0 +1,54 @@
+//! A typed query selects the same documents in every command, or is refused.
+
+use crate::harness::{Cluster, CommandOutput, capture_output};
+
+fn run_with_query(cluster: &Cluster, arguments: &str, query: &str) -> CommandOutput {
+    capture_output(cluster.build_command(arguments).arg(query))
+}
+
+#[test]
+fn query_options_refuse_plain_words_and_preview_other_queries() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("phrase", "terms and conditions");
+    cluster.write_file("words", "conditions and terms");
+    cluster.run_command("add phrase words -k tag:responsive").assert_success();
+    cluster.run_command("label words --add tag:privileged").assert_success();
+    assert_eq!(
+        run_with_query(&cluster, "search", "terms and conditions").assert_success(),
+        "phrase\n"
+    );
+    let previews =
+        ["search --query", "label --add x --dry-run --query", "delete --dry-run --query"];
+    for command in previews.into_iter().chain(["export output --query"]) {
+        run_with_query(&cluster, command, "terms and conditions")
+            .assert_failure(&["`\"terms and conditions\"`", "`terms AND conditions`"]);
+        run_with_query(&cluster, command, "tag:a or tag:b").assert_failure(&["`tag:a OR tag:b`"]);
+    }
+    for command in previews.into_iter().chain(["search"]) {
+        let output = run_with_query(&cluster, command, "tag:responsive and not tag:privileged");
+        assert_eq!(output.assert_success(), "phrase\n", "{command}");
+    }
+    assert_eq!(cluster.search_ids("terms -x"), ["phrase", "words"]);
+}
+
+#[test]
+fn a_deletion_by_date_keeps_new_mail_with_old_attachments_and_mixed_mailboxes() {
+    let cluster = Cluster::start(1);
+    let [old, new] = [2005, 2026].map(|year| {
+        format!("From: a@firm.example\nSubject: lease\nDate: 2 Feb {year} 10:00:00 +0000\n")
+    });
+    cluster.write_file("forward.eml", format!("{new}Content-Type: message/rfc822\n\n{old}\nx\n"));
+    for (name, second) in [("old.mbox", &old), ("mixed.mbox", &new)] {
+        cluster.write_file(name, format!("From a 10:00\n{old}\nx\n\nFrom a 10:00\n{second}\ny\n"));
+    }
+    cluster.run_command("add forward.eml old.mbox mixed.mbox").assert_success();
+    // The members survive an export.
+    cluster.run_command("export all.jsonl").assert_success();
+    cluster.run_command("import all.jsonl").assert_success();
+    assert_eq!(cluster.search_ids("date:..2010"), ["mixed.mbox", "old.mbox"]);
+    let delete = |option| cluster.run_command(&format!("delete --query date:..2010 {option}"));
+    assert_eq!(delete("--dry-run").assert_success(), "old.mbox\n");
+    delete("--expected-count 2").assert_failure(&["count is 1"]);
+    delete("--expected-count 1").assert_success();
+    assert_eq!(cluster.search_ids("lease"), ["forward.eml", "mixed.mbox"]);
+}
