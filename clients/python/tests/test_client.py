@@ -102,4 +102,8 @@ def test_conditions_labels_holds_and_changes_by_query(client: Client, tmp_path: 
     with pytest.raises(SealdexError, match="on_hold"):
         client.delete_by_query("closed", 1)
     client.release_hold("audit 1/2")
+    with pytest.raises(SealdexError, match="closed OR open"):
+        client.delete_by_query("closed or open", 1)
+    assert client.update_by_query("closed", ["kept"], dry_run=True) == 1
+    assert client.delete_by_query("closed and not kept", dry_run=True) == 1
     assert client.delete_by_query("closed", 1) == 1

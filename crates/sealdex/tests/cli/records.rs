@@ -102,15 +102,13 @@ fn labels_follow_a_file_between_paths_that_have_documents() {
 }
 
 #[test]
-fn lower_case_operator_gets_a_hint_and_a_mistyped_date_label_is_a_date() {
+fn a_mistyped_date_label_is_a_date() {
     let cluster = Cluster::start(1);
     cluster.write_file("lines", r#"{"id": "a", "keywords": ["date: 2002-08-15"]}"#);
     cluster.run_command("import lines").assert_success();
     for query in ["date:2002-08", "date:2002-08-01..2002-08-31"] {
         assert_eq!(cluster.search_ids(query), ["a"], "{query}");
     }
-    let output = cluster.run_command("search lease or rent");
-    assert!(output.stderr.contains("write OR for the operator"), "{}", output.stderr);
 }
 
 #[test]
