@@ -107,3 +107,11 @@ def test_conditions_labels_holds_and_changes_by_query(client: Client, tmp_path: 
     assert client.update_by_query("closed", ["kept"], dry_run=True) == 1
     assert client.delete_by_query("closed and not kept", dry_run=True) == 1
     assert client.delete_by_query("closed", 1) == 1
+
+
+def test_directory_rules(client: Client) -> None:
+    rule_id = client.create_directory_rule("host:/drive", ["Team:X"], "{client}")
+    expected = {"directory": "host:/drive/", "keywords": ["team:x"], "path_labels": "{client}"}
+    assert client.list_directory_rules() == [{"id": rule_id, **expected}]
+    client.remove_directory_rule(rule_id)
+    assert client.list_directory_rules() == []

@@ -29,11 +29,13 @@
 //! # }
 //! ```
 
+mod added_files;
 mod arrival;
 mod attempt;
 mod client;
 mod cluster;
 mod config;
+mod content_check;
 mod document;
 mod error;
 mod gateway_list;
@@ -58,11 +60,13 @@ mod tests;
 mod update;
 mod verify;
 
+pub use added_files::SetChange;
 pub use arrival::Arrival;
 pub use attempt::Attempt;
 pub use client::{Client, GatewayOptions};
 pub use cluster::HeadTransport;
 pub use config::{ClientConfig, IndexerConfig};
+pub use content_check::ContentCheck;
 pub use document::{Body, BodyKind, Content, Document, Operation};
 pub use error::{Error, Result};
 pub use gateway_list::GatewaySummary;

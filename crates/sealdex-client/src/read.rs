@@ -127,12 +127,12 @@ pub(crate) struct CurrentRecords {
 }
 
 /// What the tail at `index` knows about some documents.
-struct TailLookup {
+pub(crate) struct TailLookup {
     index: u64,
-    catalog: Arc<CatalogView>,
-    records: Vec<(DocumentHash, Record)>,
+    pub catalog: Arc<CatalogView>,
+    pub records: Vec<(DocumentHash, Record)>,
     /// The documents that it does not mention.
-    sealed: Vec<DocumentHash>,
+    pub sealed: Vec<DocumentHash>,
 }
 
 impl Client {
@@ -299,7 +299,7 @@ impl Client {
         Ok(CurrentRecords { index, records, resolution })
     }
 
-    async fn search_tail(&self, hashes: &[DocumentHash]) -> Result<TailLookup> {
+    pub(crate) async fn search_tail(&self, hashes: &[DocumentHash]) -> Result<TailLookup> {
         self.0.cluster.run_barrier().await?;
         let snapshot = self.0.snapshots.lock_snapshot().await?;
         let (mut records, mut sealed) = (Vec::new(), Vec::new());

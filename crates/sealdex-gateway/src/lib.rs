@@ -13,6 +13,7 @@ mod backup_format;
 mod config;
 mod connection;
 mod context;
+mod drives;
 mod endpoint;
 mod error;
 mod head_exchange;

@@ -96,6 +96,10 @@ pub const MIN_API_KEY_BYTES: usize = 16;
 pub const MAX_DIRECTORY_ENTRIES: usize = 50_000;
 /// Their total size as JSON. They are part of the replicated state.
 pub const MAX_DIRECTORY_BYTES: usize = 64 << 20;
+/// How many of those entries may be directory rules.
+pub const MAX_DIRECTORY_RULES: usize = 20_000;
+/// The total size of the directory rules as JSON.
+pub const MAX_DIRECTORY_RULE_BYTES: usize = 8 << 20;
 /// Callers whose rights a gateway keeps in memory.
 pub const MAX_CACHED_CALLERS: usize = 50_000;
 /// One person's revoked tokens that have not expired. One more revokes all of their tokens.

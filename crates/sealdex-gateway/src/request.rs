@@ -42,29 +42,58 @@ pub(crate) async fn read_document_id(request: &mut Request) -> Result<String, Ap
     }
 }
 
-/// Returns the percent-decoded value of `name`, the route's only query parameter. Any other is an
+/// Returns the percent-decoded values of `names`, the route's query parameters. Any other is an
 /// error, because ignoring a misspelled one would change the operation.
+fn read_query_parameters<const COUNT: usize>(
+    request: &Request,
+    names: [&str; COUNT],
+) -> Result<[Option<String>; COUNT], ApiError> {
+    let mut values = [const { None }; COUNT];
+    let query = request.uri().query().filter(|query| !query.is_empty());
+    for pair in query.iter().flat_map(|query| query.split('&')) {
+        let parameter = pair.split_once('=').and_then(|(key, value)| {
+            Some((names.iter().position(|name| *name == key)?, value.replace('+', " ")))
+        });
+        let Some((index, value)) = parameter.filter(|(index, _)| values[*index].is_none()) else {
+            let expected = names.map(|name| format!("{name}=VALUE")).join("&");
+            return Err(ApiError::invalid_input(format!(
+                "the query string may only be {expected}"
+            )));
+        };
+        // `form_urlencoded` would replace invalid UTF-8, and so name another document.
+        let value = percent_decode_str(&value).decode_utf8().map(String::from);
+        values[index] = Some(
+            value.map_err(|error| ApiError::invalid_input(error).with_location(names[index]))?,
+        );
+    }
+    Ok(values)
+}
+
+/// Like [`read_query_parameters`], for a route with one parameter.
 pub(crate) fn read_query_parameter(
     request: &Request,
     name: &str,
 ) -> Result<Option<String>, ApiError> {
-    let Some(query) = request.uri().query().filter(|query| !query.is_empty()) else {
-        return Ok(None);
-    };
-    let Some((_, value)) =
-        query.split_once('=').filter(|&(key, value)| key == name && !value.contains('&'))
-    else {
-        return Err(ApiError::invalid_input(format!("the query string may only be {name}=VALUE")));
-    };
-    // `form_urlencoded` would replace invalid UTF-8, and so name another document.
-    let value = percent_decode_str(&value.replace('+', " ")).decode_utf8().map(String::from);
-    value.map(Some).map_err(|error| ApiError::invalid_input(error).with_location(name))
+    read_query_parameters(request, [name]).map(|[value]| value)
 }
 
-/// Like [`read_query_parameter`], for a flag that is false by default.
+/// Like [`read_query_parameters`], for flags that are false by default.
+pub(crate) fn read_boolean_parameters<const COUNT: usize>(
+    request: &Request,
+    names: [&str; COUNT],
+) -> Result<[bool; COUNT], ApiError> {
+    let mut flags = [false; COUNT];
+    for (index, value) in read_query_parameters(request, names)?.into_iter().enumerate() {
+        let build_error =
+            |_| ApiError::invalid_input(format!("{} must be true or false", names[index]));
+        flags[index] = value.map_or(Ok(false), |value| value.parse()).map_err(build_error)?;
+    }
+    Ok(flags)
+}
+
+/// Like [`read_boolean_parameters`], for a route with one parameter.
 pub(crate) fn read_boolean_parameter(request: &Request, name: &str) -> Result<bool, ApiError> {
-    let value = read_query_parameter(request, name)?.map_or(Ok(false), |value| value.parse());
-    value.map_err(|_| ApiError::invalid_input(format!("{name} must be true or false")))
+    read_boolean_parameters(request, [name]).map(|[flag]| flag)
 }
 
 /// Returns the next bytes of `body`, or `None` at its end. A truncated body is an error.

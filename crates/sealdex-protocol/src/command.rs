@@ -44,6 +44,8 @@ pub enum Command {
     VerifyLayout(LayoutVerification),
     /// Changes the task of an import's session to [`Task::PublishImport`].
     BeginImportPublication(SessionId),
+    /// Like [`Self::PutSetting`], for a setting whose values may reference objects.
+    PutLargeSetting { name: String, expected_version: u64, value: Envelope, uploads: Vec<Upload> },
 }
 
 /// A gateway's statement that it has checked or written every fragment of `layout`.
@@ -87,6 +89,7 @@ impl Command {
             | Self::VerifyLayout(_)
             | Self::BeginImportPublication(_)
             | Self::Restore { .. }
+            | Self::PutLargeSetting { .. }
             | Self::PutSetting { .. } => is_gateway,
             Self::OpenSession(task) => is_gateway != (*task == Task::Repair),
             Self::RenewSession(_) | Self::CloseSession(_) => true,

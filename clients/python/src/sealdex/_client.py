@@ -151,6 +151,24 @@ class Client:
         """Release a hold. An unknown `name` raises the code "not_found"."""
         self._transport.send_request("DELETE", "/v1/holds/" + quote(name, safe=""))
 
+    def create_directory_rule(
+        self, directory: str, keywords: Iterable[str] = (), path_labels: str | None = None
+    ) -> str:
+        """Make `sealdex add` label the files under `directory`, "HOST:/path/". Return the ID."""
+        body = {"directory": directory, "keywords": list_keywords(keywords)}
+        response = self._transport.send_request(
+            "POST", "/v1/directory-rules", json={**body, "path_labels": path_labels}
+        )
+        return str(response.json()["id"])
+
+    def list_directory_rules(self) -> list[dict[str, Any]]:
+        """Return the directory rules, sorted by directory."""
+        return list(self._transport.send_request("GET", "/v1/directory-rules").json()["rules"])
+
+    def remove_directory_rule(self, rule_id: str) -> None:
+        """Remove a directory rule. Stored documents keep their labels."""
+        self._transport.send_request("DELETE", "/v1/directory-rules/" + quote(rule_id, safe=""))
+
     def apply_batch(self, operations: Iterable[Put | Delete]) -> None:
         """Apply `operations` in order, all or nothing."""
         body = {"operations": [encode_operation(operation) for operation in operations]}

@@ -24,6 +24,11 @@ impl Client {
         Ok(self.0.holds.load_table(&self.0.cluster)?.holds.clone())
     }
 
+    /// Returns the disjunction of the holds' queries, as of the last read barrier.
+    pub fn get_hold_query(&self) -> Result<sealdex_text::query::Query> {
+        Ok(self.0.holds.load_table(&self.0.cluster)?.union.clone())
+    }
+
     /// Places `hold` unless its name is taken, and returns the hold that has the name.
     pub async fn add_hold(&self, hold: Hold, attempt: &Attempt) -> Result<Hold> {
         check_limit("name", hold.name.len(), MAX_HOLD_NAME_BYTES)?;

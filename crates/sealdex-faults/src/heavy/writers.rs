@@ -38,7 +38,7 @@ impl Context {
         let version = self.registers.lock().begin_write(numbers.clone(), false);
         let lines = block_in_place(|| self.corpus.encode_lines(numbers.clone(), version));
         self.send_write("LargeImport", version, generator, |gateway| {
-            gateway.build_request(Method::POST, "/v1/import").body(lines.clone())
+            gateway.build_request(Method::POST, "/v1/import?replace=true").body(lines.clone())
         })
         .await?;
         self.delete_documents(numbers, generator).await
@@ -51,7 +51,7 @@ impl Context {
         loop {
             let version = self.registers.lock().begin_write(numbers.clone(), false);
             let lines = block_in_place(|| self.corpus.encode_lines(numbers.clone(), version));
-            let import = source.gateways[0].build_request(Method::POST, "/v1/import");
+            let import = source.gateways[0].build_request(Method::POST, "/v1/import?replace=true");
             send_transfer("the reference import", import.body(lines)).await??;
             let backup = source.gateways[0].build_request(Method::GET, "/v1/backup");
             let backup = send_transfer("the reference backup", backup).await??;

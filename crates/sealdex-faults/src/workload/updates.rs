@@ -227,7 +227,9 @@ impl Context {
             );
         }
         let result = send_request(
-            self.gateways[gateway].build_request(Method::POST, "/v1/import").body(lines),
+            self.gateways[gateway]
+                .build_request(Method::POST, "/v1/import?replace=true")
+                .body(lines),
         )
         .await;
         self.record_operation(operation, result.map(drop))

@@ -29,6 +29,7 @@ pub(crate) enum DirectoryEntry {
         #[serde(with = "hex")]
         token_key: [u8; 32],
     },
+    Rule(sealdex_api::DirectoryRule),
 }
 
 /// What limits access sorts first, so that a restore adds it before anything that gives access.
@@ -40,6 +41,7 @@ pub(crate) enum DirectoryEntryId {
     /// The name is in lower case.
     Group(String),
     ApiKey(String),
+    Rule(String),
 }
 
 /// An API key in format 1 of the key table and of backups.
@@ -151,6 +153,7 @@ impl DirectoryEntry {
             Self::Group(group) => DirectoryEntryId::Group(group.name.clone()),
             Self::ApiKey { description, .. } => DirectoryEntryId::ApiKey(description.name.clone()),
             Self::Person(person) => DirectoryEntryId::Person(person.id.clone()),
+            Self::Rule(rule) => DirectoryEntryId::Rule(rule.id.clone()),
             Self::SignOn { .. } => DirectoryEntryId::SignOn,
         }
     }
@@ -163,6 +166,7 @@ impl std::fmt::Display for DirectoryEntryId {
             Self::Group(name) => write!(formatter, "group with the name {name:?}"),
             Self::ApiKey(name) => write!(formatter, "API key with the name {name:?}"),
             Self::Person(id) => write!(formatter, "person with the ID {id:?}"),
+            Self::Rule(id) => write!(formatter, "directory rule with the ID {id:?}"),
             Self::SignOn => formatter.write_str("sign-on provider"),
         }
     }

@@ -66,7 +66,7 @@ impl DirectoryIndex {
                 self.people_by_name.insert_entry(person.iter_names(), &person.id);
                 self.people_by_group.insert_entry(iter_person_groups(person), &person.id);
             }
-            DirectoryEntry::Wall(_) | DirectoryEntry::SignOn { .. } => {}
+            DirectoryEntry::Wall(_) | DirectoryEntry::SignOn { .. } | DirectoryEntry::Rule(_) => {}
         }
     }
 
@@ -82,7 +82,7 @@ impl DirectoryIndex {
                 self.people_by_name.remove_entry(person.iter_names(), &person.id);
                 self.people_by_group.remove_entry(iter_person_groups(person), &person.id);
             }
-            DirectoryEntry::Wall(_) | DirectoryEntry::SignOn { .. } => {}
+            DirectoryEntry::Wall(_) | DirectoryEntry::SignOn { .. } | DirectoryEntry::Rule(_) => {}
         }
     }
 

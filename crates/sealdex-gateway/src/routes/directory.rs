@@ -166,7 +166,7 @@ async fn put_entry(
     Ok(respond_with_json(&reply))
 }
 
-async fn remove_entry(
+pub(super) async fn remove_entry(
     context: &mut RequestContext,
     mut request: Request,
     build_id: fn(String) -> DirectoryEntryId,

@@ -13,6 +13,7 @@ use sealdex_client::{
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::import_guard::{ImportGuard, LinesWithoutContent};
 use super::updates::{apply_operations, build_document};
 use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::HandlerResult;
@@ -22,7 +23,7 @@ use crate::limits::{
 };
 use crate::line_blocks::{LineBlock, LineBlockReader};
 use crate::request::{
-    estimate_json_memory, parse_json_object, read_boolean_parameter, read_json_with_limit,
+    estimate_json_memory, parse_json_object, read_boolean_parameters, read_json_with_limit,
 };
 use crate::reservation::resize_reservation;
 use crate::response::respond_with_json;
@@ -35,6 +36,7 @@ const CHECKED_BATCH_BYTES: usize = 4 << 20;
 /// Add or replace any number of documents, one JSON object a line
 #[utoipa::path(post, path = "/v1/import",
     params(("atomic" = Option<bool>, Query, description = "Apply the lines as one batch"),
+        ("replace" = Option<bool>, Query, description = "Let a line without content erase content"),
         ("Idempotency-Key" = Option<String>, Header)),
     request_body(content = DocumentLine, content_type = "application/x-ndjson"),
     responses((status = 200, description = "All are durable and searchable", body = ImportResponse)))]
@@ -42,14 +44,15 @@ pub(crate) async fn import_documents(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
-    let is_atomic = read_boolean_parameter(&request, "atomic")?;
+    let [is_atomic, may_erase] = read_boolean_parameters(&request, ["atomic", "replace"])?;
+    let guard = (!may_erase).then(|| Arc::new(ImportGuard::new(context)));
     let reader = LineBlockReader::new(request.into_body(), BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
     let imported = if is_atomic {
-        import_as_one_batch(context, reader.limit_body(MAX_DOCUMENT_JSON_BYTES)).await?
+        import_as_one_batch(context, reader.limit_body(MAX_DOCUMENT_JSON_BYTES), guard).await?
     } else if context.caller.restriction.needs_records() {
-        import_as_checked_batches(context, reader).await?
+        import_as_checked_batches(context, reader, guard).await?
     } else {
-        import_as_segments(context, reader).await?
+        import_as_segments(context, reader, guard).await?
     };
     let response = ImportResponse { imported };
     context.set_audit_target(&response);
@@ -76,9 +79,10 @@ pub(crate) async fn get_import_buckets(
 async fn import_as_segments(
     context: &mut RequestContext,
     reader: LineBlockReader,
+    guard: Option<Arc<ImportGuard>>,
 ) -> Result<u64, ApiError> {
     let mut importer = context.begin_import().await?;
-    let mut parser = ParallelParser::<EncodedDocuments>::new(context, reader);
+    let mut parser = ParallelParser::<EncodedDocuments>::new(context, reader, guard);
     let add_blocks = async {
         while let Some((documents, _reservation)) = parser.next_block().await? {
             context.check_not_revoked()?;
@@ -94,9 +98,10 @@ async fn import_as_segments(
 async fn import_as_checked_batches(
     context: &mut RequestContext,
     reader: LineBlockReader,
+    guard: Option<Arc<ImportGuard>>,
 ) -> Result<u64, ApiError> {
     context.get_permit().reserve_memory(CHECKED_BATCH_BYTES * MEMORY_PER_TEXT_BYTE)?;
-    let mut parser = ParallelParser::<SizedOperations>::new(context, reader);
+    let mut parser = ParallelParser::<SizedOperations>::new(context, reader, guard);
     let mut document_count = 0;
     let apply_batches = async {
         let mut batch = Vec::new();
@@ -125,8 +130,9 @@ async fn import_as_checked_batches(
 async fn import_as_one_batch(
     context: &mut RequestContext,
     reader: LineBlockReader,
+    guard: Option<Arc<ImportGuard>>,
 ) -> Result<u64, ApiError> {
-    let mut parser = ParallelParser::<SizedOperations>::new(context, reader);
+    let mut parser = ParallelParser::<SizedOperations>::new(context, reader, guard);
     let (mut operations, mut reservations) = (Vec::new(), Vec::new());
     while let Some((block_operations, reservation)) = parser.next_block().await? {
         operations.extend(block_operations.into_iter().map(|(operation, _)| operation));
@@ -202,6 +208,7 @@ struct ParallelParser<T> {
     state: Arc<GatewayState>,
     account: MemoryAccount,
     reader: LineBlockReader,
+    guard: Option<Arc<ImportGuard>>,
     tasks: VecDeque<ParseTask<T>>,
 }
 
@@ -211,9 +218,13 @@ struct ParseTask<T> {
 }
 
 impl<T: DocumentCollection> ParallelParser<T> {
-    fn new(context: &mut RequestContext, reader: LineBlockReader) -> Self {
+    fn new(
+        context: &mut RequestContext,
+        reader: LineBlockReader,
+        guard: Option<Arc<ImportGuard>>,
+    ) -> Self {
         let account = context.get_permit().get_memory_account().clone();
-        Self { state: context.state.clone(), account, reader, tasks: VecDeque::new() }
+        Self { state: context.state.clone(), account, reader, guard, tasks: VecDeque::new() }
     }
 
     async fn next_block(&mut self) -> Result<Option<ParsedBlock<T>>, ApiError> {
@@ -226,9 +237,15 @@ impl<T: DocumentCollection> ParallelParser<T> {
             let memory_bytes = T::estimate_memory(&block);
             resize_reservation(&mut block.reservation, memory_bytes).await?;
             let state = self.state.clone();
+            let guard = self.guard.clone();
             let input_bytes = block.byte_count();
             let output = AbortOnDropHandle::new(tokio::spawn(async move {
-                state.admission.run_blocking(move || parse_block(block)).await?
+                let (parsed, lines) =
+                    state.admission.run_blocking(move || parse_block(block)).await??;
+                if let Some(guard) = guard {
+                    guard.check_lines(lines).await?;
+                }
+                Ok(parsed)
             }));
             self.tasks.push_back(ParseTask { input_bytes, output });
         }
@@ -239,14 +256,18 @@ impl<T: DocumentCollection> ParallelParser<T> {
     }
 }
 
-fn parse_block<T: DocumentCollection>(block: LineBlock) -> Result<ParsedBlock<T>, ApiError> {
+fn parse_block<T: DocumentCollection>(
+    block: LineBlock,
+) -> Result<(ParsedBlock<T>, LinesWithoutContent), ApiError> {
+    let mut lines = LinesWithoutContent::default();
     let mut documents = T::default();
     for (line_number, line) in block.lines() {
         parse_document(line)
+            .inspect(|document| lines.add_if_empty(line_number, document))
             .and_then(|document| Ok(documents.add_document(document, line.len())?))
             .map_err(|error| error.with_location(format_args!("line {line_number}")))?;
     }
-    Ok((documents, block.reservation))
+    Ok(((documents, block.reservation), lines))
 }
 
 fn parse_document(line: &[u8]) -> Result<Document, ApiError> {

@@ -7,8 +7,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    archive, backup, by_query, cluster, directory, documents, export, holds, import, membership,
-    multi_search, restore, search, sign_in, sign_on, text, updates,
+    archive, backup, by_query, cluster, directory, documents, drives, export, holds, import,
+    membership, multi_search, restore, search, sign_in, sign_on, text, updates,
 };
 use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
 
@@ -33,6 +33,13 @@ use crate::response::{JSON_MEDIA_TYPE, respond_with_json};
         holds::release_hold,
         import::import_documents,
         import::get_import_buckets,
+        drives::list_directory_rules,
+        drives::create_directory_rule,
+        drives::remove_directory_rule,
+        drives::find_directory_labels,
+        drives::find_added_files,
+        drives::insert_added_files,
+        drives::remove_added_files,
         export::export_documents,
         backup::create_backup,
         backup::create_incremental_backup,

@@ -4,8 +4,8 @@ use axum::routing::MethodFilter;
 use sealdex_api::access::Permission;
 
 use super::{
-    archive, backup, by_query, cluster, directory, documents, export, holds, import, membership,
-    multi_search, restore, search, sign_on, text, updates,
+    archive, backup, by_query, cluster, directory, documents, drives, export, holds, import,
+    membership, multi_search, restore, search, sign_on, text, updates,
 };
 use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
@@ -41,6 +41,13 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/batch", Write, Update, updates::apply_batch),
     endpoint!(POST "/v1/import", Write, Transfer, import::import_documents),
     endpoint!(POST "/v1/import/buckets", Write, Read, import::get_import_buckets),
+    endpoint!(GET "/v1/directory-rules", Write, Administration, drives::list_directory_rules),
+    endpoint!(POST "/v1/directory-rules", Write, Administration, drives::create_directory_rule),
+    endpoint!(DELETE "/v1/directory-rules/{id}", Admin, Administration, drives::remove_directory_rule),
+    endpoint!(POST "/v1/directory-labels", Write, Administration, drives::find_directory_labels),
+    endpoint!(POST "/v1/added-files/find", Write, Administration, drives::find_added_files),
+    endpoint!(POST "/v1/added-files/insert", Write, Administration, drives::insert_added_files),
+    endpoint!(POST "/v1/added-files/remove", Write, Administration, drives::remove_added_files),
     endpoint!(GET "/v1/backup", Admin, Backup, backup::create_backup),
     endpoint!(POST "/v1/backup", Admin, Backup, backup::create_incremental_backup),
     endpoint!(POST "/v1/restore", Admin, Backup, restore::restore_backup),

@@ -30,6 +30,10 @@ async fn every_described_route_checks_the_key_and_its_scope() {
                 "put_document" | "delete_document" | "apply_batch" | "import_documents"
                 | "get_import_buckets" | "patch_document" | "update_by_query"
                 | "delete_by_query" => &[&reader],
+                "list_directory_rules" | "create_directory_rule" | "find_directory_labels" => {
+                    &[&reader]
+                }
+                "find_added_files" | "insert_added_files" | "remove_added_files" => &[&reader],
                 _ => &[&reader, &writer],
             };
             anonymous.request(&route).expect_error(401, "Authorization").await;

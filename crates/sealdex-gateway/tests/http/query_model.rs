@@ -211,7 +211,7 @@ async fn compare_with_model(seed: u64, min_segment_pairs: u64) {
             document.format_line(&id, random).to_string()
         }));
         // An atomic import goes through the tail, and any other builds a run.
-        let route = format!("POST /v1/import?atomic={}", round % 2 == 1);
+        let route = format!("POST /v1/import?replace=true&atomic={}", round % 2 == 1);
         admin.request(&route).body(lines.join("\n")).expect_json().await;
         for id in model.keys().cloned().choose_multiple(random, 5) {
             admin.request(&format!("DELETE /v1/documents/{id}")).expect_json().await;

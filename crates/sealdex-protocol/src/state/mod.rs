@@ -19,7 +19,7 @@ pub use object_table::ObjectTable;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, Envelope, FileId, ObjectLayout};
-use crate::command::{Command, Rejection, Task, Update};
+use crate::command::{Command, Rejection, Task, Update, Upload};
 use crate::limits::MAX_TAIL_BYTES;
 use crate::membership::Membership;
 use crate::proposal::{Origin, Proposal};
@@ -134,13 +134,10 @@ impl ClusterState {
             Command::BeginImportPublication(session) => self.begin_import_publication(*session)?,
             Command::CloseSession(session) => self.close_session(*session, &mut removed)?,
             Command::PutSetting { name, expected_version, value } => {
-                let version = self.get_setting_version(name);
-                if version != *expected_version {
-                    return Err(Rejection::Conflict);
-                }
-                let setting = StoredSetting { version: version + 1, value: value.clone() };
-                self.settings.insert(name.clone(), setting);
-                self.setting_write_count += 1;
+                self.put_setting(name, *expected_version, value, &[], &mut removed)?
+            }
+            Command::PutLargeSetting { name, expected_version, value, uploads } => {
+                self.put_setting(name, *expected_version, value, uploads, &mut removed)?
             }
             Command::RequestPurge => self.purge_index = index,
             Command::Checkpoint(_) => self.is_adopted = true,
@@ -159,6 +156,26 @@ impl ClusterState {
     /// Returns the tail entries whose index is greater than `index`.
     pub fn get_tail_after(&self, index: u64) -> impl Iterator<Item = &Arc<TailEntry>> {
         self.tail.range(self.tail.partition_point(|entry| entry.index <= index)..)
+    }
+
+    fn put_setting(
+        &mut self,
+        name: &str,
+        expected_version: u64,
+        value: &Envelope,
+        uploads: &[Upload],
+        removed: &mut Vec<FileId>,
+    ) -> Result<(), Rejection> {
+        if self.get_setting_version(name) != expected_version {
+            return Err(Rejection::Conflict);
+        }
+        self.commit_objects(uploads, &[value])?;
+        let setting = StoredSetting { version: expected_version + 1, value: value.clone() };
+        if let Some(previous) = self.settings.insert(name.to_owned(), setting) {
+            self.objects.release_references(&previous.value.objects, removed);
+        }
+        self.setting_write_count += 1;
+        Ok(())
     }
 
     fn append_update(&mut self, index: u64, update: &Update) -> Result<(), Rejection> {

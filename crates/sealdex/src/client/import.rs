@@ -41,6 +41,9 @@ pub struct ImportArguments {
     /// MiB of input in one request [default: 49152 from a file, 256 from a pipe]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     batch_mib: Option<u16>,
+    /// Let a line without text or file overwrite a document that has content
+    #[arg(long)]
+    replace: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -48,7 +51,7 @@ pub struct ImportArguments {
 struct Import {
     gateway: Arc<GatewayClient>,
     partition_count: usize,
-    path: &'static str,
+    path: String,
     progress: ProgressBar,
     document_count: u64,
     /// Every earlier line is durable.
@@ -58,10 +61,9 @@ struct Import {
 pub(super) async fn import_documents(arguments: ImportArguments) -> Result<()> {
     let gateway = Arc::new(arguments.connection.connect()?);
     let (input, length) = open_input(&arguments.file)?;
-    let (path, partition_count) = match length {
-        Some(..=MAX_ATOMIC_FILE_BYTES) => ("/v1/import?atomic=true", 1),
-        _ => ("/v1/import", gateway.gateway_count()),
-    };
+    let is_atomic = matches!(length, Some(..=MAX_ATOMIC_FILE_BYTES));
+    let partition_count = if is_atomic { 1 } else { gateway.gateway_count() };
+    let path = format!("/v1/import?atomic={is_atomic}&replace={}", arguments.replace);
     let batch_mib = arguments.batch_mib.unwrap_or(match input {
         Input::File(_) => DEFAULT_FILE_BATCH_MIB,
         Input::Stream(_) => DEFAULT_STREAM_BATCH_MIB,
@@ -165,7 +167,7 @@ impl Import {
             request.header(header::CONTENT_TYPE, "application/x-ndjson").body(body)
         };
         let reply =
-            self.gateway.send_request(index, Method::POST, self.path, attach_body, Response::json);
+            self.gateway.send_request(index, Method::POST, &self.path, attach_body, Response::json);
         let mut reply = std::pin::pin!(reply);
         let mut end_line = None;
         loop {

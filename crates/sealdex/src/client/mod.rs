@@ -13,8 +13,10 @@ mod holds;
 mod import;
 mod import_batch;
 mod import_partition;
+mod label_table;
 mod labels;
 mod output;
+mod rules;
 mod search;
 mod settings;
 mod status;
@@ -38,6 +40,9 @@ pub enum ClientCommand {
     Delete(documents::DeleteArguments),
     /// Add and remove labels; the content stays
     Label(labels::LabelArguments),
+    /// List and remove the directory rules that `add --keyword` and `add --path-labels` store
+    #[command(alias = "rules")]
+    Rule(rules::RuleArguments),
     /// Place, list and release legal holds
     Hold(holds::HoldArguments),
     /// Show the health of the cluster
@@ -69,6 +74,7 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Get(arguments) => documents::get_document(arguments).await,
         ClientCommand::Delete(arguments) => documents::delete_documents(arguments).await,
         ClientCommand::Label(arguments) => labels::change_labels(arguments).await,
+        ClientCommand::Rule(arguments) => rules::run_rule_command(arguments).await,
         ClientCommand::Hold(arguments) => holds::run_hold_command(arguments).await,
         ClientCommand::Status(arguments) => status::print_status(arguments).await,
         ClientCommand::Verify(arguments) => status::verify_cluster(arguments).await,

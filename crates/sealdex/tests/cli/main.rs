@@ -3,6 +3,7 @@
 mod backup;
 mod bench;
 mod deployment;
+mod drives;
 mod files;
 mod harness;
 mod import;

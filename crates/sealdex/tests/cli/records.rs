@@ -50,7 +50,9 @@ fn sync_skips_unchanged_files_and_deletes_only_vanished_ones() {
     }
     assert_eq!(cluster.search_ids("lease").len(), 5);
     let output = cluster.run_command("add --sync --delete d d2 -k new");
-    output.assert_failure(&["deleted: d/sub/gone", "failed: d/held", "may not be mounted"]);
+    output.assert_failure(&["may not be mounted", "--expected-count 3"]);
+    let output = cluster.run_command("add --sync --delete d --expected-count 2");
+    output.assert_failure(&["deleted: d/sub/gone", "failed: d/held"]);
     assert_eq!(cluster.search_ids("lease -new"), ["d/held", "d2/other"]);
     assert_eq!(cluster.search_ids("new amended|same"), ["d/changed", "d/same"]);
 

@@ -37,12 +37,17 @@ fn hash_file(path: &Path) -> Result<String> {
     Ok(hex::encode(hasher.finish()))
 }
 
+/// Returns `HOST:/absolute/path/`.
+pub(in crate::client) fn build_directory_source(directory: &Path) -> Result<String> {
+    let absolute = Path::new(".").join(directory).canonicalize()?.join("");
+    Ok(format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), absolute.display()))
+}
+
 /// A directory on the command line.
 pub(super) struct InputDirectory {
     pub path: PathBuf,
     /// The prefix of the sources of its files.
     pub source: String,
-    pub has_files: bool,
 }
 
 #[derive(Default)]
@@ -68,13 +73,7 @@ impl Input {
 
     fn list_root(&mut self, root: &Path, report: &mut Report) -> Result<()> {
         let directory = if root.is_dir() { root } else { root.parent().unwrap_or(root) };
-        let absolute = Path::new(".").join(directory).canonicalize()?.join("");
-        let source = format!(
-            "{}:{}",
-            rustix::system::uname().nodename().to_string_lossy(),
-            absolute.display()
-        );
-        let earlier_count = self.files.len();
+        let source = build_directory_source(directory)?;
         for entry in WalkDir::new(root).follow_links(true) {
             match entry.and_then(|entry| Ok((entry.metadata()?, entry.into_path()))) {
                 Ok((metadata, _)) if metadata.is_dir() => {}
@@ -95,8 +94,7 @@ impl Input {
             }
         }
         if directory == root {
-            let has_files = self.files.len() > earlier_count;
-            self.directories.push(InputDirectory { path: root.to_owned(), source, has_files });
+            self.directories.push(InputDirectory { path: root.to_owned(), source });
         }
         Ok(())
     }

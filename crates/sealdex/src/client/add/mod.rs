@@ -1,24 +1,36 @@
 //! `sealdex add`: uploads files in parallel, and reports each one that is not fully searchable.
 
+mod added_files;
+mod directory_rules;
 mod input;
-mod renamed;
+mod labeler;
+mod options;
 mod report;
+mod stored;
 mod upload;
 mod upload_form;
 mod vanished;
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use reqwest::Method;
-use sealdex_api::ErrorCode;
+use sealdex_api::{ErrorCode, FileFingerprint};
+use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 
+use self::added_files::FileSet;
+use self::directory_rules::{find_directory_labels, store_rules};
 use self::input::Input;
-use self::renamed::FormerDocuments;
+pub(super) use self::input::build_directory_source;
+use self::labeler::Labeler;
+use self::options::AddOptions;
+pub(super) use self::options::parse_keyword;
 use self::report::Report;
-use self::upload::{FileUpload, UploadOptions};
-use self::vanished::{find_directory_documents, process_vanished_files};
+use self::stored::{MAX_CONCURRENT_REQUESTS, StoredFile, StoredFiles, list_stored_files};
+use self::upload::FileUpload;
+use self::vanished::process_vanished_files;
 use super::error::{RequestError, has_error_code};
 use super::{ConnectionArguments, GatewayClient};
 
@@ -28,10 +40,7 @@ pub struct AddArguments {
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
     #[command(flatten)]
-    options: UploadOptions,
-    /// With --sync, delete the documents of vanished files, unless a file failed
-    #[arg(long, requires = "sync")]
-    delete: bool,
+    options: AddOptions,
     /// Concurrent uploads for each gateway
     #[arg(short, long, default_value_t = 32, value_parser = clap::value_parser!(u8).range(1..=64))]
     jobs: u8,
@@ -42,22 +51,43 @@ pub struct AddArguments {
 pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let gateway = &arguments.connection.connect()?;
     let options = &arguments.options;
-    let mut report = Report::new();
+    ensure!(
+        options.path_labels.is_none() || !arguments.paths.iter().any(|path| path.is_file()),
+        "--path-labels applies to directories, not to files\n\
+         hint: give the directory whose subdirectories the template names"
+    );
+    let mut report = Report::new(options.dry_run);
     let input = Input::list_paths(&arguments.paths, &mut report);
-    let documents = find_directory_documents(gateway, &input).await?;
-    let former_documents = &FormerDocuments::new(&documents);
+    let stored_files = &list_stored_files(gateway, &input).await?;
+    let directories = find_directory_labels(gateway, &input, stored_files, options).await?;
+    let labeler = &Labeler::new(gateway, options, directories, stored_files).await?;
+    store_rules(gateway, &input, options).await?;
+    let deleted_files = &match options.sync {
+        true => find_deleted_files(gateway, &input, stored_files).await?,
+        false => HashSet::new(),
+    };
+    let mut added_files = FileSet::default();
     let mut uploads = futures::stream::iter(input.files.iter().enumerate())
-        .map(|(partition, file)| async move {
-            (
-                FileUpload { gateway, partition, file, options, former_documents }.add_file().await,
+        .map(async |(partition, file)| {
+            let upload = FileUpload {
+                gateway,
+                partition,
                 file,
-            )
+                options,
+                labeler,
+                stored_files,
+                deleted_files,
+            };
+            (upload.add_file().await, file)
         })
         .buffer_unordered(usize::from(arguments.jobs) * gateway.gateway_count());
     while let Some((result, file)) = uploads.next().await {
         report.progress.inc(file.length);
         match result {
-            Ok(outcome) => report.record_outcome(&file.path, outcome),
+            Ok(outcome) => {
+                added_files.add_file(&file.source, &file.compute_sha256().await?);
+                report.record_outcome(&file.path, outcome);
+            }
             Err(error) if affects_all_files(gateway, &error).await => {
                 let message =
                     format!("stopped after {} of {} files", report.counts.added, input.files.len());
@@ -66,12 +96,53 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
             Err(error) => report.record_failure(&file.path, &error),
         }
     }
-    if options.sync {
-        // A renamed file whose upload failed would otherwise lose its only document.
-        let should_delete = arguments.delete && report.counts.failures == 0;
-        process_vanished_files(gateway, &documents, should_delete, &mut report).await;
+    if !options.dry_run {
+        list_replaced_versions(stored_files).await.remove_from_cluster(gateway).await?;
+        added_files.insert_into_cluster(gateway).await.context("cannot record the added files")?;
     }
-    report.print_summary()
+    let deletion = match options.sync {
+        true => process_vanished_files(gateway, stored_files, options, &mut report).await,
+        false => Ok(()),
+    };
+    let summary = report.print_summary();
+    deletion.and(summary)
+}
+
+/// Returns the fingerprints of the files that were added before, but have no document.
+async fn find_deleted_files(
+    gateway: &GatewayClient,
+    input: &Input,
+    stored_files: &StoredFiles<'_>,
+) -> Result<HashSet<FileFingerprint>> {
+    let sources: HashSet<_> = stored_files.values().map(StoredFile::get_source).collect();
+    let files = input
+        .files
+        .iter()
+        .filter(|file| file.length <= MAX_CONTENT_BYTES && !sources.contains(&*file.source));
+    let mut hashes = futures::stream::iter(files)
+        .map(async |file| (file, file.compute_sha256().await))
+        .buffer_unordered(MAX_CONCURRENT_REQUESTS);
+    let mut candidates = FileSet::default();
+    while let Some((file, result)) = hashes.next().await {
+        // The upload reports an unreadable file.
+        if let Ok(sha256) = result {
+            candidates.add_file(&file.source, &sha256);
+        }
+    }
+    candidates.find_in_cluster(gateway).await
+}
+
+/// Returns the stored versions of the files that have changed.
+async fn list_replaced_versions(stored_files: &StoredFiles<'_>) -> FileSet {
+    let mut versions = FileSet::default();
+    for StoredFile { document, input_file, .. } in stored_files.values() {
+        if let Some((file, sha256)) = input_file.zip(document.sha256.as_ref())
+            && file.compute_sha256().await.is_ok_and(|current| current != *sha256)
+        {
+            versions.add_file(&file.source, sha256);
+        }
+    }
+    versions
 }
 
 /// Whether `error` comes from the API key or the cluster, and not from one file.

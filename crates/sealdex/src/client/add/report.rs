@@ -6,15 +6,25 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use indicatif::{HumanBytes, ProgressBar};
 
-use crate::client::output::{escape_text, format_count, start_progress, write_output};
+use crate::client::output::{
+    escape_text, format_count, format_value, start_progress, write_output,
+};
 
 /// Time between progress lines when standard error is not a terminal.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) enum Outcome {
-    Added { length: u64, warning: Option<String> },
+    Added {
+        length: u64,
+        warning: Option<String>,
+        labels: Vec<String>,
+    },
     Unchanged,
-    Relabeled,
+    Relabeled {
+        labels: Vec<String>,
+    },
+    /// The file is unchanged, and its document was deleted on purpose.
+    PreviouslyDeleted,
     Vanished,
     Deleted,
 }
@@ -23,6 +33,7 @@ pub(super) struct Report {
     pub progress: ProgressBar,
     last_log_time: Instant,
     pub counts: Counts,
+    is_dry_run: bool,
 }
 
 #[derive(Default)]
@@ -32,33 +43,48 @@ pub(super) struct Counts {
     warnings: u64,
     unchanged: u64,
     relabeled: u64,
+    previously_deleted: u64,
     vanished: u64,
     deleted: u64,
     pub failures: u64,
 }
 
 impl Report {
-    pub fn new() -> Self {
+    pub fn new(is_dry_run: bool) -> Self {
         Self {
             progress: start_progress(Some(0)),
             last_log_time: Instant::now(),
             counts: Counts::default(),
+            is_dry_run,
         }
     }
 
     pub fn record_outcome(&mut self, path: &Path, outcome: Outcome) {
         match outcome {
-            Outcome::Added { length, warning } => {
+            Outcome::Added { length, warning, labels } => {
+                self.print_planned_change("add", path, &labels);
                 self.counts.added += 1;
                 self.counts.added_bytes += length;
                 self.counts.warnings += u64::from(warning.is_some());
                 warning.inspect(|warning| self.print_problem("warning", path, warning));
             }
             Outcome::Unchanged => self.counts.unchanged += 1,
-            Outcome::Relabeled => self.counts.relabeled += 1,
+            Outcome::Relabeled { labels } => {
+                self.print_planned_change("relabel", path, &labels);
+                self.counts.relabeled += 1;
+            }
+            Outcome::PreviouslyDeleted => {
+                self.counts.previously_deleted += 1;
+                let reason = "its document was deleted; `add` without --sync stores it again";
+                self.print_problem("skipped", path, reason);
+            }
             Outcome::Vanished => {
                 self.counts.vanished += 1;
                 self.print_problem("vanished", path, "its document stays; --delete removes it");
+            }
+            Outcome::Deleted if self.is_dry_run => {
+                self.counts.deleted += 1;
+                self.print_planned_change("delete", path, &[]);
             }
             Outcome::Deleted => {
                 self.counts.deleted += 1;
@@ -77,6 +103,16 @@ impl Report {
         self.print_problem("failed", path, &format!("{reason:#}"));
     }
 
+    fn print_planned_change(&self, action: &str, path: &Path, labels: &[String]) {
+        if self.is_dry_run {
+            let mut line = format!("would {action}: {}", escape_text(&path.to_string_lossy()));
+            if !labels.is_empty() {
+                line += &format!(" ({})", format_value(&labels.into()));
+            }
+            self.progress.suspend(|| println!("{line}"));
+        }
+    }
+
     fn print_problem(&self, severity: &str, path: &Path, reason: &str) {
         let path = path.to_string_lossy();
         self.progress
@@ -85,8 +121,12 @@ impl Report {
 
     pub fn print_summary(&self) -> Result<()> {
         self.progress.finish_and_clear();
+        let [added, relabeled, deleted] = match self.is_dry_run {
+            true => ["Dry run: would add", "Would change only the labels of ", "Would delete "],
+            false => ["Added", "Changed only the labels of ", "Deleted "],
+        };
         let mut summary = format!(
-            "Added {} ({}) in {:.1?}.",
+            "{added} {} ({}) in {:.1?}.",
             format_count(self.counts.added, "file"),
             HumanBytes(self.counts.added_bytes),
             self.progress.elapsed()
@@ -99,9 +139,10 @@ impl Report {
                 " is missing or incomplete in the index",
             ),
             (self.counts.unchanged, "Skipped ", "unchanged file", ""),
-            (self.counts.relabeled, "Changed only the labels of ", "file", ""),
+            (self.counts.relabeled, relabeled, "file", ""),
+            (self.counts.previously_deleted, "Skipped ", "file", " whose document was deleted"),
             (self.counts.vanished, "", "file", " vanished"),
-            (self.counts.deleted, "Deleted ", "vanished file", ""),
+            (self.counts.deleted, deleted, "vanished file", ""),
         ] {
             if count > 0 {
                 summary += &format!(" {start}{}{end}.", format_count(count, noun));

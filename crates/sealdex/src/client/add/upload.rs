@@ -1,15 +1,20 @@
 //! Decides what one file needs, given the stored document with its ID, and does that.
 
+use std::collections::HashSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use reqwest::header::{IF_MATCH, IF_NONE_MATCH};
 use reqwest::{Method, RequestBuilder, Response};
-use sealdex_api::{DocumentResponse, ErrorCode, PatchBody, UpdateResponse};
-use sealdex_protocol::limits::{MAX_CONTENT_BYTES, MAX_KEYWORD_BYTES};
+use sealdex_api::{DocumentResponse, ErrorCode, FileFingerprint, PatchBody, UpdateResponse};
+use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 
+use super::added_files::compute_fingerprint;
 use super::input::InputFile;
-use super::renamed::FormerDocuments;
+use super::labeler::Labeler;
+use super::options::AddOptions;
 use super::report::Outcome;
+use super::stored::StoredFiles;
 use super::upload_form::UploadForm;
 use crate::client::GatewayClient;
 use crate::client::download::{Download, download_chunks};
@@ -19,47 +24,16 @@ use crate::client::gateway::build_document_path;
 /// How often a file is considered while concurrent updates change its document.
 const MAX_ATTEMPTS: usize = 5;
 
-#[derive(clap::Args)]
-pub(super) struct UploadOptions {
-    /// A label for every file, such as client:acme; may be repeated
-    #[arg(short, long = "keyword", value_name = "KEYWORD", value_parser = parse_keyword)]
-    keywords: Vec<String>,
-    /// Replace whatever has a file's ID, with its labels, even if it came from another source
-    #[arg(long)]
-    replace: bool,
-    /// With --replace, keep the stored labels
-    #[arg(long, requires = "replace")]
-    keep_labels: bool,
-    /// Skip unchanged files, and report documents whose file has vanished
-    #[arg(long)]
-    pub sync: bool,
-}
-
-impl UploadOptions {
-    /// Returns the labels for a file whose document has `stored_labels`.
-    fn merge_labels(&self, stored_labels: &[String]) -> Vec<String> {
-        let kept = if self.replace && !self.keep_labels { &[] } else { stored_labels };
-        let added = self.keywords.iter().filter(|label| !kept.contains(label));
-        kept.iter().chain(added).cloned().collect()
-    }
-}
-
-fn parse_keyword(keyword: &str) -> Result<String> {
-    let keyword = sealdex_text::normalize_keyword(keyword);
-    ensure!(
-        (1..=MAX_KEYWORD_BYTES).contains(&keyword.len()),
-        "a keyword must have 1 to {MAX_KEYWORD_BYTES} bytes"
-    );
-    Ok(keyword.into())
-}
-
 pub(super) struct FileUpload<'a> {
     pub gateway: &'a GatewayClient,
     /// Chooses the gateway.
     pub partition: usize,
     pub file: &'a InputFile,
-    pub options: &'a UploadOptions,
-    pub former_documents: &'a FormerDocuments<'a>,
+    pub options: &'a AddOptions,
+    pub labeler: &'a Labeler<'a>,
+    pub stored_files: &'a StoredFiles<'a>,
+    /// The files that were added before, and for which no document was listed.
+    pub deleted_files: &'a HashSet<FileFingerprint>,
 }
 
 impl FileUpload<'_> {
@@ -71,47 +45,66 @@ impl FileUpload<'_> {
             "the file exceeds the limit of {MAX_CONTENT_BYTES} bytes"
         );
         // Fails early: inside the request, a permission error would be retried like a network error.
-        tokio::fs::File::open(path).await?;
-        let mut result = self.update_document(id).await;
+        self.file.compute_sha256().await?;
+        let get_and_update = async || {
+            let stored = self.gateway.find_document(self.partition, id).await?;
+            self.update_document(id, stored.as_ref()).await
+        };
+        let mut result = match self.stored_files.get(id) {
+            Some(listed) => self.update_document(id, Some(&listed.document)).await,
+            None => get_and_update().await,
+        };
         for _ in 1..MAX_ATTEMPTS {
-            if result
-                .as_ref()
-                .is_err_and(|error| has_error_code(error, ErrorCode::PreconditionFailed))
-            {
-                result = self.update_document(id).await;
+            let is_conflict = |error| {
+                has_error_code(error, ErrorCode::PreconditionFailed)
+                    || has_error_code(error, ErrorCode::NotFound)
+            };
+            if result.as_ref().is_err_and(is_conflict) {
+                result = get_and_update().await;
             }
         }
         result
     }
 
-    async fn update_document(&self, id: &str) -> Result<Outcome> {
-        let Self { gateway, partition, file, options, former_documents } = *self;
-        let Some(stored) = gateway.find_document(partition, id).await? else {
-            let labels = options.merge_labels(&former_documents.find_labels(file).await?);
+    async fn update_document(
+        &self,
+        id: &str,
+        stored: Option<&DocumentResponse>,
+    ) -> Result<Outcome> {
+        let Self { file, options, labeler, .. } = *self;
+        let labels = labeler.choose_labels(file, stored).await?;
+        let Some(stored) = stored else {
+            if options.sync && self.was_added_before(id).await? {
+                return Ok(Outcome::PreviouslyDeleted);
+            }
+            labeler.check_labels(file, &labels, true).await?;
             return self.put_file(id, &labels, None).await;
         };
         let is_same_source = stored.source.as_ref() == Some(&file.source);
         let may_overwrite = options.replace || is_same_source;
-        let is_equal = (options.sync || !may_overwrite) && self.is_content_equal(&stored).await?;
-        let mut labels = stored.keywords.clone();
-        if !is_equal
-            && !former_documents.is_empty()
-            && stored.sha256 != Some(file.compute_sha256().await?)
-        {
-            let inherited = former_documents.find_labels(file).await?;
-            labels.extend(inherited.into_iter().filter(|label| !stored.keywords.contains(label)));
+        let is_equal = (options.sync || !may_overwrite) && self.is_content_equal(stored).await?;
+        if options.replace {
+            labeler.check_labels(file, &labels, !is_same_source).await?;
         }
-        let labels = options.merge_labels(&labels);
         match stored.source.as_deref() {
             source if !is_equal && !may_overwrite => bail!(
                 "a different document with this ID came from {}; --replace overwrites it",
                 source.unwrap_or("an unknown source")
             ),
             Some(_) if is_equal && (is_same_source || !options.replace) => {
-                self.patch_labels(&stored, &labels).await
+                self.patch_labels(stored, &labels).await
             }
             _ => self.put_file(id, &labels, Some(&stored.etag)).await,
         }
+    }
+
+    async fn was_added_before(&self, id: &str) -> Result<bool> {
+        let sha256 = self.file.compute_sha256().await?;
+        Ok(self.deleted_files.contains(&compute_fingerprint(&self.file.source, &sha256))
+            || self
+                .stored_files
+                .get(id)
+                .is_some_and(|listed| listed.document.sha256 == Some(sha256)))
     }
 
     async fn is_content_equal(&self, stored: &DocumentResponse) -> Result<bool> {
@@ -134,6 +127,13 @@ impl FileUpload<'_> {
 
     /// Replaces the version `etag`, or for `None` adds a document that does not exist.
     async fn put_file(&self, id: &str, labels: &[String], etag: Option<&str>) -> Result<Outcome> {
+        if self.options.dry_run {
+            return Ok(Outcome::Added {
+                length: self.file.length,
+                warning: None,
+                labels: labels.into(),
+            });
+        }
         let form = UploadForm::new(labels, &self.file.source);
         let attach_body = |request| {
             let request = form.attach_file(request, &self.file.path);
@@ -147,7 +147,11 @@ impl FileUpload<'_> {
             .gateway
             .send_request(self.partition, Method::PUT, &path, attach_body, Response::json)
             .await?;
-        Ok(Outcome::Added { length: self.file.length, warning: reply.warning.flatten() })
+        Ok(Outcome::Added {
+            length: self.file.length,
+            warning: reply.warning.flatten(),
+            labels: labels.into(),
+        })
     }
 
     async fn patch_labels(&self, stored: &DocumentResponse, labels: &[String]) -> Result<Outcome> {
@@ -162,12 +166,15 @@ impl FileUpload<'_> {
         if body.add_keywords.is_none() && body.remove_keywords.is_none() {
             return Ok(Outcome::Unchanged);
         }
+        if self.options.dry_run {
+            return Ok(Outcome::Relabeled { labels: labels.into() });
+        }
         let attach_body =
             |request: RequestBuilder| request.header(IF_MATCH, &stored.etag).json(&body);
         let path = build_document_path(&stored.id, "")?;
         self.gateway
             .send_request(self.partition, Method::PATCH, &path, attach_body, Response::bytes)
             .await?;
-        Ok(Outcome::Relabeled)
+        Ok(Outcome::Relabeled { labels: labels.into() })
     }
 }

@@ -1,121 +1,95 @@
-//! Finds the documents that came from a directory and handles those whose file is no longer there.
+//! Reports or deletes the documents whose file is no longer there.
 
-use std::collections::{HashMap, HashSet};
-use std::io::ErrorKind;
+use std::collections::HashSet;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use futures::StreamExt;
 use reqwest::header::IF_MATCH;
 use reqwest::{Method, RequestBuilder, Response};
-use sealdex_api::{DocumentResponse, SearchBody, SearchResponse};
+use sealdex_api::{DocumentResponse, iter_source_directories};
 
-use super::input::{Input, InputDirectory, InputFile};
+use super::added_files::FileSet;
+use super::options::AddOptions;
 use super::report::{Outcome, Report};
+use super::stored::{MAX_CONCURRENT_REQUESTS, StoredFile, StoredFiles};
 use crate::client::GatewayClient;
 use crate::client::gateway::build_document_path;
 
-const MAX_CONCURRENT_REQUESTS: usize = 32;
-
-/// A document from `directory`, as it was before any upload.
-pub(super) struct DirectoryDocument<'a> {
-    pub stored: DocumentResponse,
-    /// The file to add under the same ID.
-    pub listed_file: Option<&'a InputFile>,
-    /// False if the file may exist: it can be unreadable, or listed under another ID.
-    pub has_vanished: bool,
-    directory: &'a InputDirectory,
-}
-
-pub(super) async fn find_directory_documents<'a>(
-    gateway: &GatewayClient,
-    input: &'a Input,
-) -> Result<Vec<DirectoryDocument<'a>>> {
-    let files_by_id: HashMap<_, _> =
-        input.files.iter().filter_map(|file| Some((file.path.to_str()?, file))).collect();
-    let mut seen_ids = HashSet::new();
-    let mut documents = Vec::new();
-    for directory in &input.directories {
-        let search = SearchBody {
-            source: Some(directory.source.clone()),
-            allow_outdated: Some(true),
-            ..SearchBody::default()
-        };
-        let SearchResponse { mut ids, .. } =
-            gateway.send_json(Method::POST, "/v1/search", &search).await?;
-        ids.retain(|id| seen_ids.insert(id.clone()));
-        ids.sort_unstable();
-        let mut results = futures::stream::iter(&ids)
-            .map(|id| gateway.find_document(0, id))
-            .buffered(MAX_CONCURRENT_REQUESTS);
-        while let Some(result) = results.next().await {
-            let Some(stored) = result? else { continue };
-            let listed_file = files_by_id.get(stored.id.as_str()).copied();
-            let has_vanished = listed_file.is_none() && has_file_vanished(directory, &stored);
-            documents.push(DirectoryDocument { stored, listed_file, has_vanished, directory });
-        }
-    }
-    Ok(documents)
-}
-
-fn has_file_vanished(directory: &InputDirectory, stored: &DocumentResponse) -> bool {
-    let relative_path =
-        stored.source.as_ref().and_then(|source| source.strip_prefix(&directory.source));
-    let error = relative_path.and_then(|path| directory.path.join(path).symlink_metadata().err());
-    error
-        .is_some_and(|error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory))
-}
-
-/// Reports each vanished file, and with `should_delete` deletes its document.
 pub(super) async fn process_vanished_files(
     gateway: &GatewayClient,
-    documents: &[DirectoryDocument<'_>],
-    should_delete: bool,
+    stored_files: &StoredFiles<'_>,
+    options: &AddOptions,
     report: &mut Report,
-) {
+) -> Result<()> {
     // A file can reappear during the uploads.
-    let vanished = documents.iter().filter(|document| {
-        document.has_vanished && has_file_vanished(document.directory, &document.stored)
-    });
+    let (vanished, remaining): (Vec<_>, Vec<_>) =
+        stored_files.values().partition(|file| file.has_vanished && file.is_file_missing());
+    let count_check = match options.delete {
+        true => check_expected_count(&vanished, &remaining, options),
+        false => Ok(()),
+    };
+    // A renamed file whose upload failed would otherwise lose its only document.
+    if !options.delete || report.counts.failures > 0 || count_check.is_err() {
+        for file in vanished {
+            report.record_outcome(Path::new(&file.document.id), Outcome::Vanished);
+        }
+        return count_check;
+    }
+    if !options.dry_run {
+        // This comes first, so that a file that returns is stored again even after an interruption.
+        let mut files = FileSet::default();
+        for file in &vanished {
+            files.add_file(file.get_source(), file.document.sha256.as_deref().unwrap_or_default());
+        }
+        files.remove_from_cluster(gateway).await?;
+    }
     let mut results = futures::stream::iter(vanished)
-        .map(|document| async move {
-            (
-                Path::new(&document.stored.id),
-                process_document(gateway, document, should_delete).await,
-            )
+        .map(async |StoredFile { document, .. }| match options.dry_run {
+            true => (&document.id, Ok(())),
+            false => (&document.id, delete_document(gateway, document).await),
         })
         .buffered(MAX_CONCURRENT_REQUESTS);
-    while let Some((path, result)) = results.next().await {
+    while let Some((id, result)) = results.next().await {
         match result {
-            Ok(outcome) => report.record_outcome(path, outcome),
-            Err(error) => report.record_failure(path, &error),
+            Ok(()) => report.record_outcome(Path::new(id), Outcome::Deleted),
+            Err(error) => report.record_failure(Path::new(id), &error),
         }
     }
+    Ok(())
 }
 
-async fn process_document(
-    gateway: &GatewayClient,
-    document: &DirectoryDocument<'_>,
-    should_delete: bool,
-) -> Result<Outcome> {
-    let DirectoryDocument { stored, directory, .. } = document;
-    if !should_delete {
-        return Ok(Outcome::Vanished);
+fn check_expected_count(
+    vanished: &[&StoredFile],
+    remaining: &[&StoredFile],
+    options: &AddOptions,
+) -> Result<()> {
+    let count = vanished.len();
+    let [vanished_directories, remaining_directories]: [HashSet<_>; 2] =
+        [vanished, remaining].map(|files| {
+            files.iter().flat_map(|file| iter_source_directories(file.get_source())).collect()
+        });
+    let emptied = vanished_directories.difference(&remaining_directories).min();
+    match (options.expected_count, emptied) {
+        (Some(expected), _) if expected != count => bail!(
+            "nothing was deleted: --expected-count is {expected}, but the count of vanished files \
+             is {count}\nhint: check the files above"
+        ),
+        (None, Some(directory)) if options.dry_run => eprintln!(
+            "warning: {directory:?} has lost all its files, so --delete needs --expected-count {count}"
+        ),
+        (None, Some(directory)) => bail!(
+            "nothing was deleted: {directory:?} has lost all its files, so it may not be mounted\n\
+             hint: to delete the documents of the vanished files above, add --expected-count {count}"
+        ),
+        _ => {}
     }
-    ensure!(
-        directory.has_files,
-        "not deleted: {} has no files, so it may not be mounted",
-        directory.path.display()
-    );
-    let attach_condition = |request: RequestBuilder| request.header(IF_MATCH, &stored.etag);
-    gateway
-        .send_request(
-            0,
-            Method::DELETE,
-            &build_document_path(&stored.id, "")?,
-            attach_condition,
-            Response::bytes,
-        )
-        .await?;
-    Ok(Outcome::Deleted)
+    Ok(())
+}
+
+async fn delete_document(gateway: &GatewayClient, document: &DocumentResponse) -> Result<()> {
+    let path = build_document_path(&document.id, "")?;
+    let attach_condition = |request: RequestBuilder| request.header(IF_MATCH, &document.etag);
+    gateway.send_request(0, Method::DELETE, &path, attach_condition, Response::bytes).await?;
+    Ok(())
 }

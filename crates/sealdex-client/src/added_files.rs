@@ -1,0 +1,99 @@
+//! The fingerprints of the files that were added, by which a later synchronization of their
+//! directory tells a deleted document from a new file (`journal/shared-drives.md`).
+
+use std::collections::BTreeSet;
+
+use sealdex_protocol::codec;
+use sealdex_protocol::command::{Command, Rejection, Task};
+use sealdex_scheme::keys::Purpose;
+use sealdex_transport::Lane;
+
+use crate::cluster::{ObjectWriter, Payload, retry_operation};
+use crate::error::check_limit;
+use crate::limits::{MAX_ADDED_FILE_BUCKET_BYTES, MAX_INLINE_ADDED_FILE_BYTES};
+use crate::{Attempt, Client, Result};
+
+type Fingerprints = BTreeSet<[u8; 16]>;
+
+/// What [`Client::update_added_files`] does with its fingerprints.
+#[derive(Clone, Copy, Debug, serde::Serialize)]
+pub enum SetChange {
+    /// Adds them.
+    Insert,
+    /// Removes them.
+    Remove,
+}
+
+impl Client {
+    /// Returns the fingerprints in `bucket`.
+    pub async fn get_added_files(&self, bucket: u8) -> Result<Fingerprints> {
+        Ok(self.load_added_files(bucket).await?.1)
+    }
+
+    /// Applies `change` to `bucket` by compare-and-swap.
+    pub async fn update_added_files(
+        &self,
+        bucket: u8,
+        change: SetChange,
+        fingerprints: &[[u8; 16]],
+        attempt: &Attempt,
+    ) -> Result<()> {
+        let cluster = &self.0.cluster;
+        let request = codec::encode(&("added files", bucket, change, fingerprints));
+        let request_fingerprint = attempt.compute_fingerprint(|hasher| _ = hasher.update(&request));
+        loop {
+            let (expected_version, mut set) = self.load_added_files(bucket).await?;
+            let old_length = set.len();
+            match change {
+                SetChange::Insert => set.extend(fingerprints),
+                SetChange::Remove => fingerprints.iter().for_each(|item| _ = set.remove(item)),
+            }
+            if set.len() == old_length {
+                return Ok(());
+            }
+            let bytes = codec::encode(&set);
+            check_limit("the bucket of added files", bytes.len(), MAX_ADDED_FILE_BUCKET_BYTES)?;
+            // An object of the shared uploader would keep the contents of deleted documents.
+            let (payload, uploads, _session) = if bytes.len() > MAX_INLINE_ADDED_FILE_BYTES {
+                let session = cluster.open_session(Task::Upload).await?;
+                let mut writer = ObjectWriter::new(cluster, session.id);
+                let extents = writer.append_bytes(&bytes).await?;
+                (Payload::Stored(extents), writer.finish_uploads().await?, Some(session))
+            } else {
+                (Payload::Inline(bytes.into()), Vec::new(), None)
+            };
+            let name = self.build_bucket_name(bucket);
+            let associated = codec::encode(&(&name, expected_version + 1));
+            let objects = uploads.iter().map(|upload| upload.object);
+            let value = cluster.encrypt_envelope(Purpose::Setting, &associated, &payload, objects);
+            let command = Command::PutLargeSetting { name, expected_version, value, uploads };
+            match attempt.commit_command(command, request_fingerprint).await? {
+                Err(Rejection::Conflict) => {}
+                result => return Ok(result.map(drop)?),
+            }
+        }
+    }
+
+    /// Returns the latest version of `bucket`, and its fingerprints.
+    async fn load_added_files(&self, bucket: u8) -> Result<(u64, Fingerprints)> {
+        let cluster = &self.0.cluster;
+        let name = self.build_bucket_name(bucket);
+        retry_operation(|| async {
+            self.synchronize().await?;
+            let Some(setting) = cluster.read_state(|state| state.settings.get(&name).cloned())
+            else {
+                return Ok((0, Fingerprints::new()));
+            };
+            let associated = codec::encode(&(&name, setting.version));
+            let set =
+                cluster.load_payload(Purpose::Setting, &associated, &setting.value, Lane::Bulk);
+            Ok((setting.version, set.await?))
+        })
+        .await
+    }
+
+    /// The hash is keyed, because `bucket` is derived from a directory's name without a key.
+    fn build_bucket_name(&self, bucket: u8) -> String {
+        format!("added-files/{:016x}", self.hash_setting_key(&[bucket]))
+    }
+}

@@ -1,0 +1,7 @@
+//! The labels that a file gets from, and needs in, the directory that it comes from.
+
+mod protection;
+mod rules;
+
+pub(crate) use protection::{LabelFinder, ProtectedLabels};
+pub(crate) use rules::{RuleSet, normalize_directory, normalize_rule};

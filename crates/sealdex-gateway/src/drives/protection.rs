@@ -1,0 +1,184 @@
+//! Finds the walled and held labels that a new file in a directory must not lack.
+//!
+//! The searches ignore the caller's restriction, because a writer behind a wall would otherwise find
+//! the walled directory empty.
+
+use std::collections::{HashMap, HashSet};
+
+use sealdex_api::{
+    DirectoryLabels, get_source_directory, is_label_replaced, iter_source_directories,
+};
+use sealdex_client::{Client, Restriction, SearchRequest, build_source_query};
+use sealdex_text::list_implied_labels;
+use sealdex_text::query::{Query, parse_denied_keyword};
+
+use super::rules::RuleSet;
+use crate::access::DirectoryEntry;
+use crate::error::ApiError;
+
+/// The terms that a wall denies or a hold selects.
+pub(crate) struct ProtectedLabels(HashSet<String>);
+
+impl ProtectedLabels {
+    pub fn new(entries: &[DirectoryEntry], holds: &Query) -> Self {
+        let mut labels = Self(HashSet::new());
+        labels.add_terms(holds);
+        for entry in entries {
+            let DirectoryEntry::Wall(wall) = entry else { continue };
+            let queries = wall.deny.iter().flat_map(|keyword| parse_denied_keyword(keyword));
+            queries.flatten().for_each(|query| labels.add_terms(&query));
+        }
+        labels
+    }
+
+    fn add_terms(&mut self, query: &Query) {
+        match query {
+            Query::Term(term) => _ = self.0.insert(term.to_string()),
+            Query::All(parts) | Query::Any(parts) => {
+                parts.iter().for_each(|part| self.add_terms(part));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn contains_label(&self, label: &str) -> bool {
+        iter_terms(label).any(|term| self.0.contains(&term))
+    }
+}
+
+fn iter_terms(label: &str) -> impl Iterator<Item = String> + use<> {
+    list_implied_labels(label).into_iter().chain([label.to_owned()])
+}
+
+/// A directory that has stored files, at any depth.
+#[derive(Clone)]
+pub(crate) struct StoredDirectory {
+    /// The protected labels that all of them have.
+    common_labels: Vec<String>,
+    /// If all are under one subdirectory, the labels that the rules give to one of them.
+    subdirectory_labels: Option<Vec<String>>,
+    is_hidden: bool,
+}
+
+/// Answers the directories of one request.
+pub(crate) struct LabelFinder<'a> {
+    pub client: &'a Client,
+    pub restriction: Restriction,
+    pub rules: RuleSet,
+    pub protected: &'a ProtectedLabels,
+    /// The directories that are being added.
+    pub roots: HashSet<String>,
+    pub cache: HashMap<String, Option<StoredDirectory>>,
+}
+
+impl LabelFinder<'_> {
+    /// Returns `None` if the labels are those of files that the caller may not access.
+    pub async fn find_labels(
+        &mut self,
+        directory: &str,
+        find_required: bool,
+    ) -> Result<Option<DirectoryLabels>, ApiError> {
+        let labels = self.rules.list_labels(directory);
+        if !labels.is_empty() && !self.allows_labels(&labels) {
+            return Ok(None);
+        }
+        let required = match find_required && !self.protected.0.is_empty() {
+            true => self.find_required_labels(directory, &labels).await?,
+            false => Some(Vec::new()),
+        };
+        Ok(required.map(|required| DirectoryLabels { labels, required }))
+    }
+
+    fn allows_labels(&self, labels: &[String]) -> bool {
+        let terms: HashSet<_> = labels.iter().flat_map(|label| iter_terms(label)).collect();
+        let has_term =
+            |leaf: &Query| Some(matches!(leaf, Query::Term(term) if terms.contains(term.as_str())));
+        let matches = |query: &Query| query.evaluate(&mut &has_term) == Some(true);
+        self.restriction.iter_required().all(|query| matches(&query))
+            && !self.restriction.iter_denied().any(matches)
+    }
+
+    async fn find_required_labels(
+        &mut self,
+        directory: &str,
+        labels: &[String],
+    ) -> Result<Option<Vec<String>>, ApiError> {
+        for parent in iter_source_directories(directory) {
+            if !self.cache.contains_key(parent) {
+                self.cache.insert(parent.to_owned(), self.inspect_directory(parent).await?);
+            }
+            let Some(stored) = self.cache[parent].clone() else { continue };
+            let mut required = stored.common_labels;
+            if let Some(subdirectory_labels) = stored.subdirectory_labels {
+                // The only stored directory of a host would otherwise protect the whole host.
+                let is_added =
+                    iter_source_directories(parent).any(|root| self.roots.contains(root));
+                required.retain(|label| is_added && !subdirectory_labels.contains(label));
+            }
+            let parent_labels = self.rules.list_labels(parent);
+            required.retain(|label| !is_label_replaced(label, &parent_labels, labels));
+            required.retain(|label| !stored.is_hidden || !labels.contains(label));
+            return Ok((required.is_empty() || !stored.is_hidden).then_some(required));
+        }
+        Ok(Some(Vec::new()))
+    }
+
+    async fn inspect_directory(
+        &self,
+        directory: &str,
+    ) -> Result<Option<StoredDirectory>, ApiError> {
+        let unrestricted = &Restriction::default();
+        let files = build_source_query(directory);
+        // A repeat means that the match was deleted or replaced after the search.
+        let (labels, source) = loop {
+            let Some(id) = self.find_match(files.clone(), unrestricted).await? else {
+                return Ok(None);
+            };
+            if let Some(document) = self.client.get_document(&id).await?
+                && let Some(source) = document.source.filter(|path| path.starts_with(directory))
+            {
+                break (document.keywords, source);
+            }
+        };
+        let is_common = async |query: Query| {
+            let exceptions = Query::all([files.clone(), !query]);
+            Ok::<_, ApiError>(self.find_match(exceptions, unrestricted).await?.is_none())
+        };
+        let mut common_labels = Vec::new();
+        for label in labels {
+            if self.protected.contains_label(&label) && is_common(Query::from_term(&*label)).await?
+            {
+                common_labels.push(label);
+            }
+        }
+        let mut stored =
+            StoredDirectory { common_labels, subdirectory_labels: None, is_hidden: false };
+        if stored.common_labels.is_empty() {
+            return Ok(Some(stored));
+        }
+        if let Some(length) = source[directory.len()..].find('/')
+            && is_common(build_source_query(&source[..=directory.len() + length])).await?
+        {
+            stored.subdirectory_labels =
+                Some(self.rules.list_labels(get_source_directory(&source)));
+        }
+        stored.is_hidden = self.find_match(files, &self.restriction).await?.is_none();
+        Ok(Some(stored))
+    }
+
+    async fn find_match(
+        &self,
+        query: Query,
+        restriction: &Restriction,
+    ) -> Result<Option<String>, ApiError> {
+        let search = SearchRequest {
+            query: Some(query),
+            restriction: restriction.clone(),
+            limit: Some(1),
+            skip_count: true,
+            allow_outdated: true,
+            ..SearchRequest::default()
+        };
+        Ok(self.client.search(search).await?.collect_ids().await?.pop())
+    }
+}

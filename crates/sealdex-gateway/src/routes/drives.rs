@@ -1,0 +1,163 @@
+//! Directory rules, and the other requests with which `sealdex add` follows a shared drive.
+
+use axum::extract::Request;
+use sealdex_api::{
+    AddedFiles, DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryRule, DirectoryRuleList,
+};
+use sealdex_client::SetChange;
+use serde_json::json;
+
+use super::directory::remove_entry;
+use crate::access::{DirectoryEntry, DirectoryEntryId};
+use crate::context::RequestContext;
+use crate::drives::{LabelFinder, ProtectedLabels, RuleSet, normalize_directory, normalize_rule};
+use crate::endpoint::HandlerResult;
+use crate::error::{ApiError, ErrorCode};
+use crate::limits::{MAX_DIRECTORY_RULE_BYTES, MAX_DIRECTORY_RULES, MAX_SEARCHES_PER_REQUEST};
+use crate::request::read_json;
+use crate::response::respond_with_json;
+
+/// List the directory rules
+#[utoipa::path(get, path = "/v1/directory-rules",
+    responses((status = 200, description = "All rules", body = DirectoryRuleList)))]
+pub(crate) async fn list_directory_rules(
+    context: &mut RequestContext,
+    _: Request,
+) -> HandlerResult {
+    let mut rules = select_rules(context.state.access.directory.list_entries().await?);
+    context.caller.check_unrestricted("the list of directory rules")?;
+    rules.sort_by(|left, right| left.directory.cmp(&right.directory));
+    Ok(respond_with_json(&DirectoryRuleList { rules }))
+}
+
+/// Store labels that `sealdex add` gives to every file under a directory, besides earlier ones
+#[utoipa::path(post, path = "/v1/directory-rules", request_body = DirectoryRule,
+    responses((status = 200, description = "The stored rule", body = DirectoryRule)))]
+pub(crate) async fn create_directory_rule(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let rule = normalize_rule(read_json(context, request.into_body()).await?)?;
+    context.set_audit_target(&rule);
+    if rule.keywords.is_empty() && rule.path_labels.is_none() {
+        return Err(ApiError::invalid_input("a rule needs keywords or path_labels"));
+    }
+    if context.caller.restriction.iter_required().next().is_some() {
+        let message = "a caller with a grant or require cannot store a directory rule, which \
+                       could give it access to the files that others add";
+        return Err(ApiError::new(ErrorCode::Forbidden, message));
+    }
+    let directory = &context.state.access.directory;
+    let mut rules = select_rules(directory.list_entries().await?);
+    rules.retain(|other| other.id != rule.id);
+    rules.push(rule.clone());
+    // Writers must not use up the space for walls and API keys.
+    let byte_count = serde_json::to_vec(&rules).expect("rules serialize").len();
+    if rules.len() > MAX_DIRECTORY_RULES || byte_count > MAX_DIRECTORY_RULE_BYTES {
+        let message = format!(
+            "directory rules are at their limit of {MAX_DIRECTORY_RULES} rules or \
+             {MAX_DIRECTORY_RULE_BYTES} bytes; one rule with path_labels can replace many"
+        );
+        return Err(ApiError::new(ErrorCode::TooLarge, message));
+    }
+    directory.add_entry(DirectoryEntry::Rule(rule.clone()), context.get_attempt()).await?;
+    Ok(respond_with_json(&rule))
+}
+
+/// Remove a directory rule. Stored documents keep their labels
+#[utoipa::path(delete, path = "/v1/directory-rules/{id}", params(("id" = String, Path)),
+    responses((status = 200, description = "No later `add` applies it", body = Object)))]
+pub(crate) async fn remove_directory_rule(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    remove_entry(context, request, DirectoryEntryId::Rule).await
+}
+
+/// Get the labels that files in these directories get from rules, and those that they must not lack
+#[utoipa::path(post, path = "/v1/directory-labels", request_body = DirectoryLabelsBody,
+    responses((status = 200, description = "The labels", body = DirectoryLabelsResponse)))]
+pub(crate) async fn find_directory_labels(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let body: DirectoryLabelsBody = read_json(context, request.into_body()).await?;
+    if body.directories.len() > MAX_SEARCHES_PER_REQUEST {
+        let message = format!("directories exceeds the limit of {MAX_SEARCHES_PER_REQUEST} items");
+        return Err(ApiError::new(ErrorCode::TooLarge, message));
+    }
+    context.set_audit_target(&body.directories);
+    let given_rules = body.rules.into_iter().map(normalize_rule).collect::<Result<Vec<_>, _>>()?;
+    let client = &context.state.client;
+    let entries = context.state.access.directory.list_entries().await?;
+    let protected = &ProtectedLabels::new(&entries, &client.get_hold_query()?);
+    let mut finder = LabelFinder {
+        client,
+        restriction: context.caller.restriction.clone(),
+        roots: given_rules.iter().map(|rule| rule.directory.clone()).collect(),
+        rules: RuleSet::new(given_rules.into_iter().chain(select_rules(entries))),
+        protected,
+        cache: Default::default(),
+    };
+    let mut directories = Vec::new();
+    for query in body.directories {
+        let directory = normalize_directory(&query.directory)?;
+        directories.push(finder.find_labels(&directory, query.find_required).await?);
+    }
+    let protected = body.labels.into_iter().filter(|label| protected.contains_label(label));
+    Ok(respond_with_json(&DirectoryLabelsResponse { directories, protected: protected.collect() }))
+}
+
+fn select_rules(entries: Vec<DirectoryEntry>) -> Vec<DirectoryRule> {
+    let rules = entries.into_iter().filter_map(|entry| match entry {
+        DirectoryEntry::Rule(rule) => Some(rule),
+        _ => None,
+    });
+    rules.collect()
+}
+
+/// Tell which of these files were added before
+#[utoipa::path(post, path = "/v1/added-files/find", request_body = AddedFiles,
+    responses((status = 200, description = "Those in the set", body = AddedFiles)))]
+pub(crate) async fn find_added_files(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    let mut files: AddedFiles = read_json(context, request.into_body()).await?;
+    let added = context.state.client.get_added_files(files.bucket).await?;
+    files.fingerprints.retain(|fingerprint| added.contains(&fingerprint.0));
+    Ok(respond_with_json(&files))
+}
+
+/// Record added files, so that `sealdex add --sync` does not store them again after a delete
+#[utoipa::path(post, path = "/v1/added-files/insert", request_body = AddedFiles,
+    responses((status = 200, description = "The change is durable", body = Object)))]
+pub(crate) async fn insert_added_files(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    update_added_files(context, request, SetChange::Insert).await
+}
+
+/// Remove files from the set of added files
+#[utoipa::path(post, path = "/v1/added-files/remove", request_body = AddedFiles,
+    responses((status = 200, description = "The change is durable", body = Object)))]
+pub(crate) async fn remove_added_files(
+    context: &mut RequestContext,
+    request: Request,
+) -> HandlerResult {
+    update_added_files(context, request, SetChange::Remove).await
+}
+
+async fn update_added_files(
+    context: &mut RequestContext,
+    request: Request,
+    change: SetChange,
+) -> HandlerResult {
+    let AddedFiles { bucket, fingerprints } = read_json(context, request.into_body()).await?;
+    context.set_audit_target(&json!({ "bucket": bucket, "count": fingerprints.len() }));
+    let fingerprints = Vec::from_iter(fingerprints.iter().map(|fingerprint| fingerprint.0));
+    let client = &context.state.client;
+    client.update_added_files(bucket, change, &fingerprints, context.get_attempt()).await?;
+    Ok(respond_with_json(&json!({})))
+}

@@ -1,0 +1,224 @@
+//! Chooses a file's labels, and refuses those that would leave it outside a wall or a hold.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use anyhow::{Context, Result, bail};
+use reqwest::Method;
+use sealdex_api::{
+    DirectoryLabels, DirectoryLabelsBody, DirectoryLabelsResponse, DocumentResponse,
+    get_source_directory, is_label_replaced,
+};
+use tokio::sync::OnceCell;
+
+use super::directory_rules::LabelsByDirectory;
+use super::input::InputFile;
+use super::options::AddOptions;
+use super::stored::{StoredFile, StoredFiles};
+use crate::client::GatewayClient;
+
+const MAX_REQUEST_LABELS: usize = 2000;
+
+pub(super) struct Labeler<'a> {
+    options: &'a AddOptions,
+    directories: LabelsByDirectory<'a>,
+    /// The stored files with labels, by their source.
+    files_by_source: HashMap<&'a str, Vec<&'a StoredFile<'a>>>,
+    /// Those that are not empty, by their SHA-256.
+    files_by_sha256: HashMap<&'a str, EqualFiles<'a>>,
+    /// For each directory, the labels of all stored files directly in it.
+    sibling_labels: HashMap<&'a str, Vec<&'a String>>,
+    /// The vanished files that have each protected label.
+    vanished_files: HashMap<&'a String, VanishedFiles<'a>>,
+    /// Those of these files' labels that a wall denies or a hold selects.
+    protected_labels: HashSet<String>,
+}
+
+/// Stored files with the same bytes.
+#[derive(Default)]
+struct EqualFiles<'a> {
+    files: Vec<&'a StoredFile<'a>>,
+    moved_labels: OnceCell<BTreeSet<Vec<String>>>,
+}
+
+impl EqualFiles<'_> {
+    /// Returns the labels of each document whose own file no longer has these bytes.
+    async fn list_moved_labels(&self, sha256: &str) -> &BTreeSet<Vec<String>> {
+        let list_labels = async || {
+            let mut labels = BTreeSet::new();
+            for file in &self.files {
+                let has_moved = match file.input_file {
+                    Some(current) => {
+                        current.compute_sha256().await.is_ok_and(|hash| hash != sha256)
+                    }
+                    None => file.has_vanished,
+                };
+                labels.extend(has_moved.then(|| file.document.keywords.clone()));
+            }
+            labels
+        };
+        self.moved_labels.get_or_init(list_labels).await
+    }
+}
+
+/// The documents of the vanished files that have one label.
+#[derive(Default)]
+struct VanishedFiles<'a> {
+    /// One for each SHA-256, and for each file name with its leading `/`.
+    by_identity: HashMap<&'a str, &'a DocumentResponse>,
+    /// One for each set of labels that have the name of that label.
+    by_labels: BTreeMap<Vec<&'a String>, &'a DocumentResponse>,
+}
+
+impl<'a> VanishedFiles<'a> {
+    fn add_file(&mut self, label: &str, file: &'a StoredFile) {
+        let document = &file.document;
+        let keys = document.sha256.as_deref().into_iter().chain([get_file_name(file.get_source())]);
+        self.by_identity.extend(keys.map(|key| (key, document)));
+        let has_same_name = |other: &&String| other.split(':').next() == label.split(':').next();
+        self.by_labels.insert(document.keywords.iter().filter(has_same_name).collect(), document);
+    }
+
+    /// A file of another client is no rename, unless its name or its bytes say so.
+    fn find_former(&self, label: &str, identity: [&str; 2], labels: &[String]) -> Option<&str> {
+        let may_be_former =
+            |document: &&&DocumentResponse| !is_label_replaced(label, &document.keywords, labels);
+        let same_file = identity.iter().find_map(|key| self.by_identity.get(*key));
+        Some(&same_file.or_else(|| self.by_labels.values().find(may_be_former))?.id)
+    }
+}
+
+fn get_file_name(source: &str) -> &str {
+    &source[source.rfind('/').unwrap_or(0)..]
+}
+
+impl<'a> Labeler<'a> {
+    pub async fn new(
+        gateway: &GatewayClient,
+        options: &'a AddOptions,
+        directories: LabelsByDirectory<'a>,
+        stored_files: &'a StoredFiles<'a>,
+    ) -> Result<Self> {
+        let mut files_by_source = HashMap::<_, Vec<_>>::new();
+        let mut files_by_sha256 = HashMap::<_, EqualFiles>::new();
+        let mut sibling_labels = HashMap::<_, Vec<_>>::new();
+        let mut vanished_files = HashMap::<_, VanishedFiles>::new();
+        for file in stored_files.values() {
+            let DocumentResponse { keywords, sha256, content_length, .. } = &file.document;
+            let common = sibling_labels.entry(get_source_directory(file.get_source()));
+            common
+                .or_insert_with(|| keywords.iter().collect())
+                .retain(|label| keywords.contains(*label));
+            if keywords.is_empty() {
+                continue;
+            }
+            files_by_source.entry(file.get_source()).or_default().push(file);
+            if let Some(sha256) = sha256.as_deref().filter(|_| *content_length > 0) {
+                files_by_sha256.entry(sha256).or_default().files.push(file);
+            }
+            for label in keywords.iter().filter(|_| file.has_vanished) {
+                vanished_files.entry(label).or_default().add_file(label, file);
+            }
+        }
+        let labels = sibling_labels.values().flatten().chain(vanished_files.keys());
+        let protected_labels = find_protected_labels(gateway, labels.copied().collect()).await?;
+        vanished_files.retain(|label, _| protected_labels.contains(*label));
+        Ok(Self {
+            options,
+            directories,
+            files_by_source,
+            files_by_sha256,
+            sibling_labels,
+            vanished_files,
+            protected_labels,
+        })
+    }
+
+    /// Returns the labels for `file`, whose ID has the document `stored`.
+    pub async fn choose_labels(
+        &self,
+        file: &InputFile,
+        stored: Option<&DocumentResponse>,
+    ) -> Result<Vec<String>> {
+        let given = [&self.options.keywords[..], &self.get_directory(file)?.labels].concat();
+        let mut labels = Vec::new();
+        if self.options.keeps_labels() {
+            labels.extend(stored.iter().flat_map(|stored| &stored.keywords));
+            let sha256 = file.compute_sha256().await?;
+            if stored.is_none_or(|stored| stored.sha256.as_ref() != Some(&sha256)) {
+                let other_ids = self.files_by_source.get(&*file.source).into_iter().flatten();
+                labels.extend(other_ids.flat_map(|other| &other.document.keywords));
+                if let Some(equal_files) = self.files_by_sha256.get(&*sha256) {
+                    for moved in equal_files.list_moved_labels(&sha256).await {
+                        labels.extend(
+                            moved.iter().filter(|label| !is_label_replaced(label, moved, &given)),
+                        );
+                    }
+                }
+            }
+        }
+        let mut distinct = HashSet::new();
+        Ok(labels
+            .into_iter()
+            .chain(&given)
+            .filter(|label| distinct.insert(*label))
+            .cloned()
+            .collect())
+    }
+
+    /// Fails if `labels` lacks a walled or held label that `file` evidently needs.
+    pub async fn check_labels(
+        &self,
+        file: &InputFile,
+        labels: &[String],
+        is_new: bool,
+    ) -> Result<()> {
+        if self.options.allow_missing_labels {
+            return Ok(());
+        }
+        let directory = get_source_directory(&file.source);
+        let siblings = self.sibling_labels.get(directory).into_iter().flatten().copied();
+        let siblings = siblings.filter(|label| self.protected_labels.contains(*label));
+        let mut required = self.get_directory(file)?.required.iter().chain(siblings);
+        if let Some(label) = required.find(|label| !labels.contains(label)) {
+            return refuse_file(label, "every stored file of its nearest stored directory has");
+        }
+        let identity = [&file.compute_sha256().await?, get_file_name(&file.source)];
+        for (label, files) in
+            self.vanished_files.iter().filter(|(label, _)| is_new && !labels.contains(label))
+        {
+            if let Some(id) = files.find_former(label, identity, labels) {
+                return refuse_file(label, &format!("the vanished file {id:?} had"));
+            }
+        }
+        Ok(())
+    }
+
+    fn get_directory(&self, file: &InputFile) -> Result<&DirectoryLabels> {
+        self.directories[get_source_directory(&file.source)].as_ref().context(
+            "the labels of its directory are outside the keywords that the caller may access; \
+             add it with a key that may read that directory's files",
+        )
+    }
+}
+
+fn refuse_file(label: &str, evidence: &str) -> Result<()> {
+    let label = shell_words::quote(label);
+    bail!(
+        "it would lack the walled or held label {label}, which {evidence}; add the file or its \
+         directory with --keyword {label}, or with --allow-missing-labels if that does not apply"
+    )
+}
+
+async fn find_protected_labels(
+    gateway: &GatewayClient,
+    labels: HashSet<&String>,
+) -> Result<HashSet<String>> {
+    let mut protected = HashSet::new();
+    for chunk in Vec::from_iter(labels.into_iter().cloned()).chunks(MAX_REQUEST_LABELS) {
+        let body = DirectoryLabelsBody { labels: chunk.to_vec(), ..Default::default() };
+        let reply: DirectoryLabelsResponse =
+            gateway.send_json(Method::POST, "/v1/directory-labels", &body).await?;
+        protected.extend(reply.protected);
+    }
+    Ok(protected)
+}
