@@ -1,5 +1,8 @@
 // Requests to the gateway, and their errors in words for a reader who does not operate it.
 
+import { sleep } from "./dom.js";
+import { expireCredential, getCredential } from "./session.js";
+
 /**
  * @typedef {object} StoredDocument
  * @property {"empty" | "text" | "file"} kind
@@ -20,13 +23,15 @@
  * @property {boolean} truncated
  */
 
-export const CREDENTIAL_ITEM = "sealdex-api-key";
-export const SIGN_IN_ERROR_ITEM = "sealdex-sign-in-error";
+const RETRY_DELAYS_MS = [500, 1500, 3000];
+/** No reply, or a proxy's or the gateway's timeout: the update may have been applied. */
+const AMBIGUOUS_STATUSES = [0, 502, 504];
+const RETRIED_STATUSES = [...AMBIGUOUS_STATUSES, 429, 503];
 
 /** @type {Record<number, string>} */
 const MESSAGES_BY_STATUS = {
   0: "Sealdex cannot be reached. Check your connection and try again.",
-  403: "You do not have permission to do this.",
+  401: "Your sign-in has expired.",
   404: "This document does not exist, or you do not have access to it.",
   412: "Someone else has just changed this document, so nothing was changed.",
   429: "Sealdex is busy. Try again in a moment.",
@@ -40,28 +45,27 @@ export class RequestError extends Error {
     // The gateway's message for its own failure names servers, which helps only an operator.
     const explanation = status < 500 ? body?.error?.message : undefined;
     super(
-      body?.error?.code === "outcome_unknown"
-        ? "Sealdex could not confirm this change. Check whether it took effect before you repeat it."
+      status === 403
+        ? `You do not have permission to do this${explanation ? `: ${explanation}` : ""}.`
         : (MESSAGES_BY_STATUS[status] ??
             explanation ??
-            "Sealdex could not complete this. Tell your administrator."),
+            `Sealdex could not complete this (status ${status}). Tell your administrator.`),
     );
     this.status = status;
+  }
+}
+
+export class UnknownOutcomeError extends Error {
+  constructor() {
+    super(
+      "Sealdex could not confirm this change. Check whether it took effect before you repeat it.",
+    );
   }
 }
 
 /** @param {unknown} error @param {number} status */
 export const hasStatus = (error, status) =>
   error instanceof RequestError && error.status === status;
-
-/** Reloads the page, so that nothing that the previous credential could read remains in it.
- * @param {string} credential */
-export function replaceCredential(credential) {
-  sessionStorage.setItem(CREDENTIAL_ITEM, credential.trim());
-  location.reload();
-}
-
-const getAuthorization = () => `Bearer ${sessionStorage.getItem(CREDENTIAL_ITEM)}`;
 
 /** A browser would resolve the IDs "." and ".." as path segments.
  * @param {string} id */
@@ -70,9 +74,9 @@ export const buildDocumentPath = (id, suffix = "") =>
     ? `documents/-${suffix}?id=${id}`
     : `documents/${encodeURIComponent(id)}${suffix}`;
 
-/** @param {string} path @param {RequestInit} options */
+/** @param {string} path @param {RequestInit & { headers?: Record<string, string> }} options */
 export async function sendRequest(path, options = {}) {
-  const headers = new Headers({ Authorization: getAuthorization() });
+  const headers = new Headers({ Authorization: `Bearer ${getCredential()}`, ...options.headers });
   if (options.body) headers.set("Content-Type", "application/json");
   const response = await fetch(`v1/${path}`, { ...options, headers, cache: "no-store" }).catch(
     () => {
@@ -80,13 +84,7 @@ export async function sendRequest(path, options = {}) {
     },
   );
   if (response.ok) return response;
-  if (response.status === 401) {
-    sessionStorage.setItem(
-      SIGN_IN_ERROR_ITEM,
-      "Your sign-in has expired, or the API key is not valid.",
-    );
-    replaceCredential("");
-  }
+  if (response.status === 401) expireCredential();
   throw new RequestError(response.status, await response.json().catch(() => null));
 }
 
@@ -97,20 +95,41 @@ export async function requestJson(path, signal, body) {
   return (await sendRequest(path, options)).json();
 }
 
+/** Calls `sendAttempt` with one `Idempotency-Key` until it succeeds or is refused. An error says
+ * nothing about an earlier attempt, so after an ambiguous one it throws `UnknownOutcomeError`.
+ * @param {(headers: Record<string, string>) => Promise<unknown>} sendAttempt */
+export async function retryUpdate(sendAttempt) {
+  // `crypto.randomUUID` exists only in a secure context.
+  const headers = { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  let mayHaveApplied = false;
+  for (let retryCount = 0; ; await sleep(RETRY_DELAYS_MS[retryCount++])) {
+    try {
+      return await sendAttempt(headers);
+    } catch (error) {
+      if (!(error instanceof RequestError)) throw error;
+      mayHaveApplied ||= AMBIGUOUS_STATUSES.includes(error.status);
+      if (!RETRIED_STATUSES.includes(error.status) || retryCount === RETRY_DELAYS_MS.length)
+        throw mayHaveApplied ? new UnknownOutcomeError() : error;
+    }
+  }
+}
+
 /** Uses XMLHttpRequest, because `fetch` does not report the progress of an upload.
- * @param {string} id @param {FormData} form @param {string | undefined} replacedEtag
+ * @param {string} id @param {FormData} form @param {Record<string, string>} headers
  * @param {(fraction: number) => void} onProgress @returns {Promise<void>} */
-export const putFile = (id, form, replacedEtag, onProgress) =>
+export const putFile = (id, form, headers, onProgress) =>
   new Promise((resolve, reject) => {
+    if (!getCredential()) throw new RequestError(401);
     const request = new XMLHttpRequest();
     request.open("PUT", `v1/${buildDocumentPath(id)}`);
     request.responseType = "json";
-    request.setRequestHeader("Authorization", getAuthorization());
-    request.setRequestHeader(replacedEtag ? "If-Match" : "If-None-Match", replacedEtag ?? "*");
+    request.setRequestHeader("Authorization", `Bearer ${getCredential()}`);
+    for (const [name, value] of Object.entries(headers)) request.setRequestHeader(name, value);
     request.upload.onprogress = (event) => onProgress(event.loaded / event.total);
-    request.onloadend = () =>
-      request.status === 200
-        ? resolve()
-        : reject(new RequestError(request.status, request.response));
+    request.onloadend = () => {
+      if (request.status === 200) return resolve();
+      if (request.status === 401) expireCredential();
+      reject(new RequestError(request.status, request.response));
+    };
     request.send(form);
   });

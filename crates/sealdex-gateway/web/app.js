@@ -1,17 +1,27 @@
 // Signs in, and shows what the address names.
 
 import { buildAddress, navigateTo, readView } from "./address.js";
-import { CREDENTIAL_ITEM, replaceCredential, requestJson, SIGN_IN_ERROR_ITEM } from "./api.js";
+import { hasStatus, requestJson, retryUpdate, sendRequest } from "./api.js";
 import { pollStatus } from "./cluster.js";
 import { describeError, getElement, getInput, handleSubmit, setText, sleep } from "./dom.js";
 import { showDocument } from "./reader.js";
 import { searchDocuments } from "./results.js";
-import "./upload.js";
+import {
+  getCredential,
+  isSignOutPending,
+  recordSignOut,
+  removeCredential,
+  SIGN_IN_ERROR_ITEM,
+  storeCredential,
+} from "./session.js";
+import { isUploading } from "./upload.js";
 
 /** @typedef {{ api_key: string | null, person: string | null, permissions: string[], restricted: boolean }} Identity */
 
 const RETURN_ADDRESS_ITEM = "sealdex-return-address";
 const RETRY_INTERVAL_MS = 3000;
+const NO_ACCESS_MESSAGE =
+  "You are signed in, but have no access to documents. Ask your administrator to add you to a group.";
 
 let shownSearch = "";
 
@@ -27,7 +37,7 @@ function storeLinkedCredential() {
   const parameters = new URLSearchParams(location.hash.slice(1));
   const credential = parameters.get("key") ?? parameters.get("token");
   if (!credential) return false;
-  sessionStorage.setItem(CREDENTIAL_ITEM, credential);
+  storeCredential(credential);
   history.replaceState(null, "", takeStoredItem(RETURN_ADDRESS_ITEM) || buildAddress({}));
   return true;
 }
@@ -53,12 +63,13 @@ async function waitForIdentity() {
     try {
       return await requestJson("identity");
     } catch (error) {
-      setText("start-error", describeError(error));
+      setText("start-error", hasStatus(error, 403) ? NO_ACCESS_MESSAGE : describeError(error));
     }
   }
 }
 
 async function showSearchPage() {
+  getElement("sign-out").hidden = false;
   const { person, api_key, permissions, restricted } = await waitForIdentity();
   const canWrite = permissions.includes("write");
   setText("start-error", "");
@@ -72,7 +83,30 @@ async function showSearchPage() {
   showView();
 }
 
-handleSubmit("sign-in", () => replaceCredential(getInput("api-key").value));
+/** Revokes the token of this tab, if any tab has signed out since this one signed in. */
+async function applySignOut() {
+  if (!isSignOutPending()) return;
+  const headers = { Authorization: `Bearer ${getCredential()}` };
+  removeCredential();
+  document.body.hidden = true;
+  history.replaceState(null, "", location.pathname);
+  await retryUpdate(() =>
+    sendRequest("sign-out", { method: "POST", headers, keepalive: true }).catch((error) => {
+      if (!hasStatus(error, 401)) throw error;
+    }),
+  ).catch(() =>
+    sessionStorage.setItem(
+      SIGN_IN_ERROR_ITEM,
+      "Sealdex could not confirm the sign-out. Sign out of your firm account before you leave this computer.",
+    ),
+  );
+  location.reload();
+}
+
+handleSubmit("sign-in", () => {
+  storeCredential(getInput("api-key").value);
+  location.reload();
+});
 handleSubmit("search-form", () => {
   const changes = { query: getInput("query").value, cursors: [], documentId: "" };
   // On a phone, the keyboard would cover the results.
@@ -87,14 +121,19 @@ getElement("sign-on").onclick = () => {
   location.assign("v1/sign-on/start");
 };
 getElement("sign-out").onclick = () => {
-  history.replaceState(null, "", location.pathname);
-  replaceCredential("");
+  if (isUploading && !confirm("Sign out, and cancel the upload?")) return;
+  recordSignOut();
+  applySignOut();
 };
+window.onstorage = applySignOut;
+// The back-forward cache can hold a page from before a sign-out.
+window.onpageshow = (event) => event.persisted && location.reload();
 window.onhashchange = () => {
   if (storeLinkedCredential()) location.reload();
   else if (shownSearch) showView();
 };
 
 storeLinkedCredential();
-if (sessionStorage.getItem(CREDENTIAL_ITEM)) showSearchPage();
+if (isSignOutPending()) applySignOut();
+else if (getCredential()) showSearchPage();
 else showSignIn();

@@ -1,6 +1,6 @@
 // The sidebar: the health of the cluster, and what its servers saw of a search.
 
-import { requestJson } from "./api.js";
+import { hasStatus, requestJson } from "./api.js";
 import {
   createElement,
   createListItems,
@@ -89,8 +89,16 @@ function renderStatus(status) {
   setText("status-error", "");
 }
 
+/** The status and the trace describe all documents, so they get 403 once a wall applies.
+ * Returns whether `error` is a 403. @param {unknown} error */
+export function hideSidebarIfForbidden(error) {
+  const isForbidden = hasStatus(error, 403);
+  if (isForbidden) getElement("sidebar").hidden = true;
+  return isForbidden;
+}
+
 export async function pollStatus() {
-  for (; ; await sleep(STATUS_INTERVAL_MS)) {
+  for (; !getElement("sidebar").hidden; await sleep(STATUS_INTERVAL_MS)) {
     const timer = setTimeout(
       () => clusterHealth.severity || setClusterHealth("Checking…", "warning"),
       STATUS_INTERVAL_MS,
@@ -98,6 +106,7 @@ export async function pollStatus() {
     try {
       if (!document.hidden) renderStatus(await requestJson("status"));
     } catch (error) {
+      hideSidebarIfForbidden(error);
       setClusterHealth("Unavailable", "error");
       setText("status-error", describeError(error));
       for (const id of ["servers", "statistics"]) setText(id, "");

@@ -1,7 +1,7 @@
 // The dialog that shows one document as text.
 
 import { navigateTo, readView } from "./address.js";
-import { buildDocumentPath, requestJson, sendRequest } from "./api.js";
+import { buildDocumentPath, requestJson, retryUpdate, sendRequest } from "./api.js";
 import {
   createChips,
   createElement,
@@ -12,6 +12,7 @@ import {
   formatDate,
   getDialog,
   getElement,
+  getInput,
   runAction,
   setText,
 } from "./dom.js";
@@ -56,7 +57,7 @@ async function loadDocument(id, query, signal) {
   getElement("download").hidden = stored.kind === "empty";
   getElement("download").onclick = () =>
     downloadDocument(id, stored.file_name || id).catch(showError);
-  getElement("delete").onclick = () => deleteDocument(id).catch(showError);
+  getElement("delete").onclick = () => deleteDocument(id, stored.etag).catch(showError);
   getElement("document-actions").hidden = false;
   if (stored.kind === "empty") return;
   setText("document-note", "Reading the document…");
@@ -119,10 +120,17 @@ async function downloadDocument(id, fileName) {
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
-/** @param {string} id */
-async function deleteDocument(id) {
+/** @param {string} id @param {string} etag The version that the dialog shows. */
+async function deleteDocument(id, etag) {
   if (!confirm(`Delete ${id}? This cannot be undone.`)) return;
-  await sendRequest(buildDocumentPath(id), { method: "DELETE" });
+  setText("document-error", "");
+  getInput("delete").disabled = true;
+  await retryUpdate((headers) =>
+    sendRequest(buildDocumentPath(id), {
+      method: "DELETE",
+      headers: { ...headers, "If-Match": etag },
+    }),
+  ).finally(() => (getInput("delete").disabled = false));
   if (readView().documentId === id) getDialog("document").close();
   searchDocuments();
 }

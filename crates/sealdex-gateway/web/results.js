@@ -2,7 +2,7 @@
 
 import { buildAddress, navigateTo, readView } from "./address.js";
 import { buildDocumentPath, hasStatus, requestJson } from "./api.js";
-import { renderTrace, setSearchProblem } from "./cluster.js";
+import { hideSidebarIfForbidden, renderTrace, setSearchProblem } from "./cluster.js";
 import {
   createChips,
   createElement,
@@ -20,7 +20,6 @@ import {
 /**
  * @typedef {object} SearchReply
  * @property {string[]} ids
- * @property {number | null} count
  * @property {string | null} cursor
  * @property {string[]} [unmatched_terms]
  * @property {string[]} [hints]
@@ -61,29 +60,19 @@ async function runSearch({ query, sort, cursors }, signal) {
     );
     setSearchProblem("Search waiting");
   }, SLOW_SEARCH_MS);
-  const trace = !getElement("sidebar").hidden;
-  const request = {
-    query,
-    sort: sort || undefined,
-    limit: PAGE_SIZE,
-    cursor: cursors.at(-1),
-    explain: true,
-    trace,
-  };
   const startTime = performance.now();
   try {
-    /** @type {SearchReply} */
-    const reply = await requestJson("search", signal, request).catch((error) => {
-      const isCountTooExpensive = hasStatus(error, 400) && /\bcount\b/.test(error.message);
-      if (!isCountTooExpensive) throw error;
-      return requestJson("search", signal, { ...request, count: false });
-    });
-    if (!reply.ids.length && !reply.cursor && cursors.length)
+    const reply = await fetchPage(
+      { query, sort: sort || undefined, cursor: cursors.at(-1) },
+      signal,
+    );
+    if (!reply.ids.length && cursors.length)
       return location.replace(buildAddress({ cursors: cursors.slice(0, -1) }));
     setSearchProblem("");
     setText("search-time", `${(performance.now() - startTime).toFixed(1)} ms`);
     renderSummary(reply, cursors);
     renderTrace(reply.trace ?? []);
+    showCount(reply, query, cursors.length, signal);
     renderHits(reply.ids, query, signal);
   } catch (error) {
     if (signal.aborted) return;
@@ -96,25 +85,57 @@ async function runSearch({ query, sort, cursors }, signal) {
   }
 }
 
+/** Fetches `limit` hits without a count, or fewer if there are no more.
+ * @param {{ query: string, sort?: string, cursor?: string }} search @param {AbortSignal} signal
+ * @returns {Promise<SearchReply>} */
+async function fetchPage(search, signal, limit = PAGE_SIZE) {
+  const request = { ...search, limit, count: false, explain: true };
+  const trace = !getElement("sidebar").hidden;
+  /** @type {SearchReply} */
+  const reply = await requestJson("search", signal, { ...request, trace }).catch((error) => {
+    if (!trace || !hideSidebarIfForbidden(error)) throw error;
+    return requestJson("search", signal, request);
+  });
+  const { ids, cursor } = reply;
+  if (!cursor || ids.length === limit) return reply;
+  const rest = await fetchPage({ ...search, cursor }, signal, limit - ids.length);
+  return { ...reply, ids: [...ids, ...rest.ids], cursor: rest.cursor };
+}
+
+/** Shows the total, which takes a second request unless `reply` is the only page.
+ * @param {SearchReply} reply @param {string} query @param {number} pageIndex
+ * @param {AbortSignal} signal */
+async function showCount({ ids, cursor }, query, pageIndex, signal) {
+  const offset = pageIndex * PAGE_SIZE;
+  const range = `${formatNumber(offset + 1)}–${formatNumber(offset + ids.length)}`;
+  setText("result-count", "Counting…");
+  setText("page-range", range);
+  try {
+    /** @type {number} */
+    const count =
+      cursor || pageIndex
+        ? (await requestJson("search", signal, { query, limit: 0 })).count
+        : ids.length;
+    setText("result-count", formatCount(count, "document"));
+    setText("page-range", `${range} of ${formatNumber(count)}`);
+  } catch (error) {
+    if (signal.aborted) return;
+    setText(
+      "result-count",
+      hasStatus(error, 400) ? "Too many documents to count" : "The count is unavailable",
+    );
+  }
+}
+
 /** @param {SearchReply} reply @param {string[]} cursors */
-function renderSummary({ ids, count, cursor, unmatched_terms = [], hints = [] }, cursors) {
-  setText(
-    "result-count",
-    count === null ? "Too many documents to count" : formatCount(count, "document"),
-  );
+function renderSummary({ ids, cursor, unmatched_terms = [], hints = [] }, cursors) {
   const explanation = unmatched_terms.length
     ? `Nothing that you can read matches ${unmatched_terms.join(", ")}.`
     : "No document matches the whole search.";
   const notes = hints.map((hint) => `Note: ${hint}.`);
-  if (!ids.length) notes.push(cursor ? "No match so far. Choose Next to continue." : explanation);
+  if (!ids.length) notes.push(explanation);
   setText("result-hint", notes.join(" "));
-  const offset = cursors.length * PAGE_SIZE;
-  const range = `${formatNumber(offset + 1)}–${formatNumber(offset + ids.length)}`;
-  setText(
-    "page-range",
-    count === null ? `Page ${cursors.length + 1}` : `${range} of ${formatNumber(count)}`,
-  );
-  getElement("paging").hidden = !ids.length && !cursor;
+  getElement("paging").hidden = !ids.length;
   Object.assign(getElement("previous-page"), {
     disabled: !cursors.length,
     onclick: () => navigateTo({ cursors: cursors.slice(0, -1) }),

@@ -1,6 +1,13 @@
 // The dialog that uploads files.
 
-import { buildDocumentPath, hasStatus, putFile, requestJson } from "./api.js";
+import {
+  buildDocumentPath,
+  hasStatus,
+  putFile,
+  requestJson,
+  retryUpdate,
+  UnknownOutcomeError,
+} from "./api.js";
 import {
   createChips,
   createElement,
@@ -15,10 +22,11 @@ import {
   setText,
 } from "./dom.js";
 import { searchDocuments } from "./results.js";
+import { EXPIRY_EVENT, getCredential } from "./session.js";
 
 /** @typedef {{ id: string, file: File, existing?: import("./api.js").StoredDocument }} Upload */
 
-let isUploading = false;
+export let isUploading = false;
 
 /** Splits at commas outside quotation marks: `client:"Acme, Inc.", year:2024`. */
 function readLabels() {
@@ -41,6 +49,20 @@ function resetForm() {
   setText("upload-labels", "");
 }
 
+/** Returns whether the document and `labels` each have a label that the other lacks. The file may
+ * then be another client's: a union would mix two clients, and a replacement could remove a wall.
+ * @param {Upload} upload @param {string[]} labels */
+function hasConflictingLabels({ existing }, labels) {
+  const [stored, typed] = [existing?.keywords ?? [], labels].map(
+    (list) => new Set(list.map((label) => label.normalize("NFKC").toUpperCase())),
+  );
+  return new Set([...stored, ...typed]).size > Math.max(stored.size, typed.size);
+}
+
+function showDialog() {
+  if (!getDialog("upload").open) getDialog("upload").showModal();
+}
+
 async function uploadFiles() {
   const labels = readLabels();
   const prefix = getInput("upload-prefix").value.trim();
@@ -54,38 +76,45 @@ async function uploadFiles() {
   getElement("close-upload").focus();
   setUploading(true);
   try {
-    const choice = await resolveConflicts(uploads).finally(() => setText("upload-progress", ""));
+    const choice = await resolveConflicts(uploads, labels).finally(() =>
+      setText("upload-progress", ""),
+    );
     if (choice === "cancel") return;
     let savedCount = 0;
+    const failedFiles = new DataTransfer();
     for (const [index, upload] of uploads.entries()) {
       setText(
         "upload-progress",
         `Uploading file ${index + 1} of ${uploads.length}. Keep this tab open.`,
       );
       const row = getElement("upload-report").appendChild(createElement("li", {}));
-      if (upload.existing && choice === "skip")
+      if (upload.existing && choice === "skip" && !hasConflictingLabels(upload, labels))
         showOutcome(row, "warning", `${upload.id}: skipped`);
-      else savedCount += Number(await uploadFile(upload, labels, row));
+      else if (await uploadFile(upload, labels, row)) savedCount++;
+      else failedFiles.items.add(upload.file);
     }
     setText("upload-progress", `Saved ${savedCount} of ${formatCount(uploads.length, "file")}.`);
-    // The next files may be another client's.
-    resetForm();
-    if (!getDialog("upload").open) getDialog("upload").showModal();
-    searchDocuments();
+    // The form keeps its labels only for a retry, because the next files may be another client's.
+    if (failedFiles.files.length) getInput("upload-files").files = failedFiles.files;
+    else resetForm();
+    showDialog();
+    if (getCredential()) searchDocuments();
   } finally {
     setUploading(false);
   }
 }
 
-/** Asks once about all documents that exist. Returns "replace", "skip" or "cancel".
- * @param {Upload[]} uploads @returns {Promise<string>} */
-async function resolveConflicts(uploads) {
+/** Asks once about all replaceable documents. Returns "replace", "skip" or "cancel".
+ * @param {Upload[]} uploads @param {string[]} labels @returns {Promise<string>} */
+async function resolveConflicts(uploads, labels) {
   for (const upload of uploads) {
     upload.existing = await requestJson(buildDocumentPath(upload.id)).catch((error) => {
       if (!hasStatus(error, 404)) throw error;
     });
   }
-  const conflicts = uploads.filter((upload) => upload.existing);
+  const conflicts = uploads.filter(
+    (upload) => upload.existing && !hasConflictingLabels(upload, labels),
+  );
   if (!conflicts.length) return "skip";
   setText("upload-progress", "");
   setText(
@@ -94,17 +123,12 @@ async function resolveConflicts(uploads) {
   );
   getElement("conflict-list").replaceChildren(
     ...createListItems(conflicts, ({ id, existing }) =>
-      createElement(
-        "li",
-        {},
-        id,
-        createElement("ul", { className: "chips" }, ...createChips(existing?.keywords ?? [])),
-      ),
+      createElement("li", {}, id, createLabelList(existing?.keywords ?? [])),
     ),
   );
   const panel = getElement("conflicts");
   panel.hidden = false;
-  if (!getDialog("upload").open) getDialog("upload").showModal();
+  showDialog();
   getElement("skip-existing").focus();
   const choice = await new Promise((resolve) => {
     for (const button of panel.querySelectorAll("button"))
@@ -118,24 +142,43 @@ async function resolveConflicts(uploads) {
 /** @param {HTMLElement} row @param {string} className @param {string} textContent */
 const showOutcome = (row, className, textContent) => Object.assign(row, { className, textContent });
 
+/** @param {string[]} labels */
+const createLabelList = (labels) =>
+  createElement("ul", { className: "chips" }, ...createChips(labels));
+
 /** Returns whether the file was saved.
  * @param {Upload} upload @param {string[]} labels @param {HTMLElement} row */
-async function uploadFile({ id, file, existing }, labels, row) {
+async function uploadFile(upload, labels, row) {
+  const { id, file, existing } = upload;
+  if (existing && hasConflictingLabels(upload, labels)) {
+    showOutcome(
+      row,
+      "error",
+      `${id}: not saved, because a document with other labels has this ID. Enter an ID prefix to keep both, or clear the labels to replace it.`,
+    );
+    row.append(createLabelList(existing.keywords));
+    return false;
+  }
   const form = new FormData();
   for (const label of [...(existing?.keywords ?? []), ...labels]) form.append("keyword", label);
   form.append("file", file);
   const stage = createElement("span", {}, `${id}: sending…`);
   const progress = createElement("progress", { value: 0, ariaLabel: id });
   row.append(stage, progress);
+  /** @param {number} fraction */
+  const showProgress = (fraction) => {
+    progress.value = fraction;
+    if (fraction === 1) progress.removeAttribute("value");
+    stage.textContent = `${id}: ${fraction === 1 ? "reading its text" : "sending"}…`;
+  };
+  const condition = { [existing ? "If-Match" : "If-None-Match"]: existing?.etag ?? "*" };
   try {
-    await putFile(id, form, existing?.etag, (fraction) => {
-      progress.value = fraction;
-      if (fraction < 1) return;
-      progress.removeAttribute("value");
-      stage.textContent = `${id}: reading its text…`;
-    });
+    await retryUpdate((headers) => putFile(id, form, { ...headers, ...condition }, showProgress));
   } catch (error) {
-    showOutcome(row, "error", `${id}: ${describeError(error)}`);
+    const hint = hasStatus(error, 403) ? " Check its labels and its ID prefix." : "";
+    if (error instanceof UnknownOutcomeError)
+      showOutcome(row, "warning", `${id}: ${error.message}`);
+    else showOutcome(row, "error", `${id}: not saved. ${describeError(error)}${hint}`);
     return false;
   }
   /** @type {import("./api.js").StoredDocument | null} */
@@ -144,11 +187,7 @@ async function uploadFile({ id, file, existing }, labels, row) {
   else if (stored.warning) showOutcome(row, "warning", `${id}: saved, but ${stored.warning}`);
   else showOutcome(row, "", `${id}: saved with ${formatCount(stored.word_count, "word")}`);
   if (stored)
-    row.append(
-      stored.keywords.length
-        ? createElement("ul", { className: "chips" }, ...createChips(stored.keywords))
-        : " (no labels)",
-    );
+    row.append(stored.keywords.length ? createLabelList(stored.keywords) : " (no labels)");
   return true;
 }
 
@@ -161,5 +200,17 @@ getElement("show-upload").onclick = () => {
 };
 getElement("close-upload").onclick = () => getDialog("upload").close();
 window.addEventListener("beforeunload", (event) => {
-  if (isUploading) event.preventDefault();
+  if (isUploading && getCredential()) event.preventDefault();
+});
+// A reload would erase the only record of which files were saved, so it waits for the dialog.
+window.addEventListener(EXPIRY_EVENT, (event) => {
+  const dialog = getDialog("upload");
+  if (!getElement("upload-report").firstChild || !(isUploading || dialog.open)) return;
+  event.preventDefault();
+  getDialog("document").close();
+  for (const element of document.querySelectorAll("[data-signed-in]"))
+    element.setAttribute("hidden", "");
+  setText("upload-error", "Your sign-in has expired. Close this report to sign in again.");
+  dialog.onclose = () => location.reload();
+  showDialog();
 });

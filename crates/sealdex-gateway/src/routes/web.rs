@@ -19,7 +19,7 @@ macro_rules! script {
 }
 
 /// The path, media type and content of each file.
-const ASSETS: [(&str, &str, &str); 10] = [
+const ASSETS: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../../web/index.html")),
     script!("address.js"),
     script!("api.js"),
@@ -28,6 +28,7 @@ const ASSETS: [(&str, &str, &str); 10] = [
     script!("dom.js"),
     script!("reader.js"),
     script!("results.js"),
+    script!("session.js"),
     script!("upload.js"),
     ("/style.css", "text/css; charset=utf-8", include_str!("../../web/style.css")),
 ];

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
+from identity_provider import enable_sign_on
 from playwright.sync_api import expect, sync_playwright
 
 from sealdex import Client, Put, SealdexError
@@ -63,14 +64,14 @@ def browser(cluster, client, download_directory):
 @pytest.fixture
 def page(browser, cluster):
     """Yield a signed-in page. Fail on a script error, a CSP violation or an outside request."""
-    page = browser.new_page()
+    page = browser.new_context().new_page()
     errors, messages, urls = [], [], []
     page.on("pageerror", lambda error: errors.append(error))
     page.on("console", lambda message: messages.append(message.text))
     page.on("request", lambda request: urls.append(request.url))
     page.goto(f"{cluster['url']}/#key={cluster['api_key']}")
     yield page
-    page.close()
+    page.context.close()
     assert errors == []
     assert [message for message in messages if "Content Security Policy" in message] == []
     assert [url for url in urls if not url.removeprefix("blob:").startswith(cluster["url"])] == []
@@ -140,7 +141,7 @@ def test_upload_open_download_and_delete(page, client, download_directory):
     assert not page.evaluate("dispatchEvent(new Event('beforeunload', {cancelable: true}))")
     page.click("#skip-existing")
     expect(page.locator("#upload-report")).to_have_text("memo #1.txt: skippedscan.bin: skipped")
-    page.fill("#upload-keywords", "second")
+    page.fill("#upload-keywords", "Client:Acme, force majeure, second")
     upload_files(page, {"memo #1.txt": content})
     page.click("#replace-existing")
     expect(page.locator("#upload-report")).to_contain_text("memo #1.txt: saved")
@@ -278,6 +279,173 @@ def test_waiting_or_failed_search_shows_no_old_state(page):
     expect(page.locator("#search-error")).to_contain_text("temporarily unavailable")
     expect(page.locator("#health")).to_have_text("Search failed")
     expect(page.locator("body")).not_to_contain_text("s1.example")
+
+
+def test_hits_are_shown_before_the_count(page):
+    page.evaluate(
+        """() => {
+            const send = window.fetch;
+            window.fetch = async (url, options) => {
+                if (url === "v1/search" && JSON.parse(options.body).count !== false)
+                    await new Promise((resolve, reject) => (window.count = { resolve, reject }));
+                return send(url, options);
+            };
+        }"""
+    )
+    submit_search(page, "litigation")
+    expect(page.locator("#results mark")).to_have_count(12)
+    expect(page.locator("#result-count")).to_have_text("Counting…")
+    page.evaluate("count.resolve()")
+    expect(page.locator("#result-count")).to_have_text("30 documents")
+    page.click("#next-page")
+    expect(page.locator("#result-count")).to_have_text("Counting…")
+    page.evaluate("count.reject()")
+    expect(page.locator("#result-count")).to_have_text("The count is unavailable")
+    expect(page.locator("#results mark")).to_have_count(12)
+
+
+def drop_update_replies(page, reply_count):
+    """Let the next `reply_count` puts and deletes reach the gateway, and fail without a status."""
+    page.evaluate(
+        """(count) => {
+            const send = window.fetch;
+            window.fetch = async (url, options) => {
+                const response = await send(url, options);
+                if (options.method === "DELETE" && count-- > 0) throw new TypeError("no reply");
+                return response;
+            };
+            window.XMLHttpRequest = class extends XMLHttpRequest {
+                #isDropped = count-- > 0;
+                get status() { return this.#isDropped ? 0 : super.status; }
+            };
+        }""",
+        reply_count,
+    )
+
+
+def test_upload_with_lost_replies_is_not_reported_as_failed(page, client):
+    page.click("#show-upload")
+    drop_update_replies(page, 1)
+    upload_files(page, {"retried.txt": b"retried"})
+    expect(page.locator("#upload-report")).to_contain_text("retried.txt: saved with 1 word")
+    drop_update_replies(page, 100)
+    upload_files(page, {"unconfirmed.txt": b"unconfirmed"})
+    expect(page.locator("#upload-report .warning")).to_contain_text("could not confirm")
+    assert client.get_document("unconfirmed.txt") is not None
+
+
+def test_delete_is_conditional_and_survives_a_lost_reply(page, client):
+    client.put_document("draft", [], "superseded")
+    submit_search(page, "superseded")
+    open_hit(page, "draft")
+    expect(page.locator("#document-content")).to_have_text("superseded")
+    client.put_document("draft", [], "superseded again")
+    page.on("dialog", lambda dialog: dialog.accept())
+    page.click("#delete")
+    expect(page.locator("#document-error")).to_contain_text("Someone else has just changed")
+    page.reload()
+    expect(page.locator("#document-content")).to_have_text("superseded again")
+    drop_update_replies(page, 1)
+    page.click("#delete")
+    expect(page.locator("#result-count")).to_have_text("0 documents")
+
+
+def test_upload_does_not_mix_the_labels_of_two_clients(page, client):
+    client.put_document("notes.txt", ["client:acme", "type:note"], "first")
+    original = client.get_document("notes.txt")
+    page.click("#show-upload")
+    page.fill("#upload-keywords", "client:globex, type:note")
+    upload_files(page, {"notes.txt": b"second", "agenda.txt": b"agenda"})
+    expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 2 files.")
+    expect(page.locator("#upload-report .error")).to_contain_text("Enter an ID prefix")
+    page.fill("#upload-prefix", "globex/")
+    page.click("#start-upload")
+    expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 1 file.")
+    assert client.get_document("notes.txt") == original
+    assert client.get_document("globex/notes.txt").keywords == ["client:globex", "type:note"]
+
+
+def sign_in_with_new_key(page, cluster, *arguments):
+    page.click("#sign-out")
+    submit_api_key(page, run_command(cluster, "api-key", "create", *arguments))
+
+
+def test_refused_upload_gives_the_reason_and_keeps_the_form(page, cluster):
+    sign_in_with_new_key(page, cluster, "clerk", "--scope", "write", "--require", "matter:1")
+    page.click("#show-upload")
+    page.fill("#upload-keywords", "matter:2")
+    upload_files(page, {"refused.txt": b"refused"})
+    expect(page.locator("#upload-report .error")).to_contain_text("is outside the keywords")
+    expect(page.locator("#upload-keywords")).to_have_value("matter:2")
+    page.fill("#upload-keywords", "matter:1")
+    page.click("#start-upload")
+    expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 1 file.")
+
+
+def test_expiry_during_an_upload_keeps_the_report(page, cluster):
+    sign_in_with_new_key(page, cluster, "temporary", "--scope", "write")
+    submit_search(page, "litigation")
+    page.evaluate(
+        """() => {
+            window.XMLHttpRequest = class extends XMLHttpRequest {
+                send(form) {
+                    if (form.get("file").name === "1.txt") super.send(form);
+                    else window.resumeUpload = () => super.send(form);
+                }
+            };
+        }"""
+    )
+    page.click("#show-upload")
+    upload_files(page, {"1.txt": b"one", "2.txt": b"two", "3.txt": b"three"})
+    expect(page.locator("#upload-report")).to_contain_text("2.txt: sending")
+    run_command(cluster, "api-key", "revoke", "temporary")
+    expect(page.locator("#upload-error")).to_contain_text("expired")
+    page.evaluate("resumeUpload()")
+    expected_rows = ["1.txt: saved", "2.txt: not saved", "3.txt: not saved"]
+    expect(page.locator("#upload-report > li")).to_contain_text(expected_rows)
+    expect(page.locator("#results")).to_be_hidden()
+    page.click("#close-upload")
+    expect(page.locator("#sign-in-error")).to_contain_text("expired")
+
+
+def test_search_works_after_a_wall_is_set(page, cluster, client):
+    sign_in_with_new_key(page, cluster, "walled", "--person", "walled@example.com")
+    expect(page.locator("#health")).to_have_text("Healthy")
+    # A hidden tab does not poll the status, so the search is the first request behind the wall.
+    page.evaluate("void Object.defineProperty(document, 'hidden', { value: true })")
+    client.access.put_wall("conflict", ["year:2003"], people=["walled@example.com"])
+    submit_search(page, "litigation")
+    expect(page.locator("#result-count")).to_have_text("29 documents")
+    expect(page.locator("#sidebar")).to_be_hidden()
+
+
+def test_sign_out_reaches_open_and_restored_tabs(page, cluster):
+    open_tab, restored_tab = page.context.new_page(), page.context.new_page()
+    for tab in [open_tab, restored_tab]:
+        tab.goto(f"{cluster['url']}/#key={cluster['api_key']}&q=litigation")
+        expect(tab.locator("#result-count")).to_have_text("30 documents")
+    restored_tab.goto(f"{cluster['url']}/style.css")
+    page.bring_to_front()
+    page.click("#sign-out")
+    expect(open_tab.locator("#sign-in")).to_be_visible()
+    assert "litigation" not in open_tab.url
+    restored_tab.goto(cluster["url"])
+    expect(restored_tab.locator("#sign-in")).to_be_visible()
+
+
+def test_person_without_a_group_can_sign_out(browser, cluster, client):
+    with enable_sign_on(client, cluster["url"]), browser.new_page() as page:
+        # The provider's pages import a font from another host.
+        page.route(lambda url: url.startswith("https:"), lambda route: route.abort())
+        page.goto(cluster["url"])
+        page.click("#sign-on")
+        page.fill("[name=login]", "newcomer")
+        page.fill("[name=password]", "any")
+        page.get_by_role("button", name="Sign-in").click()
+        page.get_by_role("button", name="Continue").click()
+        expect(page.locator("#start-error")).to_contain_text("add you to a group")
+        page.click("#sign-out")
+        expect(page.locator("#sign-on")).to_be_visible()
 
 
 def test_killed_server_is_shown(page, cluster):
