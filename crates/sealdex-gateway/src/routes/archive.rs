@@ -2,14 +2,19 @@
 
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use axum::extract::Request;
+use bytes::Bytes;
+use flate2::Compression;
+use flate2::write::DeflateEncoder;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use rawzip::time::UtcDateTime;
+use rawzip::{CompressionMethod, ZipArchiveWriter};
 use sealdex_api::{ExportByQueryBody, MANIFEST_FILE_NAME};
+use sealdex_text::DocumentDate;
 use tokio_util::task::AbortOnDropHandle;
-use zip::write::SimpleFileOptions;
-use zip::{CompressionMethod, ZipWriter};
 
 use super::manifest::Manifest;
 use super::matches::find_matches;
@@ -18,13 +23,17 @@ use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::request::read_json;
 use crate::response::{BodyWriter, respond_with_body, stream_body};
-use crate::scan::start_content_read;
+use crate::scan::{ContentStream, start_content_read};
 
 const MAX_CONCURRENT_READS: usize = 16;
 /// A document's row in the manifest and its entry in the archive's directory.
 const MEMORY_PER_DOCUMENT: usize = 1536;
+/// 1980-01-01 and 2105-12-31, the range that both timestamps of a ZIP entry can hold.
+const MIN_ZIP_DAY: i32 = 3652;
+const MAX_ZIP_DAY: i32 = 49_672;
+const SECONDS_PER_DAY: i64 = 86_400;
 
-/// Lets the caller take the bytes that a [`ZipWriter`] has written.
+/// Lets the caller take the bytes that a [`ZipArchiveWriter`] has written.
 #[derive(Clone, Default)]
 struct SharedBuffer(Arc<Mutex<Vec<u8>>>);
 
@@ -36,6 +45,62 @@ impl Write for SharedBuffer {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+struct ArchiveStream {
+    archive: ZipArchiveWriter<SharedBuffer>,
+    output: SharedBuffer,
+    body: BodyWriter,
+}
+
+impl ArchiveStream {
+    fn new(body: BodyWriter) -> Self {
+        let output = SharedBuffer::default();
+        Self { archive: ZipArchiveWriter::new(output.clone()), output, body }
+    }
+
+    /// The CRC and the size follow the content, so a streaming reader such as Java's
+    /// `ZipInputStream` needs DEFLATE framing to find its end. Level 0 keeps the length of the
+    /// response, which TLS does not hide, independent of how well the content compresses.
+    async fn write_file(
+        &mut self,
+        path: &str,
+        date: Option<DocumentDate>,
+        mut content: ContentStream,
+    ) -> Result<(), ApiError> {
+        let (mut entry, config) = self
+            .archive
+            .new_file(path)
+            .compression_method(CompressionMethod::DEFLATE)
+            .last_modified(compute_modification_time(date))
+            .unix_permissions(0o100_600)
+            .start()
+            .map_err(ApiError::internal)?;
+        let mut file = config.wrap(DeflateEncoder::new(&mut entry, Compression::none()));
+        while let Some(chunk) = content.try_next().await? {
+            file.write_all(&chunk).map_err(ApiError::internal)?;
+            self.body.buffer.append(&mut self.output.0.lock());
+            self.body.flush_if_full().await?;
+        }
+        let (encoder, descriptor) = file.finish().map_err(ApiError::internal)?;
+        encoder.finish().map_err(ApiError::internal)?;
+        entry.finish(descriptor).map_err(ApiError::internal)?;
+        Ok(())
+    }
+
+    fn finish_archive(mut self) -> Result<BodyWriter, ApiError> {
+        self.archive.finish().map_err(ApiError::internal)?;
+        self.body.buffer.append(&mut self.output.0.lock());
+        Ok(self.body)
+    }
+}
+
+/// Returns noon of `date`, which is the same day in nearly every time zone, or the current time.
+fn compute_modification_time(date: Option<DocumentDate>) -> UtcDateTime {
+    UtcDateTime::from_unix(match date.map(|date| date.get_day().clamp(MIN_ZIP_DAY, MAX_ZIP_DAY)) {
+        Some(day) => i64::from(day) * SECONDS_PER_DAY + SECONDS_PER_DAY / 2,
+        None => UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64,
+    })
 }
 
 /// Get the content of every match of a query, with a CSV manifest
@@ -66,32 +131,21 @@ pub(crate) async fn export_by_query(
             Ok::<_, ApiError>((id, document, content))
         }))
     });
-    let produce = async move |mut writer: BodyWriter| {
-        let options = SimpleFileOptions::default()
-            .compression_method(CompressionMethod::Stored)
-            .unix_permissions(0o600);
-        let output = SharedBuffer::default();
-        let mut archive = ZipWriter::new_stream(output.clone());
+    let produce = async move |writer: BodyWriter| {
+        let mut archive = ArchiveStream::new(writer);
         let mut manifest = Manifest::new();
         let mut reads = reads.buffered(MAX_CONCURRENT_READS);
         while let Some(read) = reads.next().await {
             let (id, document, content) = read??;
-            let Some((path, mut content)) = manifest.add_row(&id, document.as_ref()).zip(content)
+            let Some((path, content)) = manifest.add_row(&id, document.as_ref()).zip(content)
             else {
                 continue;
             };
-            archive.start_file(path, options).map_err(ApiError::internal)?;
-            while let Some(chunk) = content.try_next().await? {
-                archive.write_all(&chunk).map_err(ApiError::internal)?;
-                writer.buffer.append(&mut output.0.lock());
-                writer.flush_if_full().await?;
-            }
+            archive.write_file(&path, document.and_then(|document| document.date), content).await?;
         }
-        archive.start_file(MANIFEST_FILE_NAME, options).map_err(ApiError::internal)?;
-        archive.write_all(&manifest.into_bytes()).map_err(ApiError::internal)?;
-        archive.finish().map_err(ApiError::internal)?;
-        writer.buffer.append(&mut output.0.lock());
-        Ok(writer)
+        let content = futures::stream::iter([Ok(Bytes::from(manifest.into_bytes()))]);
+        archive.write_file(MANIFEST_FILE_NAME, None, content.boxed()).await?;
+        archive.finish_archive()
     };
     Ok(respond_with_body("application/zip", stream_body(context.permit.take(), produce).await?))
 }

@@ -60,15 +60,36 @@ impl Manifest {
         self.writer.into_inner().expect(IN_MEMORY)
     }
 
-    /// An apostrophe keeps a spreadsheet from running a cell as a formula. A cell that starts with
-    /// one gets another, so that a program can always remove the first.
     fn write_row(&mut self, cells: [&str; COLUMNS.len()]) {
-        let cells = cells.map(|cell| {
-            let is_formula = cell.trim_start().starts_with(['=', '+', '-', '@', '\'']);
-            format!("{}{cell}", if is_formula { "'" } else { "" })
-        });
-        self.writer.write_record(cells).expect(IN_MEMORY);
+        self.writer.write_record(cells.map(escape_formulas)).expect(IN_MEMORY);
     }
+}
+
+/// Inserts an apostrophe wherever a formula could start. A spreadsheet with another separator
+/// ignores the quotes around `cell`, so it also starts cells at separators and line breaks inside.
+/// An apostrophe at such a position gets another, which keeps distinct cells distinct.
+fn escape_formulas(cell: &str) -> String {
+    let mut escaped = String::with_capacity(cell.len());
+    let mut follows_separator = true;
+    let mut follows_space = false;
+    for (index, character) in cell.char_indices() {
+        // With spaces as separators, the dash in `Acme - Lease` is a whole cell, and no formula.
+        if "=+-@'".contains(character)
+            && (follows_separator || follows_space && !cell[index + 1..].starts_with(' '))
+        {
+            escaped.push('\'');
+        }
+        escaped.push(character);
+        if ",;|".contains(character) || character.is_control() {
+            follows_separator = true;
+        } else if character.is_whitespace() {
+            follows_space = true;
+        } else if character != '"' {
+            follows_separator = false;
+            follows_space = false;
+        }
+    }
+    escaped
 }
 
 /// Returns a path that is unique by `number`, and valid on Windows, macOS and Linux.
@@ -78,12 +99,37 @@ fn build_path(number: usize, name: &str) -> String {
     let name = name.trim_end_matches(['.', ' ']);
     let extension_start = name.rfind('.').filter(|start| name.len() - start <= MAX_EXTENSION_BYTES);
     let (stem, extension) = name.split_at(extension_start.unwrap_or(name.len()));
-    format!("files/{number:06}-{}{extension}", &stem[..stem.floor_char_boundary(MAX_STEM_BYTES)])
+    let stem = &stem[..stem.floor_char_boundary(MAX_STEM_BYTES)];
+    // The manifest must list the path unescaped.
+    escape_formulas(&format!("files/{number:06}-{stem}{extension}")).replace('\'', "_")
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_separator_exposes_a_formula() {
+        for separator in [',', ';', '\t', '|', ' ', '\n', '\r'] {
+            for formula in ["=1+1", "+1+1", "-1+1", "@SUM(1)", " =1+1", "\"=1+1", "- 1"] {
+                let mut manifest = Manifest::new();
+                manifest.add_row(&format!("{formula}{separator}a{separator}{formula}"), None);
+                for cell in
+                    String::from_utf8(manifest.into_bytes()).unwrap().split([separator, '\n'])
+                {
+                    let cell = cell.trim_start_matches([' ', '"']);
+                    assert!(cell == "-" || !cell.starts_with(['=', '+', '-', '@']), "{cell:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn ordinary_names_and_paths_are_not_escaped() {
+        for cell in ["O'Hara, Inc. - 2024-01.pdf", "from:a+b@c\namt:-5", &build_path(1, "a -b")] {
+            assert_eq!(escape_formulas(cell), cell);
+        }
+    }
 
     #[test]
     fn path_stays_in_the_archive_and_keeps_the_extension() {
