@@ -44,6 +44,9 @@ const server = createServer().listen(0, "127.0.0.1", () => {
       return { accountId, claims: (use) => ({ sub, ...buildClaims(email, groups, use) }) };
     },
   });
+  // The sign-in pages would load a font from another host.
+  const policy = "default-src 'self' 'unsafe-inline'";
+  server.on("request", (_, response) => response.setHeader("Content-Security-Policy", policy));
   server.on("request", provider.callback());
   console.log(issuer);
 });

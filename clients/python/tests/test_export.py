@@ -54,3 +54,9 @@ def test_files_have_dates(archive_path: Path, cluster: dict[str, Any], tmp_path:
     command = [os.environ["SEALDEX_BIN"], "export", "--query", "lease", str(tmp_path)]
     subprocess.run(command, env=environment, check=True)
     assert time.gmtime((tmp_path / "files/000001-a.txt").stat().st_mtime)[:3] == days[0]
+
+
+def test_semicolon_does_not_start_a_formula(client: Client, tmp_path: Path) -> None:
+    client.put_document("memo;=1+1;.txt", [], "formula")
+    client.export_by_query("formula", tmp_path / "export.zip")
+    assert b"\nmemo;'=1+1;.txt," in zipfile.ZipFile(tmp_path / "export.zip").read("manifest.csv")
