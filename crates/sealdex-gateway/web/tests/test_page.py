@@ -433,7 +433,7 @@ def test_sign_out_reaches_open_and_restored_tabs(page, cluster):
     expect(restored_tab.locator("#sign-in")).to_be_visible()
 
 
-def test_person_without_a_group_can_sign_out(browser, cluster, client):
+def test_sign_out_revokes_the_token_of_a_person_without_a_group(browser, cluster, client):
     with enable_sign_on(client, cluster["url"]), browser.new_page() as page:
         page.goto(cluster["url"])
         page.click("#sign-on")
@@ -442,8 +442,15 @@ def test_person_without_a_group_can_sign_out(browser, cluster, client):
         page.get_by_role("button", name="Sign-in").click()
         page.get_by_role("button", name="Continue").click()
         expect(page.locator("#start-error")).to_contain_text("add you to a group")
+        token = page.evaluate("sessionStorage.getItem('sealdex-api-key')")
         page.click("#sign-out")
-        expect(page.locator("#sign-on")).to_be_visible()
+        page.click("#sign-on")
+        expect(page.locator("[name=login]")).to_be_visible()
+        with Client(cluster["url"], token) as person, pytest.raises(SealdexError) as error:
+            person.access.get_identity()
+        assert error.value.status == 401
+        page.get_by_role("link", name="Cancel").click()
+        expect(page.get_by_role("link", name="Sign in again")).to_be_visible()
 
 
 def test_killed_server_is_shown(page, cluster):
