@@ -48,31 +48,31 @@ pub(crate) struct Components {
 impl Client {
     /// Connects to the cluster and checks the master key. A majority of the servers must answer.
     pub async fn connect(config: ClientConfig) -> Result<Self> {
-        Self::connect_with_head(config, HeadFile::default(), std::env::temp_dir()).await
+        let (cluster, shutdown) = Cluster::start(&config, HeadFile::default())?;
+        cluster.run_barrier().await?;
+        Self::follow_cluster(cluster, std::env::temp_dir(), config.indexer, shutdown)
     }
 
     /// Like [`Self::connect`], for a gateway.
     pub async fn connect_gateway(config: ClientConfig, options: GatewayOptions) -> Result<Self> {
         let table_directory = options.head_file.with_file_name(".");
+        let urls_path = options.head_file.with_extension("peers");
         let head_file = HeadFile::open(options.head_file, config.cluster_id);
-        let client = Self::connect_with_head(config, head_file, table_directory).await?;
-        let cluster = &client.0.cluster;
-        cluster.start_head_exchange(options.head_transport).await;
-        cluster.run_barrier().await?;
+        let (cluster, shutdown) = Cluster::start(&config, head_file)?;
+        cluster.start_head_exchange(options.head_transport, urls_path).await?;
         cluster.spawn_task(cluster.clone().run_registration(options.url));
-        Ok(client)
+        Self::follow_cluster(cluster, table_directory, config.indexer, shutdown)
     }
 
-    async fn connect_with_head(
-        config: ClientConfig,
-        head_file: HeadFile,
+    fn follow_cluster(
+        cluster: Arc<Cluster>,
         table_directory: PathBuf,
+        indexer: IndexerConfig,
+        shutdown: DropGuard,
     ) -> Result<Self> {
-        let (cluster, shutdown) = Cluster::start(&config, head_file)?;
-        cluster.run_barrier().await?;
         let snapshots = Arc::new(Snapshots::new(cluster, table_directory));
         snapshots.start_following();
-        Self::assemble(snapshots, config.indexer, shutdown)
+        Self::assemble(snapshots, indexer, shutdown)
     }
 
     pub(crate) fn assemble(

@@ -97,6 +97,12 @@ impl Cluster {
         AbortOnDropHandle::new(self.runtime.spawn(task)).await?
     }
 
+    /// Awaits `future`, which depends on a background task, and fails if the client is dropped.
+    pub async fn run_until_shutdown<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        let output = self.shutdown.run_until_cancelled(future).await;
+        output.ok_or_else(|| Error::Unavailable { reason: "the client was dropped".into() })
+    }
+
     pub fn read_state<T>(&self, read: impl FnOnce(&ClusterState) -> T) -> T {
         read(&self.log.replica.read())
     }

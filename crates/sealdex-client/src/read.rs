@@ -300,7 +300,7 @@ impl Client {
     }
 
     pub(crate) async fn search_tail(&self, hashes: &[DocumentHash]) -> Result<TailLookup> {
-        self.0.cluster.run_barrier().await?;
+        self.0.cluster.run_read_barrier().await?;
         let snapshot = self.0.snapshots.lock_snapshot().await?;
         let (mut records, mut sealed) = (Vec::new(), Vec::new());
         for &hash in hashes {

@@ -138,13 +138,15 @@ async fn connect_client(
     config: &ClientConfig,
     options: &GatewayOptions,
 ) -> Result<Client, sealdex_client::Error> {
-    use sealdex_client::Error::{OutcomeUnknown, Overloaded, Unavailable};
+    use sealdex_client::Error::{LogDiverged, OutcomeUnknown, Overloaded, Unavailable};
     loop {
         match Client::connect_gateway(config.clone(), options.clone()).await {
             Err(error @ (Unavailable { .. } | Overloaded { .. } | OutcomeUnknown { .. })) => {
                 tracing::warn!(%error, "waiting for the cluster");
                 sleep(RETRY_INTERVAL).await;
             }
+            // Each attempt tells the other gateways, some of which may be down now.
+            Err(error @ LogDiverged { .. }) => tracing::error!(%error, "refusing to serve"),
             result => return result,
         }
     }

@@ -61,7 +61,9 @@ pub struct SessionId(pub u64);
 
 /// Identifies an entry of the Raft log, which holds any number of commands. A log contains a
 /// committed entry exactly if the ID of its last entry is not lower.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct EntryId {
     /// The term of the leader that appended the entry.
     pub term: u64,

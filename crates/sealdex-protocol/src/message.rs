@@ -42,6 +42,8 @@ pub enum Request {
     /// Makes the server refuse the Raft calls of the server with this number for
     /// [`DEPOSITION_PERIOD`](crate::limits::DEPOSITION_PERIOD).
     DeposeLeader(u16),
+    /// Like `Sync`, but any server answers, for its own applied state. It sends no whole state.
+    GetCommands { after_index: u64 },
 }
 
 impl Request {
@@ -50,6 +52,7 @@ impl Request {
         match self {
             Self::Evaluate(_)
             | Self::Sync { .. }
+            | Self::GetCommands { .. }
             | Self::Purge { .. }
             | Self::ReportHead(_)
             | Self::GetDigest { .. }
@@ -123,6 +126,9 @@ pub struct Witness {
     pub entry: EntryId,
     /// The end of its chain.
     pub head: ChainHead,
+    /// Whether `head` is at or after every entry that the server knows to be committed, or may have
+    /// applied before its start.
+    pub is_caught_up: bool,
 }
 
 /// A point of a server's chain.

@@ -31,8 +31,8 @@ pub enum StorageRequest {
     /// Asks for the session under which a file was stored.
     GetSession(FileKey),
     /// Asks for some of the files that the server considers garbage. Those that have just become
-    /// garbage are included only if `includes_recent`.
-    ListGarbage { includes_recent: bool },
+    /// garbage are included only if `includes_recent`. The server keeps `deposit`.
+    ListGarbage { includes_recent: bool, deposit: HeadDeposit },
     /// Deletes those of the files that the server still considers garbage. Only for gateways.
     DeleteFiles(Vec<(FileKey, SessionId)>),
 }
@@ -46,10 +46,20 @@ pub enum StorageResponse {
     Data(Bytes),
     /// Answers [`StorageRequest::GetSession`].
     Session(SessionId),
-    /// Answers [`StorageRequest::ListGarbage`].
-    Garbage(Vec<(FileKey, SessionId)>),
+    /// Answers [`StorageRequest::ListGarbage`], with each author's last deposit.
+    Garbage { files: Vec<(FileKey, SessionId)>, deposits: Vec<HeadDeposit> },
     /// Answers the other requests.
     Done,
+}
+
+/// A gateway's head, which a server keeps beside its files, where no leader can roll it back. Only a
+/// gateway whose chain includes every deposit of a server orders deletions there.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeadDeposit {
+    /// See [`Authenticator::author`](crate::proposal::Authenticator::author).
+    pub author: u64,
+    /// The encrypted head.
+    pub ciphertext: Bytes,
 }
 
 /// Identifies a file on one server.

@@ -171,6 +171,9 @@ impl Handler for Service {
             Request::Sync { after_index } => {
                 Response::Synced(self.log.get_handle()?.get_changes(after_index)?)
             }
+            Request::GetCommands { after_index } => {
+                Response::Synced(self.log.get_handle()?.get_commands(after_index)?)
+            }
             Request::Propose(proposal) => {
                 self.log.get_handle()?.commit_proposal(peer, proposal).await?
             }

@@ -1,18 +1,24 @@
-//! Gateways as each other's witnesses: a barrier must reach the highest head that any has reported.
+//! Gateways as each other's witnesses: a barrier must reach every head that any of them has reported.
 //!
 //! So even all servers together can show a stale or forked log only to a gateway that is cut off from
 //! the writer. No gateway ever needs another one to serve.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use sealdex_protocol::membership::Membership;
+use sealdex_protocol::storage_message::HeadDeposit;
 use sealdex_protocol::{KeyFingerprint, codec};
 use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
 use sealdex_scheme::keys::Purpose;
+use tokio::fs;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::heads::GatewayHead;
 use super::peers::{HeadTransport, LinkProgress, PeerLink};
 use crate::Result;
 use crate::cluster::Cluster;
@@ -23,10 +29,27 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time between exchanges without updates, and between attempts after a failure.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The associated data of a head that servers store, so that they cannot send it as a message.
+const DEPOSIT_CONTEXT: &[u8] = b"deposit";
+
 impl Cluster {
-    /// Starts the exchanges, and returns when each other gateway has answered or failed.
-    pub async fn start_head_exchange(self: &Arc<Self>, transport: Arc<dyn HeadTransport>) {
+    /// Runs the first barrier, and exchanges heads with each other gateway that answers.
+    ///
+    /// If the barrier fails, the servers may have lost what only this gateway knows of. It then still
+    /// sends its head, to the gateways that the servers list and to those in the file at `urls_path`.
+    pub async fn start_head_exchange(
+        self: &Arc<Self>,
+        transport: Arc<dyn HeadTransport>,
+        urls_path: PathBuf,
+    ) -> Result<()> {
         self.log.peers.transport.get_or_init(|| transport);
+        let mut stored_urls = fs::read_to_string(&urls_path).await.unwrap_or_default();
+        if let Err(error) = self.run_barrier().await {
+            let shown_urls = self.format_peer_urls(&self.log.peers.first_membership.lock());
+            let urls = BTreeSet::from_iter(stored_urls.lines().chain(shown_urls.lines()));
+            join_all(urls.into_iter().map(|url| self.exchange_heads(url))).await;
+            return Err(error);
+        }
         for link in self.open_links() {
             _ = link
                 .progress
@@ -37,10 +60,42 @@ impl Cluster {
         let cluster = self.clone();
         self.spawn_task(async move {
             loop {
+                let urls = cluster.format_peer_urls(&cluster.get_membership());
+                if urls != stored_urls && fs::write(&urls_path, &urls).await.is_ok() {
+                    stored_urls = urls;
+                }
                 sleep(IDLE_INTERVAL).await;
                 cluster.open_links();
             }
         });
+        self.run_barrier().await
+    }
+
+    /// Returns the URLs of the other gateways in `membership`, one on each line.
+    fn format_peer_urls(&self, membership: &Membership) -> String {
+        let peers = membership
+            .gateways
+            .iter()
+            .filter(|gateway| !gateway.is_revoked && gateway.key != self.fingerprint);
+        peers.flat_map(|gateway| [&gateway.url, "\n"]).collect()
+    }
+
+    /// Returns this client's head, for a server to keep.
+    pub fn create_head_deposit(&self) -> HeadDeposit {
+        HeadDeposit {
+            author: self.log.key.author,
+            ciphertext: self.encrypt_head(DEPOSIT_CONTEXT).into(),
+        }
+    }
+
+    /// Returns the index of a head among `deposits` that the replica lacks.
+    pub fn find_missing_deposit(&self, deposits: &[HeadDeposit]) -> Option<u64> {
+        let mut heads = deposits
+            .iter()
+            .flat_map(|deposit| self.decrypt_head(DEPOSIT_CONTEXT, &deposit.ciphertext));
+        heads
+            .find(|(_, head)| head.is_missing_from(&self.log.replica.read()))
+            .map(|(_, head)| head.seen.index)
     }
 
     /// Records the head in `message`, and returns this gateway's in a reply that is bound to it.
@@ -49,13 +104,18 @@ impl Cluster {
         Ok(self.encrypt_head(message))
     }
 
-    /// Returns when the other gateways know the replica's head, or after [`WRITER_TIMEOUT`].
-    pub(super) async fn share_head(&self) {
-        let index = self.get_index();
+    /// Returns when the other gateways know a head at or after `index`, or after [`WRITER_TIMEOUT`].
+    pub(super) async fn share_head(&self, index: u64) {
         let is_done =
             |progress: &LinkProgress| progress.received_index >= index || progress.is_slow;
         let mut links = Vec::from_iter(self.log.peers.links.lock().values().cloned());
-        links.retain(|link| link.progress.borrow().is_reachable != Some(false));
+        links.retain(|link| {
+            let reported = *link.reported_head.lock();
+            let has_applied =
+                reported.index >= index && self.log.replica.read().contains_head(reported);
+            let progress = *link.progress.borrow();
+            !has_applied && progress.received_index < index && progress.is_reachable != Some(false)
+        });
         join_all(links.iter().map(|link| async {
             link.requested.notify_one();
             let mut progress = link.progress.subscribe();
@@ -114,18 +174,27 @@ impl Cluster {
         self.receive_head(&message, &reply).ok()
     }
 
-    fn encrypt_head(&self, request: &[u8]) -> Vec<u8> {
-        let plaintext = {
-            let replica = self.log.replica.read();
-            codec::encode(&(self.fingerprint, replica.get_adoption(), replica.get_head()))
-        };
-        encrypt_message(&self.keys, Purpose::HeadExchange, request, &plaintext)
+    fn encrypt_head(&self, context: &[u8]) -> Vec<u8> {
+        let plaintext = codec::encode(&(self.fingerprint, self.log.head_file.get_head()));
+        encrypt_message(&self.keys, Purpose::HeadExchange, context, &plaintext)
+    }
+
+    fn decrypt_head(
+        &self,
+        context: &[u8],
+        message: &[u8],
+    ) -> Result<(KeyFingerprint, GatewayHead)> {
+        Ok(codec::decode(&decrypt_message(&self.keys, Purpose::HeadExchange, context, message)?)?)
     }
 
     fn receive_head(&self, request: &[u8], message: &[u8]) -> Result<KeyFingerprint> {
-        let plaintext = decrypt_message(&self.keys, Purpose::HeadExchange, request, message)?;
-        let (sender, adoption, head) = codec::decode(&plaintext)?;
-        self.log.peers.record_head(sender, adoption, head, &self.log.replica.read());
+        let (sender, head) = self.decrypt_head(request, message)?;
+        let peers = &self.log.peers;
+        if let Some(link) = peers.links.lock().get(&sender) {
+            *link.reported_head.lock() = head.seen;
+        }
+        let replica = self.log.replica.read();
+        peers.update_heads(&replica, |heads| heads.record_head(sender, head, &replica));
         Ok(sender)
     }
 }

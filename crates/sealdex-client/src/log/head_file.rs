@@ -11,38 +11,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use sealdex_protocol::chain::{ChainHead, Digest};
-use sealdex_protocol::{ClusterId, EntryId, codec};
+use sealdex_protocol::{ClusterId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+
+use super::heads::GatewayHead;
 
 const VERSION: u8 = 1;
 /// One block of the file system, so that a write to one slot cannot damage the other.
 const SLOT_BYTES: usize = 4096;
 /// How long a change may stay in memory if no acknowledgment waits for it.
 const WRITE_DELAY: Duration = Duration::from_millis(100);
-
-/// The latest point of the log that a gateway has seen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct StoredHead {
-    /// The highest committed entry.
-    pub entry: EntryId,
-    /// The end of the verified chain.
-    pub seen: ChainHead,
-    /// The adoption from which that chain descends.
-    pub adoption: Option<Digest>,
-    /// Marks this gateway's commands in the chain.
-    pub author: u64,
-    /// The head after the last of those.
-    pub last_command: ChainHead,
-}
-
-impl Default for StoredHead {
-    fn default() -> Self {
-        let (entry, seen, last_command) = Default::default();
-        Self { entry, seen, adoption: None, author: rand::random(), last_command }
-    }
-}
 
 /// A head and the thread that writes it. The default keeps it in memory only.
 #[derive(Default)]
@@ -60,7 +39,7 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    head: StoredHead,
+    head: GatewayHead,
     /// Increases with each change of `head`, across restarts.
     change_count: u64,
     /// The highest `change_count` that a caller waits for.
@@ -74,7 +53,7 @@ struct Slot {
     version: u8,
     cluster_id: ClusterId,
     change_count: u64,
-    head: StoredHead,
+    head: GatewayHead,
 }
 
 impl HeadFile {
@@ -102,12 +81,12 @@ impl HeadFile {
         Self { shared, written_count: Some(receiver) }
     }
 
-    pub fn get_head(&self) -> StoredHead {
+    pub fn get_head(&self) -> GatewayHead {
         self.shared.state.lock().head
     }
 
     /// Changes the head. The write starts within [`WRITE_DELAY`].
-    pub fn update_head(&self, update: impl FnOnce(&mut StoredHead)) {
+    pub fn update_head(&self, update: impl FnOnce(&mut GatewayHead)) {
         let mut state = self.shared.state.lock();
         let previous = state.head;
         update(&mut state.head);

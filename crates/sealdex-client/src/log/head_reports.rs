@@ -1,4 +1,4 @@
-//! Records the gateway's head, and reports it to servers that have no confirmed leader.
+//! Reports the gateway's head to servers that have no confirmed leader.
 
 use std::collections::HashSet;
 use std::sync::{Arc, Once};
@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sealdex_protocol::chain::LogState;
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::{EntryId, ServerAddress};
 use sealdex_transport::{CallError, Lane};
@@ -22,16 +21,6 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_CONCURRENT_REPORTS: usize = 1024;
 
 impl Cluster {
-    /// Records that `entry` is committed, and that the replica has reached `state`.
-    pub(super) fn record_head(&self, state: &LogState, entry: EntryId) {
-        self.log.head_file.update_head(|head| {
-            head.seen = state.get_head();
-            head.adoption = state.get_adoption();
-            head.last_command = state.get_last_command(head.author).unwrap_or(head.last_command);
-            head.entry = head.entry.max(entry);
-        });
-    }
-
     /// Serves report requests. A server that does not answer delays no other server's reports.
     pub async fn report_heads(self: Arc<Self>) {
         let mut calls = FuturesUnordered::new();
@@ -88,7 +77,8 @@ impl RollbackMonitor {
                     tracing::error!(
                         "no reachable server has {head}, which this gateway has seen. Start the \
                          other servers. To accept the loss of updates instead, stop every process \
-                         and delete the file `head` in each gateway's data directory"
+                         and delete the file `head` in each gateway's data directory, and \
+                         `heads` in each server's"
                     );
                     self.missing_head = None;
                 }

@@ -2,14 +2,20 @@
 
 mod adoption;
 mod barrier;
+mod barrier_calls;
+mod barrier_queue;
+mod barrier_state;
 mod checkpoints;
 mod head_exchange;
 mod head_file;
 mod head_reports;
+mod heads;
 mod leader;
 mod leader_audit;
 mod leader_state;
 pub(crate) mod log_key;
+#[cfg(test)]
+mod model_tests;
 mod peers;
 mod proposals;
 mod quorum;
@@ -28,15 +34,7 @@ use sealdex_protocol::ServerId;
 use sealdex_protocol::chain::LogState;
 use sealdex_scheme::keys::Keys;
 pub(crate) use sessions::SessionGuard;
-use tokio::sync::{Notify, oneshot};
-
-/// Barriers that run one after another for all waiting writers.
-#[derive(Default)]
-struct SharedBarriers {
-    requested: Notify,
-    /// Each is woken when the replica has its index, or after a barrier that began later.
-    waiters: Mutex<Vec<(u64, oneshot::Sender<()>)>>,
-}
+use tokio::sync::Notify;
 
 pub(crate) struct Log {
     /// A replica of the servers' state machine. It has no members until the first sync.
@@ -49,7 +47,7 @@ pub(crate) struct Log {
     /// Held during a sync for the first state, so that large replies do not compete.
     first_download: tokio::sync::Mutex<()>,
     audit: leader_state::LeaderAudit,
-    shared_barriers: SharedBarriers,
+    barriers: barrier_queue::BarrierQueue,
     pub peers: peers::Peers,
     /// The voters that confirmed the last barrier.
     voter_sets: Mutex<Arc<Vec<Vec<ServerId>>>>,
@@ -68,7 +66,7 @@ impl Log {
             has_refused_adoption: AtomicBool::new(false),
             first_download: Default::default(),
             audit: Default::default(),
-            shared_barriers: Default::default(),
+            barriers: Default::default(),
             peers: Default::default(),
             voter_sets: Mutex::default(),
             head_file,

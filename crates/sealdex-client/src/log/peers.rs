@@ -8,8 +8,11 @@ use std::sync::{Arc, OnceLock};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sealdex_protocol::KeyFingerprint;
-use sealdex_protocol::chain::{ChainHead, Digest, LogState};
+use sealdex_protocol::chain::{ChainHead, LogState};
+use sealdex_protocol::membership::Membership;
 use tokio::sync::{Notify, watch};
+
+use super::heads::PeerHeads;
 
 /// Carries heads between gateways. It need not be secure: the messages are authenticated.
 pub trait HeadTransport: Send + Sync {
@@ -23,7 +26,10 @@ pub(crate) struct Peers {
     /// Unset in a client that is no gateway.
     pub transport: OnceLock<Arc<dyn HeadTransport>>,
     pub(super) links: Mutex<BTreeMap<KeyFingerprint, Arc<PeerLink>>>,
-    highest_head: Mutex<ChainHead>,
+    /// Locked after the replica.
+    pub heads: Mutex<PeerHeads>,
+    /// The last membership that a leader showed before the replica had a state, even a refused one.
+    pub(super) first_membership: Mutex<Arc<Membership>>,
     has_fork: AtomicBool,
 }
 
@@ -32,6 +38,8 @@ pub(crate) struct Peers {
 pub(super) struct PeerLink {
     pub requested: Notify,
     pub progress: watch::Sender<LinkProgress>,
+    /// The last head that the peer has sent.
+    pub reported_head: Mutex<ChainHead>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -45,11 +53,6 @@ pub(super) struct LinkProgress {
 }
 
 impl Peers {
-    /// Returns the highest head that another gateway has reported.
-    pub fn get_head(&self) -> ChainHead {
-        *self.highest_head.lock()
-    }
-
     /// Whether another gateway has applied a different command at some index.
     pub fn has_fork(&self) -> bool {
         self.has_fork.load(Ordering::Relaxed)
@@ -60,23 +63,18 @@ impl Peers {
         self.links.lock().get(&key)?.progress.borrow().is_reachable
     }
 
-    /// Records the `head` of the gateway `sender`, and compares it with `replica`.
-    pub(super) fn record_head(
-        &self,
-        sender: KeyFingerprint,
-        adoption: Option<Digest>,
-        head: ChainHead,
-        replica: &LogState,
-    ) {
-        let is_fork = adoption != replica.get_adoption()
-            || (head.index <= replica.index && replica.lacks_head(head));
-        if is_fork && !self.has_fork.swap(true, Ordering::Relaxed) {
+    /// Changes the heads, and compares them with `replica`, whose lock the caller holds.
+    pub(super) fn update_heads(&self, replica: &LogState, update: impl FnOnce(&mut PeerHeads)) {
+        let mut heads = self.heads.lock();
+        update(&mut heads);
+        let fork = heads.find_fork(replica);
+        if !self.has_fork.swap(fork.is_some(), Ordering::Relaxed)
+            && let Some(head) = fork
+        {
+            let index = head.seen.index;
             tracing::error!(
-                "the servers have shown gateway {sender} a different log at index {}; refusing all requests",
-                head.index
+                "the servers have shown another gateway a different log at index {index}; refusing all requests"
             );
         }
-        let mut highest = self.highest_head.lock();
-        *highest = std::cmp::max_by_key(head, *highest, |head| head.index);
     }
 }

@@ -1,15 +1,11 @@
 //! Authenticates commands, sends them to the leader, and checks that they are in the chain.
 
-use std::sync::Arc;
-
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_transport::CallError;
-use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::SharedBarriers;
 use super::verified_sync::Violation;
 use crate::cluster::{Cluster, OPERATION_TIMEOUT};
 use crate::{Error, Result};
@@ -47,7 +43,7 @@ impl Cluster {
                 });
             };
             if let Some(index) = found {
-                self.record_acknowledgment().await?;
+                self.record_acknowledgment(index).await?;
                 return Ok(Ok(index));
             }
             let violation = Violation::FalseCommit { index: claim.index };
@@ -83,7 +79,7 @@ impl Cluster {
             };
             match &error {
                 CallError::Server(ServerError::Rejected(Rejection::UnknownHead)) => {
-                    match Box::pin(self.run_barrier()).await {
+                    match self.run_barrier().await {
                         Err(error) if may_apply => {
                             return Err(Error::OutcomeUnknown { reason: error.to_string() });
                         }
@@ -130,51 +126,35 @@ impl Cluster {
         }
     }
 
-    pub async fn run_shared_barriers(self: Arc<Self>) {
-        let SharedBarriers { requested, waiters } = &self.log.shared_barriers;
-        let mut waiting = Vec::new();
-        loop {
-            waiting.append(&mut waiters.lock());
-            let index = self.get_index();
-            waiting
-                .retain(|(required_index, sender)| *required_index > index && !sender.is_closed());
-            match waiting.iter().map(|&(index, _)| index).max() {
-                None => requested.notified().await,
-                Some(index) if self.run_barrier_after(index).await.is_ok() => waiting.clear(),
-                Some(_) => {}
-            }
-        }
-    }
-
     /// Returns the index of `proposal` in the verified chain, which should have it at `claimed_index`.
     async fn find_proposal(&self, proposal: &Proposal, claimed_index: u64) -> Option<u64> {
-        if self.get_index() < claimed_index {
-            let (sender, dropped) = oneshot::channel();
-            self.log.shared_barriers.waiters.lock().push((claimed_index, sender));
-            self.log.shared_barriers.requested.notify_one();
-            _ = dropped.await;
-        }
+        while self.wait_for_index(claimed_index).await.is_err() {}
         self.log.replica.read().find_gateway_index(proposal).ok()?
     }
 
     /// Checks the claim that the request ID of `proposal` was used with another fingerprint. Callers
     /// conclude from it that an earlier attempt has applied.
     async fn confirm_reuse(&self, proposal: &Proposal) -> Result<Result<u64, Rejection>> {
-        Box::pin(self.run_barrier()).await?;
+        self.run_barrier().await?;
         if self.log.replica.read().find_gateway_index(proposal) != Err(Rejection::RequestIdReused) {
             return Err(Error::OutcomeUnknown {
                 reason: "the log lacks the request that the leader has reported".into(),
             });
         }
-        self.record_acknowledgment().await?;
+        self.record_acknowledgment(self.get_index()).await?;
         Ok(Err(Rejection::RequestIdReused))
     }
 
-    /// Makes the replica's head outlive this process, and known to the other gateways.
-    async fn record_acknowledgment(&self) -> Result<()> {
+    /// Makes a head at or after `index` outlive this process, and known to the other gateways.
+    async fn record_acknowledgment(&self, index: u64) -> Result<()> {
         let flush = timeout(OPERATION_TIMEOUT, self.log.head_file.flush());
-        tokio::join!(flush, self.share_head())
-            .0
-            .map_err(|_| Error::OutcomeUnknown { reason: "the gateway's disk is stalled".into() })
+        let reason = match tokio::join!(flush, self.share_head(index)).0 {
+            Err(_) => "the gateway's disk is stalled",
+            Ok(()) if self.log.peers.has_fork() => {
+                "the servers have shown another gateway a different log"
+            }
+            Ok(()) => return Ok(()),
+        };
+        Err(Error::OutcomeUnknown { reason: reason.into() })
     }
 }

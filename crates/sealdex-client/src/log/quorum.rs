@@ -1,6 +1,7 @@
 //! Decides whether enough servers agree with a leader. No I/O.
 
 use foldhash::HashMap;
+use sealdex_protocol::chain::ChainHead;
 use sealdex_protocol::membership::{MemberState, Membership};
 use sealdex_protocol::message::Witness;
 use sealdex_protocol::{EntryId, ServerId};
@@ -18,13 +19,24 @@ impl Witnesses {
         self.0.get(&number)
     }
 
-    pub fn retain_witnesses(&mut self, predicate: impl Fn(&Witness) -> bool) {
-        self.0.retain(|_, witness| predicate(witness));
+    pub fn iter(&self) -> impl Iterator<Item = &Witness> {
+        self.0.values()
     }
 
-    /// Returns an entry that every witness has applied. One honest witness bounds it.
-    pub fn get_common_entry(&self) -> EntryId {
-        self.0.values().map(|witness| witness.entry).min().unwrap_or_default()
+    /// Returns the witnesses whose chain ends at `head`.
+    pub fn select_by_head(&self, head: ChainHead) -> Self {
+        let selected = self.iter().filter(|witness| witness.head == head);
+        Self(selected.map(|&witness| (witness.server.number, witness)).collect())
+    }
+
+    /// If the witnesses are a quorum, returns an entry that all have applied. One honest witness bounds it.
+    pub fn find_confirmed_entry(
+        &self,
+        voter_sets: &[Vec<ServerId>],
+        membership: &Membership,
+    ) -> Option<EntryId> {
+        let entry = self.iter().map(|witness| witness.entry).min();
+        entry.filter(|_| self.has_quorum(voter_sets, membership, |_| true))
     }
 
     /// Whether the witnesses that satisfy `predicate` are a quorum.

@@ -3,11 +3,12 @@
 use sealdex_protocol::EntryId;
 use sealdex_protocol::chain::LogState;
 use sealdex_protocol::message::{Changes, Request, Response, SyncReply};
+use sealdex_transport::Lane;
 use std::sync::atomic::Ordering;
 use tokio::time::Instant;
 
-use super::verified_sync::{VerifiedSync, Violation};
-use crate::cluster::{Cluster, run_blocking};
+use super::verified_sync::{Refusal, VerifiedSync, Violation};
+use crate::cluster::{Cluster, OPERATION_TIMEOUT, run_blocking};
 use crate::{Error, Result};
 
 /// More commands than this are hashed on a blocking thread.
@@ -55,54 +56,43 @@ impl Cluster {
         }
     }
 
-    /// Applies `sync`, whose head a quorum has confirmed and which ends at `entry` or later.
-    pub(super) fn apply_changes(&self, mut sync: VerifiedSync, entry: EntryId) -> Result<()> {
-        let leader = sync.leader;
-        let base = sync.take_base(&self.log.replica.read());
-        // Declared before the lock, so that the previous state is freed after its release.
-        let mut replacement = base.map(|mut base| (sync.apply_commands(&mut base), base));
-        let mut state = self.log.replica.write();
-        let result = match &mut replacement {
-            Some((result, newer)) if !state.contains_head(newer.get_head()) => {
-                if !self.may_replace(&state, newer) {
-                    return Err(self.describe_divergence(leader.head.index));
-                }
-                std::mem::swap(&mut *state, newer);
-                result.clone()
-            }
-            _ if state.get_adoption().is_some() && sync.is_on_chain(&state) => {
-                sync.apply_commands(&mut state)
-            }
-            _ => return Err(self.describe_divergence(leader.head.index)),
-        };
-        self.log.member_count.store(state.membership.members.len() as u32, Ordering::Relaxed);
-        self.record_head(&state, entry);
-        drop(state);
-        result.map_err(|violation| Error::Unavailable {
-            reason: self.describe_and_report(leader.server.number, &violation),
+    /// Returns the commands that server `number` has applied beyond the replica.
+    pub(super) async fn fetch_from_follower(&self, number: u16) -> Option<VerifiedSync> {
+        let after_index = self.get_index();
+        let address = self.get_membership().get_member_by_number(number)?.address.clone();
+        let request = Request::GetCommands { after_index };
+        let call = self.connections.call(&address, Lane::Interactive, &request, OPERATION_TIMEOUT);
+        let Ok(Response::Synced(reply)) = call.await else { return None };
+        self.verify_reply(number, Some(after_index), reply).await.ok()?.ok()
+    }
+
+    /// Like [`Self::apply_sync`], and reports the leader if a command is invalid.
+    pub(super) fn apply_leader_sync(&self, sync: &mut VerifiedSync, entry: EntryId) -> Result<()> {
+        self.apply_sync(sync, entry).map_err(|refusal| match refusal {
+            Refusal::Diverged => Error::LogDiverged {
+                seen_index: self.log.head_file.get_head().seen.index,
+                server_index: sync.leader.head.index,
+            },
+            Refusal::Violation(violation) => Error::Unavailable {
+                reason: self.describe_and_report(sync.leader.server.number, &violation),
+            },
         })
     }
 
-    pub(super) fn describe_divergence(&self, server_index: u64) -> Error {
-        let seen_index =
-            self.log.head_file.get_head().seen.index.max(self.log.peers.get_head().index);
-        Error::LogDiverged { seen_index, server_index }
-    }
-
-    /// Whether the whole state `newer` can descend from everything that this client has seen, in
-    /// this process or before a restart.
-    fn may_replace(&self, replica: &LogState, newer: &LogState) -> bool {
-        let stored = self.log.head_file.get_head();
-        newer
-            .get_adoption()
-            .is_some_and(|adoption| stored.adoption.is_none_or(|own| own == adoption))
-            && !newer.lacks_head(stored.seen)
-            && !newer.lacks_command(stored.author, stored.last_command)
-            && newer.catalog.version >= replica.catalog.version
-            && replica
-                .settings
-                .iter()
-                .all(|(name, old)| newer.get_setting_version(name) >= old.version)
+    /// Applies `sync`, whose head a quorum has confirmed and which ends at `entry` or later.
+    pub(super) fn apply_sync(
+        &self,
+        sync: &mut VerifiedSync,
+        entry: EntryId,
+    ) -> Result<(), Refusal> {
+        let log = &self.log;
+        let record_state = |state: &LogState| {
+            log.member_count.store(state.membership.members.len() as u32, Ordering::Relaxed);
+            log.head_file.update_head(|head| head.record_state(state, entry));
+            log.peers.update_heads(state, |heads| heads.remove_included(state));
+            log.barriers.record_index(state.index);
+        };
+        sync.apply_to_replica(&log.replica, || log.head_file.get_head(), record_state)
     }
 
     async fn verify_reply(

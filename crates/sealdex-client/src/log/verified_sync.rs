@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use sealdex_protocol::ServerId;
 use sealdex_protocol::chain::{ChainHead, CheckpointedLog, HashedProposal, LogState};
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::{Changes, SyncReply, Witness};
-use sealdex_protocol::state::ClusterState;
 
+use super::heads::GatewayHead;
 use super::log_key::LogKey;
 
 /// What no honest server sends from an honest log.
@@ -44,6 +45,14 @@ impl Violation {
             _ => None,
         }
     }
+}
+
+/// Why a confirmed reply was not applied to its end.
+#[derive(Debug)]
+pub(crate) enum Refusal {
+    /// Its chain lacks what the client has seen.
+    Diverged,
+    Violation(Violation),
 }
 
 /// A reply whose chain is consistent and whose state, if any, matches a gateway's checkpoint.
@@ -124,13 +133,39 @@ impl VerifiedSync {
         if !missing.clone().any(|proposal| matches!(*proposal.command, Command::Membership(_))) {
             return state.membership.clone();
         }
-        let mut copy = ClusterState::clone(state);
-        for proposal in missing {
-            if copy.apply_proposal(proposal).is_err() {
-                break;
+        // The result defines the quorum, so it must pass every check of the replica's own commands.
+        let mut copy = state.clone();
+        _ = self.apply_commands(&mut copy);
+        copy.membership.clone()
+    }
+
+    /// Applies the reply, whose head a quorum has confirmed, to the `replica` of a client that has seen
+    /// `own_head`. Calls `record_state` before any reader sees the result.
+    pub(super) fn apply_to_replica(
+        &mut self,
+        replica: &RwLock<LogState>,
+        own_head: impl FnOnce() -> GatewayHead,
+        record_state: impl FnOnce(&LogState),
+    ) -> Result<(), Refusal> {
+        let base = self.take_base(&replica.read());
+        // Declared before the lock, so that the previous state is freed after its release.
+        let mut replacement = base.map(|mut base| (self.apply_commands(&mut base), base));
+        let mut state = replica.write();
+        let result = match &mut replacement {
+            Some((result, newer)) if !state.contains_head(newer.get_head()) => {
+                if !may_replace(&state, own_head(), newer) {
+                    return Err(Refusal::Diverged);
+                }
+                std::mem::swap(&mut *state, newer);
+                result.clone()
             }
-        }
-        copy.membership
+            _ if state.get_adoption().is_some() && self.is_on_chain(&state) => {
+                self.apply_commands(&mut state)
+            }
+            _ => return Err(Refusal::Diverged),
+        };
+        record_state(&state);
+        result.map_err(Refusal::Violation)
     }
 
     /// Removes and returns the reply's state, unless its commands alone can update `replica`.
@@ -167,6 +202,15 @@ impl VerifiedSync {
         let applied_count = state.index.saturating_sub(self.start.index) as usize;
         self.proposals.get(applied_count..).unwrap_or_default()
     }
+}
+
+/// Whether the whole state `newer` can descend from everything that a client has seen, in this
+/// process or before a restart.
+fn may_replace(replica: &LogState, own_head: GatewayHead, newer: &LogState) -> bool {
+    newer.get_adoption().is_some()
+        && !own_head.is_missing_from(newer)
+        && newer.catalog.version >= replica.catalog.version
+        && replica.settings.iter().all(|(name, old)| newer.get_setting_version(name) >= old.version)
 }
 
 fn check_checkpoint(

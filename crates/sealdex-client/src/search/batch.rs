@@ -87,11 +87,11 @@ impl SearchContext {
         let run_count = if expected.is_loaded() { expected.runs.len() } else { 0 };
         let groups = batch.partition_runs(&expected, 0..run_count);
         let contacted = Vec::from_iter(groups.iter().filter_map(|group| group.server));
-        let (witness_sender, witnesses) = mpsc::channel(2 * contacted.len() + 1);
+        let (witness_sender, barrier) = cluster.begin_read_barrier(&contacted);
         let early =
             batch.search_groups(&expected, groups, Some(witness_sender)).collect::<Vec<_>>();
         let take_snapshot = async {
-            cluster.run_barrier_beside(&contacted, witnesses).await?;
+            barrier.await?;
             self.read_snapshot(Vec::from_iter(plans.iter().map(|plan| &*plan.search))).await
         };
         let (early, mut snapshot) = tokio::try_join!(biased; early.map(Ok), take_snapshot)?;

@@ -113,7 +113,7 @@ impl Searcher {
                 let needs_barrier = !std::mem::take(&mut has_barrier);
                 async move {
                     if needs_barrier {
-                        cluster.run_barrier().await?;
+                        cluster.run_read_barrier().await?;
                     }
                     let matches = match batched {
                         Some(matches) => matches,

@@ -1,20 +1,20 @@
 //! Orders servers to delete the files that are garbage in the verified state.
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use futures::future::join_all;
+use foldhash::HashMap;
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::message::{Request, Response};
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::Lane;
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::Cluster;
 use crate::{Error, Result};
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
-/// Bounds the time for which one server can delay the collection on the others.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Cluster {
@@ -34,13 +34,28 @@ impl Cluster {
             call.await.map_err(|error| describe_failure(&error))
         };
         while Instant::now() < deadline {
-            let listing = call_server(StorageRequest::ListGarbage { includes_recent }).await?;
-            let Response::Storage(StorageResponse::Garbage(mut files)) = listing else {
+            let deposit = self.create_head_deposit();
+            let listing =
+                call_server(StorageRequest::ListGarbage { includes_recent, deposit }).await?;
+            let Response::Storage(StorageResponse::Garbage { mut files, deposits }) = listing
+            else {
                 return Err(describe_failure(&"unexpected response"));
             };
             if !files.is_empty() {
                 // It fails if another gateway has a different chain, in which the files may be live.
                 self.run_barrier().await?;
+                // The gateway that has seen those commands may be gone, and the servers' log rolled back.
+                if let Some(seen_index) = self.find_missing_deposit(&deposits) {
+                    static LOG_DIVERGENCE: Once = Once::new();
+                    LOG_DIVERGENCE.call_once(|| {
+                        tracing::error!(
+                            "deleting no files: the log lacks index {seen_index} as a gateway saw it. \
+                             To accept the loss of updates, stop the servers and delete \
+                             the file `heads` in their data directories"
+                        )
+                    });
+                    return Err(Error::LogDiverged { seen_index, server_index: self.get_index() });
+                }
             }
             files.retain(|&(key, session)| {
                 self.read_state(|state| state.is_garbage(server.number, key, session))
@@ -54,6 +69,7 @@ impl Cluster {
     }
 
     pub async fn run_garbage_collection(self: Arc<Self>) {
+        let mut tasks = HashMap::<u16, AbortOnDropHandle<_>>::default();
         loop {
             sleep(COLLECTION_INTERVAL).await;
             let membership = self.get_membership();
@@ -63,9 +79,16 @@ impl Cluster {
             {
                 continue;
             }
-            let members = membership.members.iter();
-            // A server that fails is asked again in the next interval.
-            join_all(members.map(|member| self.collect_garbage(&member.address, false))).await;
+            // A server that fails is asked again in the next interval, and a slow one delays no other.
+            tasks.retain(|_, task| !task.is_finished());
+            for member in &membership.members {
+                let cluster = self.clone();
+                let address = member.address.clone();
+                let collection = async move { cluster.collect_garbage(&address, false).await };
+                tasks
+                    .entry(member.id.number)
+                    .or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(collection)));
+            }
         }
     }
 }

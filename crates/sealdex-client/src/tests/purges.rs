@@ -1,4 +1,4 @@
-//! Deleted ciphertext leaves the log of a server that was down during the purge.
+//! Deleted ciphertext leaves the log and the files of a server that was down during the purge.
 
 use std::path::Path;
 use std::time::Duration;
@@ -42,4 +42,21 @@ async fn server_that_missed_a_purge_runs_it_when_it_returns() {
     client.compact().await.unwrap();
     servers.start_server(2).await;
     wait_for_condition("the entry is purged", || !contains_bytes(&directory, &ciphertext)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replaced_files_are_deleted_without_a_purge_even_on_a_server_that_was_stopped() {
+    let (mut servers, client) = start_cluster(3).await;
+    import_documents(&client, create_corpus(100)).await;
+    let list_files = |index| servers.data_directory(index).join("files").read_dir().unwrap();
+    wait_for_condition("a segment and a fragment are stored", || list_files(2).count() >= 2).await;
+    let replaced = Vec::from_iter((0..3).flat_map(list_files).map(|entry| entry.unwrap().path()));
+
+    servers.stop_server(2).await;
+    let plan = plan_full_merge(&client, 0).await;
+    assert!(client.0.indexer.merge_runs(&plan).await.unwrap());
+    servers.start_server(2).await;
+    wait_for_condition("the files are deleted", || !replaced.iter().any(|path| path.exists()))
+        .await;
+    assert_eq!(search_ids(&client, "all").await.len(), 100);
 }

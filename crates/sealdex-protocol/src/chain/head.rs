@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// A BLAKE3 hash or keyed hash. `==` takes variable time.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; blake3::OUT_LEN]);
 
 impl From<blake3::Hash> for Digest {
@@ -21,7 +21,7 @@ impl fmt::Debug for Digest {
 }
 
 /// Identifies the commands up to an index.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChainHead {
     /// The number of commands.
     pub index: u64,

@@ -13,6 +13,7 @@ use sealdex_protocol::state::ClusterState;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::machine::Applied;
 use super::replica::Replica;
 use super::rpc::forward_proposal;
 use super::types::{to_entry_id, to_server_id};
@@ -86,9 +87,20 @@ impl LogHandle {
     /// Answers this server's part of a read barrier.
     pub(crate) fn get_witness(&self) -> Witness {
         let (term, leader) = self.0.get_followed_leader();
-        let applied = self.0.machine.applied.read();
+        self.create_witness(term, leader, &self.0.machine.applied.read())
+    }
+
+    fn create_witness(&self, term: u64, leader: Option<u16>, applied: &Applied) -> Witness {
         let entry = to_entry_id(applied.meta.last_log_id);
-        Witness { server: self.server_id(), term, leader, entry, head: applied.state.get_head() }
+        let is_caught_up = entry >= self.0.get_expected_entry();
+        Witness {
+            server: self.server_id(),
+            term,
+            leader,
+            entry,
+            head: applied.state.get_head(),
+            is_caught_up,
+        }
     }
 
     /// Answers `Request::GetDigest`.
@@ -112,13 +124,24 @@ impl LogHandle {
     pub(crate) fn get_changes(&self, after_index: Option<u64>) -> Result<SyncReply, ServerError> {
         let term = self.0.get_leader_term().ok_or_else(|| self.0.create_redirect())?;
         let applied = self.0.machine.applied.read();
-        let server = self.server_id();
-        let entry = to_entry_id(applied.meta.last_log_id);
-        let head = applied.state.get_head();
         Ok(SyncReply {
-            leader: Witness { server, term, leader: Some(server.number), entry, head },
+            leader: self.create_witness(term, Some(self.server_id().number), &applied),
             voter_sets: applied.voter_sets.clone(),
             changes: applied.get_changes(after_index),
+        })
+    }
+
+    /// Answers `Request::GetCommands`.
+    pub(crate) fn get_commands(&self, after_index: u64) -> Result<SyncReply, ServerError> {
+        let (term, leader) = self.0.get_followed_leader();
+        let applied = self.0.machine.applied.read();
+        let changes = applied.get_commands(after_index).ok_or_else(|| ServerError::NotReady {
+            reason: format!("the commands after index {after_index} are no longer kept"),
+        })?;
+        Ok(SyncReply {
+            leader: self.create_witness(term, leader, &applied),
+            voter_sets: applied.voter_sets.clone(),
+            changes,
         })
     }
 

@@ -36,7 +36,7 @@ mod truncation;
 mod types;
 mod verification;
 
-pub(crate) use disk::CheckDepth;
 pub use disk::format_data_directory;
+pub(crate) use disk::{CheckDepth, read_file, write_file};
 pub use handle::LogHandle;
 pub(crate) use lifecycle::Log;

@@ -83,6 +83,8 @@ pub(super) struct Replica {
     pub stop: CancellationToken,
     /// The newest configuration among the last reports of the peers.
     pub reported_configuration: Mutex<Arc<Configuration>>,
+    /// The longest log in the cluster at the start, or a later entry that a leader has committed.
+    expected_entry: Mutex<Option<LogId>>,
     is_verified: AtomicBool,
     /// The stored term at the start. Leadership of that term ended with the previous process.
     initial_term: u64,
@@ -131,6 +133,7 @@ impl Replica {
             is_quorum_full: AtomicBool::new(false),
             stop,
             reported_configuration: Mutex::default(),
+            expected_entry: Mutex::default(),
             is_verified: AtomicBool::new(false),
             initial_term,
             tasks,
@@ -142,7 +145,18 @@ impl Replica {
         self.store.count_start();
         self.timer.record_leader_contact();
         self.timer.prefer_log(longest_log);
+        self.raise_expected_entry(longest_log.max(self.store.get_last_log_id()));
         self.is_verified.store(true, Ordering::SeqCst);
+    }
+
+    /// Returns the entry from which on this server's witness is caught up.
+    pub fn get_expected_entry(&self) -> EntryId {
+        to_entry_id(*self.expected_entry.lock()).max(self.gateway_heads.get_highest())
+    }
+
+    fn raise_expected_entry(&self, log_id: Option<LogId>) {
+        let mut expected = self.expected_entry.lock();
+        *expected = log_id.max(*expected);
     }
 
     /// Raises the term beyond any in which an old disk may have voted. Otherwise an absent server's
@@ -305,6 +319,7 @@ impl Replica {
         match call {
             RaftCall::Append(request) => {
                 self.check_leader(&request.vote)?;
+                self.raise_expected_entry(request.leader_commit);
                 let is_current = request.vote.leader_id.term >= self.store.get_term();
                 is_current.then(|| self.timer.record_leader_contact());
                 let result = self.raft.append_entries(request).await;

@@ -12,6 +12,7 @@ use sealdex_protocol::storage_message::FileKey;
 use sealdex_protocol::{ServerId, SessionId};
 
 use super::Storage;
+use super::directory::convert_io_error;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// How long garbage stays readable for requests that began under an earlier catalog.
@@ -20,6 +21,7 @@ const READER_GRACE: Duration = Duration::from_secs(15);
 /// the installation of a snapshot left unreported.
 const SWEEP_FILE_COUNT: usize = 2000;
 const MAX_LISTED_FILES: usize = 2000;
+const DEPOSIT_WRITE_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Storage {
     /// Answers `StorageRequest::ListGarbage`.
@@ -54,6 +56,19 @@ impl Storage {
             storage.directory.sync_names()
         })
         .await
+    }
+
+    /// Writes the deposits to their file after they have changed.
+    pub(super) async fn store_head_deposits(self: &Arc<Self>) {
+        loop {
+            self.head_deposits.changed.notified().await;
+            let write =
+                |storage: &Self| storage.head_deposits.write_deposits().map_err(convert_io_error);
+            if self.run_blocking(&self.write_pool, write).await.is_err() {
+                self.head_deposits.changed.notify_one();
+            }
+            tokio::time::sleep(DEPOSIT_WRITE_INTERVAL).await;
+        }
     }
 
     /// Keeps `expired_files` up to date.

@@ -6,6 +6,7 @@ mod directory;
 mod evaluation;
 mod fragment_file;
 mod garbage;
+mod head_deposits;
 mod locked_memory;
 mod object_repair;
 mod pools;
@@ -54,6 +55,7 @@ pub struct Storage {
     write_pool: BlockingPool,
     evaluation: EvaluationPools,
     suspect_files: SuspectFiles,
+    head_deposits: head_deposits::HeadDeposits,
     /// The files that the catalog has not listed for a grace period.
     expired_files: parking_lot::Mutex<Vec<FileKey>>,
     tasks: TaskTracker,
@@ -67,8 +69,10 @@ impl Storage {
         connections: Connections,
         shutdown: CancellationToken,
     ) -> io::Result<Arc<Self>> {
+        let path: PathBuf = directory.into();
         let storage = Arc::new(Self {
-            directory: Directory::open(directory.into())?,
+            head_deposits: head_deposits::HeadDeposits::open(path.with_file_name("heads")),
+            directory: Directory::open(path)?,
             log,
             connections,
             read_pool: BlockingPool::new(FILE_THREADS, MAX_QUEUED_READS),
@@ -84,6 +88,7 @@ impl Storage {
             tokio::join!(
                 maintained.keep_segments_resident(),
                 maintained.track_garbage(),
+                maintained.store_head_deposits(),
                 maintained.run_scrubber(),
             )
         });
@@ -124,8 +129,11 @@ impl Storage {
                 let entry = self.directory.get_entry(key).ok_or(ServerError::NotFound)?;
                 return Ok(StorageResponse::Session(entry.session));
             }
-            StorageRequest::ListGarbage { includes_recent } => {
-                return self.list_garbage(includes_recent).await.map(StorageResponse::Garbage);
+            StorageRequest::ListGarbage { includes_recent, deposit } => {
+                self.head_deposits.add_deposit(deposit);
+                let files = self.list_garbage(includes_recent).await?;
+                let deposits = self.head_deposits.list_deposits();
+                return Ok(StorageResponse::Garbage { files, deposits });
             }
             StorageRequest::DeleteFiles(files) => self.delete_files(files).await?,
             StorageRequest::CheckSpace => {

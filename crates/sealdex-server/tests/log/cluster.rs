@@ -22,6 +22,7 @@ pub struct Cluster {
     pub servers: InProcessCluster,
     connections: Connections,
     head: Mutex<EntryId>,
+    pub reports_head: bool,
     /// The records of every acknowledged update.
     acknowledged: Vec<Vec<u8>>,
 }
@@ -35,8 +36,13 @@ impl Cluster {
     pub async fn start_with_options(server_count: usize, options: LogOptions) -> Self {
         let servers = InProcessCluster::start_with_options(server_count, options).await;
         let connections = Connections::new(&servers.gateway_identity()).unwrap();
-        let mut cluster =
-            Self { servers, connections, head: Mutex::default(), acknowledged: Vec::new() };
+        let mut cluster = Self {
+            servers,
+            connections,
+            head: Mutex::default(),
+            reports_head: true,
+            acknowledged: Vec::new(),
+        };
         cluster.write_updates(1).await;
         for index in 0..server_count {
             cluster.wait_for_catch_up(index).await;
@@ -61,7 +67,9 @@ impl Cluster {
         let (mut replies, mut witnesses) = (Vec::new(), Vec::new());
         for index in 0..self.servers.seeds().len() {
             let head = *self.head.lock();
-            _ = self.call_server(index, Request::ReportHead(head)).await;
+            if self.reports_head {
+                _ = self.call_server(index, Request::ReportHead(head)).await;
+            }
             witnesses.extend(self.get_witness(index).await);
             let response = self.call_server(index, Request::Sync { after_index }).await;
             if let Ok(Response::Synced(reply)) = response {

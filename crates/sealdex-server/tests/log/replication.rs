@@ -60,6 +60,25 @@ async fn any_majority_restarts_with_a_gateway() {
 }
 
 #[tokio::test]
+async fn all_servers_restart_without_a_reported_head() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.reports_head = false;
+    for _ in 0..3 {
+        for index in 0..3 {
+            cluster.servers.stop_server(index).await;
+        }
+        for index in 0..3 {
+            cluster.servers.start_server(index).await;
+        }
+        cluster.check_updates().await;
+        cluster.write_updates(3).await;
+    }
+    for index in 0..3 {
+        assert_eq!(cluster.wait_for_catch_up(index).await.incarnation, 0);
+    }
+}
+
+#[tokio::test]
 async fn retry_is_deduplicated_across_a_snapshot_and_a_restart() {
     let mut cluster = Cluster::start(1).await;
     let proposal = Proposal::new(create_update(b"records"), 0);

@@ -190,9 +190,12 @@ impl Fixture {
 
     /// Orders every server that answers to delete the files that it lists as garbage.
     pub async fn delete_garbage(&self, includes_recent: bool) {
-        let listing = Request::Storage(StorageRequest::ListGarbage { includes_recent });
+        let listing = Request::Storage(StorageRequest::ListGarbage {
+            includes_recent,
+            deposit: Default::default(),
+        });
         for index in 0..self.cluster.seeds().len() {
-            if let Ok(Response::Storage(StorageResponse::Garbage(files))) =
+            if let Ok(Response::Storage(StorageResponse::Garbage { files, .. })) =
                 self.call_server(index, &listing).await
             {
                 let order = Request::Storage(StorageRequest::DeleteFiles(files));

@@ -3,9 +3,12 @@
 use std::collections::HashMap;
 use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use sealdex_protocol::SessionId;
+use sealdex_protocol::storage_message::{FileKey, StorageRequest, StorageResponse};
 use tempfile::TempDir;
 
 use super::*;
@@ -150,10 +153,151 @@ async fn writer_tells_the_other_gateways_before_it_acknowledges() {
     let mut consecutive_count = 0;
     wait_until(async || {
         writer.delete_document("absent").await.unwrap();
-        let is_known = reader.0.cluster.log.peers.get_head().index >= writer.0.cluster.get_index();
+        let reported =
+            reader.0.cluster.log.peers.heads.lock().iter_heads().map(|head| head.seen.index).max();
+        let is_known = reported.unwrap_or_else(|| reader.0.cluster.get_index())
+            >= writer.0.cluster.get_index();
         consecutive_count = if is_known { consecutive_count + 1 } else { 0 };
         consecutive_count == 5
     })
     .await;
     assert!(reader.answer_head_message(&[2; 300]).is_err());
+}
+
+/// Makes a server show `log` as its state, and confirm it. Its files stay as they are.
+fn show_log(log: &CheckpointedLog) -> Interceptor {
+    let log = log.clone();
+    let mut heads = vec![log.base.get_head()];
+    for proposal in &log.proposals {
+        heads.push(HashedProposal::new(proposal.clone()).extend_chain(heads[heads.len() - 1]));
+    }
+    let end = heads[heads.len() - 1];
+    Arc::new(move |request| {
+        let changes = match *request {
+            Request::Sync { after_index: Some(after_index) }
+            | Request::GetCommands { after_index } => {
+                let offset = (after_index.min(end.index) - log.base.index) as usize;
+                Changes::Commands {
+                    previous: heads[offset].digest,
+                    proposals: log.proposals[offset..].into(),
+                }
+            }
+            _ => Changes::State(Box::new(log.clone())),
+        };
+        if let Request::GetDigest { index } = request {
+            *index = 0;
+        }
+        edit_response(move |response| match response {
+            Response::Synced(reply) => {
+                reply.leader.head = end;
+                reply.changes = changes;
+            }
+            Response::Evaluated { witness: Some(witness), .. } => witness.head = end,
+            Response::Digest(reply) => {
+                reply.digest = Some(end.digest);
+                reply.witness.head = end;
+            }
+            _ => {}
+        })
+    })
+}
+
+/// Returns the current log, continued by commands that servers can create.
+async fn create_fork(servers: &InProcessCluster, client: &Client) -> CheckpointedLog {
+    let Changes::State(mut log) = fetch_whole_state(servers, client).await.changes else {
+        panic!("expected the whole state")
+    };
+    let liveness = Command::Membership(MembershipCommand::SetLiveness { down: Vec::new() });
+    log.proposals.extend((0..100).map(|_| Proposal::new(liveness.clone(), 0)));
+    *log
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateway_that_finds_a_rollback_at_its_start_tells_the_others() {
+    // The servers either show the starting gateway the fork, or do not answer it.
+    for is_answered in [true, false] {
+        let servers = InProcessCluster::start(1).await;
+        let gateways = Gateways::new();
+        let reader = gateways.start_gateway(&servers, "reader").await.unwrap();
+        let writer = gateways.start_gateway(&servers, "writer").await.unwrap();
+        writer.put_document(create_document("deleted", "case")).await.unwrap();
+        let fork = create_fork(&servers, &writer).await;
+        drop(reader);
+        writer.delete_document("deleted").await.unwrap();
+        let urls_path = gateways.directory.path().join("writer.peers");
+        wait_until(async || urls_path.exists()).await;
+        drop(writer);
+
+        servers.set_interceptor(0, Some(show_log(&fork)));
+        let reader = connect_client(&servers).await;
+        assert_eq!(search_ids(&reader, "case").await, ["deleted"]);
+        gateways.make_reachable("reader", &reader);
+        if is_answered {
+            std::fs::remove_file(&urls_path).unwrap();
+        } else {
+            servers.set_interceptor(
+                0,
+                Some(Arc::new(|_| Box::new(|result| *result = Err(ServerError::Overloaded)))),
+            );
+        }
+        assert!(gateways.start_gateway(&servers, "writer").await.is_err());
+        servers.set_interceptor(0, Some(show_log(&fork)));
+        assert!(!try_search(&reader).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateway_without_a_head_deletes_no_live_file_after_a_rollback() {
+    let mut servers = InProcessCluster::start(1).await;
+    let gateways = Gateways::new();
+    let writer = gateways.start_gateway(&servers, "writer").await.unwrap();
+    let fork = show_log(&create_fork(&servers, &writer).await);
+    import_documents(&writer, create_corpus(10)).await;
+    let live_file = writer.0.cluster.read_state(|state| {
+        let (object, layout) = state.objects.iter_range(..).next().unwrap();
+        (FileKey::for_fragment(object, layout.generation), SessionId(state.index))
+    });
+    // The second write of the server's file begins after a deposit that follows the import.
+    let read_deposits = || std::fs::read(servers.data_directory(0).join("heads")).ok();
+    for _ in 0..2 {
+        let previous = read_deposits();
+        wait_until(async || read_deposits() != previous).await;
+    }
+    drop(writer);
+    servers.stop_server(0).await;
+    servers.start_server(0).await;
+
+    // An honest server behaves like this after a lying leader has replaced its log.
+    let has_order = Arc::new(AtomicBool::new(false));
+    let recorded = has_order.clone();
+    servers.set_interceptor(
+        0,
+        Some(Arc::new(move |request| {
+            recorded.fetch_or(
+                matches!(request, Request::Storage(StorageRequest::DeleteFiles(_))),
+                Ordering::Relaxed,
+            );
+            let edit_log = fork(request);
+            Box::new(move |result| match result {
+                Ok(Response::Storage(StorageResponse::Garbage { files, .. })) => {
+                    files.push(live_file)
+                }
+                _ => edit_log(result),
+            })
+        })),
+    );
+    let options = GatewayOptions {
+        head_file: gateways.directory.path().join("new"),
+        url: "new".into(),
+        head_transport: gateways.network.clone(),
+    };
+    let mut gateway = None;
+    wait_until(async || {
+        gateway = Client::connect_gateway(create_config(&servers), options.clone()).await.ok();
+        gateway.is_some()
+    })
+    .await;
+    let result = gateway.unwrap().0.cluster.collect_garbage(&servers.seeds()[0], true).await;
+    assert!(!has_order.load(Ordering::Relaxed), "the gateway ordered the deletion of a live file");
+    assert!(matches!(result, Err(Error::LogDiverged { .. })), "{result:?}");
 }

@@ -141,7 +141,17 @@ async fn leader_that_refuses_syncs_is_replaced() {
     let Scenario { servers, writer, reader } = Scenario::start(3).await;
     let refusal = refuse_requests(|request| matches!(request, Request::Sync { .. }));
     servers.set_interceptor(get_leader_index(&writer), Some(refusal));
+    wait_until(async || reader.synchronize().await.is_ok() && try_search(&reader).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn search_includes_acknowledged_updates_while_no_leader_answers() {
+    let Scenario { servers, writer, reader } = Scenario::start(3).await;
+    drop(writer);
+    let refusal = refuse_requests(|request| matches!(request, Request::Sync { .. }));
+    (0..3).for_each(|index| servers.set_interceptor(index, Some(refusal.clone())));
     wait_until(async || try_search(&reader).await).await;
+    assert_eq!(search_ids(&reader, "other").await, ["last"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

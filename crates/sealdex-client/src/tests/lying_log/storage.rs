@@ -298,7 +298,7 @@ async fn only_a_gateway_orders_deletions_and_only_of_its_own_garbage() {
             }
             let listed = if recorded.lock().is_empty() { listed.clone() } else { Vec::new() };
             edit_response(|response| {
-                if let Response::Storage(StorageResponse::Garbage(files)) = response {
+                if let Response::Storage(StorageResponse::Garbage { files, .. }) = response {
                     *files = listed;
                 }
             })
@@ -353,7 +353,7 @@ async fn client_without_a_head_orders_no_deletion_on_a_stale_log() {
             Response::Digest(reply) => {
                 (reply.digest, reply.witness.head) = (Some(head.digest), head)
             }
-            Response::Storage(StorageResponse::Garbage(files)) => files.push(object),
+            Response::Storage(StorageResponse::Garbage { files, .. }) => files.push(object),
             _ => {}
         })
     });

@@ -45,7 +45,7 @@ pub(in crate::log) fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> io:
 }
 
 /// Replaces the file at `path`, durably.
-pub(in crate::log) fn write_file(path: &Path, payload: &[u8]) -> io::Result<()> {
+pub(crate) fn write_file(path: &Path, payload: &[u8]) -> io::Result<()> {
     let header = [MAGIC.as_slice(), &[VERSION]].concat();
     let temporary_path = path.with_extension("new");
     let result = File::create(&temporary_path).and_then(|mut file| {
@@ -61,7 +61,7 @@ pub(in crate::log) fn write_file(path: &Path, payload: &[u8]) -> io::Result<()> 
 }
 
 /// Returns the payload of the file at `path`.
-pub(in crate::log) fn read_file(path: &Path) -> io::Result<Bytes> {
+pub(crate) fn read_file(path: &Path) -> io::Result<Bytes> {
     match read_versioned_file(path)? {
         (VERSION, payload) => Ok(payload),
         (version, _) => Err(io::Error::new(

@@ -18,11 +18,10 @@ use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{ClusterId, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::file::CheckDepth;
 use self::file::ignore_missing;
+pub(crate) use self::file::{CheckDepth, read_file, write_file};
 pub(super) use self::file::{
-    check_file, create_corruption_error, decode_payload, is_corruption, is_disk_full, read_file,
-    upgrade_file, write_file,
+    check_file, create_corruption_error, decode_payload, is_corruption, is_disk_full, upgrade_file,
 };
 pub(super) use self::store::LogStore;
 use super::machine::encode_initial_snapshot;

@@ -92,7 +92,13 @@ impl Applied {
 
     /// Returns what brings a copy of the state at `after_index` up to date.
     pub fn get_changes(&self, after_index: Option<u64>) -> Changes {
-        self.history.get_changes(&self.state, after_index)
+        let commands = after_index.and_then(|index| self.get_commands(index));
+        commands.unwrap_or_else(|| Changes::State(Box::new(self.history.export_log(&self.state))))
+    }
+
+    /// Returns the commands after `after_index`, if they are still kept.
+    pub fn get_commands(&self, after_index: u64) -> Option<Changes> {
+        self.history.get_commands(&self.state, after_index)
     }
 
     fn apply_proposal(&mut self, proposal: &Proposal) -> Result<u64, Rejection> {

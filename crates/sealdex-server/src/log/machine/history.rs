@@ -44,13 +44,10 @@ impl History {
         CheckpointedLog { base, proposals: self.list_proposals(offset) }
     }
 
-    /// Returns what brings a copy of the state at `after_index` up to date.
-    pub fn get_changes(&self, state: &LogState, after_index: Option<u64>) -> Changes {
-        let Some(offset) = after_index.and_then(|index| self.find_offset(state, index)) else {
-            return Changes::State(Box::new(self.export_log(state)));
-        };
+    pub fn get_commands(&self, state: &LogState, after_index: u64) -> Option<Changes> {
+        let offset = self.find_offset(state, after_index)?;
         let previous = self.commands.get(offset).map_or(state.get_head().digest, |next| next.0);
-        Changes::Commands { previous, proposals: self.list_proposals(offset) }
+        Some(Changes::Commands { previous, proposals: self.list_proposals(offset) })
     }
 
     /// Fails if the state at `checkpoint` is not available.

@@ -21,7 +21,8 @@ use sealdex_protocol::state::ClusterState;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-use self::applied::{Applied, Image};
+pub(super) use self::applied::Applied;
+use self::applied::Image;
 use super::disk::{CheckDepth, check_file, decode_payload, read_file, upgrade_file, write_file};
 use super::evidence::Evidence;
 use super::types::{Configuration, LogId, RaftSnapshot, SnapshotMeta, Types, to_node_id};

@@ -1,0 +1,303 @@
+//! Sends the requests of one barrier, and follows the steps that its [`BarrierState`] chooses.
+
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use rand::seq::IndexedRandom;
+use sealdex_protocol::membership::Member;
+use sealdex_protocol::message::{DigestReply, Witness};
+use sealdex_transport::Lane;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+use super::barrier_state::{BarrierState, Step};
+use super::head_reports::REPORT_INTERVAL;
+use super::verified_sync::VerifiedSync;
+use crate::cluster::{Cluster, OPERATION_TIMEOUT, POLL_INTERVAL};
+use crate::{Error, Result};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A barrier that takes longer requests an audit of the leader.
+const AUDIT_DELAY: Duration = Duration::from_millis(400);
+
+/// Which commands the replica includes, of those that preceded a barrier.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Freshness {
+    /// Those that any gateway had applied. This needs no leader.
+    Acknowledged,
+    /// All that a leader had committed.
+    Committed,
+}
+
+pub(super) struct BarrierOptions<'a> {
+    /// The servers whose witnesses arrive through `replies`.
+    pub contacted: &'a [u16],
+    pub replies: mpsc::Receiver<Witness>,
+    /// The witnesses wait for the commit of this index, which saves a second round trip.
+    pub awaited_index: Option<u64>,
+    /// What suffices if the leader does not answer.
+    pub freshness: Freshness,
+}
+
+enum Reply {
+    Leader(Result<VerifiedSync>),
+    Follower(Option<VerifiedSync>),
+    Witness(Option<Witness>),
+    Digest(Option<DigestReply>),
+}
+
+/// One attempt of a barrier.
+struct BarrierCalls<'a> {
+    cluster: &'a Cluster,
+    state: BarrierState,
+    deadline: Instant,
+    calls: FuturesUnordered<BoxFuture<'a, Reply>>,
+    is_syncing: bool,
+    /// Whether a sync may be repeated before the next timeout.
+    may_repeat_sync: bool,
+    /// The servers that were asked for a digest. From then on, the sync is not replaced.
+    digest_servers: Vec<u16>,
+    pending_digest_count: usize,
+    /// Whether more servers must be asked, if digests are needed.
+    needs_more_digests: bool,
+}
+
+impl Cluster {
+    pub(super) async fn retry_barrier(&self, mut options: BarrierOptions<'_>) -> Result<Freshness> {
+        let start_time = Instant::now();
+        loop {
+            match BarrierCalls::new(self, start_time).run_attempt(&mut options, start_time).await {
+                Ok(Some(freshness)) => return Ok(freshness),
+                Ok(None) => {}
+                Err(error @ Error::WrongMasterKey) => return Err(error),
+                Err(error) if start_time.elapsed() >= OPERATION_TIMEOUT => return Err(error),
+                Err(_) => {
+                    self.log.audit.request_audit();
+                    self.log.report_requested.notify_one();
+                    self.wait_for_discovery().await;
+                    if !self.has_state() {
+                        sleep(POLL_INTERVAL).await;
+                    }
+                }
+            }
+            options.contacted = &[];
+        }
+    }
+
+    /// Returns how long a barrier waits for its first replies.
+    pub(super) fn get_retry_delay(&self) -> Duration {
+        2 * self.servers.health.get_hedge_delay(Lane::Interactive)
+    }
+}
+
+impl<'a> BarrierCalls<'a> {
+    fn new(cluster: &'a Cluster, start_time: Instant) -> Self {
+        let log = &cluster.log;
+        Self {
+            cluster,
+            state: BarrierState::new(
+                &log.replica.read(),
+                log.head_file.get_head(),
+                &log.peers.heads.lock(),
+            ),
+            // The last attempt needs time to report its own failure.
+            deadline: (start_time + OPERATION_TIMEOUT).max(Instant::now() + AUDIT_DELAY),
+            calls: FuturesUnordered::new(),
+            is_syncing: false,
+            may_repeat_sync: true,
+            digest_servers: Vec::new(),
+            pending_digest_count: 0,
+            needs_more_digests: true,
+        }
+    }
+
+    /// Returns `None` after it has applied a whole state, which proves nothing about freshness.
+    async fn run_attempt(
+        &mut self,
+        options: &mut BarrierOptions<'_>,
+        start_time: Instant,
+    ) -> Result<Option<Freshness>> {
+        let cluster = self.cluster;
+        let log = &cluster.log;
+        let mut retry_delay = cluster.get_retry_delay();
+        let mut retry_timer = std::pin::pin!(sleep(retry_delay));
+        let mut is_leader_optional = false;
+        self.request_sync();
+        let leader_number = cluster.get_leader_number();
+        let is_asked =
+            |number| Some(number) == leader_number || options.contacted.contains(&number);
+        for member in self.choose_witnesses(is_asked, 0) {
+            self.request_witness(member, options.awaited_index);
+        }
+        loop {
+            let step = self.state.choose_step(&log.replica.read(), &log.peers.heads.lock());
+            match step {
+                Step::Wait => {
+                    if is_leader_optional
+                        && self
+                            .state
+                            .is_current_without_leader(&log.replica.read(), &log.peers.heads.lock())
+                    {
+                        return Ok(Some(Freshness::Acknowledged));
+                    }
+                }
+                Step::RepeatSync => {
+                    if !self.is_syncing && std::mem::take(&mut self.may_repeat_sync) {
+                        self.request_sync();
+                    }
+                }
+                Step::RequestDigests { index } => self.request_digests(index)?,
+                Step::Apply { entry } => {
+                    let sync = self.state.sync.as_mut().expect("a sync was confirmed");
+                    let has_whole_state = sync.has_whole_state();
+                    cluster.apply_leader_sync(sync, entry)?;
+                    if has_whole_state {
+                        return Ok(None);
+                    }
+                    continue;
+                }
+                Step::Finish => {
+                    let sync = self.state.sync.take().expect("a sync was confirmed");
+                    *log.voter_sets.lock() = sync.voter_sets;
+                    return Ok(Some(Freshness::Committed));
+                }
+                Step::Diverge { seen_index, server_index } => {
+                    return Err(Error::LogDiverged { seen_index, server_index });
+                }
+            }
+            tokio::select! {
+                biased;
+                Some(witness) = options.replies.recv() => self.state.add_witness(witness),
+                Some(reply) = self.calls.next() => self.record_reply(reply)?,
+                () = &mut retry_timer => {
+                    is_leader_optional = options.freshness == Freshness::Acknowledged;
+                    self.repeat_requests(start_time.elapsed(), is_leader_optional)?;
+                    retry_delay = (retry_delay * 2).min(POLL_INTERVAL);
+                    retry_timer.as_mut().reset(Instant::now() + retry_delay);
+                }
+            }
+        }
+    }
+
+    fn record_reply(&mut self, reply: Reply) -> Result<()> {
+        let log = &self.cluster.log;
+        match reply {
+            Reply::Leader(_) if !self.digest_servers.is_empty() => {}
+            Reply::Leader(sync) => {
+                self.is_syncing = false;
+                self.state.add_sync(sync?, &log.replica.read());
+                if !self.cluster.has_state() {
+                    *log.peers.first_membership.lock() = self.state.membership.clone();
+                }
+            }
+            Reply::Follower(Some(mut sync)) => {
+                let entry = self.state.confirm_follower_sync(&sync, &log.replica.read());
+                // A refusal is not the follower's fault, as a majority has the same commands.
+                _ = entry.map(|entry| self.cluster.apply_sync(&mut sync, entry));
+            }
+            Reply::Witness(Some(witness)) => self.state.add_witness(witness),
+            Reply::Follower(None) | Reply::Witness(None) => {}
+            Reply::Digest(reply) => {
+                self.pending_digest_count -= 1;
+                self.needs_more_digests |= !reply.is_some_and(|reply| self.state.add_digest(reply));
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles a timeout, at which the barrier has run for `elapsed`.
+    fn repeat_requests(&mut self, elapsed: Duration, is_leader_optional: bool) -> Result<()> {
+        let cluster = self.cluster;
+        if !self.digest_servers.is_empty() {
+            self.needs_more_digests = true;
+            return Ok(());
+        }
+        if Instant::now() >= self.deadline {
+            return Err(describe_missing_quorum());
+        }
+        if elapsed >= REPORT_INTERVAL {
+            cluster.log.report_requested.notify_one();
+        }
+        if elapsed >= AUDIT_DELAY {
+            cluster.log.audit.request_audit();
+        }
+        if !self.is_syncing {
+            cluster.log.leader.request_discovery();
+            self.request_sync();
+        }
+        self.may_repeat_sync = true;
+        for member in &self.state.membership.clone().members {
+            if self.state.needs_witness(member.id.number) {
+                self.request_witness(member.clone(), None);
+            }
+        }
+        if is_leader_optional && self.state.sync.is_none() {
+            let ahead = self.state.list_servers_ahead(&cluster.log.replica.read());
+            if let Some(&number) = ahead.choose(&mut rand::rng()) {
+                self.calls.push(cluster.fetch_from_follower(number).map(Reply::Follower).boxed());
+            }
+        }
+        Ok(())
+    }
+
+    fn request_sync(&mut self) {
+        self.is_syncing = true;
+        self.calls.push(self.cluster.fetch_changes(self.deadline).map(Reply::Leader).boxed());
+    }
+
+    fn request_witness(&mut self, member: Member, awaited_index: Option<u64>) {
+        let cluster = self.cluster;
+        let call = async move {
+            if let Some(index) = awaited_index {
+                return Some(cluster.request_digest(&member.address, index).await?.witness);
+            }
+            cluster
+                .call_evaluate(&member, Lane::Interactive, Vec::new(), PROBE_TIMEOUT)
+                .await
+                .ok()?
+                .0
+        };
+        self.calls.push(call.map(Reply::Witness).boxed());
+    }
+
+    /// Asks a few servers for their digest at `index`, then all. Fails when all have answered.
+    fn request_digests(&mut self, index: u64) -> Result<()> {
+        let cluster = self.cluster;
+        if std::mem::take(&mut self.needs_more_digests) || self.pending_digest_count == 0 {
+            let spare_count = if self.digest_servers.is_empty() {
+                1
+            } else {
+                self.state.membership.members.len()
+            };
+            let is_asked = |number| {
+                self.state.has_confirmation(number) || self.digest_servers.contains(&number)
+            };
+            for member in self.choose_witnesses(is_asked, spare_count) {
+                self.digest_servers.push(member.id.number);
+                self.pending_digest_count += 1;
+                let call = async move { cluster.request_digest(&member.address, index).await };
+                self.calls.push(call.map(Reply::Digest).boxed());
+            }
+        }
+        if self.pending_digest_count == 0 { Err(describe_missing_quorum()) } else { Ok(()) }
+    }
+
+    /// Chooses the servers that complete a majority with those that satisfy `is_asked`, and
+    /// `spare_count` more. A large cluster gets a few more still, so that its slowest servers do not
+    /// delay the barrier.
+    fn choose_witnesses(&self, is_asked: impl Fn(u16) -> bool, spare_count: usize) -> Vec<Member> {
+        let members = &self.state.membership.members;
+        let others = members.iter().filter(|member| !is_asked(member.id.number));
+        let mut others = self.cluster.servers.health.rank_members(others, Lane::Interactive);
+        let required_count = members.len() / 2 + 1 + members.len() / 12 + spare_count;
+        others.sort_unstable_by_key(|&(rank, _)| rank);
+        others.truncate(required_count.saturating_sub(members.len() - others.len()));
+        others.into_iter().map(|(_, member)| member.clone()).collect()
+    }
+}
+
+fn describe_missing_quorum() -> Error {
+    Error::Unavailable { reason: "a majority of the servers did not confirm the leader".into() }
+}
