@@ -38,6 +38,8 @@ pub struct ClusterStatus {
     pub tail_operations: usize,
     /// Segments that each search reads. A small collection has none: gateways index it in memory.
     pub segment_count: usize,
+    /// Segments whose replicas are all down or have failed a check. Searches fail until their rebuild.
+    pub unavailable_segment_count: usize,
     /// Bytes in one copy of every segment.
     pub index_bytes: u64,
     /// Objects that hold records and contents.
@@ -161,6 +163,11 @@ impl Client {
         let stalled_tasks = self.0.indexer.watchdog.list_stalled_tasks();
         let restarted_task_count = self.0.indexer.watchdog.count_restarts();
         let state = cluster.read_state(ClusterState::clone);
+        let unavailable_segment_count = state
+            .catalog
+            .iter_segment_runs()
+            .filter(|run| !cluster.has_usable_replica(&run.segment))
+            .count();
         let voter_sets = cluster.get_voter_sets();
         let leader = cluster.get_leader_number().filter(|_| has_leader);
         Ok(tokio::task::spawn_blocking(move || {
@@ -172,6 +179,7 @@ impl Client {
                 pair_count: catalog.runs.iter().map(|run| run.descriptor.pair_count).sum(),
                 tail_operations,
                 segment_count: catalog.source.iter_segment_runs().count(),
+                unavailable_segment_count,
                 index_bytes: catalog.runs.iter().map(|run| run.run.segment.length).sum(),
                 object_count: state.objects.count_objects(),
                 object_bytes: state.objects.iter_range(..).map(|(_, layout)| layout.length).sum(),

@@ -67,6 +67,8 @@ impl Client {
             }
         }
 
+        report.problems.extend(self.replace_forged_replicas().await?);
+
         let get_checks = |member: &Member| cluster.get_failed_checks(member.id.number);
         let earlier_counts = Vec::from_iter(
             members.iter().map(|member| get_checks(member).map(|checks| checks.count)),
@@ -89,5 +91,35 @@ impl Client {
             }
         }
         Ok(report)
+    }
+
+    /// Finds the replicas that pass their servers' checks although no gateway wrote them, and starts their repair.
+    async fn replace_forged_replicas(&self) -> Result<Vec<String>> {
+        let cluster = &self.0.cluster;
+        let catalog = self.0.indexer.load_latest_catalog().await?;
+        let membership = cluster.get_membership();
+        let checks = membership.members.iter().map(|member| async {
+            let mut problems = Vec::new();
+            for run in &catalog.runs {
+                let segment = &run.run.segment;
+                if run.is_outdated() || !segment.replicas.contains(&member.id) {
+                    continue;
+                }
+                let prefix = format!("server {}: segment {}", member.id.number, segment.id);
+                match cluster.is_replica_forged(segment, member).await {
+                    Ok(false) => {}
+                    Ok(true) => {
+                        problems.push(format!("{prefix}: no gateway wrote this file"));
+                        _ = cluster.scrub_replica(segment, member).await;
+                    }
+                    Err(error) => {
+                        problems.push(format!("{prefix}: {error}"));
+                        break;
+                    }
+                }
+            }
+            problems
+        });
+        Ok(join_all(checks).await.concat())
     }
 }

@@ -14,6 +14,7 @@ pub mod message;
 pub mod placement;
 pub mod proposal;
 mod replica_groups;
+pub mod segment_trailer;
 pub mod state;
 pub mod storage_message;
 pub mod zone;

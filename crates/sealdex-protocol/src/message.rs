@@ -61,6 +61,7 @@ impl Request {
                 StorageRequest::ListGarbage { .. }
                 | StorageRequest::DeleteFiles(_)
                 | StorageRequest::Verify
+                | StorageRequest::ScrubSegment { .. }
                 | StorageRequest::WriteChunk { .. }
                 | StorageRequest::FinishSegment(_),
             ) => role == Role::Gateway,

@@ -35,6 +35,8 @@ pub enum StorageRequest {
     ListGarbage { includes_recent: bool, deposit: HeadDeposit },
     /// Deletes those of the files that the server still considers garbage. Only for gateways.
     DeleteFiles(Vec<(FileKey, SessionId)>),
+    /// Like `Verify`, for one segment. If `is_forged`, the server replaces it whatever it finds.
+    ScrubSegment { segment: SegmentId, is_forged: bool },
 }
 
 /// The successful response to a [`StorageRequest`].

@@ -83,6 +83,8 @@ pub enum Purpose {
     KeyId = 29,
     /// Authenticates the heads that gateways exchange.
     HeadExchange = 30,
+    /// Tags the hash of a segment's file. The scope is the segment's ID.
+    SegmentTrailer = 31,
     /// Derives the tokens of a segment's posting lists and pair lists.
     ListToken = 32,
     /// Encrypts a segment's postings.

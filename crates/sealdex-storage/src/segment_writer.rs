@@ -12,15 +12,17 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::membership::{Member, Membership};
+use sealdex_protocol::message::ServerError;
+use sealdex_protocol::segment_trailer::TRAILER_BYTES;
 use sealdex_protocol::storage_message::{
     CHUNK_BYTES, CHUNKS_IN_FLIGHT, ChunkSource, FileKey, NewFile, StorageRequest,
 };
 use sealdex_protocol::{SegmentId, ServerId, SessionId, Shard, placement};
-use sealdex_transport::{CallError, Connections};
+use sealdex_transport::{CallError, Connections, Lane};
 use tokio::sync::{OnceCell, SetOnce};
 use tokio_util::sync::CancellationToken;
 
-use super::{Failures, StorageError, call_storage, estimate_transfer_time, health};
+use super::{Failures, StorageError, call_storage, estimate_transfer_time, health, read_file};
 
 /// The least time after which a substitute is started for an unfinished replica.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -115,6 +117,23 @@ impl SegmentWriter<'_> {
         if !uses_peers {
             self.stripes.get(stripe).inspect(|stripe| stripe.cancel());
         }
+        match self.upload_file(member, file, stripe, uses_peers).await {
+            // Another replica has passed on a false chunk.
+            Err(CallError::Server(ServerError::Corrupt { .. })) if uses_peers => {
+                self.upload_file(member, file, stripe, false).await
+            }
+            result => result,
+        }
+    }
+
+    async fn upload_file(
+        &self,
+        member: &Member,
+        file: NewFile,
+        stripe: usize,
+        uses_peers: bool,
+    ) -> Result<(), CallError> {
+        let is_relayed = uses_peers;
         let uses_peers = &AtomicBool::new(uses_peers);
         futures::stream::iter(0..file.count_chunks())
             .map(|chunk_index| async move {
@@ -128,8 +147,25 @@ impl SegmentWriter<'_> {
             .buffer_unordered(CHUNKS_IN_FLIGHT)
             .try_collect::<()>()
             .await?;
+        if is_relayed {
+            self.check_trailer(member, file).await?;
+        }
         let request = StorageRequest::FinishSegment(file);
         call_storage(self.connections, &member.address, request, file.length).await.map(drop)
+    }
+
+    /// Fails unless `member` has received the true hash, against which it checks the other bytes.
+    async fn check_trailer(&self, member: &Member, file: NewFile) -> Result<(), CallError> {
+        let offset = self.data.len() - TRAILER_BYTES;
+        let range = offset as u64..file.length;
+        let trailer = read_file(self.connections, &member.address, file.key, range, Lane::Bulk);
+        if trailer.await? != self.data[offset..] {
+            return Err(ServerError::Corrupt {
+                reason: "a replica has altered the trailer".into(),
+            }
+            .into());
+        }
+        Ok(())
     }
 
     /// Waits until the chunk's first recipient has stored it, or has given up its stripe.

@@ -167,18 +167,7 @@ impl Indexer {
         let bytes =
             self.workers.run_build(weight, self.snapshots.has_recent_search(), build).await?;
         let _upload = self.workers.reserve_upload(weight).await?;
-        let length = bytes.len() as u64;
-        let membership = self.cluster.get_upload_membership();
-        let connections = &self.cluster.connections;
-        let write = sealdex_storage::write_segment(
-            connections,
-            &membership,
-            session,
-            id,
-            shard,
-            bytes.into(),
-        );
-        Ok(SegmentLayout { id, length, replicas: write.await? })
+        self.cluster.upload_segment(session, id, shard, bytes).await
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use rand::seq::SliceRandom;
 use sealdex_protocol::command::Task;
 use sealdex_transport::runtimes::get_bulk_runtime;
@@ -11,8 +12,8 @@ use tokio::time::{Instant, sleep};
 
 use super::workers::MAX_SMALL_WEIGHT;
 use super::{Indexer, policy};
-use crate::Result;
 use crate::cluster::POLL_INTERVAL;
+use crate::{Error, Result};
 
 /// The tail is sealed at this size, which is several thousand typical records.
 const SEAL_BYTES: u64 = 4 << 20;
@@ -28,6 +29,7 @@ impl Indexer {
     pub(super) async fn schedule_tasks(self: Arc<Self>) {
         let (seal_permit, purge_permit) =
             (Arc::new(Semaphore::new(1)), Arc::new(Semaphore::new(1)));
+        let mut scrub_permits = HashMap::default();
         let purge_interval = Duration::from_secs(self.config.purge_deadline_seconds) / 8;
         let mut next_purge = Instant::now() + purge_interval.min(FIRST_PURGE_DELAY);
         // The index of the oldest update in the tail, and when it was first seen there.
@@ -58,6 +60,28 @@ impl Indexer {
                 });
             }
             self.start_rebuilds_and_merges();
+            self.start_scrubs(&mut scrub_permits);
+        }
+    }
+
+    /// Has each server check one replica that has failed a search. If all replicas of a segment have
+    /// failed, it is rebuilt instead.
+    fn start_scrubs(self: &Arc<Self>, permits: &mut HashMap<u16, Arc<Semaphore>>) {
+        for (segment, member) in self.cluster.list_invalid_replicas() {
+            if member.is_down || !self.cluster.has_usable_replica(&segment) {
+                continue;
+            }
+            let number = member.id.number;
+            let permit = permits.entry(number).or_insert_with(|| Arc::new(Semaphore::new(1)));
+            self.start_task("scrub", permit, |indexer| async move {
+                let result = indexer.cluster.scrub_replica(&segment, &member).await;
+                result.map(|()| true).map_err(|error| Error::Unavailable {
+                    reason: format!(
+                        "server {number} did not check segment {}: {error}",
+                        segment.id
+                    ),
+                })
+            });
         }
     }
 

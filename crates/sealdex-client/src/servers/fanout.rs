@@ -7,8 +7,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use sealdex_protocol::catalog::SegmentLayout;
-use sealdex_protocol::limits::SEGMENT_REPLICAS;
-use sealdex_protocol::membership::{Member, Membership};
+use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::{Request, Response, SegmentRequest, ServerError, Witness};
 use sealdex_scheme::segment::SchemeError;
 use sealdex_transport::{CallError, Lane};
@@ -67,6 +66,7 @@ impl<'a> Fanout<'a> {
         self.assign_replicas(0..self.items.len(), &mut assignment);
         let mut hedge_delay = cluster.servers.health.get_hedge_delay(lane);
         let mut hedge_timer = std::pin::pin!(sleep(hedge_delay));
+        let invalid_replicas = &cluster.servers.health.invalid_replicas;
         let mut calls = FuturesUnordered::new();
         let mut last_error: Option<String> = None;
         while let Some(unanswered) = self.items.iter().find(|item| !item.is_answered) {
@@ -101,6 +101,7 @@ impl<'a> Fanout<'a> {
                         if self.items[index].is_answered {
                             continue;
                         }
+                        let segment = self.items[index].segment.id;
                         match reply.map(|body| check_reply(index, &SegmentReply { server_number, body })) {
                             Ok(Ok(value)) => {
                                 checked[index] = Some(value);
@@ -108,11 +109,15 @@ impl<'a> Fanout<'a> {
                             }
                             Ok(Err(error)) => {
                                 cluster.quarantine_server(server_number, error);
-                                let segment = self.items[index].segment.id;
-                                cluster.servers.health.invalid_replicas.add_replica(segment, server_number);
+                                invalid_replicas.add_replica(segment, server_number);
                                 last_error = Some(format!("server {server_number} failed a check: {error}"));
                             }
-                            Err(error) => last_error = Some(error.to_string()),
+                            Err(error) => {
+                                if matches!(error, ServerError::Corrupt { .. }) {
+                                    invalid_replicas.add_replica(segment, server_number);
+                                }
+                                last_error = Some(error.to_string());
+                            }
                         }
                     }
                     self.assign_replicas(indexes, &mut assignment);
@@ -143,34 +148,6 @@ impl<'a> Fanout<'a> {
 }
 
 impl Cluster {
-    /// Whether a replica of `segment` is up and has failed no check. Honest servers can hold a false
-    /// copy too, if they repaired it from a server that lies.
-    pub fn has_usable_replica(&self, segment: &SegmentLayout) -> bool {
-        let membership = self.get_membership();
-        let invalid = &self.servers.health.invalid_replicas;
-        let mut members = segment.replicas.iter().filter_map(|&id| membership.get_member(id));
-        members.any(|member| {
-            !member.is_down && !invalid.contains_replica(segment.id, member.id.number)
-        })
-    }
-
-    /// Returns the membership for a new segment, in which quarantined servers count as down if
-    /// enough others are up.
-    pub fn get_upload_membership(&self) -> Membership {
-        let mut membership = Membership::clone(&self.get_membership());
-        let is_quarantined = |member: &Member| self.is_quarantined(member.id.number);
-        let members = membership
-            .members
-            .iter_mut()
-            .filter(|member| !member.is_down && member.state.is_target());
-        let (quarantined, others): (Vec<_>, Vec<_>) =
-            members.partition(|member| is_quarantined(member));
-        if others.len() >= SEGMENT_REPLICAS {
-            quarantined.into_iter().for_each(|member| member.is_down = true);
-        }
-        membership
-    }
-
     /// Passes a witness of server `number` to `witnesses` in the background, if it answers.
     pub fn request_witness(self: &Arc<Self>, number: u16, witnesses: mpsc::Sender<Witness>) {
         let cluster = self.clone();

@@ -33,6 +33,14 @@ impl InvalidReplicas {
         replicas.insert((segment, number));
     }
 
+    pub fn remove_replica(&self, segment: SegmentId, number: u16) {
+        self.0.write().remove(&(segment, number));
+    }
+
+    pub fn list_replicas(&self) -> Vec<(SegmentId, u16)> {
+        self.0.read().iter().copied().collect()
+    }
+
     pub fn contains_replica(&self, segment: SegmentId, number: u16) -> bool {
         self.0.read().contains(&(segment, number))
     }

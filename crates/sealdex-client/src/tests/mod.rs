@@ -4,6 +4,7 @@ mod commits;
 mod conditional;
 mod contents;
 mod error_causes;
+mod false_files;
 mod imports;
 mod lost_replies;
 mod lying_log;

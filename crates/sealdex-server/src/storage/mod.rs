@@ -136,6 +136,9 @@ impl Storage {
                 return Ok(StorageResponse::Garbage { files, deposits });
             }
             StorageRequest::DeleteFiles(files) => self.delete_files(files).await?,
+            StorageRequest::ScrubSegment { segment, is_forged } => {
+                self.scrub_segment(segment, is_forged).await?
+            }
             StorageRequest::CheckSpace => {
                 self.access_files(|directory| directory.check_space(0, false)).await?;
             }

@@ -5,11 +5,11 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sealdex_protocol::ObjectId;
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::command::{Command, RepairCommand};
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{FileKey, StorageResponse};
+use sealdex_protocol::{ObjectId, SegmentId};
 use tokio::time::sleep;
 
 use super::{Storage, fragment_file, segment_file};
@@ -49,6 +49,24 @@ impl Storage {
             }
         }
         Ok(StorageResponse::Verified { file_count, byte_count, problems })
+    }
+
+    /// Answers `StorageRequest::ScrubSegment`.
+    pub(super) async fn scrub_segment(
+        self: &Arc<Self>,
+        segment: SegmentId,
+        is_forged: bool,
+    ) -> Result<(), ServerError> {
+        let key = FileKey::for_segment(segment);
+        if is_forged
+            && let Some(entry) = self.directory.get_entry(key).filter(|entry| !entry.is_partial)
+        {
+            self.access_files(move |directory| directory.delete_file(key, entry.session)).await?;
+        }
+        match self.scrub_file(key).await {
+            Err(error) if !is_damage(&error) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     pub(super) async fn run_scrubber(self: &Arc<Self>) {

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use memmap2::{Advice, Mmap};
+use memmap2::{Advice, Mmap, MmapOptions};
 use sealdex_protocol::SegmentId;
 use sealdex_protocol::message::ServerError;
+use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
 use sealdex_protocol::storage_message::{FileKey, NewFile};
 use sealdex_segment::format::blocks::BLOCK_BYTES;
 use sealdex_segment::format::layout::FORMAT_VERSION;
@@ -112,7 +113,11 @@ pub fn verify(directory: &Directory, key: FileKey) -> Result<(), ServerError> {
     if is_obsolete(directory, key) {
         return Ok(());
     }
-    let segment = map_segment(&directory.open_file(key, false)?, key, Advice::Sequential)?;
+    let file = directory.open_file(key, false)?;
+    let segment = map_segment(&file, key, Advice::Sequential)?;
+    if read_trailer(&file)?.1.is_some_and(|trailer| !trailer.matches_segment(segment.get_ref())) {
+        return Err(ServerError::Corrupt { reason: "the segment does not match its hash".into() });
+    }
     segment.verify().map_err(convert_index_error)
 }
 
@@ -161,10 +166,22 @@ fn preload_file(file: &File, key: FileKey) -> Result<(), ServerError> {
     Ok(())
 }
 
+/// Returns the length of the segment in `file`, and the trailer that follows it.
+fn read_trailer(file: &File) -> Result<(u64, Option<SegmentTrailer>), ServerError> {
+    let file_length = file.metadata().map_err(convert_io_error)?.len();
+    let offset = file_length.saturating_sub(TRAILER_BYTES as u64);
+    let mut bytes = vec![0; (file_length - offset) as usize];
+    file.read_exact_at(&mut bytes, offset).map_err(convert_io_error)?;
+    let trailer = SegmentTrailer::from_bytes(&bytes);
+    Ok((if trailer.is_some() { offset } else { file_length }, trailer))
+}
+
 fn map_segment(file: &File, key: FileKey, advice: Advice) -> Result<Segment<Mmap>, ServerError> {
+    let (length, _) = read_trailer(file)?;
     // SAFETY: the server never modifies or truncates a file once its chunks are written, and
     // `Segment` checks every byte that it reads.
-    let mapping = unsafe { Mmap::map(file) }.map_err(convert_io_error)?;
+    let mapping =
+        unsafe { MmapOptions::new().len(length as usize).map(file) }.map_err(convert_io_error)?;
     // Advice affects only speed.
     _ = mapping.advise(advice);
     let segment = Segment::open(mapping).map_err(convert_index_error)?;

@@ -21,7 +21,7 @@ pub struct ReportArguments {
 
 #[derive(clap::Args)]
 pub struct StatusArguments {
-    /// Also fail if the cluster has no leader, or if no more servers can be lost
+    /// Also fail if the cluster has no leader, a segment has no usable replica, or no more servers can be lost
     #[arg(long)]
     check: bool,
     #[command(flatten)]
@@ -42,6 +42,7 @@ pub(super) async fn print_status(StatusArguments { check, report }: StatusArgume
     };
     if check {
         ensure!(!status["leader"].is_null(), "the cluster has no leader");
+        ensure!(status["unavailable_segment_count"] == 0, "a segment has no usable replica");
         ensure!(
             status["tolerated_server_losses"].as_u64() > Some(0),
             "no more servers can be lost"

@@ -12,6 +12,7 @@ use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::command::Command;
 use sealdex_protocol::message::{Request, SegmentRequest};
 use sealdex_protocol::proposal::Proposal;
+use sealdex_protocol::segment_trailer::TRAILER_BYTES;
 use sealdex_protocol::{SegmentId, codec};
 use sealdex_scheme::keys::{Keys, MasterKey};
 use sealdex_scheme::segment::{BuildOptions, SegmentSource, build_segment};
@@ -161,9 +162,10 @@ fn list_recorded_scans(cluster: &Cluster) -> Result<Vec<SegmentRequest>> {
 
 fn read_segment_files(cluster: &Cluster) -> Result<BTreeMap<SegmentId, Vec<u8>>> {
     let paths = list_files(cluster.get_deployment_directory()).into_iter().map(|(path, _)| path);
-    let files = paths
-        .filter(|path| path.extension() == Some("segment".as_ref()))
-        .filter_map(|path| fs::read(path).ok());
+    let files =
+        paths.filter(|path| path.extension() == Some("segment".as_ref())).filter_map(|path| {
+            Some(fs::read(path).ok()?.split_last_chunk::<TRAILER_BYTES>()?.0.to_vec())
+        });
     files.map(|bytes| Ok((SegmentId(Segment::open(&bytes)?.header().segment_id), bytes))).collect()
 }
 

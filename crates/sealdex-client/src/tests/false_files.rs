@@ -1,0 +1,79 @@
+//! Honest servers hold segment files that are false, although every block has a valid checksum.
+
+use std::path::PathBuf;
+
+use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
+use sealdex_segment::format::blocks::{BLOCK_BYTES, insert_checksums};
+
+use super::*;
+
+const DOCUMENT_COUNT: usize = 300;
+
+fn list_segment_paths(servers: &InProcessCluster, index: usize) -> Vec<PathBuf> {
+    let entries = servers.data_directory(index).join("files").read_dir().unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|extension| extension == "segment")).collect()
+}
+
+/// Overwrites all blocks but the first, in place. A forger also recomputes the hash.
+fn falsify_segment(servers: &InProcessCluster, index: usize, is_forged: bool) {
+    let path = &list_segment_paths(servers, index)[0];
+    let mut bytes = std::fs::read(path).unwrap();
+    let mut trailer =
+        SegmentTrailer::from_bytes(&bytes.split_off(bytes.len() - TRAILER_BYTES)).unwrap();
+    bytes[BLOCK_BYTES..].fill(0xff);
+    insert_checksums(&mut bytes[BLOCK_BYTES..], 1);
+    if is_forged {
+        trailer.hash = blake3::hash(&bytes).into();
+    }
+    bytes.extend(trailer.to_bytes());
+    let mut file = std::fs::File::options().write(true).open(path).unwrap();
+    std::io::Write::write_all(&mut file, &bytes).unwrap();
+}
+
+async fn connect_indexer(servers: &InProcessCluster) -> Client {
+    let mut config = create_config(servers);
+    config.indexer.enabled = true;
+    Client::connect(config).await.unwrap()
+}
+
+async fn try_search(client: &Client) -> bool {
+    let results = client.search(create_search("half0 third0")).await;
+    results.inspect(|results| assert_eq!(results.count(), DOCUMENT_COUNT as u64 / 6)).is_ok()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verify_reports_three_false_replicas_and_the_segment_is_rebuilt() {
+    for is_forged in [false, true] {
+        let (servers, client) = start_cluster(3).await;
+        import_documents(&client, create_corpus(DOCUMENT_COUNT)).await;
+        (0..3).for_each(|index| falsify_segment(&servers, index, is_forged));
+        assert_ne!(client.verify().await.unwrap().problems, [""; 0], "is_forged = {is_forged}");
+        wait_until(async || {
+            client.verify().await.unwrap();
+            client.get_status().await.unwrap().unavailable_segment_count == 1
+        })
+        .await;
+
+        let indexer = connect_indexer(&servers).await;
+        wait_until(async || try_search(&indexer).await).await;
+        wait_until(async || client.verify().await.unwrap().problems.is_empty()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_that_fails_a_search_is_replaced_by_a_true_copy() {
+    for is_forged in [false, true] {
+        let (servers, client) = start_cluster(3).await;
+        import_documents(&client, create_corpus(DOCUMENT_COUNT)).await;
+        let read_segment = || std::fs::read(list_segment_paths(&servers, 0).first()?).ok();
+        let expected = read_segment().unwrap();
+        falsify_segment(&servers, 0, is_forged);
+        let indexer = connect_indexer(&servers).await;
+        wait_until(async || {
+            assert!(try_search(&indexer).await);
+            read_segment().as_ref() == Some(&expected)
+        })
+        .await;
+    }
+}
