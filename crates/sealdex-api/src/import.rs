@@ -23,8 +23,8 @@ pub struct FileField {
     pub words: Vec<String>,
     /// Where the file came from.
     pub source: Option<String>,
-    /// The text, fields and warning, as an export writes them. Without it, a gateway extracts them
-    /// after the import.
+    /// The text, fields, warning and members, as an export writes them. Without it, the import
+    /// extracts them.
     #[schema(value_type = Option<Object>)]
     pub extracted: Option<sealdex_text::ExtractedText>,
     pub content_base64: String,

@@ -66,6 +66,11 @@ pub(crate) enum ContentSource {
 }
 
 impl Content {
+    /// Returns the bytes, unless they were streamed.
+    pub fn get_bytes(&self) -> Option<Bytes> {
+        if let ContentSource::Memory(bytes) = &self.0 { Some(bytes.clone()) } else { None }
+    }
+
     /// Returns the SHA-256 of the bytes.
     pub fn get_hash(&self) -> [u8; 32] {
         match &self.0 {

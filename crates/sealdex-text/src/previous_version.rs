@@ -69,9 +69,14 @@ impl Query {
     /// Returns a query that each document of that version matches if reindexing may change whether
     /// it matches `self`.
     pub fn select_affected_documents(&self) -> Self {
+        let has_checks = !self.list_checks().is_empty();
         let mut changes = Vec::new();
         let mut dates = Vec::new();
         self.visit_leaves(&mut |leaf| match leaf {
+            // A further position of a word that a document has can only change a check.
+            Self::Term(word) if !has_checks => {
+                changes.push(Self::all([select_possible_word(word), !leaf.clone()]))
+            }
             Self::Term(word) | Self::Prefix(word) => changes.push(select_possible_word(word)),
             Self::Date(days) => dates.push(days.clone()),
             _ => {}

@@ -105,10 +105,10 @@ async fn a_new_analyzer_delays_only_the_queries_that_it_changes() {
     let (_servers, client) = start_cluster(1).await;
     let mut document = create_outdated_file("letter", "Pay $500 under 42 U. S. C. ");
     let Body::File { extracted, .. } = &mut document.body else { unreachable!() };
-    let text = "pay 500 under 42 u s c ".into();
+    let text = "p a y pay 500 under 42 u s c ".into();
     *extracted = Some(ExtractedText { text, ..ExtractedText::default() });
     import_documents(&client, vec![document]).await;
-    for query in ["pay", "\"pay 500\"", "und* -$7", "pay w/3 42", "client:a"] {
+    for query in ["pay", "\"500 under\"", "und* -$7", "500 w/3 42", "client:a"] {
         assert_eq!(query_ids(&client, query).await, ["letter"], "{query}");
     }
     for query in ["llc", "$7", "$500 lease", "client:b usc", "date:2002", "from:ann"] {

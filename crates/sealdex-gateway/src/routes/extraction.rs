@@ -1,9 +1,11 @@
-//! Runs text extraction for uploads, reindexing and reading.
+//! Runs text extraction for uploads, imports, reindexing and reading.
 
 use std::sync::LazyLock;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use sealdex_client::StoredDocument;
+use sealdex_text::{ExtractedText, extract_file};
 use sealdex_transport::priority::get_core_count;
 
 use tempfile::NamedTempFile;
@@ -21,6 +23,19 @@ pub(crate) async fn run_extraction<T: Send + 'static>(
     static SLOTS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(2 * get_core_count()));
     let slot = SLOTS.acquire().await;
     Ok(tokio::task::spawn_blocking(move || (work(), slot).0).await?)
+}
+
+/// Extracts the text of the file `name` from its `bytes`.
+pub(super) async fn extract_bytes(
+    state: &GatewayState,
+    name: String,
+    bytes: Bytes,
+) -> Result<ExtractedText, ApiError> {
+    let spool =
+        NamedTempFile::new_in(&state.spool_directory).map_err(ApiError::from_spool_error)?;
+    tokio::fs::write(&spool, bytes).await.map_err(ApiError::from_spool_error)?;
+    let options = state.extract_options.clone();
+    run_extraction(move || extract_file(spool.path(), &name, &options).into()).await
 }
 
 /// Copies the content of `document` into a temporary file. `inspect_chunk` sees all of it.

@@ -13,6 +13,7 @@ use sealdex_client::{
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::extraction::extract_bytes;
 use super::import_guard::{ImportGuard, LinesWithoutContent};
 use super::updates::{apply_operations, build_document};
 use crate::context::{GatewayState, RequestContext};
@@ -240,12 +241,12 @@ impl<T: DocumentCollection> ParallelParser<T> {
             let guard = self.guard.clone();
             let input_bytes = block.byte_count();
             let output = AbortOnDropHandle::new(tokio::spawn(async move {
-                let (parsed, lines) =
+                let (parsed, lines, deferred) =
                     state.admission.run_blocking(move || parse_block(block)).await??;
                 if let Some(guard) = guard {
                     guard.check_lines(lines).await?;
                 }
-                Ok(parsed)
+                add_deferred_lines(&state, parsed, deferred, memory_bytes).await
             }));
             self.tasks.push_back(ParseTask { input_bytes, output });
         }
@@ -256,18 +257,61 @@ impl<T: DocumentCollection> ParallelParser<T> {
     }
 }
 
+/// A file without extracted text, or a line that must stay in order behind one.
+struct DeferredLine {
+    document: Document,
+    line_number: u64,
+    line_bytes: usize,
+}
+
 fn parse_block<T: DocumentCollection>(
     block: LineBlock,
-) -> Result<(ParsedBlock<T>, LinesWithoutContent), ApiError> {
+) -> Result<(ParsedBlock<T>, LinesWithoutContent, Vec<DeferredLine>), ApiError> {
     let mut lines = LinesWithoutContent::default();
     let mut documents = T::default();
+    let mut deferred = Vec::new();
     for (line_number, line) in block.lines() {
-        parse_document(line)
-            .inspect(|document| lines.add_if_empty(line_number, document))
-            .and_then(|document| Ok(documents.add_document(document, line.len())?))
-            .map_err(|error| error.with_location(format_args!("line {line_number}")))?;
+        let document = parse_document(line).map_err(|error| locate_error(error, line_number))?;
+        lines.add_if_empty(line_number, &document);
+        if deferred.is_empty() && !matches!(document.body, Body::File { extracted: None, .. }) {
+            documents
+                .add_document(document, line.len())
+                .map_err(|error| locate_error(error, line_number))?;
+        } else {
+            deferred.push(DeferredLine { document, line_number, line_bytes: line.len() });
+        }
     }
-    Ok(((documents, block.reservation), lines))
+    Ok(((documents, block.reservation), lines, deferred))
+}
+
+/// Extracts the missing texts now, because all searches would wait for a file that is stored
+/// without its text. `memory_bytes` is the size of `reservation`.
+async fn add_deferred_lines<T: DocumentCollection>(
+    state: &GatewayState,
+    (mut documents, mut reservation): ParsedBlock<T>,
+    deferred: Vec<DeferredLine>,
+    mut memory_bytes: usize,
+) -> Result<ParsedBlock<T>, ApiError> {
+    for DeferredLine { mut document, line_number, line_bytes } in deferred {
+        if let Body::File { name, content, extracted: extracted @ None, .. } = &mut document.body
+            && let Some(bytes) = content.get_bytes()
+        {
+            let file = extracted.insert(extract_bytes(state, name.clone(), bytes).await?);
+            memory_bytes += file.text.len() * MEMORY_PER_TEXT_BYTE;
+            resize_reservation(&mut reservation, memory_bytes).await?;
+        }
+        let add_document = move || documents.add_document(document, line_bytes).map(|()| documents);
+        documents = state
+            .admission
+            .run_blocking(add_document)
+            .await?
+            .map_err(|error| locate_error(error, line_number))?;
+    }
+    Ok((documents, reservation))
+}
+
+fn locate_error(error: impl Into<ApiError>, line_number: u64) -> ApiError {
+    error.into().with_location(format_args!("line {line_number}"))
 }
 
 fn parse_document(line: &[u8]) -> Result<Document, ApiError> {

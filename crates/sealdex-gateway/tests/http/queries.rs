@@ -1,5 +1,7 @@
 //! The query language and access rules through HTTP.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::harness::{ExpectResponse, TestSystem, start_single_server};
@@ -103,4 +105,22 @@ async fn a_rare_phrase_of_common_words_is_counted_without_reading_every_candidat
     assert_eq!(count_matches("\"a b\"").expect_json().await["count"], 20);
     assert_eq!(count_matches("a -\"a b\"").expect_json().await["count"], 19_981);
     count_matches("a pre/1 b").expect_error(400, "count").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_search_waits_for_the_extraction_of_an_imported_file() {
+    let system = TestSystem::start(1).await;
+    let mut config = system.build_config("gateway");
+    let worker = concat!(env!("CARGO_MANIFEST_DIR"), "/../sealdex-text/tests/hanging-worker.sh");
+    config.extract_options.worker_program = Some(worker.into());
+    config.extract_options.timeout = sealdex_protocol::limits::REINDEXING_TIMEOUT * 3 / 2;
+    let api = system.start_gateway_with(config).await;
+    api.put_document("memo", json!({"text": "draft lease"})).await;
+    let file = json!({"name": "scan.pdf", "media_type": "", "content_base64": "JVBERi0xLjcK"});
+    let lines = [json!({"id": "scan", "file": file}), json!({"id": "next", "keywords": ["next"]})];
+    let mut import = std::pin::pin!(api.import_lines(lines).expect_json());
+    while tokio::time::timeout(Duration::from_millis(100), &mut import).await.is_err() {
+        assert_eq!(api.search_ids("lease \"draft lease\"").await, ["memo"]);
+    }
+    assert_eq!(api.search_ids("lease|next|has:warning").await, ["memo", "next", "scan"]);
 }

@@ -90,6 +90,7 @@ fn assert_dates_and_phrases(fixture: &Fixture) {
 fn assert_holds_groups_and_walls(fixture: &Fixture) {
     for (command, expected_texts) in [
         ("hold", &["matter:m2 client:c0", "landlord or carrier", "convenience not cause"][..]),
+        ("hold", &["the query of \"lower-case-or\" had a different meaning"]),
         ("group", &["litigation", "matter:m1"]),
         ("wall", &["conflict", "client:c2", "associate@example.com", "team", "litigation"]),
     ] {
