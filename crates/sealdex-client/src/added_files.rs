@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use sealdex_protocol::codec;
-use sealdex_protocol::command::{Command, Rejection, Task};
+use sealdex_protocol::command::{Command, Task};
 use sealdex_scheme::keys::Purpose;
 use sealdex_transport::Lane;
 
@@ -40,7 +40,6 @@ impl Client {
     ) -> Result<()> {
         let cluster = &self.0.cluster;
         let request = codec::encode(&("added files", bucket, change, fingerprints));
-        let request_fingerprint = attempt.compute_fingerprint(|hasher| _ = hasher.update(&request));
         loop {
             let (expected_version, mut set) = self.load_added_files(bucket).await?;
             let old_length = set.len();
@@ -49,7 +48,7 @@ impl Client {
                 SetChange::Remove => fingerprints.iter().for_each(|item| _ = set.remove(item)),
             }
             if set.len() == old_length {
-                return Ok(());
+                return self.record_completion(attempt, attempt.hash_request(&request)).await;
             }
             let bytes = codec::encode(&set);
             check_limit("the bucket of added files", bytes.len(), MAX_ADDED_FILE_BUCKET_BYTES)?;
@@ -67,9 +66,8 @@ impl Client {
             let objects = uploads.iter().map(|upload| upload.object);
             let value = cluster.encrypt_envelope(Purpose::Setting, &associated, &payload, objects);
             let command = Command::PutLargeSetting { name, expected_version, value, uploads };
-            match attempt.commit_command(command, request_fingerprint).await? {
-                Err(Rejection::Conflict) => {}
-                result => return Ok(result.map(drop)?),
+            if attempt.commit_setting(&request, command, true).await? {
+                return Ok(());
             }
         }
     }

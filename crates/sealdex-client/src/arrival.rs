@@ -1,49 +1,76 @@
 //! Measures what happens while a request waits: how far the log advances, and whether this process
 //! is paused.
 
-use std::time::{Duration, Instant};
+use std::collections::VecDeque;
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use sealdex_protocol::limits::{DEDUPLICATION_WINDOW, SESSION_TIMEOUT};
 use tokio::sync::watch;
 
-pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-/// A longer time between two samples counts as a pause.
-const MIN_PAUSE: Duration = Duration::from_millis(500);
+pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
+/// A longer time between two samples counts as a pause. Another gateway waits this long for this one
+/// before it acknowledges an update.
+pub(crate) const MIN_PAUSE: Duration = Duration::from_millis(50);
 /// The index advances in such steps, because each change wakes every idle connection.
 const INDEX_STEP: u64 = DEDUPLICATION_WINDOW / 16;
+const MAX_RECORDED_PAUSES: usize = 256;
 
 /// A moment before a request arrived.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Arrival {
     /// An index that the log had reached. No retry of the request applied at or before it.
     pub(crate) index: u64,
-    pub(crate) pause_count: u32,
+    pause_count: u64,
     /// Pauses that lasted for at least [`SESSION_TIMEOUT`].
     pub(crate) long_pause_count: u32,
 }
 
 pub(crate) struct ArrivalClock {
-    last_sample: Mutex<Instant>,
+    samples: Mutex<Samples>,
     current: watch::Sender<Arrival>,
+}
+
+struct Samples {
+    last_instant: Instant,
+    /// The monotonic clock omits the time for which the machine was suspended.
+    last_system_time: SystemTime,
+    last_index: u64,
+    /// The `last_index` before each of the recent pauses, latest first.
+    indexes_before_pauses: VecDeque<u64>,
 }
 
 impl ArrivalClock {
     pub fn new(index: u64) -> Self {
+        let samples = Samples {
+            last_instant: Instant::now(),
+            last_system_time: SystemTime::now(),
+            last_index: index,
+            indexes_before_pauses: VecDeque::new(),
+        };
         let current = watch::Sender::new(Arrival { index, ..Arrival::default() });
-        Self { last_sample: Instant::now().into(), current }
+        Self { samples: samples.into(), current }
     }
 
     /// Returns the present moment, at which the log has reached `index`.
     pub fn take_sample(&self, index: u64) -> Arrival {
-        let mut last_sample = self.last_sample.lock();
-        let now = Instant::now();
-        let gap = now - std::mem::replace(&mut *last_sample, now);
+        let samples = &mut *self.samples.lock();
+        let instant = Instant::now();
+        let system_time = SystemTime::now();
+        let system_gap = system_time.duration_since(samples.last_system_time).unwrap_or_default();
+        let gap = system_gap.max(instant - samples.last_instant);
+        if gap >= MIN_PAUSE {
+            samples.indexes_before_pauses.push_front(samples.last_index);
+            samples.indexes_before_pauses.truncate(MAX_RECORDED_PAUSES);
+        }
+        samples.last_instant = instant;
+        samples.last_system_time = system_time;
+        samples.last_index = index;
         self.current.send_if_modified(|arrival| {
             let is_modified = gap >= MIN_PAUSE || index >= arrival.index + INDEX_STEP;
             if is_modified {
                 arrival.index = arrival.index.max(index);
-                arrival.pause_count += u32::from(gap >= MIN_PAUSE);
+                arrival.pause_count += u64::from(gap >= MIN_PAUSE);
                 arrival.long_pause_count += u32::from(gap >= SESSION_TIMEOUT);
             }
             is_modified
@@ -51,12 +78,20 @@ impl ArrivalClock {
         Arrival { index, ..*self.current.borrow() }
     }
 
+    /// Returns an index that the log had reached before the first pause since `arrival`, if any.
+    pub fn get_index_before_pause(&self, arrival: &Arrival) -> Option<u64> {
+        let samples = self.samples.lock();
+        let age = self.current.borrow().pause_count.checked_sub(arrival.pause_count + 1)?;
+        Some(samples.indexes_before_pauses.get(age as usize).copied().unwrap_or(arrival.index))
+    }
+
     pub fn subscribe(&self) -> watch::Receiver<Arrival> {
         self.current.subscribe()
     }
 
+    /// Acts as if the machine had been suspended, which stops the monotonic clock.
     #[cfg(test)]
     pub fn simulate_pause(&self, duration: Duration) {
-        *self.last_sample.lock() -= duration;
+        self.samples.lock().last_system_time -= duration;
     }
 }

@@ -13,7 +13,7 @@ use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
 use crate::search::Searcher;
-use crate::settings::{Setting, get_setting, put_setting};
+use crate::settings::{Setting, get_setting};
 use crate::snapshot::Snapshots;
 use crate::update::Uploader;
 use crate::{ClientConfig, IndexerConfig, Result};
@@ -104,9 +104,7 @@ impl Client {
         idempotency_key: Option<&str>,
         arrival: Option<Arrival>,
     ) -> Attempt {
-        let Components { cluster, clock, .. } = &*self.0;
-        let arrival = arrival.unwrap_or_else(|| clock.take_sample(cluster.get_index()));
-        Attempt::begin(cluster, clock, idempotency_key, arrival)
+        Attempt::begin(&self.0.cluster, &self.0.clock, idempotency_key, arrival)
     }
 
     /// Returns a recent moment and its successors. A server reads one before it finds a socket
@@ -150,7 +148,7 @@ impl Client {
         expected_version: u64,
         value: &[u8],
     ) -> Result<bool> {
-        put_setting(&self.0.cluster, name, expected_version, value).await
+        self.begin_attempt(None, None).put_setting(&[], name, expected_version, value).await
     }
 
     /// Waits until this client has seen every change that was acknowledged before the call.
@@ -165,7 +163,7 @@ fn start_clock(cluster: &Arc<Cluster>) -> Arc<ArrivalClock> {
     let sampled_cluster = cluster.clone();
     cluster.spawn_task(async move {
         loop {
-            sampled_clock.take_sample(sampled_cluster.get_index());
+            sampled_clock.take_sample(sampled_cluster.get_known_index());
             tokio::time::sleep(SAMPLE_INTERVAL).await;
         }
     });

@@ -46,6 +46,11 @@ pub enum Error {
     /// The idempotency key was used before, for different operations.
     #[error("the idempotency key was already used for different operations")]
     IdempotencyKeyReused,
+    /// A retry of the request, or an equal request that may be one, has finished first.
+    #[error(
+        "an equal request finished while this one waited; send it again if that was not its retry"
+    )]
+    Superseded,
     /// A queue is full.
     #[error("overloaded: {reason}")]
     Overloaded { reason: String },
@@ -103,6 +108,7 @@ impl From<Rejection> for Error {
             Rejection::TailFull | Rejection::TooManySessions => {
                 Self::Overloaded { reason: rejection.to_string() }
             }
+            Rejection::Superseded => Self::Superseded,
             Rejection::RequestIdReused => Self::IdempotencyKeyReused,
             Rejection::Invalid { .. } | Rejection::Membership(_) => {
                 Self::from_input("request", format!("is invalid: {rejection}"))

@@ -57,12 +57,13 @@ mod snapshot;
 mod status;
 #[cfg(test)]
 mod tests;
+mod tombstones;
 mod update;
 mod verify;
 
 pub use added_files::SetChange;
 pub use arrival::Arrival;
-pub use attempt::Attempt;
+pub use attempt::{Attempt, RequestDigest};
 pub use client::{Client, GatewayOptions};
 pub use cluster::HeadTransport;
 pub use config::{ClientConfig, IndexerConfig};
@@ -79,7 +80,8 @@ pub use reindex::Reindexing;
 pub use restriction::{KeywordSet, Restriction, WallLabels};
 pub use sealdex_scheme::keys::MasterKey;
 pub use search::{IdBatch, SearchRequest, SearchResults, SortOrder, TraceMessage};
-pub use settings::Setting;
+pub use settings::{Setting, SettingsSnapshot};
 pub use status::{ClusterStatus, PendingRepairs, ServerSummary};
+pub use tombstones::Tombstone;
 pub use update::{Condition, LabelChange, MatchChange, QueryUpdate, Relabeled, VersionSet};
 pub use verify::VerifyReport;

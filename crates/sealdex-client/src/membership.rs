@@ -1,16 +1,49 @@
 //! Changes to the cluster's servers and gateways.
 
-use sealdex_protocol::command::{Command, MembershipCommand};
+use sealdex_protocol::command::{Command, MembershipCommand, Rejection};
 use sealdex_protocol::membership::MemberState;
+use sealdex_protocol::proposal::SettingVersion;
 use sealdex_protocol::zone::Zone;
-use sealdex_protocol::{KeyFingerprint, ServerAddress};
+use sealdex_protocol::{KeyFingerprint, ServerAddress, codec};
 
+use crate::attempt::{Attempt, Guard};
 use crate::{Client, Error, Result};
 
+/// Each attempt without an idempotency key writes this setting, which invalidates the command of
+/// every earlier one.
+const ATTEMPTS_SETTING: &str = "membership-attempts";
+
 impl Client {
+    /// See [`Attempt::add_server`].
+    pub async fn add_server(&self, address: ServerAddress) -> Result<()> {
+        self.begin_attempt(None, None).add_server(address).await
+    }
+
+    /// See [`Attempt::add_server_in_zone`].
+    pub async fn add_server_in_zone(&self, address: ServerAddress, zone: Zone) -> Result<()> {
+        self.begin_attempt(None, None).add_server_in_zone(address, zone).await
+    }
+
+    /// See [`Attempt::set_server_zone`].
+    pub async fn set_server_zone(&self, number: u16, zone: Zone) -> Result<()> {
+        self.begin_attempt(None, None).set_server_zone(number, zone).await
+    }
+
+    /// See [`Attempt::revoke_gateway`].
+    pub async fn revoke_gateway(&self, id: KeyFingerprint) -> Result<()> {
+        self.begin_attempt(None, None).revoke_gateway(id).await
+    }
+
+    /// See [`Attempt::remove_server`].
+    pub async fn remove_server(&self, number: u16) -> Result<()> {
+        self.begin_attempt(None, None).remove_server(number).await
+    }
+}
+
+impl Attempt {
     /// Starts adding a server. `membership_change_pending` in the status tells when it is done.
     pub async fn add_server(&self, address: ServerAddress) -> Result<()> {
-        let membership = self.0.cluster.get_membership();
+        let membership = self.get_cluster().get_membership();
         if membership.find_index(address.number).is_err()
             && membership.members.iter().all(|member| member.zone.is_some())
         {
@@ -22,8 +55,12 @@ impl Client {
     /// Like [`Self::add_server`], in `zone`.
     pub async fn add_server_in_zone(&self, address: ServerAddress, zone: Zone) -> Result<()> {
         let number = address.number;
-        self.change_membership(MembershipCommand::AddServer(address)).await?;
-        self.set_server_zone(number, zone).await
+        let set_zone = MembershipCommand::SetZone { number, zone };
+        let step = self.begin_step(self.hash_request(&codec::encode(&set_zone)));
+        match step.change_membership(MembershipCommand::AddServer(address)).await {
+            Err(error) if !self.is_applied().await? => Err(error),
+            _ => self.change_membership(set_zone).await,
+        }
     }
 
     /// Moves server `number` to `zone`. Repair then spreads each segment's replicas over the zones.
@@ -33,7 +70,7 @@ impl Client {
 
     /// Makes the servers refuse the gateway certificate `id` for good.
     pub async fn revoke_gateway(&self, id: KeyFingerprint) -> Result<()> {
-        if id == self.0.cluster.fingerprint {
+        if id == self.get_cluster().fingerprint {
             let reason = "names the gateway that received this request: send it to another one";
             return Err(Error::from_input("id", reason));
         }
@@ -44,7 +81,7 @@ impl Client {
     ///
     /// A leader is deposed first if it has failed a check, refuses its removal, or is leaving already.
     pub async fn remove_server(&self, number: u16) -> Result<()> {
-        let cluster = &self.0.cluster;
+        let cluster = self.get_cluster();
         let is_leader = || cluster.get_leader_number() == Some(number);
         let membership = cluster.get_membership();
         let member = membership.get_member_by_number(number);
@@ -52,6 +89,9 @@ impl Client {
         let remove = || self.change_membership(MembershipCommand::RemoveServer(number));
         if !is_leader() || !(is_repeated || cluster.get_failed_checks(number).is_some()) {
             match remove().await {
+                Err(error @ (Error::Superseded | Error::IdempotencyKeyReused)) => {
+                    return Err(error);
+                }
                 Err(_) if is_leader() && membership.members.len() > 1 => {}
                 result => return result,
             }
@@ -61,7 +101,26 @@ impl Client {
     }
 
     async fn change_membership(&self, command: MembershipCommand) -> Result<()> {
-        self.0.cluster.propose_command(Command::Membership(command)).await??;
-        Ok(())
+        let digest = self.hash_request(&codec::encode(&command));
+        loop {
+            let mut required_setting = None;
+            if self.detects_repeats() {
+                let name = ATTEMPTS_SETTING;
+                let version =
+                    self.get_cluster().read_state(|state| state.get_setting_version(name));
+                if !self.begin_step(digest).put_setting(&[], name, version, &[]).await? {
+                    continue;
+                }
+                if !self.list_repeats(digest, 0).await?.is_empty() {
+                    return Err(Error::Superseded);
+                }
+                required_setting = Some(SettingVersion { name: name.into(), version: version + 1 });
+            }
+            let command = Command::Membership(command.clone());
+            match self.commit_command(command, (digest, Guard::Absent), required_setting).await? {
+                Err(Rejection::Conflict) if self.detects_repeats() => {}
+                result => return Ok(result.map(drop)?),
+            }
+        }
     }
 }

@@ -22,7 +22,7 @@ use crate::document::validate_id;
 use crate::holds::HoldTable;
 use crate::record::{ContentLocation, Record};
 use crate::snapshot::{CatalogView, Resolution};
-use crate::{BodyKind, Client, Restriction, Result};
+use crate::{BodyKind, Client, Restriction, Result, SettingsSnapshot};
 
 const CONTENT_CHUNK_BYTES: u64 = 4 << 20;
 const READ_AHEAD_CHUNKS: usize = 6;
@@ -186,14 +186,28 @@ impl Client {
     /// its documents are dropped.
     pub fn scan_documents(&self) -> BoxStream<'static, Result<StoredDocument>> {
         let client = self.clone();
+        async move { Ok(client.open_scan().await?.1) }.try_flatten_stream().boxed()
+    }
+
+    /// Like [`Client::scan_documents`], and also returns the settings of the same snapshot.
+    pub async fn open_scan(
+        &self,
+    ) -> Result<(SettingsSnapshot, BoxStream<'static, Result<StoredDocument>>)> {
+        let client = self.clone();
         let open_scan = async move {
             let cluster = client.0.cluster.clone();
             let session = Arc::new(cluster.open_session(Task::Scan).await?);
-            let snapshot = retry_operation(|| async {
+            let (settings, snapshot) = retry_operation(|| async {
                 cluster.run_barrier().await?;
                 // The session does not keep the objects of runs that were replaced before it.
                 client.0.snapshots.require_latest_catalog();
-                client.0.snapshots.lock_snapshot().await
+                loop {
+                    let settings = SettingsSnapshot::capture(&cluster);
+                    let snapshot = client.0.snapshots.lock_snapshot().await?;
+                    if settings.is_current() {
+                        return Ok((settings, snapshot));
+                    }
+                }
             })
             .await?;
             let versions = snapshot.tail.versions.0.values();
@@ -222,15 +236,15 @@ impl Client {
                     run_blocking(usize::MAX, sort_by_content).await
                 }
             });
-            Ok(stream::iter(tail).chain(sealed.try_flatten()).map_ok(move |record| {
+            let documents = stream::iter(tail).chain(sealed.try_flatten()).map_ok(move |record| {
                 StoredDocument {
                     _scan: Some(session.clone()),
                     ..StoredDocument::decode(&client.0.cluster, record)
                 }
-            }))
+            });
+            Ok((settings, documents.boxed()))
         };
-        let cluster = self.0.cluster.clone();
-        async move { cluster.run_in_foreground(open_scan).await }.try_flatten_stream().boxed()
+        self.0.cluster.run_in_foreground(open_scan).await
     }
 
     /// Returns about how much memory [`Client::scan_documents`] needs, without the contents.
@@ -284,7 +298,9 @@ impl Client {
         let mut records = Vec::from_iter(records.into_iter().map(|(_, record)| record));
         let mut live = catalog.find_live_documents(cluster, sealed).await?;
         let resolution = Resolution::new(&catalog, &live);
-        if let Some(holds) = holds {
+        if holds.is_some_and(HoldTable::is_empty) {
+            live.clear();
+        } else if let Some(holds) = holds {
             let coverage = self
                 .0
                 .indexer

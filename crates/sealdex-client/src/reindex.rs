@@ -7,7 +7,7 @@ use sealdex_text::query::Query;
 use sealdex_text::term::{HAS_PREVIOUS_ANALYSIS, IS_OUTDATED};
 
 use crate::snapshot::LoggedOperation;
-use crate::update::{ConditionalUpdate, HoldCheck, Records};
+use crate::update::{Dependency, Records, UpdateRequest};
 use crate::{Client, Restriction, Result, SearchRequest, StoredDocument};
 
 /// What was read from the content of an outdated document.
@@ -48,13 +48,14 @@ impl Client {
         let reindexings = HashMap::from_iter(reindexings.into_iter().map(|reindexing| {
             (keys.hash_document_id(reindexing.document.id.as_bytes()), reindexing)
         }));
-        let update = ConditionalUpdate {
+        let attempt = self.begin_attempt(None, None);
+        let update = UpdateRequest {
             hashes: &Vec::from_iter(reindexings.keys().copied()),
-            attempt: &self.begin_attempt(None, None),
-            fingerprint: rand::random(),
+            attempt: &attempt,
+            digest: attempt.hash_request(&[]),
             restriction: &Restriction::default(),
             streamed: &[],
-            hold_check: HoldCheck::Skipped,
+            dependency: Dependency::Analysis,
         };
         let decide_operations = move |records: &Records| {
             let operations = Vec::from_iter(records.iter().filter_map(|(hash, record)| {

@@ -1,7 +1,11 @@
 //! Encrypted values that all clients of a cluster share.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::codec;
-use sealdex_protocol::command::{Command, Rejection};
+use sealdex_protocol::state::StoredSetting;
 use sealdex_scheme::keys::Purpose;
 
 use crate::Result;
@@ -16,40 +20,58 @@ pub struct Setting {
     pub value: Vec<u8>,
 }
 
+/// All settings at one index of the log.
+pub struct SettingsSnapshot {
+    cluster: Arc<Cluster>,
+    stored: BTreeMap<String, StoredSetting>,
+    write_count: u64,
+}
+
+impl SettingsSnapshot {
+    /// Copies the settings of the log's replica.
+    pub(crate) fn capture(cluster: &Arc<Cluster>) -> Self {
+        cluster.read_state(|state| Self {
+            cluster: cluster.clone(),
+            stored: state.settings.clone(),
+            write_count: state.setting_write_count,
+        })
+    }
+
+    /// Whether the replica still has these settings.
+    pub(crate) fn is_current(&self) -> bool {
+        self.cluster.read_state(|state| state.setting_write_count) == self.write_count
+    }
+
+    /// Decrypts the setting `name`.
+    pub fn get_setting(&self, name: &str) -> Result<Option<Setting>> {
+        self.stored.get(name).map(|stored| decrypt_setting(&self.cluster, name, stored)).transpose()
+    }
+}
+
 pub(crate) fn get_setting(cluster: &Cluster, name: &str) -> Result<Option<Setting>> {
-    let Some(stored) = cluster.read_state(|state| state.settings.get(name).cloned()) else {
-        return Ok(None);
-    };
+    let stored = cluster.read_state(|state| state.settings.get(name).cloned());
+    stored.map(|stored| decrypt_setting(cluster, name, &stored)).transpose()
+}
+
+/// Returns the version and the decoded value of `setting`, or the defaults if it is absent.
+pub(crate) fn decode_setting<T: Default + serde::de::DeserializeOwned>(
+    setting: Option<Setting>,
+) -> Result<(u64, T)> {
+    let Some(setting) = setting else { return Ok(Default::default()) };
+    Ok((setting.version, codec::decode(&setting.value)?))
+}
+
+fn decrypt_setting(cluster: &Cluster, name: &str, stored: &StoredSetting) -> Result<Setting> {
     let associated = codec::encode(&(name, stored.version));
     let value = cluster.decrypt_envelope(Purpose::Setting, &associated, &stored.value)?;
-    Ok(Some(Setting { version: stored.version, value }))
+    Ok(Setting { version: stored.version, value })
 }
 
-pub(crate) async fn put_setting(
+pub(crate) fn encrypt_setting(
     cluster: &Cluster,
     name: &str,
-    expected_version: u64,
+    version: u64,
     value: &[u8],
-) -> Result<bool> {
-    let command = encode_put_setting(cluster, name, expected_version, value);
-    let is_written = match cluster.propose_command(command).await? {
-        Err(Rejection::Conflict) => false,
-        result => result.map(|_| true)?,
-    };
-    if !is_written {
-        // The outcome is known even if the replica cannot be refreshed now.
-        _ = cluster.run_barrier().await;
-    }
-    Ok(is_written)
-}
-
-pub(crate) fn encode_put_setting(
-    cluster: &Cluster,
-    name: &str,
-    expected_version: u64,
-    value: &[u8],
-) -> Command {
-    let associated = codec::encode(&(name, expected_version + 1));
-    let value = cluster.encrypt_envelope(Purpose::Setting, &associated, &value, []);
-    Command::PutSetting { name: name.to_owned(), expected_version, value }
+) -> Envelope {
+    cluster.encrypt_envelope(Purpose::Setting, &codec::encode(&(name, version)), &value, [])
 }

@@ -30,7 +30,7 @@ use crate::reservation::resize_reservation;
 
 const MAGIC: &[u8] = b"SEALDEXB";
 const MANIFEST_MAGIC: &[u8] = b"SEALDEXM";
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const BACKUP_ID_BYTES: usize = 16;
 /// A frame is closed once its entries have this size, just below a padded length.
 pub(crate) const FRAME_BYTES: usize = 252 << 10;
@@ -60,6 +60,8 @@ pub(crate) enum Entry {
     Directory(String),
     LegacyHold(sealdex_client::LegacyHold),
     Hold(sealdex_client::Hold),
+    /// What had been revoked or released. Format 2 lacks this.
+    Tombstones(Vec<sealdex_client::Tombstone>),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -209,6 +211,11 @@ impl BackupReader {
             Self { master_key: master_key.clone(), input, frames, section, max_entry_bytes };
         reader.read_entries().await?;
         Ok(reader)
+    }
+
+    /// Returns the random ID of the current file.
+    pub fn get_backup_id(&self) -> &[u8] {
+        &self.frames.header[MAGIC.len() + 1..]
     }
 
     /// Returns the memory that is reserved for the entries of the last frame.

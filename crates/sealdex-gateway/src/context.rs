@@ -82,7 +82,8 @@ impl RequestContext {
         self.state.access.check_not_revoked(&self.caller)
     }
 
-    /// Begins the attempt under the request's `Idempotency-Key`, before its body is read.
+    /// Begins the attempt under the request's `Idempotency-Key`, before it waits in a queue.
+    #[expect(clippy::disallowed_methods, reason = "this is the request's only attempt")]
     pub fn begin_attempt(&mut self, request: &Request) -> Result<(), ApiError> {
         let key = match request.headers().get("idempotency-key").map(|value| value.as_bytes()) {
             None => None,

@@ -94,7 +94,7 @@ impl From<sealdex_client::Error> for ApiError {
             Error::OnHold { .. } => ErrorCode::OnHold,
             Error::CountMismatch { .. } => ErrorCode::CountMismatch,
             Error::Overloaded { .. } => ErrorCode::Overloaded,
-            Error::Unavailable { .. } => ErrorCode::Unavailable,
+            Error::Unavailable { .. } | Error::Superseded => ErrorCode::Unavailable,
             Error::OutcomeUnknown { .. } => ErrorCode::OutcomeUnknown,
             Error::WrongMasterKey => ErrorCode::WrongMasterKey,
             Error::UnsupportedFormat { .. } | Error::Internal { .. } => ErrorCode::Internal,

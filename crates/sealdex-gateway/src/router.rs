@@ -142,6 +142,9 @@ async fn run_handler(
     request: Request,
 ) -> HandlerResult {
     context.caller.check_permission()?;
+    if endpoint.class != RequestClass::Read {
+        context.begin_attempt(&request)?;
+    }
     context.permit =
         Some(context.state.admission.admit_request(&context.caller.name, endpoint.class).await?);
     // A revocation through another gateway is certain to be visible only after a read barrier.
@@ -154,9 +157,8 @@ async fn run_handler(
     if !request.method().is_safe() && !endpoint.path.starts_with("/v1/documents/") {
         conditions::refuse_condition(request.headers())?;
     }
-    context.begin_attempt(&request)?;
     if context.caller.kind != CallerKind::BuiltInKey {
-        Box::pin(context.state.client.synchronize()).await?;
+        context.get_attempt().synchronize().await?;
         refresh_caller(context)?;
     }
     (endpoint.handler)(context, request).await

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use sealdex_client::{Client, Error, StoredDocument};
+use sealdex_client::{Client, Error, SettingsSnapshot, StoredDocument};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,11 +26,12 @@ pub(crate) struct DocumentScan {
 
 impl DocumentScan {
     /// Scans all documents, and the contents of the selected ones. The memory is charged to `permit`.
-    pub fn start(
+    /// Also returns the settings of the same snapshot.
+    pub async fn start(
         client: Client,
         mut is_selected: impl FnMut(&StoredDocument) -> bool + Send + 'static,
         permit: &mut RequestPermit,
-    ) -> Result<Self, ApiError> {
+    ) -> Result<(Self, SettingsSnapshot), ApiError> {
         let max_bytes = permit.get_memory_account().get_max_bytes();
         let prefetch_count = (max_bytes / 32 / MAX_PREFETCHED_CONTENT_BYTES as usize)
             .clamp(1, MAX_PREFETCHED_DOCUMENTS);
@@ -41,8 +42,8 @@ impl DocumentScan {
         // An eighth is half of what remains beside a user who holds its whole share.
         permit.reserve_memory(memory_bytes.min(max_bytes / 8))?;
         let (sender, documents) = mpsc::channel(prefetch_count);
+        let (settings, mut scan) = client.open_scan().await?;
         let task = tokio::spawn(async move {
-            let mut scan = client.scan_documents();
             while let Some(document) = scan.try_next().await? {
                 let content =
                     is_selected(&document).then(|| start_content_read(&client, &document));
@@ -50,7 +51,7 @@ impl DocumentScan {
             }
             Ok(())
         });
-        Ok(Self { documents, task: AbortOnDropHandle::new(task) })
+        Ok((Self { documents, task: AbortOnDropHandle::new(task) }, settings))
     }
 
     /// Returns `None` only if the whole snapshot was read. Do not call it again after that.

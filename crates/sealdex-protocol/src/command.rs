@@ -221,4 +221,6 @@ pub enum Rejection {
     Invalid { reason: String },
     #[error(transparent)]
     Membership(#[from] MembershipError),
+    #[error("another attempt of the request has finished")]
+    Superseded,
 }

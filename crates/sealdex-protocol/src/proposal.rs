@@ -12,7 +12,9 @@ use crate::ids::RequestId;
 
 /// Is encoded where log format 5 has `first_index`, which never has this value.
 const FORMAT_6_MARKER: u64 = u64::MAX;
-const MAX_FIELD_COUNT: usize = 7;
+/// Replaces [`FORMAT_6_MARKER`] if a fence follows the command.
+const FENCE_MARKER: u64 = u64::MAX - 1;
+const MAX_FIELD_COUNT: usize = 8;
 
 /// A command with what the servers need to apply it at most once.
 ///
@@ -32,6 +34,8 @@ pub struct Proposal {
     pub command: Arc<Command>,
     /// The command is rejected with `Conflict` unless this setting has this version.
     pub required_setting: Option<SettingVersion>,
+    /// The command is rejected with `Superseded` if a gateway's command with this ID has applied.
+    pub fence: Option<RequestId>,
     /// Who created the proposal.
     pub origin: Origin,
 }
@@ -80,7 +84,15 @@ impl Proposal {
     ) -> Self {
         let command = Arc::new(command);
         let origin = Origin::Unauthenticated;
-        Self { request_id, fingerprint, first_index, command, required_setting: None, origin }
+        Self {
+            request_id,
+            fingerprint,
+            first_index,
+            command,
+            required_setting: None,
+            fence: None,
+            origin,
+        }
     }
 
     /// Returns the authenticator of a gateway's proposal.
@@ -94,9 +106,13 @@ impl Proposal {
 
 impl Serialize for Proposal {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { request_id, fingerprint, first_index, command, required_setting, origin } = self;
-        (request_id, fingerprint, FORMAT_6_MARKER, required_setting, origin, first_index, command)
-            .serialize(serializer)
+        let Self { request_id, fingerprint, first_index, command, required_setting, fence, origin } =
+            self;
+        let fields = (required_setting, origin, first_index, command);
+        match fence {
+            None => (request_id, fingerprint, FORMAT_6_MARKER, fields).serialize(serializer),
+            Some(id) => (request_id, fingerprint, FENCE_MARKER, fields, id).serialize(serializer),
+        }
     }
 }
 
@@ -119,14 +135,24 @@ impl<'de> Visitor<'de> for ProposalVisitor {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Proposal, A::Error> {
         let request_id = read_field(&mut fields)?;
         let fingerprint = read_field(&mut fields)?;
-        let (required_setting, origin, first_index) = match read_field(&mut fields)? {
-            FORMAT_6_MARKER => {
+        let marker = read_field(&mut fields)?;
+        let (required_setting, origin, first_index) = match marker {
+            FORMAT_6_MARKER | FENCE_MARKER => {
                 (read_field(&mut fields)?, read_field(&mut fields)?, read_field(&mut fields)?)
             }
             first_index => (None, Origin::Format5, first_index),
         };
         let command = read_field(&mut fields)?;
-        Ok(Proposal { request_id, fingerprint, first_index, command, required_setting, origin })
+        let fence = (marker == FENCE_MARKER).then(|| read_field(&mut fields)).transpose()?;
+        Ok(Proposal {
+            request_id,
+            fingerprint,
+            first_index,
+            command,
+            required_setting,
+            fence,
+            origin,
+        })
     }
 }
 

@@ -10,12 +10,19 @@ mod table;
 pub(crate) use coverage::CoverageCache;
 pub(crate) use import_check::ImportHoldCheck;
 use sealdex_protocol::limits::{MAX_HOLD_NAME_BYTES, MAX_HOLD_TABLE_BYTES};
-use table::HOLDS_SETTING;
+use table::{HOLDS_SETTING, RESTORED_SUFFIX};
 pub use table::{Hold, LegacyHold};
 pub(crate) use table::{HoldCache, HoldTable};
 
 use crate::error::check_limit;
-use crate::{Attempt, Client, Error, Result};
+use crate::{Attempt, Client, Error, Result, SettingsSnapshot};
+
+impl SettingsSnapshot {
+    /// Returns the holds, oldest first.
+    pub fn list_holds(&self) -> Result<Vec<Hold>> {
+        Ok(HoldTable::parse(self.get_setting(HOLDS_SETTING)?)?.holds)
+    }
+}
 
 impl Client {
     /// Returns the holds, oldest first.
@@ -37,44 +44,74 @@ impl Client {
             return Err(Error::from_input("name", reason));
         }
         hold.parse_query()?;
-        self.update_holds(attempt, &format!("add {:?} {}", hold.name, hold.query), |holds| {
-            holds.iter().find(|other| other.name == hold.name).cloned().unwrap_or_else(|| {
-                holds.push(hold.clone());
-                hold.clone()
-            })
-        })
-        .await
+        let request = format!("add {:?} {}", hold.name, hold.query).into_bytes();
+        attempt.synchronize().await?;
+        loop {
+            let table = self.0.holds.load_table(&self.0.cluster)?;
+            if let Some(existing) = table.holds.iter().find(|other| other.name == hold.name) {
+                if existing.query == hold.query {
+                    self.record_completion(attempt, attempt.hash_request(&request)).await?;
+                }
+                return Ok(existing.clone());
+            }
+            let holds = [&table.holds[..], std::slice::from_ref(&hold)].concat();
+            if replace_holds(&table, &holds, attempt, &request).await? {
+                return Ok(hold);
+            }
+        }
+    }
+
+    /// Places those `holds` of a backup that this cluster neither has nor has released.
+    pub async fn restore_holds(&self, holds: &[Hold], step: &Attempt) -> Result<()> {
+        step.synchronize().await?;
+        loop {
+            let table = self.0.holds.load_table(&self.0.cluster)?;
+            let tombstones = step.list_tombstones()?;
+            let mut merged = table.holds.clone();
+            for hold in holds.iter().filter(|hold| !tombstones.contains(&hold.get_tombstone())) {
+                let mut hold = hold.clone();
+                while merged
+                    .iter()
+                    .any(|other| other.name == hold.name && other.query != hold.query)
+                {
+                    hold.name += RESTORED_SUFFIX;
+                }
+                if merged.iter().all(|other| other.name != hold.name) {
+                    hold.parse_query()?;
+                    merged.push(hold);
+                }
+            }
+            if merged == table.holds || replace_holds(&table, &merged, step, &[]).await? {
+                return Ok(());
+            }
+        }
     }
 
     /// Releases the hold `name`, and returns it if it existed.
     pub async fn remove_hold(&self, name: &str, attempt: &Attempt) -> Result<Option<Hold>> {
-        self.update_holds(attempt, &format!("remove {name}"), |holds| {
-            holds.extract_if(.., |hold| hold.name == name).next()
-        })
-        .await
-    }
-
-    /// Applies `update` by compare-and-swap. A repeat means that another update succeeded.
-    async fn update_holds<T>(
-        &self,
-        attempt: &Attempt,
-        request: &str,
-        update: impl Fn(&mut Vec<Hold>) -> T,
-    ) -> Result<T> {
+        attempt.synchronize().await?;
         loop {
-            self.synchronize().await?;
             let table = self.0.holds.load_table(&self.0.cluster)?;
             let mut holds = table.holds.clone();
-            let output = update(&mut holds);
-            let value = HoldTable::encode_holds(&holds);
-            check_limit("the table of all holds", value.len(), MAX_HOLD_TABLE_BYTES)?;
-            if holds == table.holds
-                || attempt
-                    .put_setting(request.as_bytes(), HOLDS_SETTING, table.version, &value)
-                    .await?
-            {
-                return Ok(output);
+            let Some(hold) = holds.extract_if(.., |hold| hold.name == name).next() else {
+                return Ok(None);
+            };
+            attempt.add_tombstones(&[hold.get_tombstone()]).await?;
+            if replace_holds(&table, &holds, attempt, format!("remove {name}").as_bytes()).await? {
+                return Ok(Some(hold));
             }
         }
     }
+}
+
+/// Stores `holds`, and returns `false` instead if `table` is no longer the current one.
+async fn replace_holds(
+    table: &HoldTable,
+    holds: &[Hold],
+    attempt: &Attempt,
+    request: &[u8],
+) -> Result<bool> {
+    let value = HoldTable::encode_holds(holds);
+    check_limit("the table of all holds", value.len(), MAX_HOLD_TABLE_BYTES)?;
+    attempt.put_setting(request, HOLDS_SETTING, table.version, &value).await
 }

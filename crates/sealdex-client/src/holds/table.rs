@@ -11,9 +11,12 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::Cluster;
 use crate::error::{Error, Result};
 use crate::record::Record;
-use crate::settings::get_setting;
+use crate::settings::{Setting, get_setting};
+use crate::tombstones::Tombstone;
 
 pub(super) const HOLDS_SETTING: &str = "holds";
+/// Ends the name of a restored hold, if another hold had its name.
+pub(super) const RESTORED_SUFFIX: &str = " (restored)";
 const FORMAT_VERSION: u8 = 2;
 
 /// Protects every document that matches a query, now or later.
@@ -59,15 +62,16 @@ impl HoldCache {
         let mut cached = self.0.lock();
         match &*cached {
             Some(table) if table.version >= version => Ok(table.clone()),
-            _ => Ok(cached.insert(Arc::new(HoldTable::read(cluster)?)).clone()),
+            _ => Ok(cached
+                .insert(Arc::new(HoldTable::parse(get_setting(cluster, HOLDS_SETTING)?)?))
+                .clone()),
         }
     }
 }
 
 impl HoldTable {
-    /// Parses the table in the log's replica.
-    pub fn read(cluster: &Cluster) -> Result<Self> {
-        let (version, holds) = match get_setting(cluster, HOLDS_SETTING)? {
+    pub(super) fn parse(setting: Option<Setting>) -> Result<Self> {
+        let (version, holds) = match setting {
             Some(setting) => (setting.version, decode_holds(&setting.value)?),
             None => (0, Vec::new()),
         };
@@ -99,13 +103,11 @@ impl HoldTable {
             return Ok(());
         }
         let new = new.filter(|new| new.hash_content() == old.hash_content()).map(Record::upgrade);
-        let old = old.upgrade();
-        let labels = Vec::from_iter(new.iter().flat_map(Record::list_labels).map(str::to_owned));
-        // An outdated file may match any word, which must not hide the removal of such a label.
-        let relabeled = old.replace_labels(&labels)?;
+        // An outdated file may match any word, but its next analysis need not restore one that it lacks.
         let is_violated = |query: &Query| {
-            (old.may_match(query) && !new.as_ref().is_some_and(|new| new.may_match(query)))
-                || (old.matches(query) && !relabeled.matches(query))
+            [Record::may_match, Record::matches].iter().any(|matches| {
+                matches(old, query) && !new.as_ref().is_some_and(|new| matches(new, query))
+            })
         };
         self.queries.iter().position(is_violated).map_or(Ok(()), |index| {
             Err(Error::OnHold { id: old.get_id(), hold: Some(self.holds[index].name.clone()) })
@@ -129,6 +131,12 @@ impl Hold {
     /// Whether `query` meant something else when the hold was placed, so that it covers both meanings.
     pub fn has_two_meanings(&self) -> bool {
         self.is_legacy && parse_legacy_query(&self.query).is_ok_and(|meanings| meanings.len() > 1)
+    }
+
+    /// Returns what the release of this hold records.
+    pub fn get_tombstone(&self) -> Tombstone {
+        let name = self.name.trim_end_matches(RESTORED_SUFFIX);
+        Tombstone::new("hold", &(name, &self.query, &self.created_at))
     }
 
     pub(super) fn parse_query(&self) -> Result<Query> {

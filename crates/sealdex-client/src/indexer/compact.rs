@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::seq::SliceRandom;
-use sealdex_protocol::command::{Command, Task};
+use sealdex_protocol::command::Task;
 use sealdex_protocol::message::Request;
 use sealdex_transport::Lane;
 use tokio::time::sleep;
 
 use super::Indexer;
+use crate::attempt::proposal::Maintenance;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_concurrently};
 use crate::{Client, Error, Result};
 
@@ -69,7 +70,7 @@ impl Indexer {
         });
         for (session, is_upload) in pinning {
             if is_upload {
-                _ = cluster.propose_command(Command::CloseSession(session)).await?;
+                _ = cluster.propose_command(Maintenance::CloseSession(session)).await?;
             }
             cluster.run_barrier().await?;
             while !cluster.read_state(|state| state.is_session_closed(session)) {
@@ -115,7 +116,7 @@ impl Indexer {
         });
         let is_purged: Vec<bool> = join_all(purges).await.into_iter().collect::<Result<_>>()?;
         if is_purged.contains(&false) {
-            cluster.propose_command(Command::RequestPurge).await??;
+            cluster.propose_command(Maintenance::RequestPurge).await??;
         }
         Ok(())
     }

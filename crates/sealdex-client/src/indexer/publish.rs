@@ -6,8 +6,7 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use futures::future::BoxFuture;
 use sealdex_protocol::catalog::Run;
-use sealdex_protocol::command::{Command, Publication, Rejection, Task, Upload};
-use sealdex_protocol::proposal::Proposal;
+use sealdex_protocol::command::{Publication, Rejection, Task, Upload};
 use sealdex_protocol::{RunId, codec};
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 
@@ -15,6 +14,7 @@ use super::Indexer;
 use super::build::BuiltRun;
 use super::import::fence::ImportFence;
 use crate::Result;
+use crate::attempt::proposal::Maintenance;
 use crate::cluster::{
     ObjectWriter, POLL_INTERVAL, Payload, SessionGuard, retry_operation, run_blocking,
 };
@@ -107,13 +107,15 @@ impl Indexer {
             {
                 self.order_after_conditional_updates(&pending).await?;
             }
-            if let Some(fence) = &pending.fence
-                && !fence.allow_publication().await?
-            {
-                return Ok(());
-            }
-            let proposal = Proposal::new(Command::Publish(publication), self.cluster.get_index());
-            match self.cluster.submit_proposal(Proposal { required_setting, ..proposal }).await? {
+            let result = match &pending.fence {
+                Some(fence) => fence.commit_publication(publication, required_setting).await?,
+                None => self
+                    .cluster
+                    .propose_command(Maintenance::Reorganize(publication))
+                    .await?
+                    .map(drop),
+            };
+            match result {
                 Err(Rejection::Conflict) => continue,
                 result => result?,
             };
@@ -128,7 +130,9 @@ impl Indexer {
     /// until the session ends, and seals those that wrote an imported document.
     async fn order_after_conditional_updates(&self, pending: &PendingPublication) -> Result<()> {
         self.wait_for_excluded_updates().await?;
-        self.cluster.propose_command(Command::BeginImportPublication(pending.session.id)).await??;
+        self.cluster
+            .propose_command(Maintenance::BeginImportPublication(pending.session.id))
+            .await??;
         let has_conflict = retry_operation(|| async {
             self.cluster.run_barrier().await?;
             let snapshot = self.snapshots.lock_snapshot().await?;

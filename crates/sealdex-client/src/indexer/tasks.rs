@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sealdex_protocol::RunId;
-use sealdex_protocol::command::{Command, Rejection, Task};
+use sealdex_protocol::command::{Rejection, Task};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_transport::Lane;
 
@@ -13,6 +13,7 @@ use super::policy::{self, MergePlan};
 use super::publish::{PendingPublication, Replaced};
 use super::{Indexer, get_purge_point};
 use crate::Result;
+use crate::attempt::proposal::Maintenance;
 use crate::cluster::{
     POLL_INTERVAL, SessionGuard, retry_operation, run_blocking, run_concurrently,
 };
@@ -173,8 +174,11 @@ impl Indexer {
                 run.descriptor.pair_count,
             )
             .await?;
-        let command =
-            Command::ReplaceSegment { session: session.id, previous: run.run.segment.id, segment };
+        let command = Maintenance::ReplaceSegment {
+            session: session.id,
+            previous: run.run.segment.id,
+            segment,
+        };
         self.cluster.propose_command(command).await??;
         Ok(())
     }

@@ -10,6 +10,7 @@ use sealdex_protocol::proposal::Proposal;
 use tokio::time::{Instant, sleep};
 
 use crate::Result;
+use crate::attempt::proposal::FencedProposal;
 use crate::cluster::{Cluster, OPERATION_TIMEOUT, run_blocking};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,7 +25,7 @@ impl Cluster {
     /// Makes the last checkpoint include every command that the replica has.
     pub async fn commit_checkpoint(self: &Arc<Self>) -> Result<()> {
         let checkpoint = self.export_log().await?.proposals.remove(0);
-        match self.submit_proposal(checkpoint).await? {
+        match self.submit_proposal(FencedProposal::from_checkpoint(checkpoint)).await? {
             // Another gateway has committed this index or a later one.
             Ok(_) | Err(Rejection::Conflict) => Ok(()),
             Err(rejection) => Err(rejection.into()),

@@ -1,12 +1,14 @@
 //! Authenticates commands, sends them to the leader, and checks that they are in the chain.
 
-use sealdex_protocol::command::{Command, Rejection};
+use sealdex_protocol::chain::DeduplicationWindow;
+use sealdex_protocol::command::Rejection;
 use sealdex_protocol::message::{Request, Response, ServerError};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_transport::CallError;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::verified_sync::Violation;
+use crate::attempt::proposal::{FencedProposal, Maintenance};
 use crate::cluster::{Cluster, OPERATION_TIMEOUT};
 use crate::{Error, Result};
 
@@ -19,14 +21,32 @@ pub(crate) struct CommitClaim {
 
 impl Cluster {
     /// Proposes `command` with a random request ID. See [`Self::submit_proposal`].
-    pub async fn propose_command(&self, command: Command) -> Result<Result<u64, Rejection>> {
-        self.submit_proposal(Proposal::new(command, self.get_index())).await
+    pub async fn propose_command(
+        &self,
+        command: impl Into<Maintenance>,
+    ) -> Result<Result<u64, Rejection>> {
+        self.submit_proposal(FencedProposal::from_maintenance(command.into(), self.get_index()))
+            .await
+    }
+
+    pub fn read_requests<T>(&self, read: impl FnOnce(&DeduplicationWindow) -> T) -> T {
+        read(self.log.replica.read().get_requests())
+    }
+
+    /// Returns the highest index that this client or, by its report, another gateway has seen.
+    pub fn get_known_index(&self) -> u64 {
+        let reported = self.log.peers.heads.lock().iter_heads().map(|head| head.seen.index).max();
+        self.get_index().max(reported.unwrap_or(0))
     }
 
     /// Returns the index at which `proposal` was applied, or the reason why it never will be.
     ///
     /// After a success, the replica and the head file include the command.
-    pub async fn submit_proposal(&self, proposal: Proposal) -> Result<Result<u64, Rejection>> {
+    pub async fn submit_proposal(
+        &self,
+        proposal: FencedProposal,
+    ) -> Result<Result<u64, Rejection>> {
+        let proposal = proposal.into_inner();
         let deadline = Instant::now() + OPERATION_TIMEOUT;
         let mut may_apply = false;
         loop {
@@ -146,7 +166,7 @@ impl Cluster {
     }
 
     /// Makes a head at or after `index` outlive this process, and known to the other gateways.
-    async fn record_acknowledgment(&self, index: u64) -> Result<()> {
+    pub async fn record_acknowledgment(&self, index: u64) -> Result<()> {
         let flush = timeout(OPERATION_TIMEOUT, self.log.head_file.flush());
         let reason = match tokio::join!(flush, self.share_head(index)).0 {
             Err(_) => "the gateway's disk is stalled",

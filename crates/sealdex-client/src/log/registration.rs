@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sealdex_protocol::command::{Command, MembershipCommand};
 
+use crate::attempt::proposal::Maintenance;
 use crate::cluster::Cluster;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,8 +18,7 @@ impl Cluster {
         let key = self.fingerprint;
         loop {
             if self.get_membership().get_gateway(key).is_none_or(|gateway| gateway.url != url) {
-                self.try_command(MembershipCommand::RegisterGateway { key, url: url.clone() })
-                    .await;
+                self.try_command(Maintenance::RegisterGateway { key, url: url.clone() }).await;
             }
             self.pin_server_keys().await;
             tokio::time::sleep(CHECK_INTERVAL).await;
@@ -34,12 +33,12 @@ impl Cluster {
         });
         let keys = Vec::from_iter(join_all(handshakes).await.into_iter().flatten());
         if !keys.is_empty() {
-            self.try_command(MembershipCommand::PinServerKeys(keys)).await;
+            self.try_command(Maintenance::PinServerKeys(keys)).await;
         }
     }
 
-    async fn try_command(&self, command: MembershipCommand) {
-        let result = self.propose_command(Command::Membership(command)).await;
+    async fn try_command(&self, command: Maintenance) {
+        let result = self.propose_command(command).await;
         if let Err(error) = result.and_then(|outcome| Ok(outcome?)) {
             tracing::debug!(%error, "cannot record a key in the membership");
         }

@@ -9,6 +9,7 @@ use sealdex_protocol::proposal::Proposal;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+use crate::attempt::proposal::Maintenance;
 use crate::cluster::{Cluster, OPERATION_TIMEOUT};
 use crate::{Error, Result};
 
@@ -26,7 +27,7 @@ impl Cluster {
 
     /// Opens a session for `task`, unless another session has claimed or completed it.
     pub async fn claim_task(self: &Arc<Self>, task: Task) -> Result<Option<SessionGuard>> {
-        let id = match self.propose_command(Command::OpenSession(task)).await {
+        let id = match self.propose_command(Maintenance::OpenSession(task)).await {
             Ok(Err(Rejection::TaskClaimed | Rejection::Conflict)) => return Ok(None),
             // A session that opens without an owner changes no document, and expires.
             Err(Error::OutcomeUnknown { reason }) => return Err(Error::Unavailable { reason }),
@@ -37,10 +38,10 @@ impl Cluster {
         self.spawn_task(async move {
             while timeout(SESSION_RENEWAL_INTERVAL, &mut dropped).await.is_err() {
                 // If the session expires, its owner's commit is rejected.
-                _ = cluster.propose_command(Command::RenewSession(id)).await;
+                _ = cluster.propose_command(Maintenance::RenewSession(id)).await;
             }
             if !cluster.read_state(|state| state.is_session_closed(id)) {
-                _ = cluster.propose_command(Command::CloseSession(id)).await;
+                _ = cluster.propose_command(Maintenance::CloseSession(id)).await;
             }
         });
         Ok(Some(SessionGuard { id, _close_on_drop: sender }))

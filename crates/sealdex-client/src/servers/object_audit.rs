@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use futures::StreamExt;
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::ObjectLayout;
-use sealdex_protocol::command::{Command, LayoutVerification, Task};
+use sealdex_protocol::command::{LayoutVerification, Task};
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::ObjectCipher;
@@ -17,6 +17,7 @@ use sealdex_storage::{read_fragments, rewrite_object};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep};
 
+use crate::attempt::proposal::Maintenance;
 use crate::cluster::{Cluster, run_blocking};
 use crate::{Error, Result};
 
@@ -126,7 +127,7 @@ impl Cluster {
             session: session.as_ref().map(|session| session.id),
         };
         // After a rejection, the next audit sees the new layout or membership.
-        _ = self.propose_command(Command::VerifyLayout(verification)).await?;
+        _ = self.propose_command(Maintenance::VerifyLayout(verification)).await?;
         Ok(())
     }
 

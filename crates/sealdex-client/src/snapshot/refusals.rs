@@ -8,14 +8,14 @@ use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use sealdex_protocol::codec;
+use sealdex_protocol::command::Rejection;
 use sealdex_protocol::limits::DEDUPLICATION_WINDOW;
 
 use super::{LatestVersions, LoggedUpdate};
 use crate::Result;
+use crate::attempt::proposal::{Maintenance, REFUSALS_SETTING};
 use crate::cluster::Cluster;
-use crate::settings::{get_setting, put_setting};
-
-const REFUSALS_SETTING: &str = "refused-updates";
+use crate::settings::{decode_setting, encrypt_setting, get_setting};
 
 /// Removes the operations of each refused update in `updates`, which follow those in `earlier`.
 pub(crate) fn clear_refused_updates(earlier: &LatestVersions, updates: &mut [(u64, LoggedUpdate)]) {
@@ -54,13 +54,16 @@ pub(crate) async fn record_refusals(
         }
         recorded.retain(|index| index + 2 * DEDUPLICATION_WINDOW > cluster.get_index());
         recorded.extend(&refused);
-        put_setting(cluster, REFUSALS_SETTING, version, &codec::encode(&recorded)).await?;
+        let value =
+            encrypt_setting(cluster, REFUSALS_SETTING, version + 1, &codec::encode(&recorded));
+        let command = Maintenance::RecordRefusals { expected_version: version, value };
+        match cluster.propose_command(command).await? {
+            Err(Rejection::Conflict) => cluster.run_barrier().await?,
+            result => _ = result?,
+        }
     }
 }
 
 pub(super) fn get_refusals(cluster: &Cluster) -> Result<(u64, BTreeSet<u64>)> {
-    let Some(setting) = get_setting(cluster, REFUSALS_SETTING)? else {
-        return Ok(Default::default());
-    };
-    Ok((setting.version, codec::decode(&setting.value)?))
+    decode_setting(get_setting(cluster, REFUSALS_SETTING)?)
 }

@@ -65,7 +65,7 @@ async fn requests_without_a_key_that_waited_unread_during_a_pause_are_refused() 
     delete_and_seal(&other, "d0").await;
     client.0.clock.simulate_pause(Duration::from_secs(1));
     let importer = add_corpus(&client, unread.clone(), 2).await.unwrap();
-    assert!(matches!(importer.finish().await, Err(Error::Unavailable { .. })));
+    assert!(matches!(importer.finish().await, Err(Error::Superseded)));
     client.0.clock.simulate_pause(SESSION_TIMEOUT);
     assert!(matches!(put_attempt(&client, &unread, "d0").await, Err(Error::Unavailable { .. })));
     assert_eq!(search_ids(&client, "all").await, ["d1"]);

@@ -11,11 +11,11 @@ use sealdex_text::query::Query;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use super::conditional::{ConditionalUpdate, HoldCheck, Records, check_operations};
+use super::conditional::{Dependency, Records, UpdateRequest, check_operations};
 use super::labels::LabelChange;
 use crate::cluster::POLL_INTERVAL;
 use crate::snapshot::LoggedOperation;
-use crate::{Attempt, Client, Error, Restriction, Result};
+use crate::{Attempt, Client, Error, RequestDigest, Restriction, Result};
 
 /// What happens to each match of a query.
 #[derive(Clone, Debug, Serialize)]
@@ -23,14 +23,20 @@ pub enum MatchChange {
     /// Changes its labels.
     Relabel(LabelChange),
     /// Deletes it, provided that the number of matches is `expected_count`.
-    Delete { expected_count: u64 },
+    Delete {
+        /// Not a part of the digest, because a retry expects only the remaining matches.
+        #[serde(skip)]
+        expected_count: u64,
+    },
 }
 
 /// A change by query. It is atomic for each batch, not as a whole.
 pub struct QueryUpdate {
     client: Client,
     attempt: Attempt,
-    fingerprint: u64,
+    /// A retry finds other matches, so its batches cannot share request IDs with these.
+    step: Attempt,
+    digest: RequestDigest,
     selection: Arc<Selection>,
     changed_count: u64,
 }
@@ -47,14 +53,22 @@ impl Client {
         &self,
         (query_text, query): (&str, Query),
         change: MatchChange,
-        attempt: Attempt,
+        mut attempt: Attempt,
         restriction: Restriction,
     ) -> QueryUpdate {
-        let fingerprint = attempt.compute_fingerprint(|hasher| {
+        attempt.enable_repeat_detection();
+        let digest = attempt.compute_digest(|hasher| {
             hasher.update(&codec::encode(&("", "query", query_text, &change)));
         });
         let selection = Arc::new(Selection { query, restriction, change });
-        QueryUpdate { client: self.clone(), attempt, fingerprint, selection, changed_count: 0 }
+        QueryUpdate {
+            client: self.clone(),
+            step: attempt.begin_step(digest),
+            attempt,
+            digest,
+            selection,
+            changed_count: 0,
+        }
     }
 }
 
@@ -87,13 +101,13 @@ impl QueryUpdate {
             let Some(count) = self.apply_batch(hashes).await? else { return Ok(()) };
             self.changed_count += count;
         }
-        self.client.record_request(&self.attempt, self.fingerprint).await?;
+        self.client.record_completion(&self.attempt, self.digest).await?;
         Ok(())
     }
 
     /// Whether another attempt of the request has finished.
     async fn is_finished(&self) -> Result<bool> {
-        Ok(self.attempt.find_applied_index(self.fingerprint).await?.is_some())
+        Ok(self.attempt.find_applied_index(self.digest).await?.is_some())
     }
 
     async fn plan_batches(&self, ids: Vec<String>) -> Result<Vec<Vec<DocumentHash>>> {
@@ -143,6 +157,7 @@ impl QueryUpdate {
                 Err(Error::Overloaded { .. }) if Instant::now() < deadline => {
                     sleep(5 * POLL_INTERVAL).await
                 }
+                Err(_) if self.is_finished().await? => break,
                 result => return result.map(Some),
             }
         }
@@ -154,14 +169,13 @@ impl QueryUpdate {
         hashes: &[DocumentHash],
         decide: impl Fn(&Records) -> Result<Vec<LoggedOperation>> + Send + Sync + 'static,
     ) -> Result<u64> {
-        let update = ConditionalUpdate {
+        let update = UpdateRequest {
             hashes,
-            // A retry finds other matches, so its batches cannot share request IDs with these.
-            attempt: &self.attempt.begin_part_without_key(),
-            fingerprint: rand::random(),
+            attempt: &self.step,
+            digest: self.digest,
             restriction: &self.selection.restriction,
             streamed: &[],
-            hold_check: HoldCheck::Included,
+            dependency: Dependency::Records,
         };
         let decide_and_count = move |records: &Records| {
             let operations = decide(records)?;

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
-use sealdex_protocol::command::{Command, Rejection, Update};
+use sealdex_protocol::command::{Command, Update};
 use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 
 use super::uploader::Uploaded;
+use crate::attempt::{Guard, RequestDigest};
 use crate::cluster::Payload;
 use crate::error::check_limit;
 use crate::holds::HoldTable;
@@ -28,7 +29,7 @@ pub(super) struct Commit<'a> {
     /// The contents that were uploaded for the operations.
     pub streamed: &'a [Uploaded],
     pub attempt: &'a Attempt,
-    pub fingerprint: u64,
+    pub digest: RequestDigest,
     /// The holds that allow the operations, unless no hold could forbid them.
     pub holds: Option<&'a HoldTable>,
     /// For a conditional update, the index at which its documents were read, and where they were.
@@ -36,25 +37,24 @@ pub(super) struct Commit<'a> {
 }
 
 impl Client {
-    /// Uses up the idempotency key of a request that had nothing left to change, so that its other
+    /// Logs the final command of a request that has nothing left to change, so that its other
     /// attempts cannot apply later. Servers see an ordinary delete.
-    pub(super) async fn record_request(
+    pub(crate) async fn record_completion(
         &self,
         attempt: &Attempt,
-        fingerprint: u64,
-    ) -> Result<Option<u64>> {
-        if attempt.get_key().is_none() {
-            return Ok(None);
+        digest: RequestDigest,
+    ) -> Result<()> {
+        if attempt.is_step() || !attempt.may_be_retried() {
+            return Ok(());
         }
         let operations = vec![LoggedOperation::new(DocumentHash(rand::random()), None)];
-        let commit =
-            Commit { operations, streamed: &[], attempt, fingerprint, holds: None, read: None };
-        self.commit_update(commit).await.map(Some)
+        let commit = Commit { operations, streamed: &[], attempt, digest, holds: None, read: None };
+        self.commit_update(commit).await.map(drop)
     }
 
     /// Returns the index of the update, or of an earlier attempt's.
     pub(super) async fn commit_update(&self, commit: Commit<'_>) -> Result<u64> {
-        let Commit { mut operations, streamed, attempt, fingerprint, holds, read } = commit;
+        let Commit { mut operations, streamed, attempt, digest, holds, read } = commit;
         let cluster = &self.0.cluster;
         let hashes: Vec<_> = operations.iter().map(LoggedOperation::get_hash).collect();
         let (read_index, known_resolution) = read.unzip();
@@ -103,13 +103,8 @@ impl Client {
         let record_bytes = record_bytes.max(records.ciphertext.len() as u64);
         let update = Update { records, record_bytes, uploads, read_index };
         let setting = holds.map(HoldTable::get_required_setting);
-        let result =
-            attempt.commit_command_under(Command::Update(update), fingerprint, setting).await?;
-        if result == Err(Rejection::Conflict) {
-            // The next attempt needs the current holds.
-            cluster.run_barrier().await?;
-        }
-        Ok(result?)
+        let guard = if read_index.is_some() { Guard::Present } else { Guard::Absent };
+        Ok(attempt.commit_command(Command::Update(update), (digest, guard), setting).await??)
     }
 
     /// Looks up `hashes` in the runs. After a failure, version 0 leaves that to the readers.

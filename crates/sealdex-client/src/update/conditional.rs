@@ -1,8 +1,9 @@
-//! Updates that depend on the current versions of their documents.
+//! The commit loop of every update.
 //!
-//! The writer reads at one index and logs that index with its update. Every reader refuses the
-//! update if one of its documents was written in between, and the writer then starts another round.
-//! Each round has its own request ID, so a retry of the request follows the same rounds.
+//! If an update depends on the stored versions, the writer reads them at one index and logs that
+//! index as the update's *guard*. Every reader refuses the update if one of its documents was written
+//! in between, and the writer then starts another round. Each round has its own request ID, so a
+//! retry of the request follows the same rounds.
 
 use std::sync::Arc;
 
@@ -18,31 +19,40 @@ use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking};
 use crate::holds::HoldTable;
 use crate::record::Record;
 use crate::snapshot::LoggedOperation;
-use crate::{Attempt, Client, Error, Restriction, Result};
+use crate::{Attempt, Client, Error, RequestDigest, Restriction, Result};
 
 /// The current records of the documents that exist.
 pub(crate) type Records = HashMap<DocumentHash, Record>;
 
-pub(crate) struct ConditionalUpdate<'a> {
+pub(crate) struct UpdateRequest<'a> {
     /// The documents to read. The operations may write only these.
     pub hashes: &'a [DocumentHash],
     pub attempt: &'a Attempt,
-    pub fingerprint: u64,
+    pub digest: RequestDigest,
     /// Must allow the old and the new version of each written document.
     pub restriction: &'a Restriction,
     /// The contents that were uploaded for the operations.
     pub streamed: &'a [Uploaded],
-    pub hold_check: HoldCheck,
+    pub dependency: Dependency,
 }
 
+/// What the operations are derived from.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum HoldCheck {
-    /// For a new analysis of the same labels and content.
-    Skipped,
-    /// Every record is read, and checked against the holds.
-    Included,
-    /// Nothing else needs the records, so those that no hold covers may be missing.
-    Only,
+pub(crate) enum Dependency {
+    /// Only the request. A stored record is read only if the restriction or a hold needs it.
+    None,
+    /// The stored records.
+    Records,
+    /// The stored records, whose labels and contents stay. No hold forbids that.
+    Analysis,
+}
+
+/// The result of one round.
+struct Round<T> {
+    /// The index of an update that readers may have refused.
+    guarded_index: Option<u64>,
+    /// `None` if another attempt logged the round.
+    output: Option<T>,
 }
 
 impl Client {
@@ -50,7 +60,7 @@ impl Client {
     /// read. Returns `None` if an earlier attempt applied and `decide` now fails.
     pub(crate) async fn modify_records<T: Send + 'static>(
         &self,
-        update: ConditionalUpdate<'_>,
+        update: UpdateRequest<'_>,
         decide: impl Fn(&Records) -> Result<(Vec<LoggedOperation>, T)> + Send + Sync + 'static,
     ) -> Result<Option<T>> {
         let decide = Arc::new(decide);
@@ -59,16 +69,18 @@ impl Client {
         loop {
             let run_round = || self.run_round(&update, &round, decide.clone());
             let result = retry_operation(|| self.run_between_imports(start_time, run_round)).await;
-            let (index, output) = match result {
-                Ok((index, output)) => (index, Some(output)),
+            let Round { guarded_index, output } = match result {
+                Ok(round) => round,
                 Err(error @ (Error::OutcomeUnknown { .. } | Error::Unavailable { .. })) => {
                     return Err(error);
                 }
+                Err(error) if round.is_step() => return Err(error),
                 Err(error) => {
-                    (Some(find_round(&round, update.fingerprint).await?.ok_or(error)?), None)
+                    let index = round.find_applied_index(update.digest).await?.ok_or(error)?;
+                    Round { guarded_index: Some(index), output: None }
                 }
             };
-            match index {
+            match guarded_index {
                 Some(index) if self.is_update_refused(index).await? => {}
                 _ => return Ok(output),
             }
@@ -111,17 +123,34 @@ impl Client {
         result
     }
 
-    /// Returns the index of the round's update, if it needed one, and the output of `decide`.
     async fn run_round<T: Send + 'static>(
         &self,
-        update: &ConditionalUpdate<'_>,
+        update: &UpdateRequest<'_>,
         round: &Attempt,
         decide: Arc<impl Fn(&Records) -> Result<(Vec<LoggedOperation>, T)> + Send + Sync + 'static>,
-    ) -> Result<(Option<u64>, T)> {
+    ) -> Result<Round<T>> {
         let cluster = &self.0.cluster;
+        let &UpdateRequest { digest, streamed, dependency, .. } = update;
+        let is_blind = dependency == Dependency::None && !update.restriction.needs_records();
+        let holds = self.0.holds.load_table(cluster)?;
+        if is_blind && holds.is_empty() && !round.detects_repeats() {
+            let (operations, output) = decide(&Records::default())?;
+            let holds = Some(&*holds);
+            self.commit_update(Commit {
+                operations,
+                streamed,
+                attempt: round,
+                digest,
+                holds,
+                read: None,
+            })
+            .await?;
+            return Ok(Round { guarded_index: None, output: Some(output) });
+        }
+        round.synchronize().await?;
         let (current, holds) = loop {
             let holds = self.0.holds.load_table(cluster)?;
-            let filter = (update.hold_check == HoldCheck::Only).then_some(&*holds);
+            let filter = is_blind.then_some(&*holds);
             let current = self
                 .0
                 .snapshots
@@ -136,7 +165,7 @@ impl Client {
         let (operations, output) = run_blocking(8 * byte_count + 256 * update.hashes.len(), {
             let cluster = cluster.clone();
             let restriction = update.restriction.clone();
-            let holds = (update.hold_check != HoldCheck::Skipped).then(|| holds.clone());
+            let holds = (dependency != Dependency::Analysis).then(|| holds.clone());
             move || {
                 let records = current.records.into_iter();
                 let records =
@@ -149,20 +178,54 @@ impl Client {
             }
         })
         .await??;
-        if operations.is_empty() {
-            return Ok((self.record_request(round, !update.fingerprint).await?, output));
-        }
-        let commit = Commit {
-            operations,
-            streamed: update.streamed,
-            attempt: round,
-            // A retry that is not conditional, as after the release of the last hold, must not take
-            // a refused round for its success. It gets `IdempotencyKeyReused` instead.
-            fingerprint: !update.fingerprint,
-            holds: Some(&holds),
-            read: Some((current.index, current.resolution)),
+        let guarded_index = if operations.is_empty() {
+            self.record_completion(round, digest).await?;
+            None
+        } else if self.adopt_repeat(update, round).await? {
+            None
+        } else {
+            let holds = Some(&*holds);
+            let read = Some((current.index, current.resolution));
+            Some(
+                self.commit_update(Commit {
+                    operations,
+                    streamed,
+                    attempt: round,
+                    digest,
+                    holds,
+                    read,
+                })
+                .await?,
+            )
         };
-        Ok((Some(self.commit_update(commit).await?), output))
+        Ok(Round { guarded_index, output: Some(output) })
+    }
+
+    /// Keeps `update` from undoing a write that followed its repeat. Returns whether the repeat
+    /// stands for it, and fails with [`Error::Superseded`] if it can neither apply nor be skipped.
+    async fn adopt_repeat(&self, update: &UpdateRequest<'_>, round: &Attempt) -> Result<bool> {
+        if round.is_step() {
+            return Ok(false);
+        }
+        for index in round.list_repeats(update.digest, 0).await?.into_iter().rev() {
+            let snapshot = self.0.snapshots.lock_snapshot().await?;
+            if snapshot.is_update_refused(&self.0.cluster, index)? {
+                continue;
+            }
+            let mut writes =
+                update.hashes.iter().filter_map(|hash| snapshot.tail.versions.0.get(hash));
+            if index > snapshot.catalog.source.sealed_index
+                && writes.all(|(written_index, _)| *written_index <= index)
+            {
+                return Ok(false);
+            }
+            drop(snapshot);
+            return match update.dependency {
+                Dependency::None => round.adopt_repeat(index).await.map(|()| true),
+                Dependency::Records | Dependency::Analysis => Err(Error::Superseded),
+            };
+        }
+        Ok(false)
     }
 
     async fn is_update_refused(&self, index: u64) -> Result<bool> {
@@ -174,14 +237,6 @@ impl Client {
             self.0.snapshots.lock_snapshot().await?.is_update_refused(cluster, index)
         });
         is_refused.await.map_err(|error| Error::OutcomeUnknown { reason: error.to_string() })
-    }
-}
-
-/// Returns the index at which an earlier attempt logged `round`, conditionally or not.
-async fn find_round(round: &Attempt, fingerprint: u64) -> Result<Option<u64>> {
-    match round.find_applied_index(!fingerprint).await {
-        Err(Error::IdempotencyKeyReused) => round.find_applied_index(fingerprint).await,
-        result => result,
     }
 }
 

@@ -10,16 +10,14 @@ mod prepare;
 mod uploader;
 
 pub use by_query::{MatchChange, QueryUpdate};
-use commit::Commit;
 pub use condition::{Condition, VersionSet};
-pub(crate) use conditional::{ConditionalUpdate, HoldCheck, Records};
+pub(crate) use conditional::{Dependency, Records, UpdateRequest};
 pub use labels::LabelChange;
 use prepare::PreparedBatch;
 pub(crate) use prepare::hash_document;
 use sealdex_protocol::codec;
 pub(crate) use uploader::{Uploaded, Uploader};
 
-use crate::cluster::retry_operation;
 use crate::document::validate_id;
 use crate::record::Record;
 use crate::snapshot::LoggedOperation;
@@ -79,7 +77,7 @@ impl Client {
             return Ok(());
         }
         let batch = PreparedBatch::encode(&self.0.cluster, operations, attempt).await?;
-        self.commit_batch(batch, restriction).await
+        self.commit_batch(batch, restriction, Dependency::None, |_| Ok(())).await
     }
 
     /// Like [`Client::apply_attempt`], but fails with [`Error::PreconditionFailed`] unless
@@ -94,12 +92,10 @@ impl Client {
         let id = operation.get_id().to_owned();
         let batch = PreparedBatch::encode(&self.0.cluster, vec![operation], attempt).await?;
         let version = batch.operations[0].record.as_ref().map(Record::compute_version);
-        if condition == Condition::default() {
-            self.commit_batch(batch, restriction).await?;
-        } else {
-            let check = create_check(id, condition, restriction.clone());
-            self.commit_checked_batch(batch, restriction, HoldCheck::Included, check).await?;
-        }
+        let is_conditional = condition != Condition::default();
+        let dependency = if is_conditional { Dependency::Records } else { Dependency::None };
+        let check = create_check(id, condition, restriction.clone());
+        self.commit_batch(batch, restriction, dependency, check).await?;
         Ok(version)
     }
 
@@ -115,7 +111,7 @@ impl Client {
     ) -> Result<Option<Relabeled>> {
         validate_id(id)?;
         let hash = self.0.cluster.keys.hash_document_id(id.as_bytes());
-        let fingerprint = attempt.compute_fingerprint(|hasher| {
+        let digest = attempt.compute_digest(|hasher| {
             // No batch starts with an empty ID.
             hasher.update(&codec::encode(&("", "labels", id, &change)));
         });
@@ -130,59 +126,31 @@ impl Client {
             let output = Relabeled { keywords, version: current.compute_version() };
             Ok((Vec::from_iter(new.map(|new| LoggedOperation::new(hash, Some(new)))), output))
         };
-        let update = ConditionalUpdate {
+        let update = UpdateRequest {
             hashes: &[hash],
             attempt,
-            fingerprint,
+            digest,
             restriction,
             streamed: &[],
-            hold_check: HoldCheck::Included,
+            dependency: Dependency::Records,
         };
         self.modify_records(update, relabel).await
     }
 
-    /// Reads the earlier versions only if a restriction or a hold needs them.
-    async fn commit_batch(&self, batch: PreparedBatch, restriction: &Restriction) -> Result<()> {
-        let commit_without_reading = || async {
-            let holds = self.0.holds.load_table(&self.0.cluster)?;
-            if restriction.needs_records() || !holds.is_empty() {
-                return Ok(None);
-            }
-            let commit = Commit {
-                operations: batch.operations.clone(),
-                streamed: &batch.streamed,
-                attempt: &batch.attempt,
-                fingerprint: batch.fingerprint,
-                holds: Some(&holds),
-                read: None,
-            };
-            self.commit_update(commit).await.map(Some)
-        };
-        match retry_operation(commit_without_reading).await {
-            Ok(None) | Err(Error::IdempotencyKeyReused) => {
-                let hold_check =
-                    if restriction.needs_records() { HoldCheck::Included } else { HoldCheck::Only };
-                Box::pin(self.commit_checked_batch(batch, restriction, hold_check, |_| Ok(())))
-                    .await
-            }
-            result => result.map(drop),
-        }
-    }
-
-    async fn commit_checked_batch(
+    async fn commit_batch(
         &self,
         batch: PreparedBatch,
         restriction: &Restriction,
-        hold_check: HoldCheck,
+        dependency: Dependency,
         check: impl Fn(&Records) -> Result<()> + Send + Sync + 'static,
     ) -> Result<()> {
-        let update = ConditionalUpdate {
+        let update = UpdateRequest {
             hashes: &Vec::from_iter(batch.operations.iter().map(LoggedOperation::get_hash)),
             attempt: &batch.attempt,
-            fingerprint: batch.fingerprint,
+            digest: batch.digest,
             restriction,
             streamed: &batch.streamed,
-            hold_check,
+            dependency,
         };
         let decide =
             move |records: &Records| check(records).map(|()| (batch.operations.clone(), ()));

@@ -1,4 +1,4 @@
-//! Validates and encodes a batch, and computes its fingerprint.
+//! Validates and encodes a batch, and computes its digest.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use sealdex_protocol::codec;
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 
 use super::Uploaded;
-use crate::attempt::Attempt;
+use crate::attempt::{Attempt, RequestDigest};
 use crate::cluster::{Cluster, run_blocking};
 use crate::document::{Body, Document, Operation, validate_id};
 use crate::error::{Result, check_limit};
@@ -18,7 +18,7 @@ pub(super) struct PreparedBatch {
     /// The contents that were uploaded before the batch.
     pub streamed: Vec<Uploaded>,
     pub attempt: Attempt,
-    pub fingerprint: u64,
+    pub digest: RequestDigest,
 }
 
 impl PreparedBatch {
@@ -31,11 +31,10 @@ impl PreparedBatch {
         let cluster = cluster.clone();
         let attempt = attempt.clone();
         run_blocking(operations.iter().map(estimate_work).sum(), move || {
-            let fingerprint = attempt.compute_fingerprint(|hasher| {
+            let digest = attempt.compute_digest(|hasher| {
                 operations.iter().for_each(|operation| hash_operation(hasher, operation));
             });
-            let mut batch =
-                Self { operations: Vec::new(), streamed: Vec::new(), attempt, fingerprint };
+            let mut batch = Self { operations: Vec::new(), streamed: Vec::new(), attempt, digest };
             for operation in operations {
                 validate_id(operation.get_id())?;
                 let hash = cluster.keys.hash_document_id(operation.get_id().as_bytes());

@@ -47,6 +47,7 @@ impl BuiltInKey {
                 return Ok(key);
             }
             history.replaced.extend(previous);
+            #[expect(clippy::disallowed_methods, reason = "the gateway's start is no request")]
             let attempt = client.begin_attempt(None, None);
             match attempt.put_setting(&[], SETTING_NAME, version, &codec::encode(&history)).await {
                 Ok(true) => return Ok(key),

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use sealdex_api::access::SignOnSettings;
-use sealdex_client::{Attempt, Client};
+use sealdex_client::{Attempt, Client, SettingsSnapshot};
 
 use super::entry::{DirectoryEntry, DirectoryEntryId, Format1Key};
 use super::index::DirectoryIndex;
@@ -55,6 +55,8 @@ type BucketWrite = (&'static str, u64, Vec<u8>);
 enum Change {
     Add(Arc<DirectoryEntry>),
     Put(Arc<DirectoryEntry>),
+    /// Like `Add`, unless the entry has a tombstone.
+    Restore(Arc<DirectoryEntry>),
     Remove,
 }
 
@@ -89,24 +91,13 @@ impl DirectoryStore {
         self.apply_change(&entry.get_id(), Change::Add(entry.into()), attempt).await
     }
 
-    /// Adds those of `entries` whose IDs are free, in order. Returns the names of the added keys.
-    pub async fn restore_entries(
+    /// Like [`Self::add_entry`], but also returns `false` if an admin has removed `entry`.
+    pub async fn restore_entry(
         &self,
-        entries: Vec<DirectoryEntry>,
-    ) -> Result<Vec<String>, ApiError> {
-        let mut key_names = Vec::new();
-        for (index, entry) in entries.into_iter().enumerate() {
-            let id = entry.get_id();
-            if self
-                .add_entry(entry, &self.client.begin_attempt(None, None))
-                .await
-                .map_err(|error| error.qualify(index > 0))?
-                && let DirectoryEntryId::ApiKey(name) = id
-            {
-                key_names.push(name);
-            }
-        }
-        Ok(key_names)
+        entry: DirectoryEntry,
+        step: &Attempt,
+    ) -> Result<bool, ApiError> {
+        self.apply_change(&entry.get_id(), Change::Restore(entry.into()), step).await
     }
 
     /// Adds or replaces `entry`.
@@ -135,13 +126,16 @@ impl DirectoryStore {
         profile: &Profile,
         attempt: &Attempt,
     ) -> Result<Person, ApiError> {
-        self.put_person(&[], attempt, |index| Some(index.build_person(profile))).await
+        // The provider accepts a code once, so no other request is a retry of this one.
+        let request = rand::random::<[u8; 16]>();
+        self.put_person(&request, attempt, |index| Some(index.build_person(profile))).await
     }
 
-    /// Revokes tokens of the person `id` through `revoke`.
+    /// Revokes tokens of the person `id` through `revoke`. `request` identifies those tokens.
     pub async fn revoke_tokens(
         &self,
         id: &str,
+        request: &[u8],
         attempt: &Attempt,
         revoke: impl Fn(&mut Person),
     ) -> Result<(), ApiError> {
@@ -150,7 +144,7 @@ impl DirectoryStore {
             revoke(&mut person);
             Some(person)
         };
-        self.put_person(id.as_bytes(), attempt, build_person).await.map(drop)
+        self.put_person(request, attempt, build_person).await.map(drop)
     }
 
     async fn put_person(
@@ -203,11 +197,30 @@ impl DirectoryStore {
             Change::Put(entry) if let DirectoryEntry::SignOn { settings, .. } = &**entry => {
                 serde_json::to_vec(settings)
             }
+            // Each attempt generates another secret. With a key, that must fail the retry.
+            Change::Add(_) if !attempt.has_key() => serde_json::to_vec(&(id, "add")),
             change => serde_json::to_vec(&(id, change)),
         };
         let request = request.expect("a change serializes");
-        self.write_bucket(&request, attempt, |directory| self.encode_change(directory, id, &change))
-            .await
+        attempt.synchronize().await?;
+        let get_tombstone =
+            |directory: &Directory| directory.index.entries.get(id)?.get_tombstone();
+        let tombstone = get_tombstone(&*self.load_directory()?);
+        if let Change::Remove = change {
+            attempt.add_tombstones(tombstone.as_slice()).await?;
+        }
+        let encode_write = |directory: &Directory| match &change {
+            // Another request has removed the entry meanwhile.
+            Change::Remove if get_tombstone(directory) != tombstone => Ok(None),
+            Change::Restore(entry)
+                if let Some(tombstone) = entry.get_tombstone()
+                    && attempt.list_tombstones()?.contains(&tombstone) =>
+            {
+                Ok(None)
+            }
+            _ => self.encode_change(directory, id, &change),
+        };
+        self.write_bucket(&request, attempt, encode_write).await
     }
 
     /// Repeats `encode_write` until its write applies. Returns `false` if it has none.
@@ -217,8 +230,8 @@ impl DirectoryStore {
         attempt: &Attempt,
         mut encode_write: impl FnMut(&Directory) -> Result<Option<BucketWrite>, ApiError>,
     ) -> Result<bool, ApiError> {
+        attempt.synchronize().await?;
         loop {
-            self.client.synchronize().await?;
             let Some((name, version, value)) = encode_write(&*self.load_directory()?)? else {
                 return Ok(false);
             };
@@ -236,8 +249,10 @@ impl DirectoryStore {
     ) -> Result<Option<BucketWrite>, ApiError> {
         let previous = directory.index.entries.get(id);
         let new_entry = match (change, previous) {
-            (Change::Add(_), Some(_)) | (Change::Remove, None) => return Ok(None),
-            (Change::Add(entry) | Change::Put(entry), _) => Some(entry),
+            (Change::Add(_) | Change::Restore(_), Some(_)) | (Change::Remove, None) => {
+                return Ok(None);
+            }
+            (Change::Add(entry) | Change::Put(entry) | Change::Restore(entry), _) => Some(entry),
             (Change::Remove, _) => None,
         };
         let is_previous = |entry| previous.is_some_and(|previous| Arc::ptr_eq(previous, entry));
@@ -275,12 +290,7 @@ impl Directory {
                 continue;
             }
             let Some(setting) = client.get_setting(name)? else { continue };
-            let entries = decode_entries(&setting.value).ok_or_else(|| {
-                ApiError::new(
-                    ErrorCode::Corrupt,
-                    format!("the setting {name} is not in format 1 or {FORMAT_VERSION}"),
-                )
-            })?;
+            let entries = decode_bucket(name, &setting.value)?;
             // An unchanged entry keeps its parsed keywords.
             for entry in &entries {
                 match self.index.entries.get_mut(&entry.get_id()) {
@@ -301,6 +311,27 @@ impl Directory {
         self.index.walls.update_shared_sets();
         Ok(())
     }
+}
+
+/// Returns the entries of `settings`, sorted by ID.
+pub(crate) fn list_snapshot_entries(
+    settings: &SettingsSnapshot,
+) -> Result<Vec<Arc<DirectoryEntry>>, ApiError> {
+    let mut entries = Vec::new();
+    for name in BUCKET_NAMES.iter() {
+        if let Some(setting) = settings.get_setting(name)? {
+            entries.extend(decode_bucket(name, &setting.value)?);
+        }
+    }
+    entries.sort_by_cached_key(|entry| entry.get_id());
+    Ok(entries)
+}
+
+fn decode_bucket(name: &str, value: &[u8]) -> Result<Vec<Arc<DirectoryEntry>>, ApiError> {
+    decode_entries(value).ok_or_else(|| {
+        let message = format!("the setting {name} is not in format 1 or {FORMAT_VERSION}");
+        ApiError::new(ErrorCode::Corrupt, message)
+    })
 }
 
 fn decode_entries(value: &[u8]) -> Option<Vec<Arc<DirectoryEntry>>> {

@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use sealdex_api::access::{ApiKeyDescription, Group, Scope, SignOnSettings, Wall};
+use sealdex_client::Tombstone;
 use serde::{Deserialize, Serialize};
 
 use super::api_key::{SecretHash, hash_secret};
@@ -145,6 +146,16 @@ impl DirectoryEntry {
 
     pub fn as_person(&self) -> Option<&Person> {
         if let Self::Person(person) = self { Some(person) } else { None }
+    }
+
+    /// Returns what the removal of this entry records, if the entry gives access.
+    pub fn get_tombstone(&self) -> Option<Tombstone> {
+        match self {
+            Self::ApiKey { secret_hash, .. } => Some(Tombstone::new("API key", secret_hash)),
+            Self::Group(group) => Some(Tombstone::new("group", &group.name)),
+            Self::SignOn { .. } => Some(Tombstone::new("sign-on", &())),
+            _ => None,
+        }
     }
 
     pub fn get_id(&self) -> DirectoryEntryId {

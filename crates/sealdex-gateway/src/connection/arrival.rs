@@ -95,13 +95,21 @@ impl AsyncRead for ArrivalStream {
     }
 }
 
+impl ArrivalStream {
+    /// The next request may follow a response at once, and must not inherit the pauses before it.
+    fn prepare_write(&mut self, context: &mut Context) -> Pin<&mut TcpStream> {
+        self.tracker.advance_if_empty(&self.socket, context);
+        Pin::new(&mut self.socket)
+    }
+}
+
 impl AsyncWrite for ArrivalStream {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        self.prepare_write(context).poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -109,7 +117,7 @@ impl AsyncWrite for ArrivalStream {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        self.prepare_write(context).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

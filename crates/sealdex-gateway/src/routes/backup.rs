@@ -4,6 +4,7 @@ use axum::extract::Request;
 use futures::TryStreamExt;
 use sealdex_client::{BodyKind, StoredDocument};
 
+use crate::access::list_snapshot_entries;
 use crate::backup_format::{BackupReader, BackupWriter, Entry, EntryKind, FRAME_BYTES};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -63,14 +64,16 @@ async fn stream_backup(
     let is_changed = move |document: &StoredDocument| {
         generation == 0 || !base_versions.remove_version(document.compute_version_hash())
     };
-    let mut scan = DocumentScan::start(state.client.clone(), is_changed, context.get_permit())?;
+    let (mut scan, settings) =
+        DocumentScan::start(state.client.clone(), is_changed, context.get_permit()).await?;
     let produce = async move |mut writer: BodyWriter| {
         let mut backup = BackupWriter::start(&state.master_key, &mut writer.buffer);
         backup.write_entry(&Entry::Generation(generation), &mut writer.buffer);
-        for hold in state.client.list_holds().await? {
+        backup.write_entry(&Entry::Tombstones(settings.list_tombstones()?), &mut writer.buffer);
+        for hold in settings.list_holds()? {
             backup.write_entry(&Entry::Hold(hold), &mut writer.buffer);
         }
-        for entry in state.access.directory.list_entries().await? {
+        for entry in list_snapshot_entries(&settings)? {
             let json = serde_json::to_string(&entry).expect("an entry serializes");
             backup.write_entry(&Entry::Directory(json), &mut writer.buffer);
             writer.flush_if_full().await?;

@@ -60,7 +60,7 @@ pub(crate) async fn create_directory_rule(
         );
         return Err(ApiError::new(ErrorCode::TooLarge, message));
     }
-    directory.add_entry(DirectoryEntry::Rule(rule.clone()), context.get_attempt()).await?;
+    directory.put_entry(DirectoryEntry::Rule(rule.clone()), context.get_attempt()).await?;
     Ok(respond_with_json(&rule))
 }
 

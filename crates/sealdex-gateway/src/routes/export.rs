@@ -28,8 +28,8 @@ pub(crate) async fn export_documents(
     let has_end_marker = read_boolean_parameter(&request, "end_marker")?;
     let restriction = context.caller.restriction.clone();
     let is_allowed = move |document: &StoredDocument| restriction.allows_document(document);
-    let mut scan =
-        DocumentScan::start(context.state.client.clone(), is_allowed, context.get_permit())?;
+    let (mut scan, _) =
+        DocumentScan::start(context.state.client.clone(), is_allowed, context.get_permit()).await?;
     let produce = async move |mut writer: BodyWriter| {
         while let Some((document, content)) = scan.next_document().await? {
             if let Some(content) = content {

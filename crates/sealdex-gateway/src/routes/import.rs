@@ -8,7 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use sealdex_api::{BucketsBody, BucketsResponse, DocumentLine, FileField, ImportResponse};
 use sealdex_client::{
-    Body, Document, EncodedDocuments, MemoryAccount, MemoryReservation, Operation,
+    Attempt, Body, Document, EncodedDocuments, MemoryAccount, MemoryReservation, Operation,
 };
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use tokio_util::task::AbortOnDropHandle;
@@ -48,6 +48,8 @@ pub(crate) async fn import_documents(
     let [is_atomic, may_erase] = read_boolean_parameters(&request, ["atomic", "replace"])?;
     let guard = (!may_erase).then(|| Arc::new(ImportGuard::new(context)));
     let reader = LineBlockReader::new(request.into_body(), BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
+    // A user who runs the command again sends a new key.
+    context.attempt.iter_mut().for_each(Attempt::enable_repeat_detection);
     let imported = if is_atomic {
         import_as_one_batch(context, reader.limit_body(MAX_DOCUMENT_JSON_BYTES), guard).await?
     } else if context.caller.restriction.needs_records() {

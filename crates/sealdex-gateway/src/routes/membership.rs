@@ -47,8 +47,8 @@ pub(crate) async fn add_node(context: &mut RequestContext, request: Request) -> 
     }
     let server = ServerAddress { number, address };
     match zone {
-        Some(zone) => context.state.client.add_server_in_zone(server, zone).await?,
-        None => context.state.client.add_server(server).await?,
+        Some(zone) => context.get_attempt().add_server_in_zone(server, zone).await?,
+        None => context.get_attempt().add_server(server).await?,
     }
     Ok(respond_with_json(&json!({ "number": number })))
 }
@@ -62,7 +62,7 @@ pub(crate) async fn remove_node(
 ) -> HandlerResult {
     let number = read_server_number(&mut request).await?;
     context.set_audit_target(&number);
-    context.state.client.remove_server(number).await?;
+    context.get_attempt().remove_server(number).await?;
     Ok(respond_with_json(&json!({ "number": number })))
 }
 
@@ -78,7 +78,7 @@ pub(crate) async fn set_node_zone(
     let ZoneBody { zone } = read_json(context, request.into_body()).await?;
     let change = json!({ "number": number, "zone": zone });
     context.set_audit_target(&change);
-    context.state.client.set_server_zone(number, zone).await?;
+    context.get_attempt().set_server_zone(number, zone).await?;
     Ok(respond_with_json(&change))
 }
 
@@ -103,7 +103,7 @@ pub(crate) async fn revoke_gateway(
             format!("the status lists no gateway {id}; set `unlisted` if it has never run");
         return Err(ApiError::new(ErrorCode::NotFound, message));
     }
-    client.revoke_gateway(key).await?;
+    context.get_attempt().revoke_gateway(key).await?;
     Ok(respond_with_json(&json!({ "id": id })))
 }
 

@@ -19,6 +19,7 @@ pub(crate) mod membership;
 pub(crate) mod multi_search;
 pub(crate) mod openapi;
 pub(crate) mod restore;
+mod restored_settings;
 pub(crate) mod search;
 mod search_explanation;
 mod search_reply;

@@ -8,14 +8,14 @@ use axum::extract::Request;
 use bytes::Bytes;
 use sealdex_api::RestoreResponse;
 use sealdex_client::{
-    Body, Content, Document, EncodedDocuments, Hold, Importer, MemoryAccount, MemoryReservation,
+    Attempt, Body, Content, Document, EncodedDocuments, Importer, MemoryAccount, MemoryReservation,
 };
 use sealdex_text::ExtractedText;
 use tempfile::SpooledTempFile;
 use tokio_util::io::ReaderStream;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::access::DirectoryEntry;
+use super::restored_settings::RestoredSettings;
 use crate::backup_format::{BackupReader, Entry, EntryKind, FRAME_BYTES, build_error};
 use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::HandlerResult;
@@ -39,8 +39,7 @@ struct Restore {
     account: MemoryAccount,
     reader: BackupReader,
     importer: Importer,
-    directory_entries: Vec<DirectoryEntry>,
-    holds: Vec<Hold>,
+    settings: RestoredSettings,
     /// The content of the next document, which can span many frames.
     content: SpooledTempFile,
     /// The documents that end in the current frame.
@@ -51,7 +50,7 @@ struct Restore {
     encodings: VecDeque<(EncodingTask, MemoryReservation)>,
 }
 
-/// Add the documents and API keys of a backup that has this cluster's master key
+/// Add the documents, holds and access rules of a backup that has this cluster's master key
 #[utoipa::path(post, path = "/v1/restore", params(("Idempotency-Key" = Option<String>, Header)),
     request_body(description = "The backup file. An incremental one is followed by its bases",
         content(("application/octet-stream"))),
@@ -62,11 +61,15 @@ pub(crate) async fn restore_backup(
 ) -> HandlerResult {
     let state = context.state.clone();
     let account = context.get_permit().get_memory_account().clone();
+    let reader = BackupReader::open(&state.master_key, request.into_body(), &account).await?;
+    // A user who runs the command again sends a new key.
+    context.attempt.iter_mut().for_each(Attempt::enable_repeat_detection);
+    context.get_attempt().synchronize().await?;
+    let importer = context.begin_import().await?;
     let mut restore = Restore {
-        reader: BackupReader::open(&state.master_key, request.into_body(), &account).await?,
-        importer: context.begin_import().await?,
-        directory_entries: Vec::new(),
-        holds: Vec::new(),
+        settings: RestoredSettings::new(state.clone(), importer.begin_step(reader.get_backup_id())),
+        reader,
+        importer,
         content: SpooledTempFile::new_in(MAX_BUFFERED_CONTENT_BYTES, &state.spool_directory),
         documents: Vec::new(),
         encodings: VecDeque::new(),
@@ -74,19 +77,18 @@ pub(crate) async fn restore_backup(
         state,
         account,
     };
-    let api_keys = restore.store_all().await;
-    let api_keys =
-        api_keys.map_err(|error| error.qualify(restore.importer.may_have_published()))?;
+    let result = restore.store_all().await;
+    let has_changes = restore.settings.has_changes || restore.importer.may_have_published();
+    result.map_err(|error| error.qualify(has_changes))?;
     let restored = restore.importer.finish().await;
-    let restored = restored.map_err(|error| ApiError::from(error).qualify(!api_keys.is_empty()))?;
-    let response = RestoreResponse { restored, api_keys };
+    let restored = restored.map_err(|error| ApiError::from(error).qualify(has_changes))?;
+    let response = RestoreResponse { restored, api_keys: restore.settings.added_key_names };
     context.set_audit_target(&response);
     Ok(respond_with_json(&response))
 }
 
 impl Restore {
-    /// Returns the names of the API keys that were added.
-    async fn store_all(&mut self) -> Result<Vec<String>, ApiError> {
+    async fn store_all(&mut self) -> Result<(), ApiError> {
         let (generation, mut missing) = self.read_newest_backup().await?;
         if generation == 0 {
             self.reader.expect_end().await?;
@@ -101,22 +103,10 @@ impl Restore {
                  backup that was not given"
             )));
         }
-        match self.importer.publish_documents().await? {
-            true => {
-                for hold in std::mem::take(&mut self.holds) {
-                    self.state
-                        .client
-                        .add_hold(hold, &self.state.client.begin_attempt(None, None))
-                        .await?;
-                }
-                self.state
-                    .access
-                    .directory
-                    .restore_entries(std::mem::take(&mut self.directory_entries))
-                    .await
-            }
-            false => Ok(Vec::new()),
+        if self.importer.publish_documents().await? {
+            self.settings.install_access().await?;
         }
+        Ok(())
     }
 
     /// Returns the backup's generation, and the versions that its bases must supply.
@@ -126,16 +116,9 @@ impl Restore {
         let mut manifest = VersionSet::new(&self.account)?;
         while let Some(entries) = self.reader.read_entries().await? {
             for entry in entries {
+                let Some(entry) = self.settings.consume_entry(entry).await? else { continue };
                 match entry {
                     Entry::Generation(number) => generation = number,
-                    Entry::LegacyHold(hold) => self.holds.push(hold.into()),
-                    Entry::Hold(hold) => self.holds.push(hold),
-                    Entry::ApiKeys(api_keys) => {
-                        self.directory_entries.extend(api_keys.into_iter().map(Into::into))
-                    }
-                    Entry::Directory(json) => self
-                        .directory_entries
-                        .push(serde_json::from_str(&json).map_err(build_error)?),
                     Entry::Version(version) if generation > 0 => {
                         included.add_versions(&[version]).await?;
                     }

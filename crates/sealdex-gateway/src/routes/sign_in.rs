@@ -102,6 +102,7 @@ struct BrowserRequest<'a> {
 }
 
 impl<'a> BrowserRequest<'a> {
+    #[expect(clippy::disallowed_methods, reason = "this is the request's only attempt")]
     fn new(state: &'a GatewayState, headers: &'a HeaderMap, arrival: Arrival) -> Self {
         let attempt = state.client.begin_attempt(None, Some(arrival));
         Self { state, headers, attempt, person: None }
@@ -149,7 +150,9 @@ impl<'a> BrowserRequest<'a> {
             let id = &claims.person_id;
             access
                 .directory
-                .revoke_tokens(id, &self.attempt, |person| person.revoke_token(claims))
+                .revoke_tokens(id, &claims.token_id.to_le_bytes(), &self.attempt, |person| {
+                    person.revoke_token(claims)
+                })
                 .await?;
         }
         Ok(respond_with_json(&json!({})))

@@ -94,7 +94,9 @@ pub(crate) async fn sign_out_person(
     }
     let mut attempt = context.get_attempt().clone();
     for id in ids {
-        directory.revoke_tokens(&id, &attempt, |person| person.revoke_all_tokens()).await?;
+        directory
+            .revoke_tokens(&id, id.as_bytes(), &attempt, |person| person.revoke_all_tokens())
+            .await?;
         attempt = attempt.begin_next_part();
     }
     Ok(respond_with_json(&json!({ "name": name })))

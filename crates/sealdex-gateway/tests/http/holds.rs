@@ -56,6 +56,8 @@ async fn hold_binds_every_route_on_every_gateway_until_released() {
     admin.request("DELETE /v1/holds/Acme%20v.%20B").expect_json().await;
     writer.request("POST /v1/batch").json(&deletes).expect_json().await;
 
+    let (_copy_system, admin) = start_single_server().await;
+    let writer = admin.with_key(&writer.key);
     for _ in 0..2 {
         admin.request("POST /v1/restore").body(backup.clone()).expect_json().await;
         writer.request("DELETE /v1/documents/held").expect_error(409, "on hold").await;
@@ -93,4 +95,24 @@ async fn change_by_query_spans_batches_and_skips_hidden_documents() {
     admin.put_document("later", json!({"keywords": ["all", "old"]})).await;
     assert_eq!(delete(4500).expect_json().await["deleted"], 0);
     assert_eq!(admin.search_ids("all").await.len(), 501);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn held_file_cannot_be_imported_without_the_word_that_its_hold_matches() {
+    let (_system, api) = start_single_server().await;
+    let mut line = json!({"id": "scan", "file": {
+        "name": "scan.bin", "media_type": "application/octet-stream", "content_base64": "AAEC",
+        "words": ["merger"],
+    }});
+    api.import_lines([line.clone()]).expect_json().await;
+    api.request("POST /v1/holds")
+        .json(&json!({"name": "h", "query": "merger"}))
+        .expect_json()
+        .await;
+    api.import_lines([line.clone()]).expect_json().await;
+    line["file"]["words"] = json!([]);
+    for route in ["POST /v1/import", "POST /v1/import?atomic=true"] {
+        api.request(route).json(&line).expect_error(409, "is on the hold").await;
+    }
+    assert_eq!(api.search_ids("merger").await, ["scan"]);
 }

@@ -1,10 +1,13 @@
 //! Tests of the gateway over real HTTP, against servers with real sockets and disks.
 
+#![expect(clippy::disallowed_methods, reason = "a test that writes through a client is no request")]
+
 mod access;
 mod connections;
 mod directory;
 mod documents;
 mod fairness;
+mod fencing;
 mod harness;
 mod holds;
 mod invalid_input;
@@ -13,8 +16,10 @@ mod large_replies;
 mod log_integrity;
 mod multi_search;
 mod operation;
+mod provider;
 mod queries;
 mod query_model;
+mod restores;
 mod transfer;
 mod wall_labels;
 mod walls;

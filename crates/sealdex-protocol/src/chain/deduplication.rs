@@ -15,8 +15,17 @@ use crate::proposal::{Origin, Proposal};
 /// reusing its ID.
 type RequestKey = (RequestId, bool);
 
+/// A gateway's command in a [`DeduplicationWindow`].
+#[derive(Clone, Copy, Debug)]
+pub struct AppliedRequest {
+    pub id: RequestId,
+    pub fingerprint: u64,
+    pub index: u64,
+}
+
+/// The requests of the last [`DEDUPLICATION_WINDOW`] commands.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct DeduplicationWindow {
+pub struct DeduplicationWindow {
     /// The keys and fingerprints of the last accepted commands, oldest first.
     requests: VecDeque<(RequestKey, u64)>,
     /// The index of the last command that has left the window.
@@ -52,18 +61,48 @@ impl DeduplicationWindow {
 
     /// Like [`Self::find_index`], as if `proposal` had `key`.
     pub fn find_key(&self, key: RequestKey, proposal: &Proposal) -> Result<Option<u64>, Rejection> {
+        match self.look_up_key(key, proposal.first_index)? {
+            Some(request) if request.fingerprint != proposal.fingerprint => {
+                Err(Rejection::RequestIdReused)
+            }
+            request => Ok(request.map(|request| request.index)),
+        }
+    }
+
+    /// Returns the gateway's command with `id`, or `None` if it did not apply after `first_index`.
+    pub fn find_request(
+        &self,
+        id: RequestId,
+        first_index: u64,
+    ) -> Result<Option<AppliedRequest>, Rejection> {
+        self.look_up_key((id, true), first_index)
+    }
+
+    /// Returns the gateways' commands in the window that follow `index`, oldest first.
+    pub fn list_requests_after(&self, index: u64) -> Vec<AppliedRequest> {
+        let offset = index.saturating_sub(self.evicted_index).min(self.requests.len() as u64);
+        let requests =
+            self.requests.range(offset as usize..).zip(self.evicted_index + offset + 1..);
+        let select_request = |(&((id, is_gateway), fingerprint), index): (&(RequestKey, _), _)| {
+            is_gateway.then_some(AppliedRequest { id, fingerprint, index })
+        };
+        requests.filter_map(select_request).collect()
+    }
+
+    fn look_up_key(
+        &self,
+        key: RequestKey,
+        first_index: u64,
+    ) -> Result<Option<AppliedRequest>, Rejection> {
         let indexes = self.indexes.get_or_init(|| {
             self.requests.iter().map(|&(key, _)| key).zip(self.evicted_index + 1..).collect()
         });
         let Some(&index) = indexes.get(&key) else {
-            let may_be_evicted = proposal.first_index < self.evicted_index;
+            let may_be_evicted = first_index < self.evicted_index;
             return if may_be_evicted { Err(Rejection::Expired) } else { Ok(None) };
         };
         let (_, fingerprint) = self.requests[(index - self.evicted_index - 1) as usize];
-        if fingerprint != proposal.fingerprint {
-            return Err(Rejection::RequestIdReused);
-        }
-        Ok(Some(index))
+        Ok(Some(AppliedRequest { id: key.0, fingerprint, index }))
     }
 
     /// Records `proposal` at the next index.

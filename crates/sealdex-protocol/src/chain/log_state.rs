@@ -130,6 +130,11 @@ impl LogState {
         self.requests.find_key((proposal.request_id, true), proposal)
     }
 
+    /// Returns the requests of the recent commands.
+    pub fn get_requests(&self) -> &DeduplicationWindow {
+        &self.requests
+    }
+
     /// Returns the head after the last command of `author`.
     pub fn get_last_command(&self, author: u64) -> Option<ChainHead> {
         self.authors.get_last_command(author)
@@ -142,6 +147,11 @@ impl LogState {
         let authenticator = proposal.get_authenticator();
         if authenticator.is_some_and(|authenticator| !self.contains_head(authenticator.seen)) {
             return Err(Rejection::UnknownHead);
+        }
+        if let Some(id) = proposal.fence
+            && self.requests.find_request(id, proposal.first_index)?.is_some()
+        {
+            return Err(Rejection::Superseded);
         }
         let is_adoption = match (&*proposal.command, &self.checkpoint) {
             (Command::Checkpoint(next), None) if next.is_adoption => true,

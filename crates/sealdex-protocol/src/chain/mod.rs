@@ -8,6 +8,7 @@ mod head;
 mod link;
 mod log_state;
 
+pub use deduplication::{AppliedRequest, DeduplicationWindow};
 pub use head::{ChainHead, Digest};
 pub use link::HashedProposal;
 pub use log_state::{CheckpointedLog, LogState};

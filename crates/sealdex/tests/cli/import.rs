@@ -34,25 +34,48 @@ fn last_line_of_an_id_wins_across_batches_and_gateways() {
 #[test]
 fn interrupted_batch_fails_over_and_its_first_attempt_cannot_apply_later() {
     let cluster = Cluster::start(1);
-    cluster.write_file(
-        "a.jsonl",
-        "{\"id\": \"a\", \"text\": \"lease\"}\n{\"id\": \"b\", \"text\": \"lease\"}",
-    );
-    let (proxy, options) = cluster.bind_proxy();
-    let mut import = cluster.build_command(&format!("import a.jsonl {options}")).spawn().unwrap();
-    let mut connection = BufReader::new(proxy.accept().unwrap().0);
-    let mut first_attempt = String::new();
-    while !first_attempt.ends_with("\r\n0\r\n\r\n") {
-        assert_ne!(connection.read_line(&mut first_attempt).unwrap(), 0);
-    }
-    drop(connection);
-    assert!(import.wait().unwrap().success());
-    cluster.run_command("delete a").assert_success();
+    for (keyword, has_exited) in [("surviving", false), ("exited", true)] {
+        // IDs are divided among the gateways at random, so some of these go to the proxy.
+        cluster.write_file("a.jsonl", generate_lines(keyword));
+        let (proxy, options) = cluster.bind_proxy();
+        let mut import =
+            cluster.build_command(&format!("import a.jsonl {options}")).spawn().unwrap();
+        let (connection, first_attempt) =
+            proxy.incoming().find_map(|connection| read_import(connection.unwrap())).unwrap();
+        if has_exited {
+            drop(proxy);
+        } else {
+            std::thread::spawn(move || proxy.incoming().for_each(drop));
+        }
+        drop(connection);
+        assert!(import.wait().unwrap().success());
+        assert_eq!(cluster.search_ids(keyword).len(), 1000);
+        let delete = format!("delete --query {keyword} --expected-count 1000");
+        cluster.run_command(&delete).assert_success();
+        // Deletes in the tail would override a late publication.
+        cluster.run_command("compact").assert_success();
 
-    let mut gateway = TcpStream::connect(cluster.get_gateway_address(0)).unwrap();
-    gateway.write_all(first_attempt.as_bytes()).unwrap();
-    assert_eq!(BufReader::new(gateway).lines().next().unwrap().unwrap(), "HTTP/1.1 200 OK");
-    assert_eq!(cluster.search_ids("lease"), ["b"]);
+        assert!(first_attempt.contains(keyword));
+        let mut gateway = TcpStream::connect(cluster.get_gateway_address(0)).unwrap();
+        gateway.write_all(first_attempt.as_bytes()).unwrap();
+        assert_eq!(BufReader::new(gateway).lines().next().unwrap().unwrap(), "HTTP/1.1 200 OK");
+        assert!(cluster.search_ids(keyword).is_empty());
+    }
+}
+
+/// Returns `connection` with its whole request, if that is a bulk import.
+fn read_import(connection: TcpStream) -> Option<(TcpStream, String)> {
+    let mut reader = BufReader::new(connection);
+    let mut request = String::new();
+    reader.read_line(&mut request).unwrap();
+    if !request.starts_with("POST /v1/import") || request.contains("/buckets") {
+        return None;
+    }
+    assert!(!request.contains("atomic"), "{request}");
+    while !request.ends_with("\r\n0\r\n\r\n") {
+        assert_ne!(reader.read_line(&mut request).unwrap(), 0);
+    }
+    Some((reader.into_inner(), request))
 }
 
 #[test]

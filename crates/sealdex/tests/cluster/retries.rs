@@ -15,16 +15,18 @@ use crate::support::{build_options, search_ids};
 async fn request_in_the_socket_buffer_of_a_paused_gateway_does_not_undo_a_delete() -> Result<()> {
     let mut cluster = Cluster::start(build_options(1)).await?;
     let [paused, other] = [0, 1].map(|index| cluster.gateways[index].clone());
-    let import = (Method::POST, "/v1/import");
-    let updates = [(Method::PUT, "/v1/documents/a"), (Method::POST, "/v1/import?atomic=true")];
-    let all_routes = [&updates[..], std::slice::from_ref(&import)].concat();
-    for (pause, routes) in [(Duration::from_secs(1), vec![import]), (SESSION_TIMEOUT, all_routes)] {
+    let routes = [
+        (Method::PUT, "/v1/documents/a"),
+        (Method::POST, "/v1/import?atomic=true"),
+        (Method::POST, "/v1/import"),
+    ];
+    for pause in [Duration::ZERO, Duration::from_secs(1), SESSION_TIMEOUT] {
         let document = json!({"id": "a", "keywords": ["lease"]});
         // The first request uses this connection, and the others wait in the listen backlog.
         paused.get_status().await?;
         cluster.get_node(NodeId::Gateway(1)).pause_process()?;
         let mut first_attempts = tokio::task::JoinSet::new();
-        for (method, path) in routes {
+        for (method, path) in routes.clone() {
             first_attempts
                 .spawn(send_request(paused.build_request(method.clone(), path).json(&document)));
             tokio::time::sleep(Duration::from_millis(200)).await;

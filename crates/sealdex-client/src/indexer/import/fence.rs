@@ -5,16 +5,17 @@
 //! seal makes the publication repeat the check.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use sealdex_protocol::codec;
-use sealdex_protocol::command::{Command, Task};
+use sealdex_protocol::command::{Command, Publication, Rejection, Task};
+use sealdex_protocol::proposal::SettingVersion;
 use serde::{Deserialize, Serialize};
 
-use crate::attempt::Attempt;
+use crate::attempt::{Attempt, Guard, RequestDigest};
 use crate::cluster::{Cluster, SessionGuard};
-use crate::settings::{get_setting, put_setting};
+use crate::settings::{decode_setting, get_setting};
 use crate::{Error, Result};
 
 const FINISHED_IMPORTS_SETTING: &str = "finished-imports";
@@ -34,11 +35,13 @@ pub(in crate::indexer) struct ImportFence {
     attempt: Attempt,
     /// Lasts for the whole import. It also tells the indexers to postpone large merges.
     session: SessionGuard,
-    /// Set if the process paused between the request's arrival and the start of `session`. An
+    /// Set if the request was delayed between its arrival and the start of `session`. An
     /// import that started after this index may be an earlier one or a retry.
-    index_before_pause: Option<u64>,
+    index_before_delay: Option<u64>,
     /// Set once the input has ended.
-    pub(super) fingerprint: std::sync::OnceLock<Fingerprint>,
+    pub(super) fingerprint: OnceLock<Fingerprint>,
+    /// Set if the request has other steps than the import.
+    request_digest: OnceLock<RequestDigest>,
     may_have_published: AtomicBool,
 }
 
@@ -48,10 +51,11 @@ impl ImportFence {
         let session = cluster.open_session(Task::Import).await?;
         Ok(Self {
             cluster: cluster.clone(),
-            index_before_pause: attempt.get_index_before_pause(),
+            index_before_delay: attempt.get_index_before_delay(),
             attempt,
             session,
-            fingerprint: Default::default(),
+            fingerprint: OnceLock::new(),
+            request_digest: OnceLock::new(),
             may_have_published: AtomicBool::new(false),
         })
     }
@@ -67,18 +71,35 @@ impl ImportFence {
             return Ok(true);
         }
         self.check_session()?;
-        if self.index_before_pause.is_some_and(|index| latest_start > Some(index)) {
-            return Err(Error::Unavailable { reason: "the gateway was paused, and the same documents may have been imported meanwhile"
-                    .into() });
+        if self.index_before_delay.is_some_and(|index| latest_start > Some(index)) {
+            return Err(Error::Superseded);
         }
         Ok(false)
     }
 
-    /// Returns whether a publication may be proposed now.
-    pub async fn allow_publication(&self) -> Result<bool> {
-        let is_allowed = !self.is_superseded().await?;
-        self.may_have_published.fetch_or(is_allowed, Relaxed);
-        Ok(is_allowed)
+    /// See [`Importer::begin_step`](super::Importer::begin_step).
+    pub(super) fn begin_step(&self, request: &[u8]) -> Attempt {
+        self.attempt
+            .begin_step(*self.request_digest.get_or_init(|| self.attempt.hash_request(request)))
+    }
+
+    /// Commits `publication`, unless another attempt has done this import's work.
+    pub async fn commit_publication(
+        &self,
+        publication: Publication,
+        required_setting: Option<SettingVersion>,
+    ) -> Result<Result<(), Rejection>> {
+        if self.is_superseded().await? {
+            return Ok(Ok(()));
+        }
+        self.may_have_published.store(true, Relaxed);
+        let step = self.attempt.begin_step(self.request_digest.get().copied());
+        let identity = (step.hash_request(&[]), Guard::Absent);
+        match step.commit_command(Command::Publish(publication), identity, required_setting).await?
+        {
+            Err(Rejection::Superseded) if self.attempt.is_applied().await? => Ok(Ok(())),
+            result => Ok(result.map(drop)),
+        }
     }
 
     /// Fails if this client was paused or cut off for so long that the caller may have given up.
@@ -95,25 +116,30 @@ impl ImportFence {
     /// Records that the import is complete, which fences its other attempts.
     pub(super) async fn record_completion(&self, fingerprint: Fingerprint) -> Result<()> {
         // A replay replaces no version, so it must not supersede other imports.
-        let mut is_recorded = self.attempt.is_applied().await?;
-        while !is_recorded {
+        while !self.attempt.is_applied().await? {
             let (version, mut finished) = self.list_finished_imports()?;
             finished.push_front(FinishedImport { start_index: self.session.id.0, fingerprint });
             finished.truncate(MAX_FINISHED_IMPORTS);
             let value = codec::encode(&finished);
-            is_recorded =
-                put_setting(&self.cluster, FINISHED_IMPORTS_SETTING, version, &value).await?;
+            let step = self.attempt.begin_step(None);
+            match step.put_setting(&[], FINISHED_IMPORTS_SETTING, version, &value).await {
+                Ok(true) => break,
+                Err(error) if !self.attempt.is_applied().await? => return Err(error),
+                _ => {}
+            }
         }
-        let fingerprint =
-            self.attempt.compute_fingerprint(|hasher| _ = hasher.update(&fingerprint));
-        self.attempt.commit_command(Command::CloseSession(self.session.id), fingerprint).await??;
+        let digest = *self.request_digest.get_or_init(|| self.attempt.hash_request(&fingerprint));
+        let command = Command::CloseSession(self.session.id);
+        self.attempt.commit_command(command, (digest, Guard::Absent), None).await??;
         Ok(())
     }
 
     /// Replaces an error that promises that nothing was applied, if something may have been.
     pub(super) fn qualify_error(&self, error: Error) -> Error {
         match error {
-            Error::Unavailable { .. } | Error::Overloaded { .. } if self.may_have_published() => {
+            Error::Unavailable { .. } | Error::Overloaded { .. } | Error::Superseded
+                if self.may_have_published() =>
+            {
                 Error::OutcomeUnknown {
                     reason: format!("a part may have been imported, then: {error}"),
                 }
@@ -124,10 +150,7 @@ impl ImportFence {
 
     /// Returns the setting's version and the imports, newest first.
     fn list_finished_imports(&self) -> Result<(u64, VecDeque<FinishedImport>)> {
-        match get_setting(&self.cluster, FINISHED_IMPORTS_SETTING)? {
-            Some(setting) => Ok((setting.version, codec::decode(&setting.value)?)),
-            None => Ok(Default::default()),
-        }
+        decode_setting(get_setting(&self.cluster, FINISHED_IMPORTS_SETTING)?)
     }
 
     pub(super) fn may_have_published(&self) -> bool {

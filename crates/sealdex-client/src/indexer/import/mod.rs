@@ -133,6 +133,12 @@ impl Importer {
         self.pending.streamed.len() >= MAX_STREAMED_CONTENTS
     }
 
+    /// For a request that changes more than documents, returns the attempt of those changes. They must
+    /// precede [`Self::finish`]. `request` identifies the whole input.
+    pub fn begin_step(&self, request: &[u8]) -> Attempt {
+        self.fence.begin_step(request)
+    }
+
     /// Whether some documents may be stored already.
     pub fn may_have_published(&self) -> bool {
         self.fence.may_have_published()

@@ -240,7 +240,10 @@ async fn request_does_not_count_as_applied_on_the_word_of_the_leader() {
             })
         })),
     );
-    assert!(client.begin_attempt(Some("unused"), None).is_applied().await.is_err());
+    let attempt = client.begin_attempt(Some("unused"), None);
+    let conflicting_write = attempt.put_setting(&[], "absent", 1, &[]).await;
+    assert!(matches!(conflicting_write, Err(Error::OutcomeUnknown { .. })));
+    assert!(!attempt.is_applied().await.unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,102 @@
+//! Restores what a backup has besides documents: protections before them, and access after them.
+
+use std::sync::Arc;
+
+use sealdex_client::{Attempt, Hold, Tombstone};
+
+use crate::access::{DirectoryEntry, DirectoryEntryId};
+use crate::backup_format::{Entry, build_error};
+use crate::context::GatewayState;
+use crate::error::ApiError;
+
+/// The entries that were read and are not installed yet.
+pub(super) struct RestoredSettings {
+    state: Arc<GatewayState>,
+    step: Attempt,
+    tombstones: Vec<Tombstone>,
+    holds: Vec<Hold>,
+    directory_entries: Vec<DirectoryEntry>,
+    has_pending_protections: bool,
+    /// Whether anything may have been stored.
+    pub has_changes: bool,
+    pub added_key_names: Vec<String>,
+}
+
+impl RestoredSettings {
+    pub fn new(state: Arc<GatewayState>, step: Attempt) -> Self {
+        Self {
+            state,
+            step,
+            tombstones: Vec::new(),
+            holds: Vec::new(),
+            directory_entries: Vec::new(),
+            has_pending_protections: false,
+            has_changes: false,
+            added_key_names: Vec::new(),
+        }
+    }
+
+    /// Keeps `entry` if it is a setting. Returns any other, once the protections that precede it in
+    /// the backup are installed.
+    pub async fn consume_entry(&mut self, entry: Entry) -> Result<Option<Entry>, ApiError> {
+        match entry {
+            Entry::Tombstones(tombstones) if tombstones.is_empty() => return Ok(None),
+            Entry::Tombstones(tombstones) => self.tombstones.extend(tombstones),
+            Entry::LegacyHold(hold) => self.holds.push(hold.into()),
+            Entry::Hold(hold) => self.holds.push(hold),
+            Entry::ApiKeys(keys) => self.directory_entries.extend(keys.into_iter().map(Into::into)),
+            Entry::Directory(json) => {
+                self.directory_entries.push(serde_json::from_str(&json).map_err(build_error)?);
+            }
+            entry => {
+                if std::mem::take(&mut self.has_pending_protections) {
+                    let result = self.install_protections().await;
+                    self.ignore_error_after_retry(result).await?;
+                }
+                return Ok(Some(entry));
+            }
+        }
+        self.has_pending_protections = true;
+        Ok(None)
+    }
+
+    /// Adds the groups, the API keys and the sign-on provider.
+    pub async fn install_access(&mut self) -> Result<(), ApiError> {
+        let entries = std::mem::take(&mut self.directory_entries);
+        let result = self.install_entries(entries).await;
+        self.ignore_error_after_retry(result).await
+    }
+
+    async fn install_protections(&mut self) -> Result<(), ApiError> {
+        self.has_changes = true;
+        let holds = std::mem::take(&mut self.holds);
+        // An entry has a tombstone if it was added again, or if its removal was interrupted.
+        let mut tombstones = std::collections::BTreeSet::from_iter(self.tombstones.drain(..));
+        let live = self.directory_entries.iter().filter_map(DirectoryEntry::get_tombstone);
+        for tombstone in live.chain(holds.iter().map(Hold::get_tombstone)) {
+            tombstones.remove(&tombstone);
+        }
+        self.step.add_tombstones(&Vec::from_iter(tombstones)).await?;
+        self.state.client.restore_holds(&holds, &self.step).await?;
+        let protections =
+            self.directory_entries.extract_if(.., |entry| entry.get_tombstone().is_none());
+        let protections = protections.collect();
+        self.install_entries(protections).await
+    }
+
+    async fn install_entries(&mut self, entries: Vec<DirectoryEntry>) -> Result<(), ApiError> {
+        for entry in entries {
+            let id = entry.get_id();
+            if self.state.access.directory.restore_entry(entry, &self.step).await?
+                && let DirectoryEntryId::ApiKey(name) = id
+            {
+                self.added_key_names.push(name);
+            }
+        }
+        Ok(())
+    }
+
+    async fn ignore_error_after_retry(&self, result: Result<(), ApiError>) -> Result<(), ApiError> {
+        if result.is_err() && self.step.is_applied().await? { Ok(()) } else { result }
+    }
+}

@@ -1,0 +1,403 @@
+//! Pauses every changing route at each of its commits, while a retry finishes and is then undone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::StreamExt;
+use parking_lot::{Condvar, Mutex};
+use reqwest::RequestBuilder;
+use sealdex_protocol::command::{Command, MembershipCommand, Task};
+use sealdex_protocol::ids::RequestId;
+use sealdex_protocol::message::{Request, Response};
+use sealdex_testkit::ResultEditor;
+use sealdex_transport::ReservedPort;
+use serde_json::{Value, json};
+
+use crate::harness::{Api, ExpectResponse, TestSystem, start_single_server, wait_until};
+use crate::provider::{sign_in, start_provider};
+
+/// The operations, other than `GET`, that change nothing which a user can read.
+const UNCHANGING_OPERATIONS: &[&str] = &[
+    "compact_cluster",
+    "create_incremental_backup",
+    "export_by_query",
+    "find_added_files",
+    "find_directory_labels",
+    "get_import_buckets",
+    "get_text",
+    "search_documents",
+    "search_many",
+    "verify_cluster",
+];
+/// With the documents and the servers, these are the state that a late attempt must not change.
+const LISTINGS: &[&str] = &["holds", "api-keys", "groups", "walls", "sign-on", "directory-rules"];
+
+/// A route, such as `GET /health`, and a body.
+type Call = (String, Vec<u8>);
+
+struct Scenario {
+    operation: &'static str,
+    request: Call,
+    /// Reverts `request` as far as that is possible. It also runs first, and may fail then.
+    undo: Vec<Call>,
+    sender: Sender,
+    /// With this call that sets a provider, `undo` ends with a sign-in.
+    sign_on: Option<Call>,
+}
+
+enum Sender {
+    Admin,
+    RestrictedKey,
+    Person,
+}
+
+fn create_call(route: &str, body: Value) -> Call {
+    (route.into(), if body.is_null() { Vec::new() } else { body.to_string().into() })
+}
+
+fn create_scenario(operation: &'static str, request: &Call, undo: &[&Call]) -> Scenario {
+    let undo = undo.iter().map(|&call| call.clone()).collect();
+    Scenario { operation, request: request.clone(), undo, sender: Sender::Admin, sign_on: None }
+}
+
+fn list_document_scenarios() -> Vec<Scenario> {
+    let put = create_call("PUT /v1/documents/0", json!({"keywords": ["all"]}));
+    let delete = create_call("DELETE /v1/documents/0", Value::Null);
+    let patch = create_call("PATCH /v1/documents/0", json!({"add_keywords": ["new"]}));
+    // Several batches of a change by query, and of a restricted import.
+    let ids = || (0..2001).map(|number: u32| number.to_string());
+    let create_batch = |create_operation: fn(String) -> Value| {
+        create_call(
+            "POST /v1/batch",
+            json!({"operations": Vec::from_iter(ids().map(create_operation))}),
+        )
+    };
+    let put_all = create_batch(|id| json!({"op": "put", "id": id, "keywords": ["all"]}));
+    let delete_all = create_batch(|id| json!({"op": "delete", "id": id}));
+    let lines =
+        String::from_iter(ids().map(|id| format!("{}\n", json!({"id": id, "keywords": ["all"]}))));
+    let import = ("POST /v1/import".to_owned(), lines.into_bytes());
+    let atomic_import = ("POST /v1/import?atomic=true".to_owned(), import.1.clone());
+    // An import first seals the tail, which would otherwise override a late publication.
+    let seal = create_call("POST /v1/import", Value::Null);
+    let relabel =
+        create_call("POST /v1/update-by-query", json!({"query": "all", "add_keywords": ["new"]}));
+    let delete_matches =
+        create_call("POST /v1/delete-by-query", json!({"query": "all", "expected_count": 2001}));
+    vec![
+        create_scenario("put_document", &put, &[&delete]),
+        create_scenario("delete_document", &delete, &[&put]),
+        create_scenario("patch_document", &patch, &[&put]),
+        create_scenario("apply_batch", &put_all, &[&delete_all, &seal]),
+        create_scenario("update_by_query", &relabel, &[&put_all]),
+        create_scenario("delete_by_query", &delete_matches, &[&put_all]),
+        create_scenario("import_documents", &import, &[&delete_all, &seal]),
+        create_scenario("import_documents", &atomic_import, &[&delete_all]),
+        Scenario {
+            sender: Sender::RestrictedKey,
+            ..create_scenario("import_documents", &import, &[&delete_all])
+        },
+    ]
+}
+
+async fn list_administration_scenarios(unused_port: &ReservedPort) -> Vec<Scenario> {
+    let provider = start_provider().await;
+    let put_provider = create_call("PUT /v1/sign-on", provider.clone());
+    let node = json!({"number": 2, "address": unused_port.address.to_string(), "zone": "a"});
+    let (_system, source) = start_single_server().await;
+    let rule = json!({"directory": "host:/drive/", "keywords": ["a:b"]});
+    let stored = source.request("POST /v1/directory-rules").json(&rule).expect_json().await;
+    let rule_path = format!("directory-rules/{}", stored["id"].as_str().unwrap());
+    let mut scenarios = Vec::new();
+    let mut removals = Vec::new();
+    for (operations, route, body, entry_path) in [
+        (
+            ["create_hold", "release_hold"],
+            "POST /v1/holds",
+            json!({"name": "h", "query": "all"}),
+            "holds/h",
+        ),
+        (
+            ["create_api_key", "revoke_api_key"],
+            "POST /v1/api-keys",
+            json!({"name": "k", "scope": "read"}),
+            "api-keys/k",
+        ),
+        (
+            ["put_group", "remove_group"],
+            "PUT /v1/groups/g",
+            json!({"scope": "read", "all_documents": true}),
+            "groups/g",
+        ),
+        (
+            ["put_wall", "remove_wall"],
+            "PUT /v1/walls/w",
+            json!({"deny": ["a:b"], "people": ["p"]}),
+            "walls/w",
+        ),
+        (["put_sign_on", "remove_sign_on"], "PUT /v1/sign-on", provider, "sign-on"),
+        (
+            ["create_directory_rule", "remove_directory_rule"],
+            "POST /v1/directory-rules",
+            rule,
+            &rule_path,
+        ),
+        (["add_node", "remove_node"], "POST /v1/nodes", node, "nodes/2"),
+    ] {
+        let add = create_call(route, body);
+        let remove = create_call(&format!("DELETE /v1/{entry_path}"), Value::Null);
+        scenarios.push(create_scenario(operations[0], &add, &[&remove]));
+        scenarios.push(create_scenario(operations[1], &remove, &[&add]));
+        if operations[0] != "add_node" {
+            build_request(&source, &add).expect_json().await;
+            removals.push(remove);
+        }
+    }
+    source.put_document("0", json!({"keywords": ["all"]})).await;
+    let restore =
+        ("POST /v1/restore".into(), source.request("GET /v1/backup").expect_bytes().await);
+    removals.extend(
+        ["DELETE /v1/documents/0", "POST /v1/import"].map(|route| create_call(route, Value::Null)),
+    );
+    let [zone_a, zone_b] =
+        ["a", "b"].map(|zone| create_call("PUT /v1/nodes/1/zone", json!({"zone": zone})));
+    let revoke = create_call(&format!("DELETE /v1/gateways/{:032}?unlisted=true", 7), Value::Null);
+    let [insert_file, remove_file] = ["insert", "remove"].map(|change| {
+        create_call(&format!("POST /v1/added-files/{change}"), describe_added_file())
+    });
+    scenarios.extend([
+        create_scenario("insert_added_files", &insert_file, &[&remove_file]),
+        create_scenario("remove_added_files", &remove_file, &[&insert_file]),
+        create_scenario("restore_backup", &restore, &Vec::from_iter(&removals)),
+        create_scenario("set_node_zone", &zone_a, &[&zone_b]),
+        create_scenario("revoke_gateway", &revoke, &[]),
+    ]);
+    for (operation, route, sender) in [
+        ("sign_out", "POST /v1/sign-out", Sender::Person),
+        ("sign_out_person", "POST /v1/people/ann/sign-out", Sender::Admin),
+    ] {
+        let scenario = create_scenario(operation, &create_call(route, Value::Null), &[]);
+        scenarios.push(Scenario { sender, sign_on: Some(put_provider.clone()), ..scenario });
+    }
+    scenarios
+}
+
+fn describe_added_file() -> Value {
+    json!({"bucket": 0, "fingerprints": [format!("{:032}", 1)]})
+}
+
+fn build_request(api: &Api, (route, body): &Call) -> RequestBuilder {
+    api.request(route).body(body.clone())
+}
+
+/// Blocks one proposal in the leader: at point `2 * n` before the `n`-th commit, and at the next
+/// point before its reply.
+#[derive(Default)]
+struct Breakpoint {
+    point: usize,
+    state: Mutex<BreakpointState>,
+    resumed: Condvar,
+}
+
+#[derive(Default)]
+struct BreakpointState {
+    /// The author and the ID of each commit. A gateway may send one several times.
+    commits: Vec<(u64, RequestId)>,
+    is_reached: bool,
+    is_resumed: bool,
+    /// The index of the last command that changed what a user can read.
+    last_change_index: u64,
+}
+
+impl Breakpoint {
+    fn intercept_request(self: Arc<Self>, request: &Request) -> ResultEditor {
+        use MembershipCommand::{PinServerKeys, RegisterGateway};
+        let Request::Propose(proposal) = request else { return Box::new(|_| ()) };
+        let is_change = match &*proposal.command {
+            Command::RenewSession(_)
+            | Command::Checkpoint(_)
+            | Command::VerifyLayout(_)
+            | Command::OpenSession(Task::Seal)
+            | Command::Membership(RegisterGateway { .. } | PinServerKeys(_)) => {
+                return Box::new(|_| ());
+            }
+            Command::OpenSession(_)
+            | Command::CloseSession(_)
+            | Command::BeginImportPublication(_) => false,
+            _ => true,
+        };
+        let mut state = self.state.lock();
+        let commit = (proposal.get_authenticator().unwrap().author, proposal.request_id);
+        if !state.commits.contains(&commit) {
+            state.commits.push(commit);
+        }
+        let number = state.commits.iter().position(|other| *other == commit).unwrap();
+        drop(state);
+        self.pass_point(2 * number);
+        Box::new(move |result| {
+            if let (true, Ok(Response::Committed { index, .. })) = (is_change, result) {
+                let mut state = self.state.lock();
+                state.last_change_index = state.last_change_index.max(*index);
+            }
+            self.pass_point(2 * number + 1);
+        })
+    }
+
+    fn pass_point(&self, point: usize) {
+        if point == self.point {
+            tokio::task::block_in_place(|| {
+                let mut state = self.state.lock();
+                state.is_reached = true;
+                self.resumed.wait_while(&mut state, |state| !state.is_resumed);
+            });
+        }
+    }
+}
+
+/// Resumes the proposal when it is dropped, so that a failed test can stop its server.
+struct Pause(Arc<Breakpoint>);
+
+impl Drop for Pause {
+    fn drop(&mut self) {
+        self.0.state.lock().is_resumed = true;
+        self.0.resumed.notify_all();
+    }
+}
+
+async fn read_state(api: &Api, person: &Api) -> (BTreeMap<String, Value>, Vec<Value>) {
+    let status = api.request("GET /v1/status").expect_json().await;
+    let servers = status["servers"].as_array().unwrap().iter();
+    let mut listings =
+        Vec::from_iter(servers.map(|server| json!([server["number"], server["zone"]])));
+    for (api, name) in LISTINGS.iter().map(|name| (api, *name)).chain([(person, "identity")]) {
+        listings.push(
+            api.request(&format!("GET /v1/{name}")).send().await.unwrap().json().await.unwrap(),
+        );
+    }
+    listings.push(
+        api.request("POST /v1/added-files/find").json(&describe_added_file()).expect_json().await,
+    );
+    (api.export_documents().await, listings)
+}
+
+impl Scenario {
+    /// Returns the person who then signed in, or else `api`.
+    async fn undo_request(&self, api: &Api, may_fail: bool) -> Api {
+        for call in &self.undo {
+            let request = build_request(api, call).header("idempotency-key", rand::random::<u64>());
+            let response = request.send().await.unwrap();
+            assert!(
+                may_fail || response.status() == 200,
+                "{}: {:?}",
+                call.0,
+                response.text().await
+            );
+        }
+        if self.sign_on.is_some() { sign_in(api).await } else { api.clone() }
+    }
+
+    /// Returns `false` if the request ends before it reaches `point`.
+    async fn check_pause(&self, point: usize, key: Option<&str>) -> bool {
+        let case = format!("{} at point {point} with the key {key:?}", self.request.0);
+        let system = TestSystem::start(1).await;
+        let start_gateway = |name| {
+            let mut config = system.build_config(name);
+            config.client.indexer.enabled = false;
+            system.start_gateway_with(config)
+        };
+        let paused = start_gateway("paused").await;
+        let admin = start_gateway("other").await;
+        if let Some(call) = &self.sign_on {
+            build_request(&admin, call).expect_json().await;
+        }
+        let person = self.undo_request(&admin, true).await;
+        let other = match self.sender {
+            Sender::Admin => admin.clone(),
+            Sender::RestrictedKey => {
+                admin.create_key(json!({"name": "r", "scope": "write", "deny": ["a:b"]})).await
+            }
+            Sender::Person => person,
+        };
+        let paused = paused.with_key(&other.key);
+        let build_attempt = |api, call| {
+            key.iter().fold(build_request(api, call), |request, key| {
+                request.header("idempotency-key", *key)
+            })
+        };
+
+        let breakpoint = Arc::new(Breakpoint { point, ..Breakpoint::default() });
+        let pause = Pause(breakpoint.clone());
+        let intercepted = breakpoint.clone();
+        system.cluster.set_interceptor(
+            0,
+            Some(Arc::new(move |request| intercepted.clone().intercept_request(request))),
+        );
+        let first_attempt = tokio::spawn(build_attempt(&paused, &self.request).send());
+        wait_until(async || first_attempt.is_finished() || breakpoint.state.lock().is_reached)
+            .await;
+        if first_attempt.is_finished() {
+            assert_eq!(first_attempt.await.unwrap().unwrap().status(), 200, "{case}");
+            assert!(point >= 2, "{case} committed nothing");
+            return false;
+        }
+
+        let mut retry = self.request.clone();
+        if self.operation == "delete_by_query" {
+            let remaining_count = admin.search_ids("all").await.len();
+            retry =
+                create_call(&retry.0, json!({"query": "all", "expected_count": remaining_count}));
+        }
+        let mut response = build_attempt(&other, &retry).send().await.unwrap();
+        // Without a key, a slow retry cannot tell that the applied attempt was the earlier one.
+        if key.is_none() && !point.is_multiple_of(2) && response.status() == 503 {
+            response = build_attempt(&other, &retry).send().await.unwrap();
+        }
+        // A name that the first attempt has already taken or removed is an error.
+        let statuses: &[u16] =
+            if point.is_multiple_of(2) { &[200] } else { &[200, 400, 401, 404, 409] };
+        assert!(
+            statuses.contains(&response.status().as_u16()),
+            "the retry of {case}: {:?}",
+            response.text().await
+        );
+        let person = self.undo_request(&admin, false).await;
+        let expected = read_state(&admin, &person).await;
+        let expected_index = breakpoint.state.lock().last_change_index;
+
+        drop(pause);
+        let status = first_attempt.await.unwrap().unwrap().status();
+        assert_ne!(status, 500, "{case}");
+        assert!(read_state(&admin, &person).await == expected, "{case} applied after its retry");
+        let has_committed = breakpoint.state.lock().last_change_index > expected_index;
+        assert!(!(key.is_some() && has_committed), "{case} committed after its retry");
+        true
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_route_applies_after_its_retry() {
+    let unused_port = ReservedPort::reserve_any().unwrap();
+    let mut scenarios = list_administration_scenarios(&unused_port).await;
+    scenarios.extend(list_document_scenarios());
+
+    // A unit test checks that the description has the whole route table.
+    let (_system, api) = start_single_server().await;
+    let description = api.request("GET /openapi.json").expect_json().await;
+    let paths = description["paths"].as_object().unwrap().values();
+    let operations = paths.flat_map(|methods| methods.as_object().unwrap());
+    let changing = operations
+        .filter(|(method, _)| *method != "get")
+        .map(|(_, operation)| operation["operationId"].as_str().unwrap())
+        .filter(|operation| !UNCHANGING_OPERATIONS.contains(operation));
+    let covered = BTreeSet::from_iter(scenarios.iter().map(|scenario| scenario.operation));
+    assert_eq!(covered, changing.collect(), "each changing route needs a `Scenario`");
+
+    let cases = scenarios.iter().flat_map(|scenario| [(scenario, Some("key")), (scenario, None)]);
+    let check_all_points = async |(scenario, key): (&Scenario, _)| {
+        let mut point = 0;
+        while scenario.check_pause(point, key).await {
+            point += 1;
+        }
+    };
+    futures::stream::iter(cases).for_each_concurrent(4, check_all_points).await;
+}

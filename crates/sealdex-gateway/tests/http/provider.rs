@@ -1,0 +1,65 @@
+//! An identity provider that signs in everyone as `ann`.
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use hmac::{Hmac, Mac};
+use openidconnect::url::form_urlencoded;
+use serde_json::{Value, json};
+
+use crate::harness::Api;
+
+const CLIENT_SECRET: &str = "secret";
+
+/// Returns the sign-on settings for a new provider.
+pub async fn start_provider() -> Value {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let settings = json!({
+        "issuer": url, "client_id": "c", "client_secret": CLIENT_SECRET,
+        "public_url": "http://localhost",
+    });
+    // One object serves as the metadata, the key set and the token response.
+    let respond = async move |body: String| {
+        axum::Json(json!({
+            "issuer": url, "authorization_endpoint": url, "token_endpoint": url, "jwks_uri": url,
+            "response_types_supported": ["code"], "subject_types_supported": ["public"],
+            "id_token_signing_alg_values_supported": ["HS256"], "keys": [],
+            "access_token": "a", "token_type": "bearer",
+            "id_token": create_id_token(&url, &find_parameter(&body, "code")),
+        }))
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(respond)).into_future());
+    settings
+}
+
+/// Returns `api` with the token of a new sign-in.
+pub async fn sign_in(api: &Api) -> Api {
+    let browser = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+    let browser = browser.redirect(reqwest::redirect::Policy::none()).build().unwrap();
+    let url = format!("http://{}/v1/sign-on", api.address);
+    let start = browser.get(format!("{url}/start")).send().await.unwrap();
+    let [location, cookie] =
+        ["location", "set-cookie"].map(|name| start.headers()[name].to_str().unwrap());
+    let [state, nonce] = ["state", "nonce"].map(|name| find_parameter(location, name));
+    let callback = browser.get(format!("{url}/callback?state={state}&code={nonce}"));
+    let response =
+        callback.header("cookie", cookie.split(';').next().unwrap()).send().await.unwrap();
+    api.with_key(response.headers()["location"].to_str().unwrap().split_once("#token=").unwrap().1)
+}
+
+fn find_parameter(form: &str, name: &str) -> String {
+    let mut parameters = form_urlencoded::parse(form.as_bytes());
+    parameters.find(|(key, _)| key == name).unwrap_or_default().1.into()
+}
+
+fn create_id_token(issuer: &str, nonce: &str) -> String {
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let claims = json!({
+        "iss": issuer, "aud": "c", "sub": "1", "iat": now, "exp": now + 600, "nonce": nonce,
+        "email": "ann", "email_verified": true, "groups": [],
+    });
+    let parts = [json!({"alg": "HS256"}), claims];
+    let message = parts.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part.to_string())).join(".");
+    let mac = Hmac::<sha2::Sha256>::new_from_slice(CLIENT_SECRET.as_bytes()).unwrap();
+    let signature = mac.chain_update(&message).finalize().into_bytes();
+    format!("{message}.{}", BASE64_URL_SAFE_NO_PAD.encode(signature))
+}

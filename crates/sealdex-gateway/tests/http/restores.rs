@@ -1,0 +1,72 @@
+//! What a backup and a restore do with holds and access rules.
+
+use bytes::Bytes;
+use futures::StreamExt;
+use serde_json::json;
+
+use crate::harness::{Api, ExpectResponse, TestSystem, start_single_server, wait_until};
+
+async fn place_hold(api: &Api, name: &str, query: &str) {
+    api.request("POST /v1/holds").json(&json!({"name": name, "query": query})).expect_json().await;
+}
+
+async fn restore_backup(api: &Api, backup: &[u8]) {
+    api.request("POST /v1/restore").body(backup.to_vec()).expect_json().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn walls_and_holds_precede_the_first_restored_document() {
+    let (_source_system, source) = start_single_server().await;
+    let text = "lease ".repeat(500);
+    let create = |id: u32| json!({"id": id.to_string(), "keywords": ["matter:a"], "text": text});
+    source.import_lines((0..450).map(create)).expect_json().await;
+    place_hold(&source, "h", "matter:a").await;
+    let wall = json!({"deny": ["matter:a"], "people": ["ann"]});
+    source.request("PUT /v1/walls/w").json(&wall).expect_json().await;
+    let backup = Bytes::from(source.request("GET /v1/backup").expect_bytes().await);
+
+    let system = TestSystem::start(1).await;
+    let mut config = system.build_config("gateway");
+    config.client.indexer.import_chunk_bytes = 1;
+    let admin = system.start_gateway_with(config).await;
+    let walled = admin.create_key(json!({"name": "k", "scope": "read", "person": "ann"})).await;
+    place_hold(&admin, "h", "matter:other").await;
+    // The body never ends, so the restore stays between its last document and its completion.
+    let chunks = futures::stream::iter([std::io::Result::Ok(backup)]);
+    let body = reqwest::Body::wrap_stream(chunks.chain(futures::stream::pending()));
+    let restore = tokio::spawn(admin.request("POST /v1/restore").body(body).send());
+    wait_until(async || admin.search_ids("lease").await.len() == 450).await;
+    assert!(walled.search_ids("lease").await.is_empty());
+    admin.request("DELETE /v1/documents/0").expect_error(409, "h (restored)").await;
+    restore.abort();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_revives_nothing_that_an_admin_removed() {
+    let (_system, admin) = start_single_server().await;
+    let revoked = admin.create_key(json!({"name": "revoked", "scope": "read"})).await;
+    let kept = admin.create_key(json!({"name": "kept", "scope": "read"})).await;
+    let group = json!({"scope": "read", "all_documents": true});
+    admin.request("PUT /v1/groups/removed").json(&group).expect_json().await;
+    place_hold(&admin, "released", "matter:a").await;
+    let older = admin.request("GET /v1/backup").expect_bytes().await;
+    for path in ["api-keys/revoked", "groups/removed", "holds/released"] {
+        admin.request(&format!("DELETE /v1/{path}")).expect_json().await;
+    }
+    for method in ["PUT", "DELETE", "PUT"] {
+        admin.request(&format!("{method} /v1/groups/recreated")).json(&group).expect_json().await;
+    }
+    let newer = admin.request("GET /v1/backup").expect_bytes().await;
+
+    let (_copy_system, copy) = start_single_server().await;
+    restore_backup(&copy, &newer).await;
+    for api in [admin, copy] {
+        restore_backup(&api, &older).await;
+        api.with_key(&revoked.key).request("GET /v1/identity").expect_error(401, "").await;
+        api.with_key(&kept.key).request("GET /v1/identity").expect_json().await;
+        assert_eq!(api.request("GET /v1/holds").expect_json().await["holds"], json!([]));
+        let groups = api.request("GET /v1/groups").expect_json().await["groups"].take();
+        assert_eq!(groups.as_array().unwrap().len(), 1);
+        assert_eq!(groups[0]["name"], "recreated");
+    }
+}
