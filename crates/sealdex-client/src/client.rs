@@ -37,7 +37,7 @@ pub struct Client(pub(crate) Arc<Components>);
 pub(crate) struct Components {
     pub cluster: Arc<Cluster>,
     pub snapshots: Arc<Snapshots>,
-    pub searcher: Searcher,
+    pub searcher: Arc<Searcher>,
     pub uploader: Uploader,
     pub holds: HoldCache,
     pub indexer: Arc<Indexer>,
@@ -50,12 +50,12 @@ impl Client {
     pub async fn connect(config: ClientConfig) -> Result<Self> {
         let (cluster, shutdown) = Cluster::start(&config, HeadFile::default())?;
         cluster.run_barrier().await?;
-        Self::follow_cluster(cluster, std::env::temp_dir(), config.indexer, shutdown)
+        Self::follow_cluster(cluster, None, config.indexer, shutdown)
     }
 
     /// Like [`Self::connect`], for a gateway.
     pub async fn connect_gateway(config: ClientConfig, options: GatewayOptions) -> Result<Self> {
-        let table_directory = options.head_file.with_file_name(".");
+        let table_directory = Some(options.head_file.with_file_name("."));
         let urls_path = options.head_file.with_extension("peers");
         let head_file = HeadFile::open(options.head_file, config.cluster_id);
         let (cluster, shutdown) = Cluster::start(&config, head_file)?;
@@ -66,7 +66,7 @@ impl Client {
 
     fn follow_cluster(
         cluster: Arc<Cluster>,
-        table_directory: PathBuf,
+        table_directory: Option<PathBuf>,
         indexer: IndexerConfig,
         shutdown: DropGuard,
     ) -> Result<Self> {

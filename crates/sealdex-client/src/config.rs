@@ -2,6 +2,7 @@
 
 use sealdex_protocol::{ClusterId, ServerAddress};
 use sealdex_scheme::keys::MasterKey;
+use sealdex_scheme::segment::BuildOptions;
 use sealdex_transport::tls::TlsIdentity;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,9 @@ pub struct IndexerConfig {
     /// A seal, merge or import of fewer keyword-document pairs builds no segment. Every client
     /// indexes its documents in memory instead.
     pub min_segment_pairs: u64,
+    /// Every client holds the lists of this many of a segment's commonest keywords, and servers see no
+    /// search of them. Fewer need less memory, and make searches move more bytes and reveal more.
+    pub resident_keyword_count: usize,
 }
 
 impl Default for IndexerConfig {
@@ -44,6 +48,7 @@ impl Default for IndexerConfig {
             purge_deadline_seconds: 24 * 3600,
             import_chunk_bytes: 64 << 30,
             min_segment_pairs: 1_000_000,
+            resident_keyword_count: BuildOptions::default().resident_keyword_count,
         }
     }
 }

@@ -38,6 +38,7 @@ mod config;
 mod content_check;
 mod document;
 mod error;
+mod formula;
 mod gateway_list;
 mod holds;
 mod indexer;

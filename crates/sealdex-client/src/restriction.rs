@@ -5,12 +5,13 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::RwLock;
-use sealdex_scheme::keys::{Keys, KeywordDigest};
+use sealdex_scheme::keys::Keys;
 use sealdex_text::list_implied_labels;
 use sealdex_text::query::{Query, parse_denied_keyword};
 use serde::{Deserialize, Serialize};
 
 use crate::document::validate_keywords;
+use crate::formula::Wall;
 use crate::record::Record;
 use crate::{Error, Result};
 
@@ -22,7 +23,7 @@ pub struct KeywordSet(Arc<ParsedKeywords>);
 struct ParsedKeywords {
     keywords: Vec<String>,
     queries: Box<[Query]>,
-    digests: OnceLock<Box<[Option<KeywordDigest>]>>,
+    walls: OnceLock<Box<[Wall]>>,
 }
 
 impl KeywordSet {
@@ -44,7 +45,7 @@ impl KeywordSet {
     /// Like [`Self::from_allowed`], for `keywords` that were validated when they were stored.
     pub fn parse_allowed(keywords: Vec<String>) -> Self {
         let queries = keywords.iter().map(|keyword| Query::from_keyword(keyword)).collect();
-        Self(Arc::new(ParsedKeywords { keywords, queries, digests: OnceLock::new() }))
+        Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
     }
 
     /// Like [`Self::from_denied`], for `keywords` that were validated when they were stored.
@@ -53,7 +54,7 @@ impl KeywordSet {
         let queries = Box::from_iter(keywords.iter().flat_map(|keyword| {
             parse_denied_keyword(keyword).unwrap_or_else(|_| vec![Query::from_keyword(keyword)])
         }));
-        Self(Arc::new(ParsedKeywords { keywords, queries, digests: OnceLock::new() }))
+        Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
     }
 
     /// Returns a query for each meaning of a keyword. The leaves of denied ones are all terms.
@@ -61,13 +62,11 @@ impl KeywordSet {
         &self.0.queries
     }
 
-    /// Returns the digest of each query that is a single term. `keys` must be equal in all calls.
-    pub fn get_digests(&self, keys: &Keys) -> &[Option<KeywordDigest>] {
-        let digest_query = |query: &Query| match query {
-            Query::Term(term) => Some(keys.digest_keyword(term.as_bytes())),
-            _ => None,
-        };
-        self.0.digests.get_or_init(|| self.0.queries.iter().map(digest_query).collect())
+    fn get_walls(&self, keys: &Keys) -> &[Wall] {
+        self.0.walls.get_or_init(|| {
+            let walls = Vec::from_iter(self.0.queries.iter().map(|query| Wall::new(keys, query)));
+            Wall::merge_walls(walls.iter())
+        })
     }
 }
 
@@ -131,6 +130,8 @@ struct Rule {
     /// The ascending indexes of the sets in `shared_denied` that do not apply.
     exempt_indexes: Vec<usize>,
     protected_labels: Option<WallLabels>,
+    /// All denied sets, merged on first use.
+    walls: OnceLock<Box<[Wall]>>,
 }
 
 impl Rule {
@@ -170,7 +171,16 @@ impl Restriction {
     }
 
     fn get_rule_mut(&mut self) -> &mut Rule {
-        Arc::make_mut(self.0.get_or_insert_default())
+        let rule = Arc::make_mut(self.0.get_or_insert_default());
+        rule.walls.take();
+        rule
+    }
+
+    /// Returns what the rule denies. `keys` must be equal in all calls.
+    pub(crate) fn get_walls(&self, keys: &Keys) -> &[Wall] {
+        let merge_sets =
+            || Wall::merge_walls(self.iter_denied_sets().flat_map(|set| set.get_walls(keys)));
+        self.0.as_ref().map_or(&[], |rule| rule.walls.get_or_init(merge_sets))
     }
 
     /// Adds a granted set. Once there is one, a document needs a keyword of any of them.

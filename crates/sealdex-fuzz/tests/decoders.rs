@@ -5,8 +5,12 @@ use sealdex_protocol::codec;
 use sealdex_protocol::command::Command;
 use sealdex_protocol::message::{Request, Response};
 use sealdex_protocol::state::ClusterState;
-use sealdex_scheme::keys::{Keys, KeywordDigest, MasterKey};
-use sealdex_scheme::segment::{InProcessSearcher, Role, SegmentSource, XTerm, build_segment};
+use sealdex_scheme::keys::{Keys, MasterKey};
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_scheme::search::InProcessSearcher;
+use sealdex_scheme::segment::{
+    BuildOptions, Operation, PendingOperation, SegmentSource, build_segment,
+};
 use sealdex_text::query::{parse_denied_keyword, parse_query};
 
 const DOCUMENT_COUNT: u32 = 600;
@@ -27,51 +31,68 @@ impl SegmentSource for Multiples {
     }
 }
 
-fn open_segment() -> (InProcessSearcher<Vec<u8>>, impl Fn(u8) -> KeywordDigest) {
-    let keys = Keys::new(&MasterKey::from_bytes([1; 32]), [2; 16]);
-    let file = build_segment(&keys, [3; 16], &Multiples, &Default::default());
-    (InProcessSearcher::open(&keys, file).unwrap(), move |divisor| keys.digest_keyword(&[divisor]))
+type Searcher = InProcessSearcher<Vec<u8>>;
+
+fn create_keys() -> Keys {
+    Keys::new(&MasterKey::from_bytes([1; 32]), [2; 16])
+}
+
+fn open_segment() -> Searcher {
+    let file = build_segment(
+        &create_keys(),
+        [3; 16],
+        &Multiples,
+        &BuildOptions { resident_keyword_count: 0 },
+    );
+    InProcessSearcher::open(&create_keys(), file).unwrap()
+}
+
+/// Returns a request that scans `divisor` for the multiples of 3, and probes 3 and 4 for that too.
+fn create_request(searcher: &Searcher, divisor: u8) -> (Vec<u8>, [PendingOperation; 2]) {
+    let [s_term, keyword] = [divisor, 3].map(|divisor| create_keys().digest_keyword(&[divisor]));
+    let candidates = &OrdinalSet::from_ordinals(&[3, 4], DOCUMENT_COUNT);
+    let mut request = Vec::new();
+    let pending = [
+        Operation::Scan { s_term, clauses: &[&[keyword]] },
+        Operation::Probe { keyword, candidates },
+    ]
+    .map(|operation| {
+        searcher.reader.begin_operation(&searcher.index, operation, None, &mut request)
+    });
+    (request, pending)
 }
 
 #[test]
 fn fuzz_segment_requests() {
-    let (searcher, digest) = open_segment();
+    let searcher = open_segment();
     let seeds = [2, 4, 7, 50, 199].map(|divisor| {
-        let x_terms = [(3, Role::Required), (5, Role::Alternative), (2, Role::Excluded)];
-        let x_terms = x_terms.map(|(divisor, role)| XTerm { keyword: digest(divisor), role });
-        let mut request = Vec::new();
-        searcher.reader().begin_scan(digest(divisor), &x_terms, None, &mut request);
-        searcher.reader().begin_probe([0, 1], digest(divisor), &mut request);
-        request
+        [create_request(&searcher, divisor).0, searcher.reader.create_resident_request(0)].concat()
     });
-    fuzz_decoder(&seeds, move |request| _ = searcher.segment().evaluate(request, &mut Vec::new()));
+    fuzz_decoder(&seeds, move |request| _ = searcher.segment.evaluate(request, &mut Vec::new()));
 }
 
 #[test]
 fn fuzz_segment_replies() {
-    let (searcher, digest) = open_segment();
-    let x_terms = [XTerm { keyword: digest(3), role: Role::Required }];
+    let searcher = open_segment();
     let mut seeds = Vec::new();
     let rounds = [4, 7, 50, 199].map(|divisor| {
-        let mut request = Vec::new();
-        let scan = searcher.reader().begin_scan(digest(divisor), &x_terms, None, &mut request);
-        let probe = searcher.reader().begin_probe([3, 4], digest(3), &mut request);
-        searcher.segment().evaluate(&request, seeds.push_mut(Vec::new())).unwrap();
+        let (request, [scan, probe]) = create_request(&searcher, divisor);
+        searcher.segment.evaluate(&request, seeds.push_mut(Vec::new())).unwrap();
         (divisor, scan, probe)
     });
     fuzz_decoder(&seeds, move |input| {
         for (divisor, scan, probe) in &rounds {
             let mut reply = input;
-            let Ok(Some(candidates)) = searcher.reader().read_candidates(scan, &mut reply) else {
+            let Ok(Some(postings)) = searcher.reader.read_postings(scan, &mut reply) else {
                 continue;
             };
-            let mut matches = candidates.ordinals().to_vec();
-            matches.retain(|ordinal| candidates.is_exact() || ordinal % 3 == 0);
+            let mut matches = postings.members().to_vec();
+            matches.retain(|ordinal| ordinal % 3 == 0);
             matches.sort_unstable();
             let expected = (0..DOCUMENT_COUNT).step_by(3 * usize::from(*divisor));
             assert_eq!(matches, Vec::from_iter(expected.filter(|_| DIVISORS.contains(divisor))));
-            if let Ok(outcomes) = searcher.reader().read_outcomes(probe, &mut reply) {
-                assert_eq!(outcomes.ordinals(), [3]);
+            if let Ok(Some(outcomes)) = searcher.reader.read_postings(probe, &mut reply) {
+                assert_eq!(outcomes.members(), [3]);
             }
         }
     });

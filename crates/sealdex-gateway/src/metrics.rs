@@ -38,12 +38,17 @@ impl Metrics {
     }
 
     /// Encodes all metrics. `status` is `None` if the cluster is unavailable.
-    pub fn encode_text(&self, status: Option<&ClusterStatus>) -> String {
+    pub fn encode_text(&self, status: Option<&ClusterStatus>, server_search_count: u64) -> String {
         let mut registry = Registry::with_prefix("sealdex");
         let (help, durations) = ("Time until the response head", self.request_durations.clone());
         registry.register_with_unit("request_duration", help, Unit::Seconds, durations);
         register_traffic(&mut registry, "server", &FOREGROUND_TRAFFIC);
         register_traffic(&mut registry, "bulk", &BULK_TRAFFIC);
+        registry.register(
+            "searches_on_servers",
+            "Searches that sent a scan or a probe",
+            ConstCounter::new(server_search_count),
+        );
         let has_leader = status.is_some_and(|status| status.leader.is_some());
         register_gauges(&mut registry, "has_leader", &has_leader.into());
         if let Some(status) = status {

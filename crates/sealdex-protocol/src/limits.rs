@@ -18,8 +18,6 @@ pub const MAX_PAGE_IDS: usize = 1_000_000;
 pub const MAX_CHECKS_FOR_COUNT: usize = 20_000;
 /// Records that a search may read in vain to fill one page.
 pub const MAX_MISMATCHES_FOR_PAGE: usize = 100_000;
-/// Bytes of posting lists that a client caches.
-pub const MAX_LIST_CACHE_BYTES: u64 = 512 << 20;
 /// Postings that the large searches of a client have requested and not yet decoded.
 pub const MAX_POSTINGS_IN_FLIGHT: usize = 32 << 20;
 /// How long a search waits for the outdated documents that it depends on to be indexed again.

@@ -85,7 +85,7 @@ pub enum Purpose {
     HeadExchange = 30,
     /// Tags the hash of a segment's file. The scope is the segment's ID.
     SegmentTrailer = 31,
-    /// Derives the tokens of a segment's posting lists and pair lists.
+    /// Derives the tokens of a segment's posting lists and columns.
     ListToken = 32,
     /// Encrypts a segment's postings.
     Posting = 33,
@@ -95,12 +95,16 @@ pub enum Purpose {
     SegmentRandomness = 38,
     /// Encrypts a segment's summary.
     Summary = 39,
-    /// Orders the columns of a segment's pair matrices.
-    ColumnOrder = 42,
     /// Authenticates a segment's lists, dictionary buckets and pages.
     ListTag = 43,
     /// Derives the targets and the MACs of a segment's cross-tag cells.
     CrossTagCell = 44,
+    /// Assigns x-terms to filter columns, in the same way in every segment.
+    ColumnChoice = 45,
+    /// Encrypts a segment's resident index.
+    ResidentIndex = 46,
+    /// Encrypts the tables and resident indexes that a gateway keeps on its disk.
+    DiskCache = 47,
 }
 
 /// The keyed hash of a document ID. Only the trusted side sees it.
@@ -111,6 +115,20 @@ pub struct DocumentHash(pub u128);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct KeywordDigest(pub [u8; 16]);
 
+impl KeywordDigest {
+    /// Returns the digest as an integer, which compares and hashes faster.
+    #[inline]
+    pub fn to_integer(self) -> u128 {
+        u128::from_le_bytes(self.0)
+    }
+
+    /// Returns a uniformly distributed index below `count`.
+    #[inline]
+    pub(crate) fn select_index(self, count: usize) -> usize {
+        ((u64::from(self.to_integer() as u32) * count as u64) >> 32) as usize
+    }
+}
+
 /// The keys of one cluster.
 #[derive(Clone, Debug)]
 pub struct Keys {
@@ -118,6 +136,7 @@ pub struct Keys {
     cluster_id: [u8; 16],
     document_key: SecretKey,
     keyword_key: SecretKey,
+    column_key: SecretKey,
 }
 
 impl Keys {
@@ -128,6 +147,7 @@ impl Keys {
             cluster_id,
             document_key: derive_key(master_key, &cluster_id, Purpose::DocumentHash, &[]),
             keyword_key: derive_key(master_key, &cluster_id, Purpose::KeywordDigest, &[]),
+            column_key: derive_key(master_key, &cluster_id, Purpose::ColumnChoice, &[]),
         }
     }
 
@@ -140,6 +160,10 @@ impl Keys {
     /// Document hashes and keyword digests are the same under them.
     pub fn derive_run_keys(&self, run_id: [u8; 16]) -> Self {
         Self { master_key: MasterKey(self.derive_key(Purpose::Run, &run_id)), ..self.clone() }
+    }
+
+    pub(crate) fn get_column_key(&self) -> &SecretKey {
+        &self.column_key
     }
 
     /// Hashes a document ID.

@@ -5,4 +5,7 @@
 
 pub mod envelope;
 pub mod keys;
+pub mod ordinals;
+pub mod resident;
+pub mod search;
 pub mod segment;

@@ -5,20 +5,18 @@ use crate::format::absence::{ProofSource, is_list_absent};
 use crate::format::blocks::PAYLOAD_BYTES;
 use crate::format::layout::PAGE_BYTES;
 use crate::format::list::{
-    DICTIONARY_CELL_BYTES, MAX_HEADER_BYTES, decode_header, expand_tokens, get_header_length,
+    DICTIONARY_CELL_BYTES, LIST_HEADER_BYTES, ListShape, decode_header, expand_tokens,
 };
 use crate::format::loops::compact_values;
-use crate::format::matrix::{MATRIX_SALT_BYTES, MatrixKind};
 use crate::format::modular::TAG_BYTES;
 use crate::format::table::{CellSet, find_cells, select_bucket};
 use crate::view::SegmentView;
 
-/// A posting list or a pair list in the heap.
+/// A posting list in the heap.
 #[derive(Clone, Copy)]
 pub(crate) struct List {
-    pub entry_count: u32,
-    pub matrix: MatrixKind,
-    /// The payload offset of the first byte after the header and any salt.
+    pub shape: ListShape,
+    /// The payload offset of its header.
     pub offset: usize,
 }
 
@@ -26,7 +24,7 @@ pub(crate) struct List {
 #[derive(Default)]
 pub(crate) struct DictionaryReader {
     tokens: Vec<u128>,
-    /// The label and the header mask of each token.
+    /// The locator and the header mask of each token.
     masks: Vec<[u128; 2]>,
     /// The index of a token, and the dictionary cells that may belong to it.
     cells: Vec<(usize, CellSet)>,
@@ -36,63 +34,53 @@ pub(crate) struct DictionaryReader {
 }
 
 impl DictionaryReader {
-    /// Discards all tokens and their lists.
-    pub fn clear(&mut self) {
-        self.tokens.clear();
-        self.lists.clear();
-    }
-
-    /// Queues `tokens` for the next `find_lists`.
-    #[inline]
-    pub fn add_tokens(&mut self, tokens: impl Iterator<Item = u128>) {
-        self.tokens.extend(tokens);
-    }
-
-    /// Returns the list of each token that `find_lists` has looked up, where it exists.
-    pub fn get_lists(&self) -> &[Option<List>] {
-        &self.lists
-    }
-
-    /// Looks up the queued tokens in lockstep, so that their cache misses overlap.
-    pub fn find_lists(&mut self, view: &SegmentView) -> Result<(), IndexError> {
+    /// Returns the list of each of `list_tokens`, where it exists. The lookups run in lockstep, so
+    /// that their cache misses overlap.
+    pub fn find_lists(
+        &mut self,
+        view: &SegmentView,
+        list_tokens: impl Iterator<Item = u128>,
+    ) -> Result<&[Option<List>], IndexError> {
         let Self { tokens, masks, cells, headers, lists } = self;
-        let start = lists.len();
-        if start == tokens.len() {
-            return Ok(());
-        }
+        tokens.clear();
+        tokens.extend(list_tokens);
+        lists.clear();
         lists.resize(tokens.len(), None);
-        let (tokens, lists) = (&tokens[start..], &mut lists[start..]);
-        let (file, dictionary) = (&view.file, &view.layout.dictionary);
-        expand_tokens(view.hash, tokens.len(), |index| tokens[index], masks);
-        let get_bucket = |label| select_bucket(label, dictionary.bucket_count);
-        dictionary.prefetch_buckets(file, masks.iter().map(|&[label, _]| get_bucket(label)));
+        let file = &view.file;
+        let dictionary = &view.layout.dictionary;
+        expand_tokens(view.hash, tokens, masks);
+        let get_bucket = |locator| select_bucket(locator, dictionary.bucket_count);
+        dictionary.prefetch_buckets(file, masks.iter().map(|&[locator, _]| get_bucket(locator)));
         cells.clear();
-        for (index, &[label, _]) in masks.iter().enumerate() {
-            let bucket = dictionary.read_bucket(file, get_bucket(label))?;
-            cells.push((index, find_cells(bucket, label as u16)));
+        for (index, &[locator, _]) in masks.iter().enumerate() {
+            let bucket = dictionary.read_bucket(file, get_bucket(locator))?;
+            cells.push((index, find_cells(bucket, locator as u16)));
         }
         let found_count = compact_values(cells, |(_, found)| found.count > 0);
         let cells = &cells[..found_count];
         file.prefetch_short_ranges(cells.iter().map(|&(_, found)| dictionary.get_range(found)));
         headers.clear();
         for &(index, found) in cells {
-            let [label, _] = masks[index];
+            let [locator, _] = masks[index];
             for offset in dictionary.list_offsets(found) {
                 let cell = file.read_integer(offset, DICTIONARY_CELL_BYTES)?;
-                headers.extend(view.layout.locate_header(label, cell).map(|start| (index, start)));
+                headers
+                    .extend(view.layout.locate_header(locator, cell).map(|start| (index, start)));
             }
         }
         file.prefetch_short_ranges(headers.iter().map(|&(_, start)| start..start + PAYLOAD_BYTES));
         for &(index, offset) in headers.iter() {
             let [_, header_mask] = masks[index];
-            let header = decode_header(file.read_integer(offset, MAX_HEADER_BYTES)?, header_mask);
-            if let Some((entry_count, matrix)) = header {
-                let salt_bytes = if matrix == MatrixKind::Absent { 0 } else { MATRIX_SALT_BYTES };
-                let offset = offset + get_header_length(entry_count) + salt_bytes;
-                lists[index] = Some(List { entry_count, matrix, offset });
+            let header = decode_header(file.read_integer(offset, LIST_HEADER_BYTES)?, header_mask);
+            if let Some(length) = header {
+                let shape = ListShape::new(length, view.layout.column_count);
+                if length == 0 || offset + shape.locate_postings().end > view.layout.heap.end {
+                    return Err(IndexError::Corrupt { reason: "a list length is invalid" });
+                }
+                lists[index] = Some(List { shape, offset });
             }
         }
-        Ok(())
+        Ok(lists)
     }
 }
 

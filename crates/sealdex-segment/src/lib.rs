@@ -11,7 +11,6 @@ pub mod format;
 
 mod dictionary;
 mod error;
-mod pair_lists;
 mod postings;
 mod probe;
 mod request;

@@ -1,78 +1,73 @@
-//! Copies the units of a posting list that hold a scan's survivors.
+//! Copies the postings of a scan's survivors.
 
 use crate::IndexError;
 use crate::dictionary::List;
-use crate::format::bits::read_word;
+use crate::format::bits::decode_integer;
 use crate::format::blocks::PAYLOAD_BYTES;
-use crate::format::list::{count_posting_bytes, count_units};
-use crate::format::modular::TAG_BYTES;
+use crate::format::list::{POSTING_BYTES, TAGGED_POSTING_BYTES};
 use crate::view::SegmentView;
 
-/// The number of units that are prefetched ahead of the one being copied.
+/// The number of postings that are prefetched ahead of the one being copied.
 const PREFETCH_DISTANCE: usize = 32;
 
-/// Returns `units`, if reading only them checks fewer blocks than reading the whole list.
+/// Whether reading only `positions` checks fewer blocks than reading all postings of `list`.
 #[inline]
-fn get_sparse_units<'a>(
-    view: &SegmentView,
-    list: List,
-    units: Option<&'a [u32]>,
-) -> Option<&'a [u32]> {
-    let length = count_posting_bytes(list.entry_count, view.layout.unit_bytes);
-    units.filter(|units| units.len() <= length / PAYLOAD_BYTES + 1)
+fn is_sparse(list: List, positions: &[u32]) -> bool {
+    positions.len() <= list.shape.locate_postings().len() / PAYLOAD_BYTES + 1
 }
 
 #[inline(always)]
-fn prefetch_units<'a>(view: &SegmentView, list: List, units: impl Iterator<Item = &'a u32>) {
-    let stride = view.layout.unit_bytes + TAG_BYTES;
-    let offsets = units.map(|&unit| list.offset + unit as usize * stride);
-    view.file.prefetch_short_ranges(offsets.map(|offset| offset..offset + stride));
+fn get_posting_offset(list: List, position: u32) -> usize {
+    list.offset + list.shape.locate_postings().start + position as usize * TAGGED_POSTING_BYTES
+}
+
+#[inline(always)]
+fn prefetch_positions<'a>(
+    view: &SegmentView,
+    list: List,
+    positions: impl Iterator<Item = &'a u32>,
+) {
+    let offsets = positions.map(|&position| get_posting_offset(list, position));
+    view.file.prefetch_short_ranges(offsets.map(|offset| offset..offset + TAGGED_POSTING_BYTES));
 }
 
 /// Prefetches the start of what [`write_postings`] reads.
 #[inline]
-pub(crate) fn prefetch_postings(view: &SegmentView, list: List, units: Option<&[u32]>) {
-    let length = count_posting_bytes(list.entry_count, view.layout.unit_bytes);
-    match get_sparse_units(view, list, units) {
-        Some(units) => prefetch_units(view, list, units.iter().take(PREFETCH_DISTANCE)),
-        None => view.file.prefetch_range(list.offset, length),
+pub(crate) fn prefetch_postings(view: &SegmentView, list: List, positions: &[u32]) {
+    if is_sparse(list, positions) {
+        prefetch_positions(view, list, positions.iter().take(PREFETCH_DISTANCE));
+    } else {
+        view.file.prefetch_range(get_posting_offset(list, 0), list.shape.locate_postings().len());
     }
 }
 
-/// Appends `units` of `list` to `reply`, or all units for `None`. Returns the sum of their tags.
+/// Appends the postings at `positions` of `list` to `reply`. Returns the sum of their tags.
 #[inline(never)]
 pub(crate) fn write_postings(
     view: &mut SegmentView,
     list: List,
-    units: Option<&[u32]>,
+    positions: &[u32],
     reply: &mut Vec<u8>,
 ) -> Result<u128, IndexError> {
-    let unit_bytes = view.layout.unit_bytes;
-    let stride = unit_bytes + TAG_BYTES;
-    let unit_count = units.map_or(count_units(list.entry_count), <[u32]>::len);
-    let start = reply.len();
-    // Each unit is stored as a whole word, whose end the next unit overwrites.
-    reply.resize(start + unit_count * unit_bytes + size_of::<u64>(), 0);
-    let output = &mut reply[start..];
+    reply.reserve(positions.len() * POSTING_BYTES);
     let mut tag_sum = 0;
-    let mut copy_unit = |index: usize, word: u64, tag: u64| {
-        output[index * unit_bytes..][..size_of::<u64>()].copy_from_slice(&word.to_le_bytes());
-        tag_sum += u128::from(tag);
+    let mut copy_posting = |tagged: u128| {
+        reply.extend_from_slice(&tagged.to_le_bytes()[..POSTING_BYTES]);
+        tag_sum += tagged >> (8 * POSTING_BYTES);
     };
-    if let Some(units) = get_sparse_units(view, list, units) {
-        for (index, &unit) in units.iter().enumerate() {
-            prefetch_units(view, list, units.get(index + PREFETCH_DISTANCE).into_iter());
-            let tagged = view.file.read_integer(list.offset + unit as usize * stride, stride)?;
-            copy_unit(index, tagged as u64, (tagged >> (8 * unit_bytes % 64)) as u64);
+    if is_sparse(list, positions) {
+        for (index, &position) in positions.iter().enumerate() {
+            prefetch_positions(view, list, positions.get(index + PREFETCH_DISTANCE).into_iter());
+            let offset = get_posting_offset(list, position);
+            copy_posting(view.file.read_integer(offset, TAGGED_POSTING_BYTES)?);
         }
     } else {
-        let length = count_posting_bytes(list.entry_count, unit_bytes);
-        let bytes = view.file.read_bytes(list.offset, length)?;
-        for index in 0..unit_count {
-            let offset = units.map_or(index, |units| units[index] as usize) * stride;
-            copy_unit(index, read_word(bytes, offset), read_word(bytes, offset + unit_bytes));
+        let length = list.shape.locate_postings().len();
+        let bytes = view.file.read_bytes(get_posting_offset(list, 0), length)?;
+        let postings = bytes.as_chunks::<TAGGED_POSTING_BYTES>().0;
+        for &position in positions {
+            copy_posting(decode_integer(postings[position as usize]));
         }
     }
-    reply.truncate(start + unit_count * unit_bytes);
     Ok(tag_sum)
 }

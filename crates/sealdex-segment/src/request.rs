@@ -1,14 +1,19 @@
 //! Parses requests. `docs/scheme.md` gives the grammar.
 
+use std::ops::Range;
+
 use crate::format::cross_tags::ADDRESS_BYTES;
+use crate::format::list::ListShape;
 use crate::format::wire::{
-    MalformedMessage, PairTerm, opcode, take_array, take_bytes, take_varint,
+    MalformedMessage, REPLY_LIMIT_UNIT, Selector, opcode, take_array, take_bytes, take_varint,
 };
 
 pub(crate) enum Request<'a> {
     Summary,
     Scan(ScanRequest<'a>),
     Probe(ProbeRequest<'a>),
+    /// A range of the attachment.
+    Read(Range<usize>),
 }
 
 impl<'a> Request<'a> {
@@ -19,6 +24,10 @@ impl<'a> Request<'a> {
             [opcode::SUMMARY] => Ok(Self::Summary),
             [opcode::SCAN] => ScanRequest::parse(input).map(Self::Scan),
             [opcode::PROBE] => ProbeRequest::parse(input).map(Self::Probe),
+            [opcode::READ] => {
+                let offset = take_varint(input)? as usize;
+                Ok(Self::Read(offset..offset + take_varint(input)? as usize))
+            }
             _ => Err(MalformedMessage("the opcode is unknown")),
         }
     }
@@ -26,9 +35,9 @@ impl<'a> Request<'a> {
 
 pub(crate) struct ScanRequest<'a> {
     pub list_token: u128,
-    /// The limit on the pair lists and postings in the reply.
+    /// The limit on the chunks and postings in the reply.
     pub max_reply_bytes: usize,
-    terms: &'a [[u8; PairTerm::ENCODED_BYTES]],
+    selectors: &'a [[u8; Selector::ENCODED_BYTES]],
 }
 
 impl<'a> ScanRequest<'a> {
@@ -36,19 +45,20 @@ impl<'a> ScanRequest<'a> {
         let list_token = u128::from_le_bytes(take_array(input)?);
         let max_reply_bytes = match take_varint(input)? {
             0 => usize::MAX,
-            limit => limit as usize,
+            limit => limit as usize * REPLY_LIMIT_UNIT as usize,
         };
-        let term_count = take_varint(input)? as usize;
-        let terms = take_bytes(input, PairTerm::ENCODED_BYTES * term_count)?.as_chunks().0;
-        Ok(Self { list_token, max_reply_bytes, terms })
+        let [selector_count] = take_array(input)?;
+        let selectors = take_bytes(input, Selector::ENCODED_BYTES * usize::from(selector_count))?;
+        Ok(Self { list_token, max_reply_bytes, selectors: selectors.as_chunks().0 })
     }
 
-    pub fn list_terms(&self) -> impl ExactSizeIterator<Item = PairTerm> {
-        self.terms.iter().map(PairTerm::decode)
-    }
-
-    pub fn list_pair_tokens(&self) -> impl Iterator<Item = u128> {
-        self.list_terms().map(|term| term.token)
+    /// Iterates over the selectors that apply to a list of `shape`.
+    #[inline]
+    pub fn iter_selectors(
+        &self,
+        shape: ListShape,
+    ) -> impl ExactSizeIterator<Item = Selector> + Clone {
+        shape.get_applied_selectors(self.selectors).iter().map(Selector::decode)
     }
 }
 

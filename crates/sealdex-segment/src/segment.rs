@@ -1,6 +1,7 @@
 //! Opens a segment file and dispatches requests.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use smallvec::SmallVec;
 
@@ -8,7 +9,7 @@ use crate::IndexError;
 use crate::format::blocks::{BlockReader, PAYLOAD_BYTES, PagePrefetcher, skip_repeated_pages};
 use crate::format::cipher::PublicHash;
 use crate::format::layout::{HEADER_BYTES, Header, Layout};
-use crate::format::wire::write_varint;
+use crate::format::wire::{MAX_READ_BYTES, MalformedMessage, write_varint};
 use crate::probe::ProbeEvaluator;
 use crate::request::Request;
 use crate::scan::ScanEvaluator;
@@ -143,6 +144,9 @@ fn evaluate_batch(
         match request {
             Request::Scan(request) => scans.push(request),
             Request::Probe(request) => probes.push(request),
+            Request::Read(range) => {
+                view.file.prefetch_range(locate_attached_range(view, range)?, range.len())
+            }
             Request::Summary => {}
         }
     }
@@ -160,11 +164,26 @@ fn evaluate_batch(
                 scan_index += 1;
             }
             Request::Probe(request) => probe.write_reply(request, replies),
+            Request::Read(range) => {
+                let offset = locate_attached_range(view, range)?;
+                replies.extend_from_slice(view.file.read_bytes(offset, range.len())?);
+            }
             Request::Summary => read_summary(view, replies)?,
         }
         check_reply_length(replies.len())?;
     }
     Ok(())
+}
+
+/// Returns the payload offset of `range` of the attachment.
+fn locate_attached_range(
+    view: &SegmentView,
+    range: &Range<usize>,
+) -> Result<usize, MalformedMessage> {
+    if range.end > view.layout.attachment.len() || range.len() > MAX_READ_BYTES {
+        return Err(MalformedMessage("a read exceeds the attachment or 16 MiB"));
+    }
+    Ok(view.layout.attachment.start + range.start)
 }
 
 fn read_summary(view: &mut SegmentView, reply: &mut Vec<u8>) -> Result<(), IndexError> {

@@ -1,6 +1,6 @@
-//! Times the segment builder, and each phase of a search, in one process.
+//! Times the segment builder and searches in one process.
 //!
-//! `cargo run --release -- --documents 1000000 --segments 4 --budgets 0,10`
+//! `cargo run --release -- --documents 1000000 --segments 4 --resident-counts 0,4096`
 
 mod search;
 mod source;
@@ -10,9 +10,12 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use cpu_time::ProcessTime;
-use sealdex_bench::workload::{Corpus, RealCorpus, create_rng, generate_common_query};
+use sealdex_bench::workload::{
+    Corpus, RealCorpus, create_rng, generate_common_query, generate_day_query,
+};
 use sealdex_scheme::keys::{Keys, MasterKey};
-use sealdex_scheme::segment::{BuildOptions, InProcessSearcher, build_segment};
+use sealdex_scheme::search::InProcessSearcher;
+use sealdex_scheme::segment::{BuildOptions, build_segment};
 
 use crate::search::{Mix, measure_mix};
 use crate::source::Source;
@@ -32,13 +35,10 @@ struct Arguments {
     /// A JSONL corpus to use instead of generated documents.
     #[arg(long)]
     real: Option<PathBuf>,
-    /// Pair-list budgets to compare, in bytes for each pair.
-    #[arg(long, value_delimiter = ',', default_values_t = [BuildOptions::default().pair_list_bytes_per_pair])]
-    budgets: Vec<u8>,
-    /// Numbers of searches that share one message.
-    #[arg(long, value_delimiter = ',', default_values_t = [1, 16])]
-    batch_sizes: Vec<usize>,
-    /// Number of `firm` or `real` searches. `common` runs one twentieth as many.
+    /// Numbers of resident keywords to compare.
+    #[arg(long, value_delimiter = ',', default_values_t = [BuildOptions::default().resident_keyword_count])]
+    resident_counts: Vec<usize>,
+    /// Number of `day`, `firm` or `real` searches. `common` runs one twentieth as many.
     #[arg(long, default_value_t = 40_000)]
     searches: usize,
     /// Asks Linux for 2 MiB pages for the segments.
@@ -56,7 +56,7 @@ fn main() -> anyhow::Result<()> {
         let corpus = RealCorpus::read_file(path)?;
         let queries = (0..arguments.searches).map(|_| corpus.generate_query(rng)).collect();
         let mix = Mix { name: "real", queries };
-        return compare_budgets(&arguments, keys, &[Source::from_real(keys, &corpus)], &[mix]);
+        return compare_options(&arguments, keys, &[Source::from_real(keys, &corpus)], &[mix]);
     }
     let corpus = Corpus::new(arguments.seed, arguments.documents);
     let sources: Vec<_> = (0..arguments.segments)
@@ -69,18 +69,23 @@ fn main() -> anyhow::Result<()> {
     let firm = Mix { name: "firm", queries: firm.collect() };
     let common = (0..arguments.searches / 20).map(|_| to_words(generate_common_query(rng)));
     let common = Mix { name: "common", queries: common.collect() };
-    compare_budgets(&arguments, keys, &sources, &[firm, common])
+    let numbers = (0..arguments.searches as u64)
+        .map(|index| (index * 0x9e37_79b9 % u64::from(arguments.documents)) as u32);
+    let day =
+        numbers.map(|number| to_words(generate_day_query(&corpus.generate_document(number), rng)));
+    let day = Mix { name: "day", queries: day.collect() };
+    compare_options(&arguments, keys, &sources, &[day, firm, common])
 }
 
-fn compare_budgets(
+fn compare_options(
     arguments: &Arguments,
     keys: &Keys,
     sources: &[Source],
     mixes: &[Mix],
 ) -> anyhow::Result<()> {
     let pair_count = sources.iter().map(Source::count_pairs).sum::<usize>() as f64;
-    for &pair_list_bytes_per_pair in &arguments.budgets {
-        let options = BuildOptions { pair_list_bytes_per_pair };
+    for &resident_keyword_count in &arguments.resident_counts {
+        let options = BuildOptions { resident_keyword_count };
         let (mut cpu_time, mut wall_time, mut file_bytes) = (Duration::ZERO, Duration::ZERO, 0);
         let initial_memory = read_memory_mebibytes("VmRSS:");
         let (mut searchers, mut peak_memory) = (Vec::new(), None);
@@ -102,18 +107,17 @@ fn compare_budgets(
             searchers.push(InProcessSearcher::open(keys, mapping)?);
         }
         println!(
-            "budget {pair_list_bytes_per_pair}: {:.1} bytes/pair, build {:.0} CPU ns/pair, \
-             {wall_time:.1?}, peak memory +{} MiB, {:?}",
+            "{resident_keyword_count} resident: {:.1} bytes/pair, build {:.0} CPU ns/pair, \
+             {wall_time:.1?}, peak memory +{} MiB, {} columns, {} MiB resident",
             file_bytes as f64 / pair_count,
             cpu_time.as_nanos() as f64 / pair_count,
             peak_memory.unwrap_or(0),
-            searchers[0].reader(),
+            searchers[0].segment.header().column_count,
+            searchers[0].reader.count_resident_bytes() >> 20,
         );
         for mix in mixes {
             search::check_answers(keys, &mut searchers, sources, mix)?;
-            for &batch_size in &arguments.batch_sizes {
-                measure_mix(keys, &searchers, mix, batch_size)?;
-            }
+            measure_mix(keys, &mut searchers, mix)?;
         }
     }
     Ok(())

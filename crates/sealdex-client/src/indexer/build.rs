@@ -16,7 +16,8 @@ use super::{Indexer, policy};
 use crate::Result;
 use crate::cluster::{ObjectWriter, run_blocking};
 use crate::snapshot::{
-    HashedRecord, PairFilter, PurgePoint, RecordLocation, RunDescriptor, RunFormat, RunTable,
+    HashedRecord, PairFilter, PurgePoint, RecordLocation, RunDescriptor, RunFormat, RunSections,
+    RunTable,
 };
 
 const MAX_CONCURRENT_RUNS: usize = 10;
@@ -163,7 +164,8 @@ impl Indexer {
         let weight = policy::get_weight(records.0.len() as u64, pair_count);
         let _memory = self.workers.reserve_memory(weight).await?;
         let (id, keys) = (SegmentId::generate(), self.cluster.keys.derive_run_keys(run.0));
-        let build = move || build_segment(&keys, id.0, &records, &BuildOptions::default());
+        let options = BuildOptions { resident_keyword_count: self.config.resident_keyword_count };
+        let build = move || build_segment(&keys, id.0, &records, &options);
         let bytes =
             self.workers.run_build(weight, self.snapshots.has_recent_search(), build).await?;
         let _upload = self.workers.reserve_upload(weight).await?;
@@ -188,12 +190,12 @@ fn serialize_records(records: Vec<HashedRecord>) -> (Bytes, RunFormat, LocatedRe
     let iter_records = || located.iter().map(|(hashed, _)| &hashed.record);
     let vocabulary = Vocabulary::build(iter_records().flat_map(|record| record.iter_vocabulary()));
     let (pair_filter, filter_rows) = PairFilter::build(iter_records());
-    let format = RunFormat::WithTable {
+    let format = RunFormat::Segment7(RunSections {
         pair_filter,
         table_bytes: data.len() as u64,
         vocabulary_bytes: vocabulary.len() as u64,
         outdated_record_count: iter_records().filter(|record| record.is_outdated()).count() as u32,
-    };
+    });
     let records_start = data.len() + pad_length(vocabulary.len()) + filter_rows.len();
     data.reserve_exact(records_start - data.len() + offset as usize);
     data.extend(vocabulary);

@@ -7,9 +7,8 @@ use smallvec::SmallVec;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
-use super::batch::SearchContext;
-use super::matches::Matches;
-use super::plan::Plan;
+use super::batch::{ExecutedSearch, SearchContext};
+use super::plan::PlannedSearch;
 use crate::Result;
 
 /// A batch takes no further call once it has this many searches.
@@ -30,18 +29,18 @@ const SPARSE_BATCH_SEARCHES: usize = 2;
 /// That applies only while the running batches times the servers are fewer than this.
 const MAX_SPARSE_SERVER_BATCHES: usize = 30;
 
-/// For each plan its matches, or `None` if it is too large for a batch.
-pub(super) type BatchOutcomes = SmallVec<[Option<Matches>; 1]>;
+/// A search is `None` if it is too large for a batch.
+pub(super) type BatchOutcomes = SmallVec<[Option<ExecutedSearch>; 1]>;
 
-/// The plans of one call, which join the same batch. Usually there is one.
-pub(super) struct QueuedPlans {
-    pub plans: SmallVec<[Plan; 1]>,
+/// The searches of one call, which join the same batch. Usually there is one.
+pub(super) struct QueuedSearches {
+    pub searches: SmallVec<[PlannedSearch; 1]>,
     pub reply: oneshot::Sender<Result<BatchOutcomes>>,
 }
 
 pub(super) async fn dispatch_batches(
     context: Arc<SearchContext>,
-    mut queue: mpsc::Receiver<QueuedPlans>,
+    mut queue: mpsc::Receiver<QueuedSearches>,
 ) {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BATCHES));
     while let Ok(permit) = permits.clone().acquire_owned().await
@@ -53,10 +52,15 @@ pub(super) async fn dispatch_batches(
         let (mut searches, mut replies) =
             (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
         let mut next = Some(first);
-        while let Some(QueuedPlans { plans, reply }) = next {
-            replies.push((reply, plans.len()));
-            searches.extend(plans);
+        while let Some(QueuedSearches { searches: queued, reply }) = next {
+            if !reply.is_closed() {
+                replies.push((reply, queued.len()));
+                searches.extend(queued);
+            }
             next = if searches.len() < MAX_BATCH_SEARCHES { queue.try_recv().ok() } else { None };
+        }
+        if searches.is_empty() {
+            continue;
         }
         let is_full = searches.len() >= MAX_BATCH_SEARCHES;
         let interval = BATCH_INTERVAL_PER_SERVER
@@ -66,9 +70,18 @@ pub(super) async fn dispatch_batches(
         let is_sparse = searches.len() <= SPARSE_BATCH_SEARCHES
             && running_count * (server_count as usize) < MAX_SPARSE_SERVER_BATCHES;
         let context = context.clone();
-        let searches = Arc::from(searches);
+
         let batch = tokio::spawn(async move {
-            let results = context.snapshots.retry_read(|| context.run_batch(&searches)).await;
+            let abandonment = async {
+                for (reply, _) in &mut replies {
+                    reply.closed().await;
+                }
+            };
+            let results = tokio::select! {
+                biased;
+                results = context.snapshots.retry_read(|| context.execute_batch(&searches)) => results,
+                () = abandonment => return,
+            };
             drop(searches);
             match results {
                 Ok(all) => {
@@ -91,7 +104,7 @@ pub(super) async fn dispatch_batches(
 }
 
 /// Lets the runnable tasks queue their searches. An idle runtime returns at once.
-async fn wait_for_ready_searches(queue: &mpsc::Receiver<QueuedPlans>) {
+async fn wait_for_ready_searches(queue: &mpsc::Receiver<QueuedSearches>) {
     let mut previous_length = None;
     while queue.len() < MAX_AWAITED_CALLS && previous_length != Some(queue.len()) {
         previous_length = Some(queue.len());

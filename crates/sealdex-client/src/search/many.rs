@@ -40,11 +40,11 @@ async fn run_step(
     let epoch = client.0.snapshots.get_current_epoch();
     // Servers see the order within a batch, and the caller's order is often that of the keywords.
     let mut indexes =
-        Vec::from_iter((0..searches.len()).filter(|&index| !searches[index].runs_alone));
+        Vec::from_iter((0..searches.len()).filter(|&index| searches[index].is_batchable));
     indexes.shuffle(&mut rand::rng());
     if !indexes.is_empty() {
         let shuffled = Vec::from_iter(indexes.iter().map(|&index| searches[index].clone()));
-        let mut batched = client.0.searcher.join_batch(&shuffled).await;
+        let mut batched = client.0.searcher.join_batch(&shuffled, None).await;
         for (position, index) in indexes.into_iter().enumerate() {
             outcomes[index] =
                 batched.as_mut().map(|all| all[position].take()).map_err(|error| error.clone());

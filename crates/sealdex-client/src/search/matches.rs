@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use fixedbitset::FixedBitSet;
 use itertools::Either;
 use rand::seq::SliceRandom;
 use sealdex_text::query::Query;
 use sealdex_transport::Lane;
 use smallvec::SmallVec;
 
-use super::probe::BranchMatches;
 use super::trace::TraceMessage;
 use crate::Result;
 use crate::cluster::{Cluster, run_concurrently};
@@ -50,32 +48,6 @@ impl RunMatches {
 }
 
 impl Matches {
-    /// Adds the matches of a branch that are not `hidden`. Those of one run must be consecutive.
-    pub fn add_branch(&mut self, run_index: usize, found: BranchMatches, hidden: &FixedBitSet) {
-        let BranchMatches { mut possible, mut certain, .. } = found;
-        possible.remove_bits(hidden);
-        certain.iter_mut().for_each(|certain| certain.remove_bits(hidden));
-        if self.runs.last().is_some_and(|earlier| earlier.run_index == run_index)
-            && let Some(earlier) = self.runs.pop()
-        {
-            let document_count = hidden.len() as u32;
-            possible = OrdinalSet::from_union([possible, earlier.possible], document_count);
-            certain = certain
-                .zip(earlier.certain)
-                .map(|(left, right)| OrdinalSet::from_union([left, right], document_count));
-        }
-        if !possible.is_empty() {
-            self.runs.push(RunMatches { run_index, possible, certain });
-        }
-    }
-
-    /// Returns the possible matches in the run at `run_index` of the catalog.
-    pub fn get_possible(&self, run_index: usize) -> OrdinalSet {
-        let runs = self.runs.iter().filter(|run| run.run_index == run_index);
-        let document_count = self.catalog.runs[run_index].descriptor.document_count;
-        OrdinalSet::from_union(runs.map(|run| &run.possible), document_count)
-    }
-
     pub fn count_candidates(&self) -> usize {
         self.tail.len() + self.runs.iter().map(|run| run.possible.count_ordinals()).sum::<usize>()
     }

@@ -1,33 +1,32 @@
 //! Searches. Each goes through these stages:
 //!
 //! 1. [`request`] validates it, and [`outdated`] delays it if documents are not indexed for it yet.
-//! 2. [`plan`] chooses its s-terms.
-//! 3. [`scan`] finds candidates in each run.
-//! 4. [`probe`] settles the remaining terms.
-//! 5. [`matches`](mod@matches) drops deleted documents, adds the [`tail`], and checks the phrases that
-//!    [`prefilter`] leaves open.
+//! 2. [`plan`] orders its terms, and [`scope`] chooses its shards.
+//! 3. [`execute`] scans and probes each segment for the terms that are not resident.
+//! 4. [`mask`] evaluates the plan, and drops deleted and walled documents.
+//! 5. [`matches`](mod@matches) checks the phrases that [`prefilter`] leaves open, and [`tail`] those of
+//!    unsealed documents.
 //! 6. [`page`] selects a page.
 //! 7. [`results`] looks up the IDs.
 //!
 //! [`searcher`] calls them. Concurrent searches share a barrier and all messages: [`dispatch`] forms
-//! their batches, and [`batch`] runs stages 3 and 4 on every run.
+//! their batches, and [`batch`] gives each batch its snapshot.
 
 mod batch;
 mod cursor;
 mod dispatch;
-mod formula;
-mod list_cache;
+mod execute;
 mod many;
+mod mask;
 mod matches;
 mod outdated;
 mod page;
 mod plan;
 mod prefilter;
-mod probe;
 mod request;
 mod results;
 mod round;
-mod scan;
+mod scope;
 mod searcher;
 mod tail;
 mod trace;
@@ -45,6 +44,11 @@ pub use trace::TraceMessage;
 use crate::{Client, Result};
 
 impl Client {
+    /// Returns the number of searches for which this client has sent a scan or a probe.
+    pub fn count_server_searches(&self) -> u64 {
+        self.0.searcher.server_search_count.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Finds exactly the documents that match `request` after every update that was acknowledged
     /// before the call.
     pub async fn search(&self, request: SearchRequest) -> Result<SearchResults> {

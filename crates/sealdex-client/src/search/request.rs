@@ -58,8 +58,8 @@ pub(super) struct PreparedSearch {
     /// Whether some candidates may need a check against their records.
     pub needs_checks: bool,
     pub allows_outdated: bool,
-    /// Whether the shape of the search, which servers see anyway, keeps it out of batches.
-    pub runs_alone: bool,
+    /// Whether the shape of the search, which servers see anyway, lets it join a batch.
+    pub is_batchable: bool,
     pub is_traced: bool,
     pub caller_permits: Option<Arc<Semaphore>>,
 }
@@ -123,7 +123,7 @@ impl PreparedSearch {
             }),
             needs_checks,
             allows_outdated: request.allow_outdated,
-            runs_alone: leaf_count > MAX_BATCHED_TERMS || query.has_prefix() || request.trace,
+            is_batchable: leaf_count <= MAX_BATCHED_TERMS && !query.has_prefix() && !request.trace,
             is_traced: request.trace,
             caller_permits: request.caller_permits,
             query,

@@ -4,24 +4,21 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sealdex_protocol::limits::MAX_POSTINGS_IN_FLIGHT;
 use sealdex_protocol::message::Witness;
-use sealdex_scheme::keys::KeywordDigest;
-use sealdex_scheme::segment::{
-    Candidates, Outcomes, Probe, Scan, SchemeError, SegmentReader, XTerm,
-};
+use sealdex_scheme::segment::{Operation, PendingOperation, Postings, SchemeError, SegmentReader};
 use sealdex_transport::Lane;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::trace::TraceMessage;
 use crate::Result;
 use crate::cluster::{Cluster, Fanout, SegmentReply};
-use crate::snapshot::{OrdinalSet, RunView};
+use crate::snapshot::RunView;
 
 /// The postings that one message on the large lane asks for, unless a single list has more.
 const MAX_MESSAGE_POSTINGS: usize = 1 << 20;
 /// The request and reply of a probe have the size of this many postings.
 const POSTINGS_PER_PROBE: usize = 3;
-/// In a batch, a server declines the scans of a search that would return more from one segment.
-const MAX_BATCHED_REPLY_BYTES: usize = 64 << 10;
+/// In a batch, a server declines a search's first scan of a segment if it would return more.
+const MAX_BATCHED_REPLY_BYTES: u32 = 64 << 10;
 
 /// How the rounds of some runs reach their servers.
 pub(super) struct Route<'a> {
@@ -36,103 +33,62 @@ pub(super) struct Route<'a> {
     pub trace: Option<&'a Mutex<Vec<TraceMessage>>>,
 }
 
-pub(super) enum Reply {
-    Candidates(Candidates),
-    /// The scan exceeds [`MAX_BATCHED_REPLY_BYTES`].
-    TooLarge,
-    Outcomes(Outcomes),
-}
-
-/// Operations with a label of type `L` each. Those of one run should be adjacent.
-pub(super) struct Round<'a, L> {
+/// Operations with an ID of type `I` each. Those of one run should be adjacent.
+pub(super) struct Round<'a, I> {
     route: &'a Route<'a>,
-    number: u8,
+    pub number: u8,
     requests: Vec<u8>,
-    operations: Vec<Operation<'a, L>>,
+    operations: Vec<SentOperation<'a, I>>,
 }
 
-struct Operation<'a, L> {
-    label: L,
+struct SentOperation<'a, I> {
+    id: I,
     run: &'a RunView,
-    pending: Pending,
+    pending: PendingOperation,
     request_bytes: usize,
     /// Estimates the size of the reply. It is 0 in a batch.
     posting_count: usize,
-}
-
-enum Pending {
-    Scan(Scan),
-    Probe(Probe),
 }
 
 fn get_reader(run: &RunView) -> &SegmentReader {
     run.get_reader().expect("a round has only runs with a segment")
 }
 
-impl Route<'_> {
-    pub fn is_batched(&self) -> bool {
-        self.lane == Lane::Interactive
-    }
-}
-
-impl<'a, L> Round<'a, L> {
-    pub fn new(route: &'a Route<'a>, number: u8, capacity: usize) -> Self {
-        let requests = Vec::with_capacity(128 * capacity);
-        Self { route, number, requests, operations: Vec::with_capacity(capacity) }
+impl<'a, I: Copy> Round<'a, I> {
+    pub fn new(route: &'a Route<'a>, number: u8) -> Self {
+        Self { route, number, requests: Vec::new(), operations: Vec::new() }
     }
 
-    pub fn is_batched(&self) -> bool {
-        self.route.is_batched()
+    pub fn is_empty(&self) -> bool {
+        self.operations.is_empty()
     }
 
-    /// Adds one of the `scan_count` scans that a search has in `run`.
-    pub fn add_scan(
+    /// Adds an operation of a search in `run`. `operation_number` counts those from 1.
+    pub fn add_operation(
         &mut self,
-        label: L,
+        id: I,
         run: &'a RunView,
-        s_term: KeywordDigest,
-        x_terms: &[XTerm],
-        scan_count: usize,
+        operation: Operation,
+        operation_number: u32,
     ) {
-        let reader = get_reader(run);
-        // The lists of one search differ in length, so each may take more than an equal share.
-        let max_reply_bytes = MAX_BATCHED_REPLY_BYTES / scan_count.div_ceil(4);
-        let max_reply_bytes = self.route.is_batched().then_some(max_reply_bytes as u32);
-        let posting_count = if self.route.is_batched() { 0 } else { reader.estimate_count(s_term) };
-        self.add_operation(label, run, posting_count as usize, |request| {
-            Pending::Scan(reader.begin_scan(s_term, x_terms, max_reply_bytes, request))
-        });
-    }
-
-    /// Asks which of `ordinals` have `keyword`.
-    pub fn add_probe(
-        &mut self,
-        label: L,
-        run: &'a RunView,
-        ordinals: &OrdinalSet,
-        keyword: KeywordDigest,
-    ) {
-        let probe_count = if self.route.is_batched() { 0 } else { ordinals.count_ordinals() };
-        self.add_operation(label, run, probe_count * POSTINGS_PER_PROBE, |request| {
-            Pending::Probe(get_reader(run).begin_probe(ordinals.iter_from(0), keyword, request))
-        });
-    }
-
-    fn add_operation(
-        &mut self,
-        label: L,
-        run: &'a RunView,
-        posting_count: usize,
-        begin: impl FnOnce(&mut Vec<u8>) -> Pending,
-    ) {
+        let index = &run.get_index().resident;
+        let is_batched = self.route.lane == Lane::Interactive;
+        let posting_count = match operation {
+            _ if is_batched => 0,
+            Operation::Scan { s_term, .. } => index.estimate_count(s_term) as usize,
+            Operation::Probe { candidates, .. } => candidates.count_ordinals() * POSTINGS_PER_PROBE,
+        };
+        let max_reply_bytes = is_batched.then(|| MAX_BATCHED_REPLY_BYTES / operation_number);
         let start = self.requests.len();
-        let pending = begin(&mut self.requests);
+        let pending =
+            get_reader(run).begin_operation(index, operation, max_reply_bytes, &mut self.requests);
         let request_bytes = self.requests.len() - start;
-        self.operations.push(Operation { label, run, pending, request_bytes, posting_count });
+        self.operations.push(SentOperation { id, run, pending, request_bytes, posting_count });
     }
 
-    /// Passes the reply to each operation to `on_reply`, in order.
-    pub async fn send_requests(self, mut on_reply: impl FnMut(&L, Reply)) -> Result<()> {
+    /// Passes the reply to each operation to `on_reply`, in order. It is `None` for a scan that is too
+    /// large for a batch.
+    pub async fn send_requests(self, mut on_reply: impl FnMut(I, Option<Postings>)) -> Result<()> {
         let Self { route, number, .. } = self;
         let mut unsent_requests = Bytes::from(self.requests);
         let mut unsent = &self.operations[..];
@@ -166,28 +122,21 @@ impl<'a, L> Round<'a, L> {
                 read_replies(operations, &reply.body)
             };
             let replies = fanout.collect_replies(check_reply).await?.into_iter().flatten();
-            sent.iter()
-                .zip(replies)
-                .for_each(|(operation, reply)| on_reply(&operation.label, reply));
+            sent.iter().zip(replies).for_each(|(operation, reply)| on_reply(operation.id, reply));
         }
         Ok(())
     }
 }
 
 /// Checks and decrypts the replies to the `operations` of one run.
-fn read_replies<L>(
-    operations: &[Operation<L>],
+fn read_replies<I>(
+    operations: &[SentOperation<I>],
     mut body: &[u8],
-) -> Result<Vec<Reply>, SchemeError> {
+) -> Result<Vec<Option<Postings>>, SchemeError> {
     let reader = get_reader(operations[0].run);
     let mut replies = Vec::with_capacity(operations.len());
     for operation in operations {
-        replies.push(match &operation.pending {
-            Pending::Scan(scan) => {
-                reader.read_candidates(scan, &mut body)?.map_or(Reply::TooLarge, Reply::Candidates)
-            }
-            Pending::Probe(probe) => Reply::Outcomes(reader.read_outcomes(probe, &mut body)?),
-        });
+        replies.push(reader.read_postings(&operation.pending, &mut body)?);
     }
     Ok(replies)
 }

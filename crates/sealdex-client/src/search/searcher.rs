@@ -1,102 +1,135 @@
-//! Takes a search through its stages: in a batch if it is small, and otherwise by itself.
+//! Takes a search through its stages. What is expensive runs on the threads of large searches.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::batch::SearchContext;
+use super::batch::{ExecutedSearch, SearchContext};
 use super::cursor::SortOrder;
-use super::dispatch::{BatchOutcomes, QueuedPlans, dispatch_batches};
-use super::matches::Matches;
+use super::dispatch::{BatchOutcomes, QueuedSearches, dispatch_batches};
+use super::mask::{WallCache, mask_matches};
 use super::page::select_page;
-use super::plan::Plan;
+use super::plan::SearchPlan;
 use super::prefilter::apply_pair_filters;
-use super::request::{Page, PreparedSearch};
+use super::request::PreparedSearch;
 use super::results::{MAX_BATCH_IDS, SearchResults};
-use super::tail::{check_tail_candidates, needs_tail_checks};
-use crate::cluster::{Cluster, OPERATION_TIMEOUT};
-use crate::snapshot::{CatalogView, Snapshots};
+use super::scope::Scope;
+use super::tail::check_tail_candidates;
+use crate::cluster::OPERATION_TIMEOUT;
+use crate::formula::convert_query;
+use crate::snapshot::Snapshots;
 use crate::{Error, Result};
 
 const MAX_QUEUED_CALLS: usize = 4096;
 const MAX_CONCURRENT_LARGE_SEARCHES: usize = 32;
-/// A page that may visit more candidates is not selected on the threads of small searches.
-const MAX_FOREGROUND_CANDIDATES: usize = 16_384;
+/// A page that may sort more candidates is not selected on the threads of small searches.
+const MAX_FOREGROUND_SORTED_CANDIDATES: u64 = 16_384;
 
 pub(crate) struct Searcher {
     context: Arc<SearchContext>,
-    queue: mpsc::Sender<QueuedPlans>,
+    walls: WallCache,
+    queue: mpsc::Sender<QueuedSearches>,
     large_search_permits: Semaphore,
+    /// The searches that have sent a scan or a probe.
+    pub server_search_count: AtomicU64,
 }
 
 impl Searcher {
-    pub fn start(snapshots: Arc<Snapshots>) -> Self {
+    pub fn start(snapshots: Arc<Snapshots>) -> Arc<Self> {
+        let walls = WallCache::new(snapshots.cluster.memory.get_total_bytes() / 20);
         let context = Arc::new(SearchContext::new(snapshots));
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_CALLS);
         context.snapshots.cluster.spawn_task(dispatch_batches(context.clone(), receiver));
-        Self { context, queue, large_search_permits: Semaphore::new(MAX_CONCURRENT_LARGE_SEARCHES) }
+        Arc::new(Self {
+            context,
+            walls,
+            queue,
+            large_search_permits: Semaphore::new(MAX_CONCURRENT_LARGE_SEARCHES),
+            server_search_count: AtomicU64::new(0),
+        })
     }
 
-    pub(super) async fn run_search(&self, search: &Arc<PreparedSearch>) -> Result<SearchResults> {
-        let batched = match search.runs_alone {
-            true => None,
-            false => self.join_batch(std::slice::from_ref(search)).await?.swap_remove(0),
-        };
+    pub(super) async fn run_search(
+        self: &Arc<Self>,
+        search: &Arc<PreparedSearch>,
+    ) -> Result<SearchResults> {
+        let batched = self.try_batch(search, None).await?;
         self.finish_search(search, batched).await
     }
 
-    /// Runs `searches` in the next batch.
+    /// Executes `searches` in the next batch: in `scope`, or else each in its first scope.
     pub(super) async fn join_batch(
         &self,
         searches: &[Arc<PreparedSearch>],
+        scope: Option<Scope>,
     ) -> Result<BatchOutcomes> {
         let catalog = self.context.snapshots.get_searchable_catalog().await?;
-        let outcomes = self.queue_plans(searches, catalog)?;
-        outcomes.await?
-    }
-
-    fn queue_plans(
-        &self,
-        searches: &[Arc<PreparedSearch>],
-        catalog: Arc<CatalogView>,
-    ) -> Result<oneshot::Receiver<Result<BatchOutcomes>>> {
-        let keys = &self.context.snapshots.cluster.keys;
-        let plans = searches
-            .iter()
-            .map(|search| Plan::new(keys, search, &search.query, &catalog))
-            .collect();
-        let (reply, receiver) = oneshot::channel();
-        if self.queue.try_send(QueuedPlans { plans, reply }).is_err() {
+        let searches = searches.iter().map(|search| {
+            let formula = convert_query(&self.context.snapshots.cluster.keys, &search.query);
+            let scope = scope.unwrap_or_else(|| Scope::new(search, &catalog));
+            (search.clone(), SearchPlan::new(formula, scope, &catalog))
+        });
+        let (reply, outcomes) = oneshot::channel();
+        if self.queue.try_send(QueuedSearches { searches: searches.collect(), reply }).is_err() {
             return Err(Error::Overloaded {
                 reason: format!("{MAX_QUEUED_CALLS} searches are waiting"),
             });
         }
-        Ok(receiver)
+        drop(catalog);
+        outcomes.await?
     }
 
-    /// Returns the results of `search`. Unless it runs alone, `batched` is its outcome in a batch.
+    /// Returns the results of `search`, given its outcome in a batch if it has one.
     pub(super) async fn finish_search(
+        self: &Arc<Self>,
+        search: &Arc<PreparedSearch>,
+        mut batched: Option<ExecutedSearch>,
+    ) -> Result<SearchResults> {
+        let mut scope = match &batched {
+            Some(executed) => executed.plan.scope,
+            None => Scope::new(search, &self.context.snapshots.get_cached_catalog()),
+        };
+        // Each wider scope includes the previous one, so that a page comes from one snapshot.
+        loop {
+            let foreground_results =
+                match batched.take_if(|executed| fits_foreground(search, executed)) {
+                    Some(executed) => self.build_results(search, executed).await.ok(),
+                    None => None,
+                };
+            // If the search of a wall has failed, a large search retries it.
+            let results = match foreground_results {
+                Some(results) => results,
+                None => Box::pin(self.finish_large_search(search.clone(), scope, batched)).await?,
+            };
+            let unfilled_page = search.page.filter(|_| results.cursor().is_none());
+            match unfilled_page.and_then(|page| scope.widen(results.count(), page.limit)) {
+                Some(wider_scope) => scope = wider_scope,
+                None => return Ok(results),
+            }
+            batched = Box::pin(self.try_batch(search, Some(scope))).await?;
+        }
+    }
+
+    async fn try_batch(
         &self,
         search: &Arc<PreparedSearch>,
-        batched: Option<Matches>,
-    ) -> Result<SearchResults> {
-        let cluster = &self.context.snapshots.cluster;
-        match batched {
-            Some(matches) if is_quick(search, &matches) => match search.page {
-                Some(page) => Box::pin(select_page(cluster, &search.query, page, matches)).await,
-                None => SearchResults::from_matches(cluster, search, matches),
-            },
-            _ => Box::pin(self.finish_large_search(search.clone(), batched)).await,
+        scope: Option<Scope>,
+    ) -> Result<Option<ExecutedSearch>> {
+        match search.is_batchable {
+            true => Ok(self.join_batch(std::slice::from_ref(search), scope).await?.swap_remove(0)),
+            false => Ok(None),
         }
     }
 
     async fn finish_large_search(
-        &self,
+        self: &Arc<Self>,
         search: Arc<PreparedSearch>,
-        mut batched: Option<Matches>,
+        scope: Scope,
+        mut batched: Option<ExecutedSearch>,
     ) -> Result<SearchResults> {
         let caller_permits = search.caller_permits.clone();
         let _caller_permit = match &caller_permits {
@@ -104,28 +137,66 @@ impl Searcher {
             None => None,
         };
         let _permit = acquire_permit(&self.large_search_permits, "this gateway").await?;
-        let context = self.context.clone();
+        let searcher = self.clone();
         let task = get_large_runtime().spawn(async move {
-            let (context, search, cluster) = (&context, &search, &context.snapshots.cluster);
-            let mut has_barrier = !search.runs_alone;
-            let attempts = context.snapshots.retry_read(|| {
+            let searcher = &searcher;
+            let search = &search;
+            let snapshots = &searcher.context.snapshots;
+            let mut has_barrier = search.is_batchable;
+            let attempts = snapshots.retry_read(|| {
                 let batched = batched.take();
                 let needs_barrier = !std::mem::take(&mut has_barrier);
                 async move {
                     if needs_barrier {
-                        cluster.run_read_barrier().await?;
+                        snapshots.cluster.run_read_barrier().await?;
                     }
-                    let matches = match batched {
-                        Some(matches) => matches,
-                        None => context.run_alone(search).await?,
+                    let executed = match batched {
+                        Some(executed) => executed,
+                        None => searcher.context.execute_unbatched(search, scope).await?,
                     };
-                    build_results(cluster, search, matches).await
+                    searcher.build_results(search, executed).await
                 }
             });
             attempts.await
         });
         AbortOnDropHandle::new(task).await?
     }
+
+    async fn build_results(
+        &self,
+        search: &Arc<PreparedSearch>,
+        executed: ExecutedSearch,
+    ) -> Result<SearchResults> {
+        let cluster = &self.context.snapshots.cluster;
+        if executed.plan.has_used_servers.load(Ordering::Relaxed) {
+            self.server_search_count.fetch_add(1, Ordering::Relaxed);
+        }
+        let mut matches = mask_matches(&self.context, &self.walls, search, executed).await?;
+        check_tail_candidates(search, &mut matches.tail).await?;
+        if search.needs_checks {
+            Box::pin(apply_pair_filters(cluster, &search.query, &mut matches)).await?;
+        }
+        if let Some(page) = search.page {
+            return Box::pin(select_page(cluster, &search.query, page, matches)).await;
+        } else if search.needs_checks && matches.count_unchecked() <= MAX_BATCH_IDS {
+            // A failed read is retried here, but ends a stream.
+            Box::pin(matches.check_all(cluster, &search.query)).await?;
+        }
+        SearchResults::from_matches(cluster, search, matches)
+    }
+}
+
+/// Whether the results of `executed` need no record and little time.
+fn fits_foreground(search: &PreparedSearch, executed: &ExecutedSearch) -> bool {
+    let catalog = &executed.snapshot.catalog;
+    let sorted_count = search.page.map_or(0, |page| match page.order {
+        SortOrder::Hash => page.limit as u64,
+        SortOrder::Date => u64::MAX,
+    });
+    !search.needs_checks
+        && !executed.plan.has_many_candidates(catalog)
+        && sorted_count.min(executed.plan.estimate_candidates(catalog))
+            <= MAX_FOREGROUND_SORTED_CANDIDATES
 }
 
 async fn acquire_permit<'a>(permits: &'a Semaphore, owner: &str) -> Result<SemaphorePermit<'a>> {
@@ -135,33 +206,4 @@ async fn acquire_permit<'a>(permits: &'a Semaphore, owner: &str) -> Result<Semap
             reason: format!("{owner} has too many large searches running"),
         }),
     }
-}
-
-/// Whether the results of `matches` need no I/O and little time.
-fn is_quick(search: &PreparedSearch, matches: &Matches) -> bool {
-    let is_small = |page: Page| {
-        (page.order == SortOrder::Hash && page.limit <= MAX_FOREGROUND_CANDIDATES)
-            || matches.count_candidates() <= MAX_FOREGROUND_CANDIDATES
-    };
-    matches.count_unchecked() == 0
-        && (matches.tail.is_empty() || !needs_tail_checks(search))
-        && search.page.is_none_or(is_small)
-}
-
-async fn build_results(
-    cluster: &Arc<Cluster>,
-    search: &Arc<PreparedSearch>,
-    mut matches: Matches,
-) -> Result<SearchResults> {
-    check_tail_candidates(search, &mut matches.tail).await?;
-    if search.needs_checks {
-        Box::pin(apply_pair_filters(cluster, &search.query, &mut matches)).await?;
-    }
-    if let Some(page) = search.page {
-        return select_page(cluster, &search.query, page, matches).await;
-    } else if matches.count_unchecked() <= MAX_BATCH_IDS {
-        // A failed read is retried here, but ends a stream.
-        matches.check_all(cluster, &search.query).await?;
-    }
-    SearchResults::from_matches(cluster, search, matches)
 }

@@ -8,7 +8,6 @@ use sealdex_protocol::state::ClusterState;
 use sealdex_scheme::keys::DocumentHash;
 
 use super::refusals::get_refusals;
-use super::run::RunFormat;
 use super::tail::Tail;
 use super::{CatalogView, LoggedOperation, LoggedUpdate};
 use super::{clear_refused_updates, find_ordinals};
@@ -30,9 +29,8 @@ impl Snapshot {
     /// Returns a value that identifies the runs and updates with outdated documents, if any exist.
     /// Those documents may have been replaced since.
     pub fn get_outdated_version(&self) -> Option<u64> {
-        let runs = self.catalog.runs.iter().filter(|run| {
-            !matches!(run.descriptor.format, RunFormat::WithTable { outdated_record_count: 0, .. })
-        });
+        let runs =
+            self.catalog.runs.iter().filter(|run| run.descriptor.format.has_outdated_records());
         let run_ids = runs.map(|run| u128::from_le_bytes(run.run.id.0) as u64);
         run_ids.chain(self.tail.last_outdated_index).reduce(u64::wrapping_add)
     }

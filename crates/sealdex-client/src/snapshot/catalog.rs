@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use futures::future::try_join;
 use sealdex_protocol::RunId;
 use sealdex_protocol::catalog::Catalog;
-use sealdex_scheme::keys::Purpose;
+use sealdex_scheme::keys::{KeywordDigest, Purpose};
 use sealdex_text::Vocabulary;
 use sealdex_transport::Lane;
 
@@ -17,12 +17,19 @@ use super::table_store::TableStore;
 use crate::cluster::{Cluster, run_blocking, run_concurrently};
 use crate::{Error, Result};
 
+/// Counts are estimated from the first shard of this depth. A hash spreads every keyword evenly.
+const SAMPLE_DEPTH: u8 = 4;
+
 #[derive(Default)]
 pub(crate) struct CatalogView {
     pub source: Arc<Catalog>,
     pub runs: Vec<RunView>,
     /// The documents of all runs, deleted ones included.
     pub stored_document_count: u64,
+    /// The greatest depth of the shard of a run with a segment.
+    pub leaf_depth: u8,
+    /// The runs from which counts are estimated.
+    sample_indexes: Vec<usize>,
     is_loaded: AtomicBool,
     run_indexes: HashMap<RunId, usize>,
 }
@@ -53,7 +60,22 @@ impl CatalogView {
         let stored_document_count =
             runs.iter().map(|run| u64::from(run.descriptor.document_count)).sum();
         let is_loaded = runs.iter().all(RunView::is_loaded).into();
-        let mut view = Self { source, runs, stored_document_count, is_loaded, run_indexes };
+        table_store.trim_cache(source.clone());
+        let leaf_depth = source.iter_segment_runs().map(|run| run.shard.depth).max().unwrap_or(0);
+        let sample_indexes = Vec::from_iter((0..runs.len()).filter(|&index| {
+            let run = &source.runs[index];
+            run.has_segment()
+                && run.shard.prefix >> run.shard.depth.saturating_sub(SAMPLE_DEPTH) == 0
+        }));
+        let mut view = Self {
+            source,
+            runs,
+            stored_document_count,
+            leaf_depth,
+            sample_indexes,
+            is_loaded,
+            run_indexes,
+        };
         let bitmap_bytes = if deltas.is_empty() { 0 } else { stored_document_count / 8 };
         run_blocking(bitmap_bytes as usize, move || {
             for run in &mut view.runs {
@@ -66,6 +88,16 @@ impl CatalogView {
             view
         })
         .await
+    }
+
+    /// Estimates the documents with `keyword` in all segments, which must be loaded.
+    pub fn estimate_count(&self, keyword: KeywordDigest) -> u64 {
+        let runs = self.sample_indexes.iter().map(|&index| &self.runs[index]);
+        runs.map(|run| {
+            u64::from(run.get_index().resident.estimate_count(keyword))
+                << run.run.shard.depth.min(SAMPLE_DEPTH)
+        })
+        .sum()
     }
 
     pub fn get_run_index(&self, run: RunId) -> Option<usize> {

@@ -3,13 +3,13 @@
 mod advance;
 mod catalog;
 mod deletions;
+mod disk_cache;
 mod lookup;
-mod memory_index;
-mod ordinal_set;
 mod own_updates;
 mod pair_filter;
 mod refusals;
 mod run;
+mod run_index;
 mod run_table;
 mod table_store;
 mod tail;
@@ -27,14 +27,15 @@ use advance::can_keep_catalog;
 pub(crate) use catalog::CatalogView;
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 pub(crate) use lookup::{Resolution, find_ordinals};
-pub(crate) use ordinal_set::{OrdinalSet, OrdinalUnion};
 pub(crate) use own_updates::{OwnUpdates, load_updates};
 pub(crate) use pair_filter::{PROBES_PER_PAIR, PairFilter, Probe, count_columns};
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use run::{
-    PurgePoint, RunDescriptor, RunFormat, RunIndex, RunView, encode_run_identity,
+    PurgePoint, RunDescriptor, RunFormat, RunSections, RunView, encode_run_identity,
+    run_on_large_runtime,
 };
 pub(crate) use run_table::{HashedRecord, RecordLocation, RunTable, get_hash_prefix};
+pub(crate) use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
 use table_store::TableStore;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
@@ -73,7 +74,7 @@ pub(crate) struct Snapshots {
 
 impl Snapshots {
     /// Tables beyond a third of the memory budget are kept in files in `table_directory`.
-    pub fn new(cluster: Arc<Cluster>, table_directory: PathBuf) -> Self {
+    pub fn new(cluster: Arc<Cluster>, table_directory: Option<PathBuf>) -> Self {
         let max_table_bytes = cluster.memory.get_total_bytes() / 3;
         Self {
             table_store: Arc::new(TableStore::new(table_directory, max_table_bytes)),

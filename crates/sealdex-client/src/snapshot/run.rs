@@ -16,11 +16,11 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::memory_index::MemoryIndex;
 use super::pair_filter::PairFilter;
+use super::run_index::{IndexSource, RunIndex};
 use super::run_table::{HashedRecord, RecordLocation, RunTable};
 use super::table_store::TableStore;
-use crate::cluster::{Cluster, Extents, Fanout, Layouts, run_blocking};
+use crate::cluster::{Cluster, Extents, Layouts, run_blocking};
 use crate::record::Record;
 use crate::{Error, Result};
 
@@ -42,32 +42,44 @@ pub(crate) struct RunDescriptor {
     pub format: RunFormat,
 }
 
+/// Named by the format of the run's segment. A merge rewrites a run of an earlier one, and searches
+/// fail until then.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RunFormat {
-    /// Written by version 0.1: the data starts with the document hashes, and the segment cannot be
-    /// verified. A merge rewrites the run, and searches fail until then.
-    Outdated,
-    /// The data starts with the run's table and its vocabulary, which are padded, and its pair filter.
-    WithTable {
-        table_bytes: u64,
-        /// Without the padding.
-        vocabulary_bytes: u64,
-        /// The number of records that an older analyzer indexed.
-        outdated_record_count: u32,
-        pair_filter: PairFilter,
-    },
+    /// The data starts with the document hashes.
+    Segment5,
+    Segment6(RunSections),
+    Segment7(RunSections),
 }
 
-/// What answers the searches of a run.
-pub(crate) enum RunIndex {
-    Segment(Box<SegmentReader>),
-    Memory(MemoryIndex),
+/// The data starts with the run's table and its vocabulary, which are padded, and its pair filter.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RunSections {
+    pub table_bytes: u64,
+    /// Without the padding.
+    pub vocabulary_bytes: u64,
+    /// The number of records that an older analyzer indexed.
+    pub outdated_record_count: u32,
+    pub pair_filter: PairFilter,
 }
 
-/// An outdated descriptor ends before this field. A descriptor is authenticated, so no other
+impl RunFormat {
+    fn get_sections(self) -> Option<RunSections> {
+        match self {
+            Self::Segment5 => None,
+            Self::Segment6(sections) | Self::Segment7(sections) => Some(sections),
+        }
+    }
+
+    pub fn has_outdated_records(self) -> bool {
+        !matches!(self, Self::Segment7(RunSections { outdated_record_count: 0, .. }))
+    }
+}
+
+/// The descriptor of format 5 ends before this field. A descriptor is authenticated, so no other
 /// error is possible.
 fn deserialize_format<'a, D: Deserializer<'a>>(deserializer: D) -> Result<RunFormat, D::Error> {
-    Ok(RunFormat::deserialize(deserializer).unwrap_or(RunFormat::Outdated))
+    Ok(RunFormat::deserialize(deserializer).unwrap_or(RunFormat::Segment5))
 }
 
 /// A moment, as a catalog version and by the clock.
@@ -129,7 +141,7 @@ impl RunView {
     }
 
     pub fn is_outdated(&self) -> bool {
-        self.descriptor.format == RunFormat::Outdated
+        !matches!(self.descriptor.format, RunFormat::Segment7(_))
     }
 
     pub(super) fn is_loaded(&self) -> bool {
@@ -149,7 +161,11 @@ impl RunView {
     /// Returns the reader of the segment, if the run has one.
     #[inline]
     pub fn get_reader(&self) -> Option<&SegmentReader> {
-        if let RunIndex::Segment(reader) = self.get_index() { Some(reader) } else { None }
+        if let IndexSource::Segment(reader) = &self.get_index().source {
+            Some(reader)
+        } else {
+            None
+        }
     }
 
     pub(super) async fn load_index(&self, cluster: &Arc<Cluster>) -> Result<&RunIndex> {
@@ -158,27 +174,19 @@ impl RunView {
     }
 
     async fn read_index(self, cluster: Arc<Cluster>) -> Result<RunIndex> {
-        if !self.run.has_segment() {
-            let records = self.read_records_on(&cluster, Lane::Large).await?;
-            let build_index = move || RunIndex::Memory(MemoryIndex::build(&cluster.keys, &records));
-            return run_blocking(usize::MAX, build_index).await;
+        if self.run.has_segment() {
+            return RunIndex::from_segment(&cluster, &self.table_store, &self.run).await;
         }
-        let mut request = Vec::new();
-        SegmentReader::write_summary_request(&mut request);
-        let mut fanout = Fanout::new(&cluster, Lane::Large);
-        fanout.add_request(&self.run.segment, request.into());
-        let keys = cluster.keys.derive_run_keys(self.run.id.0);
-        let readers = fanout.collect_replies(|_, reply| {
-            SegmentReader::open(&keys, self.run.segment.id.0, &reply.body)
-        });
-        Ok(RunIndex::Segment(Box::new(readers.await?.remove(0))))
+        let records = self.read_records_on(&cluster, Lane::Large).await?;
+        let records = records.into_iter().map(|(hashed, _)| hashed.record).collect();
+        run_blocking(usize::MAX, move || RunIndex::from_records(&cluster.keys, records)).await
     }
 
     pub(super) async fn load_vocabulary(&self, cluster: &Cluster) -> Result<&Vocabulary> {
         let read_vocabulary = || async {
             let mut bytes = Bytes::new();
-            if let RunFormat::WithTable { table_bytes, vocabulary_bytes, .. } =
-                self.descriptor.format
+            if let Some(RunSections { table_bytes, vocabulary_bytes, .. }) =
+                self.descriptor.format.get_sections()
             {
                 let padded_bytes = self.get_records_start() - table_bytes;
                 bytes = self.read_data(cluster, table_bytes, padded_bytes, Lane::Large).await?;
@@ -200,16 +208,14 @@ impl RunView {
     }
 
     async fn read_table(self, cluster: Arc<Cluster>) -> Result<Arc<RunTable>> {
-        let bytes = match self.descriptor.format {
-            RunFormat::WithTable { table_bytes, .. } => {
-                self.read_data(&cluster, 0, table_bytes, Lane::Large).await?
+        let read_from_servers = async {
+            if let Some(sections) = self.descriptor.format.get_sections() {
+                return self.read_data(&cluster, 0, sections.table_bytes, Lane::Large).await;
             }
-            RunFormat::Outdated => {
-                let records = self.read_records(&cluster).await?;
-                run_blocking(usize::MAX, move || RunTable::encode(&records).into()).await?
-            }
+            let records = self.read_records(&cluster).await?;
+            run_blocking(usize::MAX, move || RunTable::encode(&records).into()).await
         };
-        let bytes = run_blocking(bytes.len(), move || self.table_store.store_table(bytes)).await?;
+        let bytes = self.table_store.load_table(&cluster, self.run.id.0, read_from_servers).await?;
         RunTable::open(&bytes).map(Arc::new)
     }
 
@@ -254,9 +260,9 @@ impl RunView {
     ) -> Result<Record> {
         // A read would show the servers that one of the run's few documents is a candidate.
         if !self.run.has_segment()
-            && let RunIndex::Memory(index) = self.load_index(cluster).await?
+            && let IndexSource::Records(records) = &self.load_index(cluster).await?.source
         {
-            return Ok(index.get_record(ordinal).clone());
+            return Ok(records[ordinal as usize].clone());
         }
         let location = self.load_table(cluster).await?.get_location(ordinal);
         let offset = self.get_records_start() + location.offset;
@@ -265,7 +271,7 @@ impl RunView {
 
     /// Returns `None` if no document has text.
     pub fn get_pair_filter(&self) -> Option<PairFilter> {
-        let RunFormat::WithTable { pair_filter, .. } = self.descriptor.format else { return None };
+        let pair_filter = self.descriptor.format.get_sections()?.pair_filter;
         (pair_filter.count_bytes() > 0).then_some(pair_filter)
     }
 
@@ -282,11 +288,9 @@ impl RunView {
     }
 
     fn get_pair_filter_start(&self) -> u64 {
-        match self.descriptor.format {
-            RunFormat::Outdated => {
-                u64::from(self.descriptor.document_count) * size_of::<DocumentHash>() as u64
-            }
-            RunFormat::WithTable { table_bytes, vocabulary_bytes, .. } => {
+        match self.descriptor.format.get_sections() {
+            None => u64::from(self.descriptor.document_count) * size_of::<DocumentHash>() as u64,
+            Some(RunSections { table_bytes, vocabulary_bytes, .. }) => {
                 table_bytes + pad_length(vocabulary_bytes as usize) as u64
             }
         }
@@ -307,7 +311,7 @@ impl RunView {
 }
 
 /// Searches wait for a load, so it must run neither on their threads nor at the priority of merges.
-async fn run_on_large_runtime<T: Send + 'static>(
+pub(crate) async fn run_on_large_runtime<T: Send + 'static>(
     load: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Result<T> {
     AbortOnDropHandle::new(get_large_runtime().spawn(load)).await?

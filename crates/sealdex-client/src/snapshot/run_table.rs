@@ -107,10 +107,6 @@ impl RunTable {
         (value != 0).then(|| DocumentDate::from_bits(value as i64 ^ i64::MIN))
     }
 
-    pub fn count_documents(&self) -> u32 {
-        self.hash_prefixes.len() as u32 / 4
-    }
-
     pub fn get_location(&self, ordinal: u32) -> RecordLocation {
         let length = self.record_lengths.get_value(ordinal) as u32;
         RecordLocation { offset: self.record_offsets.get_value(ordinal), length }

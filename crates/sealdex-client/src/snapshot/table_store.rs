@@ -1,4 +1,5 @@
-//! Keeps the tables of runs in memory up to a limit, and the others in temporary files.
+//! Keeps the tables and resident indexes of runs in memory up to a limit, and the others in
+//! temporary files.
 //!
 //! Reading evicted parts from the servers instead would show them which documents are results.
 
@@ -8,13 +9,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use memmap2::Mmap;
+use sealdex_protocol::catalog::Catalog;
+use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::disk_cache::{CacheKey, DiskCache, MIN_CACHED_BYTES};
+use crate::Result;
+use crate::cluster::{Cluster, run_blocking};
 
 const PERMIT_BYTES: usize = 4096;
 
 pub(crate) struct TableStore {
     directory: PathBuf,
     memory: Arc<Semaphore>,
+    cache: Option<Arc<DiskCache>>,
 }
 
 struct ResidentTable {
@@ -29,12 +37,43 @@ impl AsRef<[u8]> for ResidentTable {
 }
 
 impl TableStore {
-    pub fn new(directory: PathBuf, max_resident_bytes: usize) -> Self {
-        Self { directory, memory: Arc::new(Semaphore::new(max_resident_bytes / PERMIT_BYTES)) }
+    /// Without a `data_directory`, nothing is kept across a restart.
+    pub fn new(data_directory: Option<PathBuf>, max_resident_bytes: usize) -> Self {
+        Self {
+            cache: data_directory
+                .as_ref()
+                .map(|parent| Arc::new(DiskCache { directory: parent.join("index-cache") })),
+            directory: data_directory.unwrap_or_else(std::env::temp_dir),
+            memory: Arc::new(Semaphore::new(max_resident_bytes / PERMIT_BYTES)),
+        }
+    }
+
+    /// Returns the bytes of `key` from the disk, or else from `read_from_servers`.
+    pub(super) async fn load_table(
+        self: &Arc<Self>,
+        cluster: &Arc<Cluster>,
+        key: CacheKey,
+        read_from_servers: impl Future<Output = Result<Bytes>>,
+    ) -> Result<Bytes> {
+        let bytes = match &self.cache {
+            Some(cache) => {
+                read_through_cache(cache.clone(), cluster.clone(), key, read_from_servers).await?
+            }
+            None => read_from_servers.await?,
+        };
+        let store = self.clone();
+        run_blocking(bytes.len(), move || store.store_table(bytes)).await
+    }
+
+    /// Deletes in the background the cached files that `catalog` does not need.
+    pub(super) fn trim_cache(&self, catalog: Arc<Catalog>) {
+        if let Some(cache) = self.cache.clone() {
+            get_bulk_runtime().spawn_blocking(move || cache.delete_unused_files(&catalog));
+        }
     }
 
     /// Returns the same bytes. Their memory or file is released with the last clone. This may block.
-    pub(super) fn store_table(&self, bytes: Bytes) -> Bytes {
+    fn store_table(&self, bytes: Bytes) -> Bytes {
         let permit_count = bytes.len().div_ceil(PERMIT_BYTES) as u32;
         match self.memory.clone().try_acquire_many_owned(permit_count) {
             Ok(memory) => Bytes::from_owner(ResidentTable { bytes, _memory: memory }),
@@ -57,6 +96,29 @@ impl TableStore {
     }
 }
 
+async fn read_through_cache(
+    cache: Arc<DiskCache>,
+    cluster: Arc<Cluster>,
+    key: CacheKey,
+    read_from_servers: impl Future<Output = Result<Bytes>>,
+) -> Result<Bytes> {
+    let read_file = move || (cache.read_file(&cluster.keys, key), cache, cluster);
+    let (cached, cache, cluster) = run_blocking(usize::MAX, read_file).await?;
+    if let Some(bytes) = cached {
+        return Ok(bytes.into());
+    }
+    let bytes = read_from_servers.await?;
+    if bytes.len() >= MIN_CACHED_BYTES {
+        let plaintext = bytes.clone();
+        get_bulk_runtime().spawn_blocking(move || {
+            if let Err(error) = cache.write_file(&cluster.keys, key, &plaintext) {
+                tracing::warn!(%error, "cannot cache an index, so a restart reads it again");
+            }
+        });
+    }
+    Ok(bytes)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -65,7 +127,7 @@ mod tests {
     fn tables_above_the_limit_move_to_files_unless_none_can_be_written() {
         let directory = tempfile::tempdir().unwrap();
         let table = Bytes::from_iter((0..3 * PERMIT_BYTES).map(|index| (index % 251) as u8));
-        let store = TableStore::new(directory.path().into(), 4 * PERMIT_BYTES);
+        let store = TableStore::new(Some(directory.path().into()), 4 * PERMIT_BYTES);
         let is_resident = |stored: &Bytes| {
             assert_eq!(*stored, table);
             stored.as_ptr() == table.as_ptr()

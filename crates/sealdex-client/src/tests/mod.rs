@@ -37,7 +37,12 @@ fn create_config(servers: &InProcessCluster) -> ClientConfig {
         tls: servers.gateway_identity(),
         memory_budget_bytes: None,
         master_key: MasterKey::from_bytes([1; 32]),
-        indexer: IndexerConfig { enabled: false, min_segment_pairs: 0, ..IndexerConfig::default() },
+        indexer: IndexerConfig {
+            enabled: false,
+            min_segment_pairs: 0,
+            resident_keyword_count: 0,
+            ..IndexerConfig::default()
+        },
     }
 }
 
@@ -50,7 +55,7 @@ async fn connect_client(servers: &InProcessCluster) -> Client {
 fn create_passive_client(servers: &InProcessCluster) -> Client {
     let config = create_config(servers);
     let (cluster, shutdown) = cluster::Cluster::start(&config, Default::default()).unwrap();
-    let snapshots = snapshot::Snapshots::new(cluster, std::env::temp_dir());
+    let snapshots = snapshot::Snapshots::new(cluster, None);
     Client::assemble(snapshots.into(), config.indexer, shutdown).unwrap()
 }
 

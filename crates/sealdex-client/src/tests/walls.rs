@@ -1,4 +1,4 @@
-//! Walls, exclusions and common keywords are exact, and are read from the servers only once.
+//! Walls and exclusions are exact, and walls are read from the servers only once.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -11,13 +11,17 @@ use super::*;
 
 const DOCUMENT_COUNT: usize = 30_000;
 
-/// Starts a cluster whose documents have `all` and one of 2,000 parts each. `d1999` is deleted.
 async fn start_parted_cluster() -> (InProcessCluster, Client) {
     let (servers, client) = start_cluster(5).await;
-    let create = |n| create_document(&format!("d{n}"), &format!("all part{}", n % 2000));
-    import_documents(&client, (0..DOCUMENT_COUNT).map(create).collect()).await;
-    client.delete_document("d1999").await.unwrap();
+    import_parts(&client).await;
     (servers, client)
+}
+
+/// Imports documents that have `all` and one of 2,000 parts each. `d1999` is deleted.
+async fn import_parts(client: &Client) {
+    let create = |n| create_document(&format!("d{n}"), &format!("all part{}", n % 2000));
+    import_documents(client, (0..DOCUMENT_COUNT).map(create).collect()).await;
+    client.delete_document("d1999").await.unwrap();
 }
 
 fn list_parts(count: usize) -> Vec<String> {
@@ -25,17 +29,21 @@ fn list_parts(count: usize) -> Vec<String> {
 }
 
 /// Asserts that `search` finds the documents outside the first `part_count` parts, whole and in
-/// pages, and that the pages do not read its lists again.
-async fn assert_exact_and_cached(client: &Client, search: SearchRequest, part_count: usize) {
+/// pages.
+async fn assert_exact(client: &Client, search: SearchRequest, part_count: usize) {
     let numbers = (0..DOCUMENT_COUNT).filter(|&n| n % 2000 >= part_count && n != 1999);
     let expected = BTreeSet::from_iter(numbers.map(|n| format!("d{n}")));
     assert!(!client.search(search.clone()).await.unwrap().is_complete());
     assert_eq!(collect_matches(client, search.clone()).await, expected);
-    let reply_bytes = sum_reply_bytes(client).await;
+
     let paged = SearchRequest { limit: Some(3000), ..search };
     assert_eq!(collect_matches(client, paged).await, expected);
-    // A hedged request of the first search may be answered late, but ten pages would read ten times as much.
-    assert!(sum_reply_bytes(client).await < 3 * reply_bytes);
+}
+
+async fn measure_reply_bytes(client: &Client, search: SearchRequest) -> u64 {
+    let earlier_bytes = sum_reply_bytes(client).await;
+    client.search(search).await.unwrap();
+    sum_reply_bytes(client).await - earlier_bytes
 }
 
 async fn sum_reply_bytes(client: &Client) -> u64 {
@@ -43,10 +51,10 @@ async fn sum_reply_bytes(client: &Client) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn many_exclusions_of_a_common_keyword_are_exact_and_cached() {
+async fn many_exclusions_of_a_common_keyword_are_exact() {
     let (_servers, client) = start_parted_cluster().await;
     let search = SearchRequest { exclude: list_parts(60), ..create_search("all") };
-    assert_exact_and_cached(&client, search, 60).await;
+    assert_exact(&client, search, 60).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -55,8 +63,44 @@ async fn overlapping_walls_of_a_thousand_labels_are_exact_and_cached() {
     for part_count in [1200, 5, 1199] {
         let restriction = Restriction::new(&[], &list_parts(part_count)).unwrap();
         let search = SearchRequest { restriction, ..create_search("all") };
-        assert_exact_and_cached(&client, search, part_count).await;
+        assert_exact(&client, search.clone(), part_count).await;
+        let search = SearchRequest { keywords: vec!["part1500".into()], ..search };
+        // A hedged request of an earlier search may be answered late.
+        wait_until(async || {
+            measure_reply_bytes(&client, search.clone()).await
+                == measure_reply_bytes(&client, create_search("part1500")).await
+        })
+        .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn walls_on_labels_send_nothing_and_hide_documents_with_several_clients() {
+    let servers = InProcessCluster::start(3).await;
+    let mut config = create_config(&servers);
+    config.indexer.resident_keyword_count = 1;
+    let client = Client::connect(config).await.unwrap();
+    let create =
+        |n| create_document(&format!("d{n}"), &format!("all client:{} client:{}", n % 70, n % 30));
+    import_documents(&client, (0..2100).map(create).collect()).await;
+    client.search(create_search("all")).await.unwrap();
+    let restriction = Restriction::new(&[], &["client:3".into(), "client:50".into()]).unwrap();
+    let search = SearchRequest { restriction, ..create_search("all") };
+    let sent_bytes = Arc::new(AtomicUsize::new(0));
+    let shared_bytes = sent_bytes.clone();
+    let interceptor: Interceptor = Arc::new(move |request| {
+        if let Request::Evaluate(requests) = request {
+            shared_bytes.fetch_add(
+                requests.iter().map(|request| request.body.len()).sum(),
+                Ordering::Relaxed,
+            );
+        }
+        Box::new(|_| {})
+    });
+    (0..3).for_each(|index| servers.set_interceptor(index, Some(interceptor.clone())));
+    let numbers = (0..2100).filter(|n| ![3, 50].contains(&(n % 70)) && n % 30 != 3);
+    assert_eq!(collect_matches(&client, search).await, numbers.map(|n| format!("d{n}")).collect());
+    assert_eq!(sent_bytes.load(Ordering::Relaxed), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -96,8 +140,11 @@ async fn deleting_a_candidate_does_not_change_the_size_of_any_message() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn barrier_of_a_search_of_cached_lists_needs_no_retry() {
-    let (servers, _writer) = start_parted_cluster().await;
+async fn barrier_of_a_search_of_resident_lists_needs_no_retry() {
+    let servers = InProcessCluster::start(5).await;
+    let mut config = create_config(&servers);
+    config.indexer.resident_keyword_count = 1;
+    import_parts(&Client::connect(config).await.unwrap()).await;
     let reader = create_passive_client(&servers);
     let search = SearchRequest { limit: Some(1), ..create_search("all") };
     reader.search(search.clone()).await.unwrap();

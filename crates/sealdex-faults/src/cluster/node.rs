@@ -88,6 +88,9 @@ impl Node {
             }
         } else {
             settings["indexer"]["min_segment_pairs"] = options.min_segment_pairs.into();
+            if options.min_segment_pairs == 0 {
+                settings["indexer"]["resident_keyword_count"] = 2.into();
+            }
             if let Some(bytes) = options.import_chunk_bytes {
                 settings["indexer"]["import_chunk_bytes"] = bytes.into();
             }

@@ -43,7 +43,10 @@ pub(crate) async fn get_status(context: &mut RequestContext, _: Request) -> Hand
 pub(crate) async fn get_metrics(context: &mut RequestContext, _: Request) -> HandlerResult {
     context.caller.check_unrestricted("/metrics")?;
     let status = timeout(MONITORING_TIMEOUT, context.state.client.get_status()).await;
-    let text = context.state.metrics.encode_text(status.ok().and_then(Result::ok).as_ref());
+    let text = context.state.metrics.encode_text(
+        status.ok().and_then(Result::ok).as_ref(),
+        context.state.client.count_server_searches(),
+    );
     Ok(respond_with_body(METRICS_MEDIA_TYPE, text))
 }
 

@@ -44,6 +44,7 @@ impl TestSystem {
                 master_key: self.master_key.clone(),
                 indexer: sealdex_client::IndexerConfig {
                     min_segment_pairs: 0,
+                    resident_keyword_count: 0,
                     ..Default::default()
                 },
             },

@@ -198,6 +198,7 @@ async fn compare_with_model(seed: u64, min_segment_pairs: u64) {
     let system = TestSystem::start(1).await;
     let mut config = system.build_config("gateway");
     config.client.indexer.min_segment_pairs = min_segment_pairs;
+    config.client.indexer.resident_keyword_count = 8;
     let admin = system.start_gateway_with(config).await;
     let walled = admin.create_key(json!({"name": "w", "scope": "read", "deny": ["rare"]})).await;
     let random = &mut StdRng::seed_from_u64(seed);

@@ -1,23 +1,26 @@
 //! The keys of one segment, and every PRF that the builder and the reader must agree on.
 //!
 //! A keyword enters a PRF as its digest, which is secret and uniformly random. So XORing a small
-//! counter or a shifted second digest into it gives distinct inputs, except with negligible
+//! counter into it gives distinct inputs, except with negligible
 //! probability, and every PRF costs one AES block.
 
 use bytemuck::cast;
 use sealdex_segment::format::cipher::{BATCH_BLOCKS, BlockCipher, PublicHash};
 use sealdex_segment::format::modular::{CELL_PRIME, reduce_value};
-use serde::{Deserialize, Serialize};
 use wide::u32x4;
 
-use crate::keys::{Keys, KeywordDigest, Purpose};
+use crate::keys::{Keys, KeywordDigest, Purpose, SecretKey};
+
+/// The bit of a posting, above its ordinal, that marks it as padding.
+pub(super) const IS_PADDING: u32 = 1 << 23;
 
 pub(super) struct SegmentCiphers {
     pub token: BlockCipher,
     pub posting: BlockCipher,
     pub cross_tag: BlockCipher,
     pub public_hash: PublicHash,
-    pub column_order: BlockCipher,
+    /// The only cipher that all segments of a cluster share.
+    pub column_choice: BlockCipher,
     /// The PRF of the statements of tags.
     pub tag: BlockCipher,
     /// Maps a pair's seed to its target, and a cell's index to the mask of its MAC.
@@ -29,17 +32,17 @@ pub(super) struct SegmentCiphers {
 
 impl SegmentCiphers {
     pub fn new(keys: &Keys, segment_id: &[u8; 16]) -> Self {
-        let derive_cipher = |purpose| {
-            let key = keys.derive_key(purpose, segment_id);
+        let create_cipher = |key: &SecretKey| {
             BlockCipher::new(key.as_bytes().first_chunk().expect("a key has 32 bytes"))
         };
+        let derive_cipher = |purpose| create_cipher(&keys.derive_key(purpose, segment_id));
         let cell = derive_cipher(Purpose::CrossTagCell);
         Self {
             token: derive_cipher(Purpose::ListToken),
             posting: derive_cipher(Purpose::Posting),
             cross_tag: derive_cipher(Purpose::CrossTag),
             public_hash: PublicHash::new(segment_id),
-            column_order: derive_cipher(Purpose::ColumnOrder),
+            column_choice: create_cipher(keys.get_column_key()),
             tag: derive_cipher(Purpose::ListTag),
             mac_factor: reduce_value::<CELL_PRIME>(cell.encrypt_block(u128::MAX)),
             cell,
@@ -50,15 +53,13 @@ impl SegmentCiphers {
 
 /// A keyword digest as an AES block. Its low alignment keeps the state of a search small.
 #[repr(Rust, packed(4))]
-#[derive(
-    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Keyword(pub u128);
 
 impl From<KeywordDigest> for Keyword {
     #[inline]
     fn from(digest: KeywordDigest) -> Self {
-        Self(u128::from_le_bytes(digest.0))
+        Self(digest.to_integer())
     }
 }
 
@@ -68,25 +69,27 @@ impl Keyword {
         self.0
     }
 
-    /// The input of `token` for the salt of this s-term's pair matrix.
-    pub fn get_salt_input(self) -> u128 {
-        self.0 ^ 1
-    }
-
-    /// The input of `token` for the pair list of this s-term and `x_term`.
-    pub fn get_pair_input(self, x_term: Self) -> u128 {
-        self.0 ^ x_term.0 << 1
-    }
-
-    /// The input of `posting` for the pad of the unit at `unit_index`.
+    /// The input of `token` for the rotation of this s-term's columns.
     #[inline]
-    pub fn get_pad_input(self, unit_index: u32) -> u128 {
-        self.xor_counter(unit_index)
+    pub fn get_rotation_input(self) -> u128 {
+        self.xor_counter(1)
     }
 
-    /// The input of `column_order` for block `block_index` of this s-term's sort keys.
+    /// The input of `token` for this s-term's `column`, before the rotation.
     #[inline]
-    pub fn get_column_order_input(self, block_index: usize) -> u128 {
+    pub fn get_column_input(self, column: u32) -> u128 {
+        self.xor_counter(2 + column)
+    }
+
+    /// The input of `posting` for the pad of the posting at `position`.
+    #[inline]
+    pub fn get_pad_input(self, position: u32) -> u128 {
+        self.xor_counter(position)
+    }
+
+    /// The input of `column_choice` for block `block_index` of this s-term's choices.
+    #[inline]
+    pub fn get_choice_input(self, block_index: usize) -> u128 {
         self.xor_counter(block_index as u32)
     }
 

@@ -9,7 +9,7 @@ pub enum SchemeError {
     /// The reply violates the grammar.
     #[error("malformed segment reply: {0}")]
     MalformedReply(#[from] MalformedMessage),
-    /// A summary was modified or belongs to another segment or key.
+    /// A summary or a resident index was modified, or belongs to another segment or key.
     #[error("invalid segment reply: {0}")]
     Authentication(#[from] AuthenticationError),
     /// The reply is well-formed, but is not the segment's answer to the request.
@@ -20,15 +20,12 @@ pub enum SchemeError {
 /// The check that a false reply failed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum FailedCheck {
-    /// The list length, a pair list or a posting is not the stored one.
+    /// The list length, a column or a posting is not the stored one.
     #[error("the lists of a scan do not match their tags")]
     ScanTag,
     /// The reply claims that no document holds the s-term, but does not prove it.
     #[error("the proof that a keyword is absent is invalid")]
     Absence,
-    /// The reply omits a pair list that the segment has, which would cause needless probes.
-    #[error("a scan did not apply a stored pair list")]
-    WithheldPairList,
     /// A sum is not that of the requested cross-tag cells.
     #[error("a sum of cross-tag cells does not match its MAC")]
     ProbeTag,

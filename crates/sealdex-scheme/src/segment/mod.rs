@@ -4,15 +4,12 @@
 //! [`SegmentReader`] writes requests for that file, and verifies and decrypts the replies.
 //! `docs/scheme.md` describes the format, the protocol and the leakage.
 
+mod attachment;
 mod build;
 mod ciphers;
-mod column_order;
-mod counts;
+mod columns;
 mod cross_tags;
 mod error;
-mod exact_counts;
-mod in_process;
-mod pair_rule;
 mod random;
 mod reader;
 mod scratch;
@@ -21,7 +18,4 @@ mod tags;
 
 pub use build::{BuildOptions, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, build_segment};
 pub use error::{FailedCheck, SchemeError};
-pub use in_process::{InProcessError, InProcessSearcher};
-pub use reader::{
-    Candidates, Ordinals, Outcomes, Probe, Role, Scan, SegmentReader, XTerm, list_clauses,
-};
+pub use reader::{Operation, PendingOperation, Postings, SegmentReader};

@@ -1,6 +1,5 @@
 //! Secret pseudorandom streams of a segment: AES in counter mode.
 
-use rayon::prelude::*;
 use sealdex_segment::format::cipher::{BATCH_BLOCKS, BlockCipher};
 
 /// The use of a stream.
@@ -11,7 +10,7 @@ pub(super) enum Domain {
     HeapFiller,
     DictionaryFiller,
     CrossTagFiller,
-    HeapStripe,
+    ListPadding,
 }
 
 /// Returns the AES input of block `counter` of the stream (`domain`, `stream_index`).
@@ -35,13 +34,23 @@ impl<'a> RandomStream<'a> {
     /// Returns a value below `bound`, with a bias of at most `bound / 2^64`.
     #[inline]
     pub fn generate_below(&mut self, bound: usize) -> usize {
+        ((u128::from(self.generate_word()) * bound as u128) >> 64) as usize
+    }
+
+    pub fn fill_bytes(&mut self, bytes: &mut [u8]) {
+        let (words, rest) = bytes.as_chunks_mut();
+        words.fill_with(|| self.generate_word().to_le_bytes());
+        rest.copy_from_slice(&self.generate_word().to_le_bytes()[..rest.len()]);
+    }
+
+    #[inline]
+    pub fn generate_word(&mut self) -> u64 {
         if self.remaining_words == 0 {
             self.refill_buffer();
             self.remaining_words = 2 * BATCH_BLOCKS;
         }
         self.remaining_words -= 1;
-        let word = bytemuck::cast_slice::<u128, u64>(&self.buffer)[self.remaining_words];
-        ((u128::from(word) * bound as u128) >> 64) as usize
+        bytemuck::cast_slice(&self.buffer)[self.remaining_words]
     }
 
     /// The Fisher-Yates shuffle.
@@ -58,15 +67,4 @@ impl<'a> RandomStream<'a> {
         }
         self.cipher.encrypt_blocks(&mut self.buffer);
     }
-}
-
-/// Fills `bytes` with pseudorandom data, in parallel. Each call needs its own `domain` or `part`.
-pub(super) fn fill_bytes(cipher: &BlockCipher, domain: Domain, part: u8, bytes: &mut [u8]) {
-    bytes.par_chunks_mut(1 << 18).enumerate().for_each(|(index, chunk)| {
-        let mut stream = RandomStream::new(cipher, domain, index << 8 | usize::from(part));
-        for part in chunk.chunks_mut(16 * BATCH_BLOCKS) {
-            stream.refill_buffer();
-            part.copy_from_slice(&bytemuck::cast_slice(&stream.buffer)[..part.len()]);
-        }
-    });
 }

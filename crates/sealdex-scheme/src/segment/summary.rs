@@ -1,68 +1,57 @@
-//! The summary: what a client keeps in memory about a segment.
+//! The summary: the dimensions that a client needs to address a segment.
 
 use sealdex_segment::format::layout::Header;
 use serde::{Deserialize, Serialize};
 
-use super::counts::KeywordCounts;
+use super::attachment::count_encrypted_bytes;
 use super::cross_tags::TableShape;
-use super::pair_rule::PairRule;
 use crate::envelope::{AuthenticationError, decrypt_message, encrypt_message, get_message_length};
 use crate::keys::{Keys, Purpose};
 
-/// Bounds the encoded size of every field but `counts`.
-const FIXED_BYTES: usize = 512;
+/// Bounds the size of an encoded summary, which is padded to it.
+const SUMMARY_BYTES: usize = 760;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Summary {
     pub document_count: u32,
     pub dimensions: Dimensions,
-    pub pair_rule: PairRule,
     /// The salt of each partition of the cross-tag table.
     pub salts: Vec<u16>,
-    pub counts: KeywordCounts,
 }
 
-/// The sizes that a file shows. [`Header`] describes them.
+/// The padded sizes of a file. [`Header`] describes them.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Dimensions {
-    pub pair_count: u32,
-    pub heap_bytes: u32,
-    pub unit_bytes: u32,
+    pub entry_count: u32,
+    pub heap_pages: u32,
+    pub column_count: u32,
+    /// Whether the columns hold resident x-terms too.
+    pub has_resident_columns: bool,
     pub table: TableShape,
+    /// The size of the resident index before its encryption.
+    pub resident_bytes: u32,
 }
 
 impl Dimensions {
-    /// Returns the space in the summary for keyword counts.
-    pub fn get_count_allowance(&self) -> usize {
-        let pair_count = self.pair_count as usize;
-        4096 + (pair_count / 2).min(65_536 + pair_count / 32)
-    }
-
     pub fn create_header(&self, segment_id: [u8; 16]) -> Header {
-        let Self { pair_count, heap_bytes, unit_bytes, table } = *self;
         Header {
             segment_id,
-            summary_bytes: get_message_length(self.count_summary_bytes()) as u32,
-            pair_count,
-            heap_bytes,
-            unit_bytes,
-            cell_count: table.partition_count * table.partition_cells,
-            window_bits: table.window_bits,
+            summary_bytes: get_message_length(SUMMARY_BYTES) as u32,
+            entry_count: self.entry_count,
+            heap_pages: self.heap_pages,
+            column_count: self.column_count,
+            cell_count: self.table.partition_count * self.table.partition_cells,
+            window_bits: self.table.window_bits,
+            attachment_bytes: count_encrypted_bytes(self.resident_bytes as usize) as u32,
         }
-    }
-
-    fn count_summary_bytes(&self) -> usize {
-        FIXED_BYTES + self.get_count_allowance()
     }
 }
 
 impl Summary {
-    /// Returns a ciphertext whose size depends on the padded pair count only.
+    /// Returns a ciphertext of a fixed size.
     pub fn encrypt(&self, keys: &Keys, segment_id: &[u8; 16]) -> Vec<u8> {
-        let mut plaintext = postcard::to_stdvec(self).expect("a summary is serializable");
-        let padded_length = self.dimensions.count_summary_bytes();
-        assert!(plaintext.len() <= padded_length, "a summary exceeds {padded_length} bytes");
-        plaintext.resize(padded_length, 0);
+        let mut plaintext = [0; SUMMARY_BYTES];
+        postcard::to_slice(self, &mut plaintext).expect("a summary fits SUMMARY_BYTES");
         encrypt_message(keys, Purpose::Summary, segment_id, &plaintext)
     }
 

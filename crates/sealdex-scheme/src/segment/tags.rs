@@ -8,29 +8,23 @@ use bytemuck::{cast, pod_read_unaligned};
 use sealdex_segment::format::bits::read_word;
 use sealdex_segment::format::cipher::{BATCH_BLOCKS, BlockCipher, xor_blocks};
 use sealdex_segment::format::layout::PAGE_BYTES;
-use sealdex_segment::format::matrix::MAX_CHUNK_BYTES;
-use sealdex_segment::format::modular::{TAG_PRIME, reduce_value};
+use sealdex_segment::format::modular::{TAG_BYTES, TAG_PRIME, reduce_value};
 use sealdex_segment::format::table::BUCKET_BYTES;
 use wide::u32x4;
 
 use super::ciphers::Keyword;
 
 const DATA_BYTES: usize = 12;
-const INDEX_BITS: u32 = 29;
+const INDEX_BITS: u32 = 30;
 
 /// What a statement asserts. The discriminants are part of the stored format.
 #[derive(Clone, Copy)]
 enum Kind {
-    /// A posting list has a length, and a unit at an index.
-    Unit = 0,
-    /// A pair list has a number of positions, of a posting list of a length.
-    PairDimensions = 1,
-    PairBytes = 2,
-    /// A posting list with a pair matrix has a length.
-    MatrixLength = 3,
-    ChunkBytes = 4,
-    BucketBytes = 5,
-    PageBytes = 6,
+    /// At index 0, a posting list's length. At a position plus 1, its encrypted posting.
+    List = 0,
+    ChunkBytes = 1,
+    BucketBytes = 2,
+    PageBytes = 3,
 }
 
 #[inline(always)]
@@ -38,16 +32,62 @@ fn encode_statement(subject: u128, kind: Kind, index: u32, [low, middle, high]: 
     xor_blocks(subject, cast([low, middle, high, (kind as u32) << INDEX_BITS | index]))
 }
 
-/// Returns the statement that the list of `s_term` has `list_length` postings, and the encrypted
-/// `unit` at `index`. Its tag is the low half of its encryption.
+/// Returns the statement that the list of `s_term` has the encrypted `posting` at `position`. Its
+/// tag is the low half of its encryption.
 #[inline(always)]
-pub(super) fn encode_unit_statement(
+pub(super) fn encode_posting_statement(s_term: Keyword, position: u32, posting: u32) -> u128 {
+    encode_statement(s_term.0, Kind::List, position + 1, [posting, 0, 0])
+}
+
+/// Returns a statement for every [`DATA_BYTES`] of `bytes`, which is the item at `index` among
+/// items of equal length.
+#[inline(always)]
+fn encode_byte_statements(
+    subject: u128,
+    kind: Kind,
+    index: usize,
+    bytes: &[u8],
+) -> impl ExactSizeIterator<Item = u128> {
+    let statement_count = bytes.len().div_ceil(DATA_BYTES);
+    let mut fields: u32x4 =
+        cast(encode_statement(0, kind, (index * statement_count) as u32, [0; 3]));
+    (0..statement_count).map(move |index| {
+        let data = read_block(&bytes[index * DATA_BYTES..]) & u32x4::from([!0, !0, !0, 0]);
+        let statement = xor_blocks(subject, cast(data | fields));
+        fields += u32x4::from([0, 0, 0, 1]);
+        statement
+    })
+}
+
+#[inline(always)]
+fn sum_values(encrypted_statements: &[u128]) -> u128 {
+    encrypted_statements.iter().map(|&block| u128::from(block as u64)).sum()
+}
+
+/// Writes the tag that follows each chunk of `chunk_bytes` in `tagged_chunks`. Unlike a [`TagSum`]
+/// for each, it encrypts all `statements` in one call.
+pub(super) fn write_chunk_tags(
+    cipher: &BlockCipher,
     s_term: Keyword,
-    list_length: u32,
-    index: u32,
-    unit: u64,
-) -> u128 {
-    encode_statement(s_term.0, Kind::Unit, index, [unit as u32, (unit >> 32) as u32, list_length])
+    chunk_bytes: usize,
+    tagged_chunks: &mut [u8],
+    statements: &mut Vec<u128>,
+) {
+    statements.clear();
+    for (index, tagged) in tagged_chunks.chunks_exact(chunk_bytes + TAG_BYTES).enumerate() {
+        statements.extend(encode_byte_statements(
+            s_term.0,
+            Kind::ChunkBytes,
+            index,
+            &tagged[..chunk_bytes],
+        ));
+    }
+    cipher.encrypt_blocks(statements);
+    let values = statements.chunks_exact(chunk_bytes.div_ceil(DATA_BYTES));
+    for (tagged, values) in tagged_chunks.chunks_exact_mut(chunk_bytes + TAG_BYTES).zip(values) {
+        tagged[chunk_bytes..]
+            .copy_from_slice(&reduce_value::<TAG_PRIME>(sum_values(values)).to_le_bytes());
+    }
 }
 
 /// Adds up the PRF values of statements.
@@ -78,45 +118,34 @@ impl<'a> TagSum<'a> {
         }
     }
 
-    /// Adds the pair list of `s_term` and `x_term`, whose unmasked positions are `encoded`.
+    /// Adds the statement that the list of `s_term` has `length` postings. That fixes the size of
+    /// its chunks.
     #[inline]
-    pub fn add_pair_list(
-        &mut self,
-        (s_term, x_term): (Keyword, Keyword),
-        list_length: u32,
-        position_count: u32,
-        encoded: &[u8],
-    ) {
-        let pair = s_term.get_pair_input(x_term);
-        let dimensions =
-            encode_statement(pair, Kind::PairDimensions, 0, [list_length, position_count, 0]);
-        self.add_statements(std::iter::once(dimensions));
-        self.add_bytes(pair, Kind::PairBytes, 0, encoded);
+    pub fn add_length(&mut self, s_term: Keyword, length: u32) {
+        self.add_statements(std::iter::once(encode_statement(
+            s_term.0,
+            Kind::List,
+            0,
+            [length, 0, 0],
+        )));
     }
 
-    /// Adds the masked `chunk` at `index` of the pair matrix of `s_term`.
+    /// Adds the masked `chunk` at `index` of the columns of `s_term`.
     #[inline]
-    pub fn add_chunk(&mut self, s_term: Keyword, list_length: u32, index: usize, chunk: &[u8]) {
-        let length = encode_statement(s_term.0, Kind::MatrixLength, 0, [list_length, 0, 0]);
-        self.add_statements(std::iter::once(length));
-        self.add_bytes(
-            s_term.0,
-            Kind::ChunkBytes,
-            index * MAX_CHUNK_BYTES.div_ceil(DATA_BYTES),
-            chunk,
-        );
+    pub fn add_chunk(&mut self, s_term: Keyword, index: usize, chunk: &[u8]) {
+        self.add_bytes(s_term.0, Kind::ChunkBytes, index, chunk);
     }
 
     /// Returns the tag of the dictionary `bucket` at `index`. The sum must be empty.
     #[inline]
     pub fn compute_bucket_tag(&mut self, index: usize, bucket: &[u8; BUCKET_BYTES]) -> u64 {
-        self.add_bytes(0, Kind::BucketBytes, index * BUCKET_BYTES.div_ceil(DATA_BYTES), bucket);
+        self.add_bytes(0, Kind::BucketBytes, index, bucket);
         self.take_tag()
     }
 
     /// Returns the tag of the `page` at `index`. The sum must be empty.
     pub fn compute_page_tag(&mut self, index: usize, page: &[u8; PAGE_BYTES]) -> u64 {
-        self.add_bytes(0, Kind::PageBytes, index * PAGE_BYTES.div_ceil(DATA_BYTES), page);
+        self.add_bytes(0, Kind::PageBytes, index, page);
         self.take_tag()
     }
 
@@ -127,23 +156,16 @@ impl<'a> TagSum<'a> {
         reduce_value::<TAG_PRIME>(std::mem::take(&mut self.sum))
     }
 
-    /// Adds a statement for every [`DATA_BYTES`] of `bytes`, whose length the caller must fix.
     #[inline(never)]
-    fn add_bytes(&mut self, subject: u128, kind: Kind, first_index: usize, bytes: &[u8]) {
-        let mut fields: u32x4 = cast(encode_statement(0, kind, first_index as u32, [0; 3]));
-        self.add_statements((0..bytes.len().div_ceil(DATA_BYTES)).map(|index| {
-            let data = read_block(&bytes[index * DATA_BYTES..]) & u32x4::from([!0, !0, !0, 0]);
-            let statement = xor_blocks(subject, cast(data | fields));
-            fields += u32x4::from([0, 0, 0, 1]);
-            statement
-        }));
+    fn add_bytes(&mut self, subject: u128, kind: Kind, index: usize, bytes: &[u8]) {
+        self.add_statements(encode_byte_statements(subject, kind, index, bytes));
     }
 
     #[inline(never)]
     fn flush_queue(&mut self) {
         let blocks = &mut self.queue[..std::mem::take(&mut self.queued_count)];
         self.cipher.encrypt_blocks(blocks);
-        self.sum += blocks.iter().map(|&block| u128::from(block as u64)).sum::<u128>();
+        self.sum += sum_values(blocks);
     }
 }
 

@@ -1,15 +1,21 @@
 //! Seeded corpora, and the plaintext model of a search.
 
 use std::collections::{BTreeSet, HashSet};
+use std::convert::Infallible;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sealdex_scheme::keys::{Keys, KeywordDigest, MasterKey};
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_scheme::search::{Formula, InProcessError, InProcessSearcher, Terms};
 use sealdex_scheme::segment::{
-    BuildOptions, Candidates, InProcessError, InProcessSearcher, Role, Scan, SegmentReader,
-    SegmentSource, XTerm, build_segment,
+    BuildOptions, Operation, PendingOperation, Postings, SegmentSource, build_segment,
 };
 use sealdex_segment::Segment;
+
+/// Keyword numbers from this one are labels, [`FIELD_LABELS`] for each field.
+pub const FIRST_LABEL: u32 = 1_000_000;
+pub const FIELD_LABELS: u32 = 100_000;
 
 pub type Searcher = InProcessSearcher<Vec<u8>>;
 
@@ -19,11 +25,22 @@ pub fn create_keys() -> Keys {
 
 /// Keywords have 2 to 24 bytes, because the builder handles short and long ones separately.
 pub fn format_keyword(number: u32) -> String {
-    format!("k{number:0width$}", width = number as usize * 7 % 24)
+    match number.checked_sub(FIRST_LABEL) {
+        Some(label) => format!("field{}:{label}", label / FIELD_LABELS),
+        None => format!("k{number:0width$}", width = number as usize * 7 % 24),
+    }
 }
 
 pub fn digest_keyword(number: u32) -> KeywordDigest {
     create_keys().digest_keyword(format_keyword(number).as_bytes())
+}
+
+pub fn create_terms(number: u32) -> Terms {
+    Terms::from_keyword(&create_keys(), format_keyword(number).as_bytes())
+}
+
+pub fn match_any(numbers: &[u32]) -> Formula<Infallible> {
+    Formula::from_alternatives(numbers.iter().map(|&number| Formula::Terms(create_terms(number))))
 }
 
 /// Draws a keyword number below `vocabulary_size` with a weight of about `1 / (number + 1)`.
@@ -57,13 +74,14 @@ impl Corpus {
         })
     }
 
-    pub fn build_file(&self, segment_number: u64, pair_list_bytes_per_pair: u8) -> Vec<u8> {
+    pub fn build_file(&self, segment_number: u64, resident_keyword_count: usize) -> Vec<u8> {
         let segment_id = u128::from(segment_number).to_le_bytes();
-        build_segment(&create_keys(), segment_id, self, &BuildOptions { pair_list_bytes_per_pair })
+        build_segment(&create_keys(), segment_id, self, &BuildOptions { resident_keyword_count })
     }
 
-    pub fn open_searcher(&self, segment_number: u64, budget: u8) -> Searcher {
-        InProcessSearcher::open(&create_keys(), self.build_file(segment_number, budget)).unwrap()
+    pub fn open_searcher(&self, segment_number: u64, resident_count: usize) -> Searcher {
+        InProcessSearcher::open(&create_keys(), self.build_file(segment_number, resident_count))
+            .unwrap()
     }
 
     /// Returns the ordinals that match `query`, ascending.
@@ -118,22 +136,25 @@ impl PlainQuery {
         Self { s_term, groups, excluded: draw_keywords(0) }
     }
 
-    pub fn list_x_terms(&self) -> Vec<XTerm> {
-        let required = self.groups.iter().flat_map(|group| {
-            group
+    pub fn begin_scan(
+        &self,
+        searcher: &Searcher,
+        limit: Option<u32>,
+        request: &mut Vec<u8>,
+    ) -> PendingOperation {
+        let groups = Vec::from_iter(
+            self.groups
                 .iter()
-                .zip(std::iter::once(Role::Required).chain(std::iter::repeat(Role::Alternative)))
-        });
-        let terms = required.chain(self.excluded.iter().map(|number| (number, Role::Excluded)));
-        terms.map(|(&number, role)| XTerm { keyword: digest_keyword(number), role }).collect()
+                .map(|group| Vec::from_iter(group.iter().copied().map(digest_keyword))),
+        );
+        let clauses = &Vec::from_iter(groups.iter().map(Vec::as_slice));
+        let scan = Operation::Scan { s_term: digest_keyword(self.s_term), clauses };
+        searcher.reader.begin_operation(&searcher.index, scan, limit, request)
     }
 
-    pub fn begin_scan(&self, reader: &SegmentReader, request: &mut Vec<u8>) -> Scan {
-        reader.begin_scan(digest_keyword(self.s_term), &self.list_x_terms(), None, request)
-    }
-
-    pub fn find_candidates(&self, searcher: &mut Searcher) -> Candidates {
-        searcher.find_candidates(digest_keyword(self.s_term), &self.list_x_terms()).unwrap()
+    pub fn find_survivors(&self, searcher: &Searcher) -> Postings {
+        let (scan, _, reply) = self.exchange_scan(searcher);
+        searcher.reader.read_postings(&scan, &mut &*reply).unwrap().unwrap()
     }
 
     /// Returns the ordinals of all matches, ascending.
@@ -141,16 +162,28 @@ impl PlainQuery {
         &self,
         searcher: &mut InProcessSearcher<impl AsRef<[u8]>>,
     ) -> Result<Vec<u32>, InProcessError> {
-        let mut ordinals =
-            searcher.find_matches(digest_keyword(self.s_term), &self.list_x_terms())?;
-        ordinals.sort_unstable();
-        Ok(ordinals.into_vec())
+        let mut parts =
+            vec![match_any(&[self.s_term]), Formula::Not(Box::new(match_any(&self.excluded)))];
+        parts.extend(self.groups.iter().map(|group| match_any(group)));
+        Ok(searcher.find_matches(Formula::All(parts))?.iter_from(0).collect())
     }
 
     /// Returns the state, the request and the reply of the scan.
-    pub fn exchange_scan(&self, searcher: &Searcher) -> (Scan, Vec<u8>, Vec<u8>) {
-        exchange_messages(searcher.segment(), |request| self.begin_scan(searcher.reader(), request))
+    pub fn exchange_scan(&self, searcher: &Searcher) -> (PendingOperation, Vec<u8>, Vec<u8>) {
+        exchange_messages(&searcher.segment, |request| self.begin_scan(searcher, None, request))
     }
+}
+
+pub fn begin_probe(
+    searcher: &Searcher,
+    ordinals: impl IntoIterator<Item = u32>,
+    number: u32,
+    request: &mut Vec<u8>,
+) -> PendingOperation {
+    let candidates =
+        &OrdinalSet::from_ordinals(&Vec::from_iter(ordinals), searcher.index.document_count());
+    let probe = Operation::Probe { keyword: digest_keyword(number), candidates };
+    searcher.reader.begin_operation(&searcher.index, probe, None, request)
 }
 
 /// Evaluates what `begin` appends. Returns the result of `begin`, the request and the reply.

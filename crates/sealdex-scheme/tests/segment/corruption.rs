@@ -5,11 +5,12 @@ use std::cell::Cell;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sealdex_scheme::keys::{Keys, MasterKey};
-use sealdex_scheme::segment::{InProcessError, InProcessSearcher, SchemeError, SegmentReader};
+use sealdex_scheme::search::{InProcessError, InProcessSearcher};
+use sealdex_scheme::segment::{SchemeError, SegmentReader};
 use sealdex_segment::format::blocks::{BLOCK_BYTES, insert_checksums};
 use sealdex_segment::{IndexError, Segment};
 
-use crate::corpus::{Corpus, PlainQuery, create_keys, digest_keyword, exchange_messages};
+use crate::corpus::{Corpus, PlainQuery, begin_probe, create_keys, exchange_messages};
 
 /// A file whose content can change after it was opened, as a mapped file's can.
 struct ChangingFile<'a>(&'a Cell<&'a [u8]>);
@@ -79,10 +80,12 @@ fn damage_after_open_gives_the_right_answer_or_a_corruption_error() {
 fn modified_summaries_are_rejected() {
     let corpus = Corpus::from_fn(3, |_| vec![0]);
     let searcher = corpus.open_searcher(1, 10);
-    let (segment, keys) = (searcher.segment(), create_keys());
+    let (segment, keys) = (&searcher.segment, create_keys());
     let is_forgery = |error| matches!(error, Some(SchemeError::Authentication(_)));
 
-    let ((), _, reply) = exchange_messages(segment, SegmentReader::write_summary_request);
+    let ((), _, reply) = exchange_messages(segment, |request| {
+        request.extend(SegmentReader::create_summary_request())
+    });
     let segment_id = segment.header().segment_id;
     let other_keys = Keys::new(&MasterKey::from_bytes([0; 32]), [6; 16]);
     assert!(is_forgery(SegmentReader::open(&other_keys, segment_id, &reply).err()));
@@ -110,11 +113,11 @@ fn malformed_requests_neither_panic_nor_blame_the_file() {
     let mut rejected_count = 0;
     for _ in 0..3000 {
         let (_, scan_request, _) = PlainQuery::generate(rng, 100).exchange_scan(&searcher);
-        let segment = searcher.segment();
+        let segment = &searcher.segment;
         let (_, probe_request, _) = exchange_messages(segment, |request| {
-            searcher.reader().begin_probe(1..=3, digest_keyword(rng.random_range(0..100)), request)
+            begin_probe(&searcher, 1..=3, rng.random_range(0..100), request)
         });
-        for request in [scan_request, probe_request] {
+        for request in [scan_request, probe_request, searcher.reader.create_resident_request(0)] {
             let mut reply = vec![7];
             if let Err(error) = segment.evaluate(&mutate_message(rng, &request), &mut reply) {
                 assert!(matches!(error, IndexError::MalformedRequest(_)), "{error}");

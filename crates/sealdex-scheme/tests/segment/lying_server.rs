@@ -14,10 +14,9 @@ use sealdex_segment::format::cross_tags::{CELL_BYTES, decode_cell, encode_cell};
 use sealdex_segment::format::layout::{Layout, PAGE_BYTES};
 use sealdex_segment::format::modular::{CELL_PRIME, TAG_BYTES};
 use sealdex_segment::format::table::BUCKET_BYTES;
-use sealdex_segment::format::wire::{PairTerm, take_varint, write_varint};
+use sealdex_segment::format::wire::{Selector, take_varint, write_varint};
 
-use crate::corpus::{Corpus, PlainQuery, Searcher, exchange_messages};
-use crate::pair_matrices::{self, S_TERMS, X_TERMS};
+use crate::corpus::{Corpus, PlainQuery, Searcher, begin_probe, create_keys, exchange_messages};
 
 /// The offset of the first x-term in a scan request without a reply limit.
 const TERMS_OFFSET: usize = 19;
@@ -39,9 +38,9 @@ struct LyingServer {
 }
 
 impl LyingServer {
-    fn new(corpus: &Corpus, budget: u8) -> Self {
-        let [searcher, twin] = [1, 2].map(|number| corpus.open_searcher(number, budget));
-        let blocks = searcher.segment().as_bytes().chunks(BLOCK_BYTES);
+    fn new(corpus: &Corpus, resident_count: usize) -> Self {
+        let [searcher, twin] = [1, 2].map(|number| corpus.open_searcher(number, resident_count));
+        let blocks = searcher.segment.as_bytes().chunks(BLOCK_BYTES);
         let payload = blocks.flat_map(|block| &block[..PAYLOAD_BYTES]).copied().collect();
         Self { searcher, twin, payload, earlier_replies: Vec::new(), rng: StdRng::seed_from_u64(1) }
     }
@@ -49,7 +48,7 @@ impl LyingServer {
     /// Returns an empty reply to an invalid `request`.
     fn evaluate_request(&self, request: &[u8]) -> Vec<u8> {
         let mut reply = Vec::new();
-        _ = self.searcher.segment().evaluate(request, &mut reply);
+        _ = self.searcher.segment.evaluate(request, &mut reply);
         reply
     }
 
@@ -91,18 +90,22 @@ impl LyingServer {
             lies.push(("other length", [&lie, rest].concat()));
         }
         let (prefix, terms) = request.split_at(TERMS_OFFSET);
-        let terms = Vec::from_iter(terms.as_chunks().0.iter().map(PairTerm::decode));
+        let terms = Vec::from_iter(terms.as_chunks().0.iter().map(Selector::decode));
         for (index, &term) in terms.iter().enumerate() {
-            let PairTerm { token, selector, .. } = terms[(index + 1) % terms.len()];
+            let Selector { token, column, .. } = terms[(index + 1) % terms.len()];
+            let mut withheld = request.to_vec();
+            withheld[TERMS_OFFSET - 1] -= 1;
+            withheld.drain(
+                TERMS_OFFSET + index * Selector::ENCODED_BYTES
+                    ..TERMS_OFFSET + (index + 1) * Selector::ENCODED_BYTES,
+            );
+            lies.push(("withheld column", self.evaluate_request(&withheld)));
             for (kind, replacement) in [
-                (
-                    "withheld pair list",
-                    PairTerm { token: 0, selector: term.selector ^ 256, ..term },
-                ),
-                ("withheld column", PairTerm { selector: term.selector ^ 256, ..term }),
-                ("other column", PairTerm { selector: term.selector ^ 128, ..term }),
-                ("other pair list", PairTerm { token, selector, ..term }),
-                ("inverted clause", PairTerm { is_excluded: !term.is_excluded, ..term }),
+                ("other mask", Selector { token: 0, ..term }),
+                ("adjacent column", Selector { column: term.column ^ 1, ..term }),
+                ("other chunk", Selector { column: term.column ^ 16, ..term }),
+                ("repeated column", Selector { token, column, ..term }),
+                ("other clauses", Selector { is_alternative: !term.is_alternative, ..term }),
             ] {
                 let mut encoded = Vec::from_iter(terms.iter().map(|term| term.encode()));
                 encoded[index] = replacement.encode();
@@ -123,7 +126,7 @@ impl LyingServer {
 
     /// Returns the proof that a lookup of `token` gives with one forged bucket or page.
     fn forge_absence(&self, token: u128, forged_step: usize, forgery: Forgery) -> Vec<u8> {
-        let header = self.searcher.segment().header();
+        let header = self.searcher.segment.header();
         let layout = &Layout::new(header);
         let mut forgeries = vec![Forgery::None; forged_step];
         forgeries.insert(0, forgery);
@@ -134,7 +137,7 @@ impl LyingServer {
 
     fn forge_probe_replies(&mut self, request: &[u8], reply: &[u8]) -> Lies {
         let mut lies = self.mutate_reply(reply);
-        let twin_reply = exchange_messages(self.twin.segment(), |copy| copy.extend(request)).2;
+        let twin_reply = exchange_messages(&self.twin.segment, |copy| copy.extend(request)).2;
         lies.push(("other segment", twin_reply));
         let mut other_request = request.to_vec();
         other_request[request.len() - 7] ^= 1;
@@ -195,6 +198,9 @@ impl ProofSource for ProofForger<'_> {
 
     fn read_page(&mut self, index: usize) -> Result<[u8; PAGE_BYTES], ()> {
         let Layout { pages, page_tags, .. } = self.layout;
+        if index * PAGE_BYTES >= pages.len() {
+            return Err(());
+        }
         let locate_unit =
             |index| (pages.start + index * PAGE_BYTES, page_tags.start + index * TAG_BYTES);
         Ok(*self.append_unit(index, PAGE_BYTES, locate_unit).first_chunk().unwrap())
@@ -224,22 +230,18 @@ impl Rejections {
     fn check_search(&mut self, server: &mut LyingServer, query: &PlainQuery) {
         let (scan, request, reply) = query.exchange_scan(&server.searcher);
         let lies = server.forge_scan_replies(query, &request, &reply);
-        self.check_lies(&reply, lies, |reply| {
-            server.searcher.reader().read_candidates(&scan, reply)
-        });
+        self.check_lies(&reply, lies, |reply| server.searcher.reader.read_postings(&scan, reply));
 
-        let mut ordinals = query.find_candidates(&mut server.searcher).into_ordinals();
+        let mut ordinals = query.find_survivors(&server.searcher).survivors().to_vec();
         ordinals.truncate(20);
-        let Some(term) = query.list_x_terms().pop().filter(|_| !ordinals.is_empty()) else {
+        let Some(group) = query.groups.last().filter(|_| !ordinals.is_empty()) else {
             return;
         };
-        let (probe, request, reply) = exchange_messages(server.searcher.segment(), |request| {
-            server.searcher.reader().begin_probe(ordinals, term.keyword, request)
+        let (probe, request, reply) = exchange_messages(&server.searcher.segment, |request| {
+            begin_probe(&server.searcher, ordinals, group[0], request)
         });
         let lies = server.forge_probe_replies(&request, &reply);
-        self.check_lies(&reply, lies, |reply| {
-            server.searcher.reader().read_outcomes(&probe, reply)
-        });
+        self.check_lies(&reply, lies, |reply| server.searcher.reader.read_postings(&probe, reply));
     }
 }
 
@@ -248,22 +250,44 @@ fn a_million_false_replies_of_every_kind_are_rejected() {
     let mut rejections = Rejections::default();
     let rng = &mut StdRng::seed_from_u64(2);
     let corpus = Corpus::generate(1, 600, 2000, 30);
-    for budget in [1, 20] {
-        let mut server = LyingServer::new(&corpus, budget);
+    for resident_count in [0, 3] {
+        let mut server = LyingServer::new(&corpus, resident_count);
         for _ in 0..QUERIES_PER_SEGMENT {
             let s_term = PlainQuery::generate(rng, 4000).s_term;
             rejections
                 .check_search(&mut server, &PlainQuery { s_term, ..PlainQuery::generate(rng, 30) });
         }
     }
-    let mut server = LyingServer::new(&pair_matrices::create_corpus(), pair_matrices::BUDGET);
-    for s_term in S_TERMS.cycle().take(QUERIES_PER_SEGMENT) {
-        rejections.check_search(
-            &mut server,
-            &PlainQuery { s_term, ..PlainQuery::generate(rng, X_TERMS.end) },
-        );
+    let mut server = LyingServer::new(&Corpus::generate(2, 3000, 300, 60), 0);
+    for s_term in (0..300).cycle().take(QUERIES_PER_SEGMENT) {
+        rejections
+            .check_search(&mut server, &PlainQuery { s_term, ..PlainQuery::generate(rng, 300) });
     }
     println!("{rejections:?}");
     assert!(rejections.0.values().sum::<usize>() > 1_000_000);
-    assert_eq!(rejections.0.values().filter(|&&count| count > 1000).count(), 16);
+    assert_eq!(rejections.0.values().filter(|&&count| count > 1000).count(), 17);
+}
+
+#[test]
+fn false_parts_of_the_resident_index_are_rejected() {
+    let corpus = Corpus::from_fn(60_000, |ordinal| vec![2 * ordinal, 2 * ordinal + 1]);
+    let mut server = LyingServer::new(&corpus, 100_000);
+    let requests = [0, 1].map(|index| server.searcher.reader.create_resident_request(index));
+    let [reply, next_reply] = requests.each_ref().map(|request| server.evaluate_request(request));
+    assert_eq!(reply.len(), next_reply.len());
+    let mut lies = server.mutate_reply(&reply);
+    lies.push(("other part", next_reply));
+    lies.push((
+        "other segment",
+        exchange_messages(&server.twin.segment, |copy| copy.extend(&requests[0])).2,
+    ));
+    let mut rejections = Rejections::default();
+    rejections.check_lies(&reply, lies, |reply| {
+        server
+            .searcher
+            .reader
+            .decrypt_resident_part(&create_keys(), 0, reply)
+            .map(|part| part.len())
+    });
+    assert_eq!(rejections.0.len(), 6);
 }

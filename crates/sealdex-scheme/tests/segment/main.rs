@@ -2,8 +2,8 @@
 
 mod corpus;
 mod corruption;
+mod formulas;
 mod lying_server;
 mod model;
-mod pair_matrices;
 mod privacy_at_rest;
 mod privacy_of_requests;

@@ -2,15 +2,21 @@
 
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 use sealdex_scheme::segment::{BuildOptions, SchemeError};
 
-use crate::corpus::{Corpus, PlainQuery, digest_keyword, exchange_messages};
+use crate::corpus::{Corpus, PlainQuery, begin_probe, digest_keyword, exchange_messages};
 
-fn check_random_queries(corpus: &Corpus, seed: u64, vocabulary_size: u32, budget: u8, count: u32) {
+fn check_random_queries(
+    corpus: &Corpus,
+    seed: u64,
+    vocabulary_size: u32,
+    resident_count: usize,
+    count: u32,
+) {
     let rng = &mut StdRng::seed_from_u64(seed);
-    let mut searcher = corpus.open_searcher(seed, budget);
+    let mut searcher = corpus.open_searcher(seed, resident_count);
     for _ in 0..count {
         let query = PlainQuery::generate(rng, vocabulary_size);
         assert_eq!(query.find_matches(&mut searcher), Ok(corpus.find_matches(&query)), "{query:?}");
@@ -20,8 +26,11 @@ fn check_random_queries(corpus: &Corpus, seed: u64, vocabulary_size: u32, budget
 fn check_query(corpus: &Corpus, query: &PlainQuery, expected_count: usize) {
     let expected = corpus.find_matches(query);
     assert_eq!(expected.len(), expected_count);
-    for budget in [0, 10] {
-        assert_eq!(query.find_matches(&mut corpus.open_searcher(1, budget)).unwrap(), expected);
+    for resident_count in [0, 10] {
+        assert_eq!(
+            query.find_matches(&mut corpus.open_searcher(1, resident_count)).unwrap(),
+            expected
+        );
     }
 }
 
@@ -39,10 +48,10 @@ proptest! {
         document_count in prop_oneof![0..20_u32, 20..700_u32],
         vocabulary_size in prop_oneof![1..12_u32, 12..3000_u32],
         max_length in 0..80_u32,
-        budget in prop::sample::select(vec![0, 1, 10, 60]),
+        resident_count in prop::sample::select(vec![0, 1, 10, 60]),
     ) {
         let corpus = Corpus::generate(seed, document_count, vocabulary_size, max_length);
-        check_random_queries(&corpus, seed, vocabulary_size, budget, 30);
+        check_random_queries(&corpus, seed, vocabulary_size, resident_count, 30);
     }
 }
 
@@ -59,7 +68,7 @@ fn large_segment_equals_the_model_on_any_thread_count() {
 fn all_distinct_keywords_fill_the_dictionary_exactly() {
     let corpus = Corpus::from_fn(1024, |number| (4 * number..4 * number + 4).collect());
     let mut searcher = corpus.open_searcher(1, 0);
-    assert_eq!(searcher.segment().header().pair_count, 4096);
+    assert_eq!(searcher.segment.header().entry_count, 4096);
     for keyword in 0..4096 {
         assert_eq!(
             PlainQuery::from_keywords([keyword]).find_matches(&mut searcher),
@@ -97,20 +106,18 @@ fn documents_may_share_ten_thousand_keywords() {
 }
 
 #[test]
-fn long_documents_get_a_larger_budget_within_60_bytes_a_pair() {
-    // Both have the pair count with the most padding: one above a power of two.
-    let pair_count = (1 << 17) + 1;
-    let [short, long] = [60, 2000].map(|length| {
-        let corpus = Corpus::from_fn(u32::div_ceil(pair_count, length), |number| {
-            (number * length..pair_count.min((number + 1) * length))
-                .map(|pair| pair % 5000)
-                .collect()
-        });
-        let searcher = corpus.open_searcher(1, BuildOptions::default().pair_list_bytes_per_pair);
-        assert!(searcher.segment().as_bytes().len() <= 60 * pair_count as usize);
-        searcher.segment().header().heap_bytes
-    });
-    assert!(long > short);
+fn file_has_at_most_60_bytes_a_pair_and_long_documents_equal_the_model() {
+    for (document_count, max_length) in [(10_000, 120), (400, 6000)] {
+        let corpus = Corpus::generate(1, document_count, 30_000, max_length);
+        let pair_count: usize = corpus.0.iter().map(|document| document.numbers.len()).sum();
+        for resident_count in [0, BuildOptions::default().resident_keyword_count] {
+            assert!(
+                corpus.build_file(1, resident_count).len() <= 60 * pair_count,
+                "{max_length}, {resident_count}"
+            );
+            check_random_queries(&corpus, 1, 30_000, resident_count, 100);
+        }
+    }
 }
 
 #[test]
@@ -134,38 +141,24 @@ fn full_cross_tag_tables_of_every_small_size_hold_each_pair() {
 }
 
 #[test]
-fn dense_pair_lists_settle_conjunctions_alternatives_and_exclusions() {
-    // Keyword `n` is missing from one document in `2^(n + 1)`, so most lists store a complement.
-    let rng = &mut StdRng::seed_from_u64(1);
-    let corpus =
-        Corpus::from_fn(3000, |_| (0..14).filter(|n| !rng.random_ratio(1, 2 << n)).collect());
-    let mut searcher = corpus.open_searcher(1, 10);
-    for (first, second) in (1..14).flat_map(|first| (1..first).map(move |second| (first, second))) {
-        let alternatives =
-            PlainQuery { s_term: 0, groups: vec![vec![first, second]], excluded: vec![] };
-        let exclusion = PlainQuery { s_term: 0, groups: vec![vec![first]], excluded: vec![second] };
-        for query in [PlainQuery::from_keywords([0, first, second]), alternatives, exclusion] {
-            let candidates = query.find_candidates(&mut searcher);
-            let mut ordinals = candidates.ordinals().to_vec();
-            ordinals.sort_unstable();
-            assert!(candidates.is_exact(), "{query:?}");
-            assert_eq!(ordinals, corpus.find_matches(&query), "{query:?}");
-        }
-    }
-}
-
-#[test]
-fn pair_lists_settle_keywords_of_similar_counts_in_both_directions() {
-    // Keyword `n` is in about `2048 - 20 * n` documents.
-    let corpus = Corpus::from_fn(4096, |number| {
-        (0..6).filter(|bit| number >> bit & 1 == 1 && number >= 40 * bit).collect()
-    });
-    let [mut unpaired, mut paired] = [0, 10].map(|budget| corpus.open_searcher(1, budget));
-    for keywords in [[0, 1, 2], [5, 3, 1], [2, 4, 0]] {
-        let query = PlainQuery::from_keywords(keywords);
-        assert!(!query.find_candidates(&mut unpaired).is_exact());
-        assert!(query.find_candidates(&mut paired).is_exact());
-        assert_eq!(query.find_matches(&mut paired), Ok(corpus.find_matches(&query)));
+fn each_column_removes_most_mismatches_and_no_match() {
+    let corpus = Corpus::generate(1, 4000, 5000, 30);
+    let searcher = corpus.open_searcher(1, 5);
+    let list_length = PlainQuery::from_keywords([5]).find_survivors(&searcher).survivors().len();
+    for (x_term_count, max_share) in [(1, 0.35), (2, 0.15)] {
+        let survivor_counts = (100..200).map(|first| {
+            let query =
+                PlainQuery::from_keywords([5].into_iter().chain(first..first + x_term_count));
+            let postings = query.find_survivors(&searcher);
+            assert!(
+                corpus
+                    .find_matches(&query)
+                    .iter()
+                    .all(|ordinal| postings.members().contains(ordinal))
+            );
+            postings.survivors().len()
+        });
+        assert!((survivor_counts.sum::<usize>() as f64) < max_share * 100.0 * list_length as f64);
     }
 }
 
@@ -175,31 +168,26 @@ fn estimated_count_is_an_upper_bound() {
     let searcher = corpus.open_searcher(1, 10);
     for keyword in 0..3000 {
         let count = corpus.find_matches(&PlainQuery::from_keywords([keyword])).len() as u32;
-        let estimate = searcher.reader().estimate_count(digest_keyword(keyword));
-        assert!(estimate >= count && (count < 200 || estimate == count), "{estimate} for {count}");
+        let estimate = searcher.index.estimate_count(digest_keyword(keyword));
+        assert!(estimate >= count && (keyword >= 5 || estimate == count), "{estimate} for {count}");
     }
 }
 
 #[test]
 fn scan_is_declined_only_if_its_reply_exceeds_the_limit() {
-    let searcher = Corpus::generate(3, 3000, 200, 30).open_searcher(1, 10);
-    let (reader, rng) = (searcher.reader(), &mut StdRng::seed_from_u64(1));
+    let searcher = Corpus::generate(3, 3000, 200, 30).open_searcher(1, 0);
+    let (reader, rng) = (&searcher.reader, &mut StdRng::seed_from_u64(1));
     let mut declined_count = 0;
     for query in std::iter::repeat_with(|| PlainQuery::generate(rng, 198)).take(300) {
         let (unlimited, _, full_reply) = query.exchange_scan(&searcher);
-        let (scan, _, reply) = exchange_messages(searcher.segment(), |request| {
-            reader.begin_scan(
-                digest_keyword(query.s_term),
-                &query.list_x_terms(),
-                Some(500),
-                request,
-            )
+        let (scan, _, reply) = exchange_messages(&searcher.segment, |request| {
+            query.begin_scan(&searcher, Some(1024), request)
         });
-        if reader.read_candidates(&scan, &mut &*reply).unwrap().is_some() {
-            assert!(reply == full_reply && reply.len() < 550, "{query:?}");
+        if reader.read_postings(&scan, &mut &*reply).unwrap().is_some() {
+            assert!(reply == full_reply && reply.len() < 1040, "{query:?}");
         } else {
-            assert!(full_reply.len() > 500, "{query:?}");
-            let result = reader.read_candidates(&unlimited, &mut &*reply);
+            assert!(full_reply.len() > 1024, "{query:?}");
+            let result = reader.read_postings(&unlimited, &mut &*reply);
             assert!(matches!(result, Err(SchemeError::MalformedReply(_))));
             declined_count += 1;
         }
@@ -210,21 +198,20 @@ fn scan_is_declined_only_if_its_reply_exceeds_the_limit() {
 #[test]
 fn concatenated_and_split_requests_equal_the_model() {
     let corpus = Corpus::generate(3, 3000, 200, 30);
-    let searcher = corpus.open_searcher(1, 1);
-    let (reader, segment) = (searcher.reader(), searcher.segment());
+    let searcher = corpus.open_searcher(1, 0);
+    let (reader, segment) = (&searcher.reader, &searcher.segment);
     let keywords = Vec::from_iter((0..100).map(|index| [index * 3, index % 7]));
     let queries = Vec::from_iter(keywords.iter().copied().map(PlainQuery::from_keywords));
 
     let (scans, _, reply) = exchange_messages(segment, |request| {
-        Vec::from_iter(queries.iter().map(|query| query.begin_scan(reader, request)))
+        Vec::from_iter(queries.iter().map(|query| query.begin_scan(&searcher, None, request)))
     });
     let (mut input, mut probes) = (reply.as_slice(), Vec::new());
     let ((), _, reply) = exchange_messages(segment, |request| {
         for (index, scan) in scans.iter().enumerate() {
-            let candidates = reader.read_candidates(scan, &mut input).unwrap().unwrap();
-            for part in candidates.ordinals().chunks(100).chain([&[][..]]) {
-                let probe =
-                    reader.begin_probe(part.to_vec(), digest_keyword(keywords[index][1]), request);
+            let candidates = reader.read_postings(scan, &mut input).unwrap().unwrap();
+            for part in candidates.members().chunks(100).chain([&[][..]]) {
+                let probe = begin_probe(&searcher, part.to_vec(), keywords[index][1], request);
                 probes.push((index, probe));
             }
         }
@@ -233,8 +220,8 @@ fn concatenated_and_split_requests_equal_the_model() {
 
     let (mut input, mut matches) = (reply.as_slice(), vec![Vec::new(); queries.len()]);
     for (index, probe) in probes {
-        let outcomes = reader.read_outcomes(&probe, &mut input).unwrap();
-        matches[index].extend_from_slice(outcomes.ordinals());
+        let outcomes = reader.read_postings(&probe, &mut input).unwrap().unwrap();
+        matches[index].extend_from_slice(outcomes.members());
     }
     assert!(input.is_empty());
     for (query, mut ordinals) in queries.iter().zip(matches) {

@@ -4,11 +4,10 @@ use std::collections::HashSet;
 
 use sealdex_segment::Segment;
 use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES};
-use sealdex_segment::format::layout::{Header, Layout};
+use sealdex_segment::format::layout::{Header, Layout, PAGE_BYTES};
 use sealdex_segment::format::table::{BUCKET_BYTES, encode_bucket};
 
 use crate::corpus::{Corpus, contains_plaintext, create_keys, format_keyword};
-use crate::pair_matrices;
 
 fn build_payload(corpus: &Corpus, segment_number: u64) -> (Header, Vec<u8>) {
     split_file(corpus.build_file(segment_number, 10))
@@ -37,7 +36,8 @@ fn create_corpora() -> [Corpus; 5] {
 
 /// Returns the first way in which `payload` differs from random data in the layout of `header`.
 fn find_structure(header: &Header, payload: &[u8]) -> Option<&'static str> {
-    let Layout { summary, dictionary, heap, page_tags, cross_tags, .. } = Layout::new(header);
+    let Layout { summary, dictionary, heap, page_tags, cross_tags, attachment, .. } =
+        Layout::new(header);
     let tagged_buckets = payload[dictionary.buckets].chunks(PAYLOAD_BYTES);
     let mut buckets = tagged_buckets
         .clone()
@@ -52,8 +52,8 @@ fn find_structure(header: &Header, payload: &[u8]) -> Option<&'static str> {
     }
     let bucket_tags =
         Vec::from_iter(tagged_buckets.flat_map(|bucket| &bucket[BUCKET_BYTES..]).copied());
-    let regions =
-        [summary, dictionary.cells, heap, page_tags, cross_tags.cells].map(|range| &payload[range]);
+    let regions = [summary, dictionary.cells, heap, page_tags, cross_tags.cells, attachment]
+        .map(|range| &payload[range]);
     let mut words = HashSet::new();
     for region in regions.into_iter().chain([&bucket_tags[..]]) {
         for window in region.chunks_exact(2048) {
@@ -79,30 +79,24 @@ fn is_uniform(counts: &[u32]) -> bool {
 }
 
 #[test]
-fn equal_padded_sizes_give_indistinguishable_files() {
-    let files: Vec<_> = (1..)
-        .zip(&create_corpora())
-        .map(|(number, corpus)| build_payload(corpus, number))
-        .collect();
-    for (header, payload) in &files {
-        assert_eq!((header, payload.len()), (&files[0].0, files[0].1.len()));
-        assert_eq!(find_structure(header, payload), None);
+fn files_are_random_data_in_regions_of_padded_sizes() {
+    const STEP: u32 = 32_768 / 16;
+    for (number, corpus) in (1..).zip(&create_corpora()) {
+        let (header, payload) = build_payload(corpus, number);
+        assert_eq!(find_structure(&header, &payload), None);
+        assert!(header.entry_count >= STEP && header.entry_count.is_power_of_two());
+        assert!(header.heap_pages * PAGE_BYTES as u32 % (32 * STEP) < PAGE_BYTES as u32);
     }
 }
 
 #[test]
-fn enlarged_budget_does_not_reveal_the_exact_document_count() {
-    let [few, many] = [(17, 512), (32, 272)].map(|(document_count, keyword_count)| {
-        build_payload(&Corpus::from_fn(document_count, |_| (0..keyword_count).collect()), 1).0
+fn keywords_of_one_document_do_not_change_the_sizes() {
+    let headers = [0..1, 0..30, 5000..5030, 90_000..90_030].map(|injected| {
+        let mut corpus = Corpus::generate(1, 2000, 6000, 40);
+        corpus.0.extend(Corpus::from_fn(1, |_| injected.clone().collect()).0);
+        build_payload(&corpus, 1).0
     });
-    assert_eq!(few, many);
-}
-
-#[test]
-fn pair_matrices_are_indistinguishable_from_filler() {
-    let (header, payload) =
-        split_file(pair_matrices::create_corpus().build_file(1, pair_matrices::BUDGET));
-    assert_eq!(find_structure(&header, &payload), None);
+    assert_eq!(headers, [headers[0]; 4]);
 }
 
 #[test]

@@ -2,11 +2,13 @@
 
 use std::collections::HashMap;
 
-use sealdex_scheme::segment::{FailedCheck, Probe};
+use sealdex_scheme::segment::{FailedCheck, PendingOperation};
 use sealdex_segment::format::cross_tags::{ADDRESS_BYTES, CELL_BYTES};
+use sealdex_segment::format::wire::take_varint;
 
 use crate::corpus::{
-    Corpus, PlainQuery, Searcher, contains_plaintext, digest_keyword, exchange_messages,
+    Corpus, PlainQuery, Searcher, begin_probe, contains_plaintext, digest_keyword,
+    exchange_messages,
 };
 
 const DOCUMENT_COUNT: u32 = 4000;
@@ -20,17 +22,17 @@ fn create_corpus() -> Corpus {
 }
 
 /// Returns the state, the request and the reply of a probe of every document for `keyword`.
-fn exchange_probe(searcher: &Searcher, keyword: u32) -> (Probe, Vec<u8>, Vec<u8>) {
-    exchange_messages(searcher.segment(), |request| {
-        searcher.reader().begin_probe(0..DOCUMENT_COUNT, digest_keyword(keyword), request)
+fn exchange_probe(searcher: &Searcher, keyword: u32) -> (PendingOperation, Vec<u8>, Vec<u8>) {
+    exchange_messages(&searcher.segment, |request| {
+        begin_probe(searcher, 0..DOCUMENT_COUNT, keyword, request)
     })
 }
 
 /// Returns the address and the sum of each document for `keyword`, by ordinal.
 fn probe_singly(searcher: &Searcher, keyword: u32) -> (Vec<u8>, Vec<u8>) {
-    let (reader, keyword) = (searcher.reader(), digest_keyword(keyword));
-    let ((), requests, sums) = exchange_messages(searcher.segment(), |request| {
-        (0..DOCUMENT_COUNT).for_each(|ordinal| _ = reader.begin_probe([ordinal], keyword, request));
+    let ((), requests, sums) = exchange_messages(&searcher.segment, |request| {
+        (0..DOCUMENT_COUNT)
+            .for_each(|ordinal| _ = begin_probe(searcher, [ordinal], keyword, request));
     });
     let addresses = requests.chunks(2 + ADDRESS_BYTES).flat_map(|request| &request[2..]);
     (addresses.copied().collect(), sums)
@@ -53,9 +55,9 @@ fn positions_and_ordinals_are_independent() {
     let corpus = create_corpus();
     let mut orders = vec![(0..DOCUMENT_COUNT).collect()];
     for segment_number in [1, 2] {
-        let mut searcher = corpus.open_searcher(segment_number, 10);
+        let searcher = corpus.open_searcher(segment_number, 0);
         for query in [0, 1].map(|keyword| PlainQuery::from_keywords([keyword])) {
-            orders.push(query.find_candidates(&mut searcher).ordinals().to_vec());
+            orders.push(query.find_survivors(&searcher).members().to_vec());
         }
     }
     for (index, order) in orders.iter().enumerate() {
@@ -93,9 +95,9 @@ fn requests_for_one_segment_find_nothing_in_another() {
     let replay_requests = |segment_number| {
         let other = corpus.open_searcher(segment_number, 0);
         let [scan_reply, probe_reply] = [&scan_request, &probe_request].map(|recorded| {
-            exchange_messages(other.segment(), |request| request.extend(recorded)).2
+            exchange_messages(&other.segment, |request| request.extend(recorded)).2
         });
-        (scan_reply[0] != 0, searcher.reader().read_outcomes(&probe, &mut &*probe_reply).err())
+        (scan_reply[0] != 0, searcher.reader.read_postings(&probe, &mut &*probe_reply).err())
     };
     assert_eq!(replay_requests(2), (false, Some(FailedCheck::ProbeTag.into())));
     // Planted leak: a second build under the same segment ID.
@@ -131,7 +133,7 @@ fn message_sizes_do_not_depend_on_estimated_counts_or_outcomes() {
         [scan_request, probe_request, probe_reply].map(|message| message.len())
     });
     assert_eq!(sizes, [sizes[0]; 4]);
-    // Planted leak: a client that omits the token of a pair that has no list.
+    // Planted leak: a client that omits the selector of a keyword that is absent.
     assert_ne!(PlainQuery::from_keywords([100]).exchange_scan(&searcher).1.len(), sizes[0][0]);
 }
 
@@ -146,4 +148,43 @@ fn messages_hold_no_keyword_or_digest() {
     // Planted leak: a keyword's digest as its token.
     transcript.extend(digest_keyword(2).0);
     assert!(contains_plaintext(&corpus, &transcript));
+}
+
+#[test]
+fn order_of_selectors_does_not_depend_on_that_of_the_x_terms() {
+    let searcher = Corpus::generate(1, 300, 500, 200).open_searcher(1, 0);
+    let [first, second] = [[9, 3, 4, 5], [9, 5, 3, 4]]
+        .map(|keywords| PlainQuery::from_keywords(keywords).exchange_scan(&searcher).1);
+    assert_eq!(first, second);
+}
+
+#[test]
+fn padded_lengths_of_many_segments_do_not_converge_to_the_count() {
+    let corpus = Corpus::from_fn(2000, |ordinal| {
+        Vec::from_iter((0..10).map(|index| 10 * index + ordinal % 10))
+    });
+    let mut length_sums = [0; 100];
+    for segment_number in 0..16 {
+        let searcher = corpus.open_searcher(segment_number, 0);
+        for (keyword, sum) in (0..).zip(&mut length_sums) {
+            *sum +=
+                take_varint(&mut &*PlainQuery::from_keywords([keyword]).exchange_scan(&searcher).2)
+                    .unwrap();
+        }
+    }
+    // Each keyword is in 200 documents of each segment.
+    length_sums.sort_unstable();
+    assert!(2 * length_sums[95] > 3 * length_sums[5], "{length_sums:?}");
+}
+
+#[test]
+fn probes_cover_the_padding_and_the_survivors_that_resident_lists_would_remove() {
+    let mut searcher = Corpus::generate(1, 6000, 300, 40).open_searcher(1, 10);
+    let query = PlainQuery::from_keywords([60, 12, 7]);
+    let postings = query.find_survivors(&searcher);
+    assert!(postings.survivors().len() > postings.members().len());
+    let (_, request, reply) = query.exchange_scan(&searcher);
+    query.find_matches(&mut searcher).unwrap();
+    let probe_bytes = searcher.traffic.byte_count as usize - request.len() - reply.len();
+    assert_eq!(probe_bytes / (ADDRESS_BYTES + CELL_BYTES), postings.survivors().len());
 }

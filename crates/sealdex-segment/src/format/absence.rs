@@ -5,7 +5,7 @@
 use super::blocks::PAYLOAD_BYTES;
 use super::cipher::PublicHash;
 use super::layout::{Layout, PAGE_BYTES};
-use super::list::{DICTIONARY_CELL_BYTES, MAX_HEADER_BYTES, decode_header, expand_token};
+use super::list::{DICTIONARY_CELL_BYTES, LIST_HEADER_BYTES, decode_header, expand_token};
 use super::table::{find_cells, select_bucket};
 
 /// Supplies the units of a proof, in the order in which a lookup reads them.
@@ -26,13 +26,13 @@ pub fn is_list_absent<S: ProofSource>(
     token: u128,
     source: &mut S,
 ) -> Result<bool, S::Error> {
-    let [label, header_mask] = expand_token(hash, token);
+    let [locator, header_mask] = expand_token(hash, token);
     let dictionary = &layout.dictionary;
-    let bucket = source.read_bucket(select_bucket(label, dictionary.bucket_count))?;
-    for offset in dictionary.list_offsets(find_cells(&bucket, label as u16)) {
+    let bucket = source.read_bucket(select_bucket(locator, dictionary.bucket_count))?;
+    for offset in dictionary.list_offsets(find_cells(&bucket, locator as u16)) {
         let cell = read_integer(layout, source, offset, DICTIONARY_CELL_BYTES)?;
-        if let Some(offset) = layout.locate_header(label, cell) {
-            let header = read_integer(layout, source, offset, MAX_HEADER_BYTES)?;
+        if let Some(offset) = layout.locate_header(locator, cell) {
+            let header = read_integer(layout, source, offset, LIST_HEADER_BYTES)?;
             if decode_header(header, header_mask).is_some() {
                 return Ok(false);
             }

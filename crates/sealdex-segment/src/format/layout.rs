@@ -4,19 +4,19 @@ use std::ops::Range;
 
 use super::blocks::get_file_length;
 use super::cross_tags::{CrossTagTable, MAX_WINDOW_BITS};
-use super::list::{MAX_HEADER_BYTES, MAX_UNIT_BYTES, decode_dictionary_cell};
+use super::list::{COLUMN_COUNT_STEP, LIST_HEADER_BYTES, MAX_COLUMN_COUNT, decode_dictionary_cell};
 use super::modular::TAG_BYTES;
 use super::table::HashTable;
 use super::wire::{take_array, take_u32};
 use crate::IndexError;
 
 /// The version of the file format, and of the requests and replies for such a file.
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;
 /// The size of each of [`Layout::pages`].
 pub const PAGE_BYTES: usize = 480;
 
 const MAGIC: [u8; 8] = *b"SDXSEGMT";
-pub(crate) const HEADER_BYTES: usize = 52;
+pub(crate) const HEADER_BYTES: usize = 56;
 
 /// Everything that a segment stores in the clear.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,16 +25,18 @@ pub struct Header {
     pub segment_id: [u8; 16],
     /// The size of the encrypted summary.
     pub summary_bytes: u32,
-    /// The padded number of keyword-document pairs.
-    pub pair_count: u32,
-    /// The minimum size of the heap, which holds the posting lists and the pair lists.
-    pub heap_bytes: u32,
-    /// The size of a unit of postings, without its tag.
-    pub unit_bytes: u32,
+    /// The number of entries in the dictionary, filler included.
+    pub entry_count: u32,
+    /// The minimum size of the heap, which holds the posting lists, in pages.
+    pub heap_pages: u32,
+    /// The number of filter columns in a list.
+    pub column_count: u32,
     /// The number of cells in the cross-tag table.
     pub cell_count: u32,
     /// A window of the cross-tag table has `2^window_bits` cells.
     pub window_bits: u32,
+    /// The size of the attachment.
+    pub attachment_bytes: u32,
 }
 
 impl Header {
@@ -42,11 +44,12 @@ impl Header {
     pub fn encode(&self) -> Vec<u8> {
         let sizes = [
             self.summary_bytes,
-            self.pair_count,
-            self.heap_bytes,
-            self.unit_bytes,
+            self.entry_count,
+            self.heap_pages,
+            self.column_count,
             self.cell_count,
             self.window_bits,
+            self.attachment_bytes,
         ]
         .map(u32::to_le_bytes);
         [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &self.segment_id, sizes.as_flattened()].concat()
@@ -64,16 +67,18 @@ impl Header {
         let header = Self {
             segment_id: take_array(input)?,
             summary_bytes: take_u32(input)?,
-            pair_count: take_u32(input)?,
-            heap_bytes: take_u32(input)?,
-            unit_bytes: take_u32(input)?,
+            entry_count: take_u32(input)?,
+            heap_pages: take_u32(input)?,
+            column_count: take_u32(input)?,
             cell_count: take_u32(input)?,
             window_bits: take_u32(input)?,
+            attachment_bytes: take_u32(input)?,
         };
-        if header.unit_bytes as usize > MAX_UNIT_BYTES || header.window_bits > MAX_WINDOW_BITS {
-            return Err(IndexError::Corrupt {
-                reason: "unit_bytes or window_bits exceeds its limit",
-            });
+        if header.column_count > MAX_COLUMN_COUNT
+            || !header.column_count.is_multiple_of(COLUMN_COUNT_STEP)
+            || header.window_bits > MAX_WINDOW_BITS
+        {
+            return Err(IndexError::Corrupt { reason: "column_count or window_bits is invalid" });
         }
         Ok(header)
     }
@@ -84,9 +89,9 @@ impl Header {
 pub struct Layout {
     /// The encrypted summary.
     pub summary: Range<usize>,
-    /// Maps a list's label to its masked offset in the heap.
+    /// Maps a list's locator to its masked offset in the heap.
     pub dictionary: HashTable,
-    /// Posting lists, pair lists and filler.
+    /// Posting lists and filler.
     pub heap: Range<usize>,
     /// The dictionary's cells and the heap together: a whole number of pages.
     pub pages: Range<usize>,
@@ -94,27 +99,31 @@ pub struct Layout {
     pub page_tags: Range<usize>,
     /// The cross-tag table.
     pub cross_tags: CrossTagTable,
-    /// The size of a unit of postings, without its tag.
-    pub unit_bytes: usize,
+    /// Ciphertext that clients read by range, and authenticate themselves.
+    pub attachment: Range<usize>,
+    /// The number of filter columns in a list.
+    pub column_count: u32,
 }
 
 impl Layout {
     /// Computes the layout that `header` describes.
     pub fn new(header: &Header) -> Self {
         let summary = HEADER_BYTES..HEADER_BYTES + header.summary_bytes as usize;
-        let dictionary = HashTable::new(summary.end, header.pair_count);
-        let page_count = (dictionary.cells.len() + header.heap_bytes as usize).div_ceil(PAGE_BYTES);
+        let dictionary = HashTable::new(summary.end, header.entry_count);
+        let page_count = dictionary.cells.len().div_ceil(PAGE_BYTES) + header.heap_pages as usize;
         let pages = dictionary.cells.start..dictionary.cells.start + page_count * PAGE_BYTES;
         let heap = dictionary.cells.end..pages.end;
         let page_tags = pages.end..pages.end + page_count * TAG_BYTES;
         let cross_tags = CrossTagTable::new(page_tags.end, header.cell_count, header.window_bits);
-        let unit_bytes = header.unit_bytes as usize;
-        Self { summary, dictionary, heap, pages, page_tags, cross_tags, unit_bytes }
+        let attachment =
+            cross_tags.cells.end..cross_tags.cells.end + header.attachment_bytes as usize;
+        let column_count = header.column_count;
+        Self { summary, dictionary, heap, pages, page_tags, cross_tags, attachment, column_count }
     }
 
     /// Returns the size of the payload.
     pub fn get_payload_length(&self) -> usize {
-        self.cross_tags.cells.end
+        self.attachment.end
     }
 
     /// Returns the size of the file, checksums included.
@@ -122,11 +131,11 @@ impl Layout {
         get_file_length(self.get_payload_length())
     }
 
-    /// Returns the payload offset at which the dictionary `cell` may have the list of `label`.
+    /// Returns the payload offset at which the dictionary `cell` may have the list of `locator`.
     /// Another list's cell can have the same fingerprint. It unmasks to a random offset.
     #[inline]
-    pub(crate) fn locate_header(&self, label: u128, cell: u128) -> Option<usize> {
-        let offset = self.heap.start + decode_dictionary_cell(label, cell);
-        (offset + MAX_HEADER_BYTES <= self.heap.end).then_some(offset)
+    pub(crate) fn locate_header(&self, locator: u128, cell: u128) -> Option<usize> {
+        let offset = self.heap.start + decode_dictionary_cell(locator, cell);
+        (offset + LIST_HEADER_BYTES <= self.heap.end).then_some(offset)
     }
 }

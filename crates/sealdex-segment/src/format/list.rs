@@ -1,57 +1,107 @@
-//! How a token locates and unmasks a posting list or a pair list.
+//! How a token locates a posting list, and the layout of that list.
 //!
 //! A token expands to the blocks `H(token ^ counter)`:
 //!
 //! | Counter | Use |
 //! |---|---|
-//! | 0 | the label: a dictionary bucket, a fingerprint and the mask of the heap offset |
-//! | 1 | the mask of the list header: 8 zero bytes, then the varint `4 * entry_count + matrix kind` |
-//! | 2.. | the mask of a pair list's positions (postings are encrypted under a client-only key) |
+//! | 0 | the locator: a dictionary bucket, a fingerprint and the mask of the heap offset |
+//! | 1 | the mask of the list header: 8 zero bytes, then the list length |
+//! | 2.. | for a column token, the mask of that column |
 //!
-//! After its header, a pair list has its positions and a tag. A posting list has *units* of two
-//! encrypted postings, each followed by a tag, and may have a [pair matrix](super::matrix).
+//! After its header, a list has the tag of its length, its filter columns and its postings.
+//! Consecutive columns form a *chunk*. Each chunk and each posting is followed by its tag.
 
-use super::cipher::{BATCH_BLOCKS, PublicHash, xor_keystream};
-use super::loops::compact_values;
-use super::matrix::MatrixKind;
+use std::ops::Range;
+
+use super::cipher::PublicHash;
 use super::modular::TAG_BYTES;
-use super::wire::{take_varint, write_varint};
 
 /// The first byte of a dictionary entry that its cell stores. It follows the fingerprint.
 pub const DICTIONARY_CELL_START: usize = 2;
-/// The size of a dictionary cell: a masked `u32` offset.
+/// The size of a dictionary cell: a masked heap offset, in units of [`LIST_ALIGNMENT`].
 pub const DICTIONARY_CELL_BYTES: usize = 4;
-/// The number of postings that share a tag.
-pub const UNIT_POSTINGS: u32 = 2;
-/// The size of the largest unit of postings, without its tag.
-pub const MAX_UNIT_BYTES: usize = 6;
+/// The heap offset of a list is a multiple of this.
+pub const LIST_ALIGNMENT: usize = 4;
+/// The size of an encrypted posting.
+pub const POSTING_BYTES: usize = 3;
+/// The size of a posting with its tag.
+pub const TAGGED_POSTING_BYTES: usize = POSTING_BYTES + TAG_BYTES;
+/// The size of a list's masked header.
+pub const LIST_HEADER_BYTES: usize = CHECK_BYTES + size_of::<u32>();
+/// A shorter list has no columns, and a scan returns all of it.
+pub const MIN_FILTERED_LENGTH: u32 = 8;
+/// A segment's column count is a multiple of this, and so of the number of columns in a chunk.
+pub const COLUMN_COUNT_STEP: u32 = 32;
+/// The most columns in a list.
+pub const MAX_COLUMN_COUNT: u32 = 1024;
 
 /// With the fingerprint, a token opens a wrong list with probability below 2^-66.
 const CHECK_BYTES: usize = 8;
-pub(crate) const MAX_HEADER_BYTES: usize = CHECK_BYTES + 4;
+/// Smaller chunks shorten replies, and need more tags in the file.
+const MIN_CHUNK_BYTES: usize = 16;
 
-/// Returns the number of units in a list of `list_length` postings.
-#[inline]
-pub fn count_units(list_length: u32) -> usize {
-    list_length.div_ceil(UNIT_POSTINGS) as usize
+/// The dimensions of a posting list. Offsets count from the start of its header.
+#[derive(Clone, Copy)]
+pub struct ListShape {
+    /// The number of postings, padding included.
+    pub length: u32,
+    /// The number of columns, which is 0 for a short list.
+    pub column_count: u32,
+    /// A chunk has `2^chunk_bits` columns.
+    chunk_bits: u32,
 }
 
-/// Returns the size of the units of a list of `list_length` postings, with their tags.
-#[inline]
-pub fn count_posting_bytes(list_length: u32, unit_bytes: usize) -> usize {
-    count_units(list_length) * (unit_bytes + TAG_BYTES)
+impl ListShape {
+    /// Returns the shape of a list of `length` postings in a segment with `column_count` columns.
+    #[inline]
+    pub fn new(length: u32, column_count: u32) -> Self {
+        Self {
+            length,
+            column_count: if length < MIN_FILTERED_LENGTH { 0 } else { column_count },
+            chunk_bits: MIN_CHUNK_BYTES.ilog2().saturating_sub(length.div_ceil(8).max(1).ilog2()),
+        }
+    }
+
+    /// Returns those of a scan's `selectors` that filter the list: all, or none if it is short.
+    #[inline]
+    pub fn get_applied_selectors<T>(self, selectors: &[T]) -> &[T] {
+        if self.column_count == 0 { &[] } else { selectors }
+    }
+
+    /// Returns the size of a column, which has a bit for each position.
+    #[inline]
+    pub fn count_column_bytes(self) -> usize {
+        self.length.div_ceil(8) as usize
+    }
+
+    /// Returns the size of a chunk without its tag.
+    #[inline]
+    pub fn count_chunk_bytes(self) -> usize {
+        self.count_column_bytes() << self.chunk_bits
+    }
+
+    /// Returns the index of the chunk that holds `column`, and the column's range in that chunk.
+    #[inline]
+    pub fn locate_column(self, column: u16) -> (usize, Range<usize>) {
+        let start = usize::from(column) % (1 << self.chunk_bits) * self.count_column_bytes();
+        (usize::from(column) >> self.chunk_bits, start..start + self.count_column_bytes())
+    }
+
+    /// Returns the offset of the chunk at `chunk_index`.
+    #[inline]
+    pub fn get_chunk_offset(self, chunk_index: usize) -> usize {
+        LIST_HEADER_BYTES + TAG_BYTES + chunk_index * (self.count_chunk_bytes() + TAG_BYTES)
+    }
+
+    /// Returns the range of the postings and their tags, with which the list ends.
+    #[inline]
+    pub fn locate_postings(self) -> Range<usize> {
+        let start = self.get_chunk_offset(self.column_count as usize >> self.chunk_bits);
+        start..start + self.length as usize * TAGGED_POSTING_BYTES
+    }
 }
 
-/// Overwrites the start of the ascending `positions` with the distinct units that hold them, and
-/// returns the number of units.
-#[inline]
-pub fn convert_to_units(positions: &mut [u32]) -> usize {
-    positions.iter_mut().for_each(|position| *position /= UNIT_POSTINGS);
-    let mut previous = u32::MAX;
-    compact_values(positions, |unit| std::mem::replace(&mut previous, unit) != unit)
-}
-
-/// Returns the label and the header mask of `token`.
+/// Returns the locator and the header mask of `token`.
 #[inline]
 pub fn expand_token(hash: &PublicHash, token: u128) -> [u128; 2] {
     let mut masks = [0; 2];
@@ -59,73 +109,41 @@ pub fn expand_token(hash: &PublicHash, token: u128) -> [u128; 2] {
     masks
 }
 
-/// Sets `masks` to the label and the header mask of each of `token_count` tokens.
+/// Sets `masks` to the locator and the header mask of each of `tokens`.
 #[inline]
-pub fn expand_tokens(
-    hash: &PublicHash,
-    token_count: usize,
-    get_token: impl Fn(usize) -> u128,
-    masks: &mut Vec<[u128; 2]>,
-) {
-    masks.resize(token_count, [0; 2]);
-    hash.hash_blocks(masks.as_flattened_mut(), |index| get_token(index / 2) ^ (index % 2) as u128);
+pub(crate) fn expand_tokens(hash: &PublicHash, tokens: &[u128], masks: &mut Vec<[u128; 2]>) {
+    masks.resize(tokens.len(), [0; 2]);
+    hash.hash_blocks(masks.as_flattened_mut(), |index| tokens[index / 2] ^ (index % 2) as u128);
 }
 
-/// Returns the dictionary entry of the list with `label` at `heap_offset`.
+/// Returns the dictionary entry of the list with `locator` at `heap_offset`.
 #[inline]
-pub fn encode_dictionary_entry(label: u128, heap_offset: u32) -> u128 {
-    label ^ u128::from(heap_offset) << (8 * DICTIONARY_CELL_START)
+pub fn encode_dictionary_entry(locator: u128, heap_offset: usize) -> u128 {
+    locator ^ ((heap_offset / LIST_ALIGNMENT) as u128) << (8 * DICTIONARY_CELL_START)
 }
 
-/// Returns the heap offset in `cell`, which is random unless the cell belongs to `label`.
+/// Returns the heap offset in `cell`, which is random unless the cell belongs to `locator`.
 #[inline]
-pub(crate) fn decode_dictionary_cell(label: u128, cell: u128) -> usize {
-    (cell ^ label >> (8 * DICTIONARY_CELL_START)) as u32 as usize
+pub(crate) fn decode_dictionary_cell(locator: u128, cell: u128) -> usize {
+    (cell ^ locator >> (8 * DICTIONARY_CELL_START)) as u32 as usize * LIST_ALIGNMENT
 }
 
-/// Returns the size of the header of a list of `entry_count` entries.
+/// Returns the header of a list of `length` postings under `mask`.
 #[inline]
-pub const fn get_header_length(entry_count: u32) -> usize {
-    CHECK_BYTES + 1 + (entry_count << 2 | 1).ilog2() as usize / 7
+pub fn encode_header(mask: u128, length: u32) -> [u8; LIST_HEADER_BYTES] {
+    let header = mask ^ u128::from(length) << (8 * CHECK_BYTES);
+    *header.to_le_bytes().first_chunk().expect("a header fits a block")
 }
 
-/// Appends the masked header of a list of `entry_count` entries.
+/// Returns the list length, if `masked` starts with a header under `mask`.
 #[inline]
-pub fn write_header(mask: u128, entry_count: u32, matrix: MatrixKind, output: &mut Vec<u8>) {
-    let start = output.len();
-    output.extend_from_slice(&[0; CHECK_BYTES]);
-    write_varint(entry_count << 2 | matrix as u32, output);
-    xor_keystream(&mut output[start..], &mask.to_le_bytes());
+pub(crate) fn decode_header(masked: u128, mask: u128) -> Option<u32> {
+    let header = masked ^ mask;
+    (header as u64 == 0).then_some((header >> (8 * CHECK_BYTES)) as u32)
 }
 
-/// Returns the entry count and the kind of pair matrix, if `masked` starts with a header under `mask`.
+/// Returns the hash input for block `block_index` of the mask of a column.
 #[inline]
-pub(crate) fn decode_header(masked: u128, mask: u128) -> Option<(u32, MatrixKind)> {
-    let header = (masked ^ mask).to_le_bytes();
-    let code = take_varint(&mut header.strip_prefix(&[0; CHECK_BYTES])?).ok()?;
-    let kinds = [MatrixKind::Absent, MatrixKind::Exact, MatrixKind::Folded];
-    Some((code >> 2, *kinds.get(code as usize % 4)?))
-}
-
-/// Returns the hash input for block `block_index` of the mask of a pair list's positions.
-#[inline]
-pub fn get_mask_input(token: u128, block_index: usize) -> u128 {
-    token ^ (2 + block_index) as u128
-}
-
-/// Masks the encoded positions of a pair list. `keystream` is scratch space.
-#[inline]
-pub fn mask_positions(
-    hash: &PublicHash,
-    token: u128,
-    positions: &mut [u8],
-    keystream: &mut Vec<u128>,
-) {
-    keystream.resize(BATCH_BLOCKS, 0);
-    for (chunk_index, chunk) in positions.chunks_mut(16 * BATCH_BLOCKS).enumerate() {
-        let keystream = &mut keystream[..chunk.len().div_ceil(16)];
-        let first_block = chunk_index * BATCH_BLOCKS;
-        hash.hash_blocks(keystream, |index| get_mask_input(token, first_block + index));
-        xor_keystream(chunk, bytemuck::cast_slice(keystream));
-    }
+pub fn get_mask_input(column_token: u128, block_index: usize) -> u128 {
+    column_token ^ (2 + block_index) as u128
 }

@@ -11,8 +11,6 @@ pub mod filter;
 pub mod layout;
 pub mod list;
 pub mod loops;
-pub mod matrix;
 pub mod modular;
-pub mod positions;
 pub mod table;
 pub mod wire;

@@ -7,36 +7,35 @@
 pub mod opcode {
     /// Returns the encrypted summary.
     pub const SUMMARY: u8 = 1;
-    /// Filters a posting list through pair lists.
+    /// Filters a posting list by its columns.
     pub const SCAN: u8 = 2;
     /// Adds up cells of the cross-tag table.
     pub const PROBE: u8 = 3;
+    /// Returns a range of the attachment.
+    pub const READ: u8 = 4;
 }
 
-/// An x-term of a scan.
+/// Names and unmasks the column of an x-term in a scan.
 #[derive(Clone, Copy)]
-pub struct PairTerm {
-    /// The pair token.
+pub struct Selector {
+    /// The token of the column.
     pub token: u128,
-    /// Below [`MAX_SCAN_CLAUSES`]. Consecutive terms of one clause are alternatives.
-    pub clause: u8,
-    /// Whether a position must not satisfy the clause.
-    pub is_excluded: bool,
-    /// A masked 9-bit column selector, which is ignored unless the s-term has a pair matrix.
-    pub selector: u16,
+    /// The index of the column.
+    pub column: u16,
+    /// Whether it continues the clause of the preceding selector. A position satisfies a clause if
+    /// it is in any of its columns.
+    pub is_alternative: bool,
 }
 
-impl PairTerm {
-    pub(crate) const ENCODED_BYTES: usize = 18;
-    const IS_EXCLUDED: u16 = 1 << 5;
-    const SELECTOR_SHIFT: u32 = 7;
+impl Selector {
+    /// The size of a selector in a request.
+    pub const ENCODED_BYTES: usize = 18;
+    const IS_ALTERNATIVE: u16 = 1 << 15;
 
-    /// Returns a `u16` of the clause, the flags and the selector, then the token.
+    /// Returns a `u16` of the column and the flag, then the token.
     #[inline]
     pub fn encode(self) -> [u8; Self::ENCODED_BYTES] {
-        let fields = u16::from(self.clause)
-            | if self.is_excluded { Self::IS_EXCLUDED } else { 0 }
-            | self.selector << Self::SELECTOR_SHIFT;
+        let fields = self.column | if self.is_alternative { Self::IS_ALTERNATIVE } else { 0 };
         let mut bytes = [0; Self::ENCODED_BYTES];
         bytes[..2].copy_from_slice(&fields.to_le_bytes());
         bytes[2..].copy_from_slice(&self.token.to_le_bytes());
@@ -49,15 +48,16 @@ impl PairTerm {
         let fields = u16::from_le_bytes([low, high]);
         Self {
             token: u128::from_le_bytes(token),
-            clause: low % MAX_SCAN_CLAUSES as u8,
-            is_excluded: fields & Self::IS_EXCLUDED != 0,
-            selector: fields >> Self::SELECTOR_SHIFT,
+            column: fields & !Self::IS_ALTERNATIVE,
+            is_alternative: fields & Self::IS_ALTERNATIVE != 0,
         }
     }
 }
 
-/// The most clauses in one scan: its reply reports the applied clauses in a `u32` mask.
-pub const MAX_SCAN_CLAUSES: usize = 32;
+/// The most bytes in one read of the attachment.
+pub const MAX_READ_BYTES: usize = 16 << 20;
+/// A scan gives the limit on its reply in units of this many bytes.
+pub const REPLY_LIMIT_UNIT: u32 = 1024;
 /// Replaces the list length in the reply to a scan that exceeds its limit, and ends that reply.
 pub const REPLY_TOO_LARGE: u32 = u32::MAX;
 
@@ -72,14 +72,6 @@ const TRUNCATED: MalformedMessage = MalformedMessage("the message is truncated")
 #[inline]
 pub fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], MalformedMessage> {
     input.split_off(..length).ok_or(TRUNCATED)
-}
-
-/// Removes an array of `length` bytes from `input`, and returns it with all that follows it. So even
-/// its last elements can usually be loaded as whole words.
-#[inline]
-pub fn take_packed<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], MalformedMessage> {
-    let packed = *input;
-    take_bytes(input, length).map(|_| packed)
 }
 
 /// Removes and returns the first `N` bytes of `input`.

@@ -238,9 +238,10 @@ pub fn generate_bytes(length: usize) -> Bytes {
 pub fn create_segment(id: SegmentId, heap_bytes: u32) -> Bytes {
     let header = Header {
         segment_id: id.0,
-        unit_bytes: 1,
-        pair_count: 16,
-        heap_bytes,
+        column_count: 32,
+        entry_count: 16,
+        heap_pages: heap_bytes.div_ceil(480),
+        attachment_bytes: 0,
         cell_count: 48,
         window_bits: 4,
         summary_bytes: 1000,

@@ -1,12 +1,11 @@
 //! Sealdex's kernel with default options: one segment, every round, real message encoding.
 //! Every reply is verified. IDs are read from a local array by ordinal, as on a gateway.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use fixedbitset::FixedBitSet;
 use sealdex_scheme::keys::{Keys, MasterKey};
-use sealdex_scheme::segment::{
-    BuildOptions, InProcessSearcher, Role, SegmentSource, XTerm, build_segment,
-};
+use sealdex_scheme::search::InProcessSearcher;
+use sealdex_scheme::segment::{BuildOptions, SegmentSource, build_segment};
 
 use super::{Engine, Results};
 use crate::dataset::{Dataset, PaddedId};
@@ -19,8 +18,6 @@ pub struct SealdexEngine {
     segment_length: usize,
     deleted_ordinals: FixedBitSet,
     ids: Vec<PaddedId>,
-    /// Reused between searches.
-    terms: Vec<XTerm>,
 }
 
 struct DatasetSource<'a>(&'a Dataset);
@@ -32,14 +29,7 @@ impl SealdexEngine {
             build_segment(&keys, SEGMENT_ID, &DatasetSource(dataset), &BuildOptions::default());
         let (segment_length, searcher) = (bytes.len(), InProcessSearcher::open(&keys, bytes)?);
         let deleted_ordinals = FixedBitSet::with_capacity(dataset.ids.len());
-        Ok(Self {
-            keys,
-            searcher,
-            segment_length,
-            deleted_ordinals,
-            ids: dataset.ids.clone(),
-            terms: Vec::new(),
-        })
+        Ok(Self { keys, searcher, segment_length, deleted_ordinals, ids: dataset.ids.clone() })
     }
 }
 
@@ -50,23 +40,12 @@ impl Engine for SealdexEngine {
         limit: usize,
         results: &mut Results,
     ) -> Result<usize> {
-        let Self { keys, searcher, terms, .. } = self;
-        terms.clear();
-        for keyword in keywords.iter().map(|keyword| keys.digest_keyword(keyword.as_bytes())) {
-            searcher.reader().prefetch_count(keyword);
-            terms.push(XTerm { keyword, role: Role::Required });
-        }
-        let rarest = (0..terms.len())
-            .min_by_key(|&index| searcher.reader().estimate_count(terms[index].keyword));
-        let s_term = terms.remove(rarest.context("a search needs a keyword")?).keyword;
-        let mut ordinals = searcher.find_matches(s_term, terms)?;
-        ordinals.retain(|ordinal| !self.deleted_ordinals.contains(*ordinal as usize));
-        let count = ordinals.len();
-        if count > limit {
-            ordinals.select_nth_unstable(limit);
-        }
-        results.ids.extend(ordinals.iter().take(limit).map(|&ordinal| self.ids[ordinal as usize]));
-        Ok(count)
+        let mut matches = self.searcher.search_keywords(&self.keys, keywords)?;
+        matches.remove_bits(&self.deleted_ordinals);
+        results
+            .ids
+            .extend(matches.iter_from(0).take(limit).map(|ordinal| self.ids[ordinal as usize]));
+        Ok(matches.count_ordinals())
     }
 
     fn count_bytes(&self) -> usize {

@@ -8,8 +8,9 @@ use sealdex_segment::format::cross_tags::{CELL_BYTES, encode_cell};
 use sealdex_segment::format::modular::{CELL_PRIME, reduce_value};
 
 use super::fuse::FuseSolver;
-use super::partition::{Rows, count_tasks, divide_range};
-use crate::segment::ciphers::{Keyword, SegmentCiphers, visit_encrypted};
+use super::inverted_index::InvertedIndex;
+use super::partition::{count_tasks, divide_range};
+use crate::segment::ciphers::{SegmentCiphers, visit_encrypted};
 use crate::segment::cross_tags::{TableShape, convert_to_summand};
 use crate::segment::random::{Domain, get_stream_input};
 
@@ -18,17 +19,16 @@ const BUFFERED_SEEDS: usize = 256;
 /// Each solver takes about 35 bytes for each pair of a partition.
 const MAX_SOLVERS: usize = 8;
 
-/// Fills `table` with the pairs of `postings`, and returns the salt of each partition.
+/// Fills `table` with the pairs that are not resident, and returns the salt of each partition.
 pub(super) fn write_cross_tags(
     ciphers: &SegmentCiphers,
-    keywords: &[Keyword],
-    postings: Rows,
+    index: InvertedIndex,
     shape: TableShape,
     table: &mut [u8],
 ) -> Vec<u16> {
     let partition_bytes = shape.partition_cells as usize * CELL_BYTES;
-    let seed_lengths = scatter_seeds(ciphers, keywords, &postings, shape, table);
-    drop(postings);
+    let seed_lengths = scatter_seeds(ciphers, &index, shape, table);
+    drop(index);
     let task_partitions = seed_lengths.len().div_ceil(MAX_SOLVERS);
     let tasks = table.par_chunks_mut(task_partitions * partition_bytes).enumerate();
     let salts = tasks.flat_map_iter(|(task, partitions)| {
@@ -45,8 +45,7 @@ pub(super) fn write_cross_tags(
 /// of each partition.
 fn scatter_seeds(
     ciphers: &SegmentCiphers,
-    keywords: &[Keyword],
-    postings: &Rows,
+    index: &InvertedIndex,
     shape: TableShape,
     table: &mut [u8],
 ) -> Vec<usize> {
@@ -61,8 +60,11 @@ fn scatter_seeds(
             .copy_from_slice(bytes);
         seeds.clear();
     };
-    let pair_count = postings.values.len();
+    let InvertedIndex { keywords, postings, .. } = index;
+    let stored_pairs = index.get_stored_pairs();
+    let pair_count = stored_pairs.len();
     divide_range(pair_count, count_tasks(pair_count, 1)).into_par_iter().for_each(|pairs| {
+        let pairs = stored_pairs.start + pairs.start..stored_pairs.start + pairs.end;
         let mut buffers = vec![Vec::new(); unused_parts.len()];
         let mut rank = postings.find_row(pairs.start);
         let get_input = |pair: usize| {

@@ -1,65 +1,107 @@
 //! The plaintext index from which the encrypted regions are generated.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
-use sealdex_segment::format::blocks::prefetch_value;
 
 use super::partition::{Rows, split_slice};
 use super::source::SegmentSource;
 use super::vocabulary::rank_keywords;
-use crate::keys::Keys;
-use crate::segment::ciphers::{Keyword, SegmentCiphers};
-use crate::segment::random::{Domain, RandomStream};
+use crate::keys::{Keys, KeywordDigest};
+use crate::resident::{KeywordList, encode_resident_index};
+use crate::segment::ciphers::Keyword;
 
-/// The number of documents that are prefetched ahead of the one being read.
-const PREFETCH_DISTANCE: usize = 8;
+const TASK_DOCUMENTS: usize = 1024;
 
-pub(super) struct InvertedIndex {
+/// A keyword's rank is 0 if it is in the most documents.
+pub(super) struct InvertedIndex<'a> {
     /// The digest of each rank.
     pub keywords: Vec<Keyword>,
-    /// The document count of each rank, descending.
-    pub counts: Vec<u32>,
-    /// The ordinals of each rank. Each row has its own secret, pseudorandom order.
-    pub postings: Rows,
+    /// The text of each rank.
+    texts: Vec<&'a [u8]>,
+    /// The ordinals of each rank, ascending.
+    pub postings: Rows<u32>,
     /// The ranks of each ordinal, ascending.
-    pub documents: Rows,
+    documents: Rows<u32>,
+    /// Lower ranks are resident, and the others are stored in the heap.
+    resident_count: usize,
 }
 
-impl InvertedIndex {
-    pub fn new(keys: &Keys, ciphers: &SegmentCiphers, source: &impl SegmentSource) -> Self {
+impl<'a> InvertedIndex<'a> {
+    pub fn new(keys: &Keys, source: &'a impl SegmentSource, max_resident_count: usize) -> Self {
         let (ranked, documents) = rank_keywords(keys, source);
-        let (counts, keywords): (Vec<_>, _) = ranked.into_iter().unzip();
-        let postings = invert_documents(ciphers, &documents, &counts);
-        Self { keywords, counts, postings, documents }
-    }
-
-    pub fn count_pairs(&self) -> usize {
-        self.postings.values.len()
-    }
-
-    /// Calls `visit(x_rank, position)` for each position of the list `rank`, ascending, and for each
-    /// keyword of its document with a rank below `x_term_count`.
-    #[inline]
-    pub fn visit_pairs(&self, rank: usize, x_term_count: usize, mut visit: impl FnMut(usize, u32)) {
-        let Self { postings, documents, counts, .. } = self;
-        // Prefetching runs on into the next list, which is read next.
-        let ordinals = &postings.values[postings.offsets[rank] as usize..];
-        for position in 0..counts[rank] as usize {
-            if let Some(&ordinal) = ordinals.get(position + 2 * PREFETCH_DISTANCE) {
-                prefetch_value(&documents.offsets[ordinal as usize]);
-                let row = documents.get_row(ordinals[position + PREFETCH_DISTANCE] as usize);
-                row.iter().step_by(16).take(3).for_each(prefetch_value);
-            }
-            let x_ranks = documents.get_row(ordinals[position] as usize).iter();
-            for &x_rank in x_ranks.take_while(|&&x_rank| (x_rank as usize) < x_term_count) {
-                visit(x_rank as usize, position as u32);
-            }
+        let postings = invert_documents(&documents, ranked.iter().map(|keyword| keyword.count));
+        let (keywords, texts) = ranked.iter().map(|keyword| (keyword.digest, keyword.text)).unzip();
+        Self {
+            keywords,
+            texts,
+            postings,
+            documents,
+            resident_count: max_resident_count.min(ranked.len()),
         }
     }
+
+    pub fn count_documents(&self) -> u32 {
+        self.documents.offsets.len() as u32 - 1
+    }
+
+    /// Returns the keyword count of the median pair's document. Lists favor long documents, so the
+    /// mean document would be too short.
+    pub fn find_median_length(&self) -> usize {
+        let mut lengths = Vec::from_iter(self.documents.iter_lengths());
+        lengths.sort_unstable();
+        let mut pair_count = 0;
+        let median = lengths.into_iter().find(|length| {
+            pair_count += length;
+            2 * pair_count >= self.postings.values.len()
+        });
+        median.unwrap_or(0)
+    }
+
+    pub fn get_stored_ranks(&self) -> Range<usize> {
+        self.resident_count..self.keywords.len()
+    }
+
+    /// Returns the range in `postings.values` of the keywords that are not resident.
+    pub fn get_stored_pairs(&self) -> Range<usize> {
+        self.postings.offsets[self.resident_count] as usize..self.postings.values.len()
+    }
+
+    pub fn encode_resident_index(&self) -> Vec<u8> {
+        let lists = (0..self.keywords.len()).map(|rank| KeywordList {
+            keyword: self.texts[rank],
+            digest: KeywordDigest({ self.keywords[rank].0 }.to_le_bytes()),
+            ordinals: self.postings.get_row(rank),
+        });
+        encode_resident_index(self.count_documents(), lists, self.resident_count)
+    }
+
+    /// Returns the classes of each document's keywords, and frees the documents' ranks.
+    pub fn take_classes(&mut self, includes_resident: bool) -> Rows<u16> {
+        let min_rank = if includes_resident { 0 } else { self.resident_count as u32 };
+        let get_ranks = |ordinal: usize| {
+            let ranks = self.documents.get_row(ordinal);
+            &ranks[ranks.partition_point(|&rank| rank < min_rank)..]
+        };
+        let classes_by_rank =
+            Vec::from_iter(self.keywords.iter().map(|keyword| keyword.get_class()));
+        let ordinals = 0..self.count_documents() as usize;
+        let mut classes = Rows::new(ordinals.map(|ordinal| get_ranks(ordinal).len() as u32));
+        let lengths = Vec::from_iter(classes.iter_lengths()).into_iter();
+        let rows = split_slice(&mut classes.values, lengths).into_par_iter();
+        rows.enumerate().with_min_len(TASK_DOCUMENTS).for_each(|(ordinal, row)| {
+            for (class, &rank) in row.iter_mut().zip(get_ranks(ordinal)) {
+                *class = classes_by_rank[rank as usize];
+            }
+        });
+        self.documents.values = super::mapped_array::MappedArray::zeroed(0);
+        classes
+    }
 }
 
-/// Each task reads every document, and fills and shuffles the lists of its own range of ranks.
-fn invert_documents(ciphers: &SegmentCiphers, documents: &Rows, counts: &[u32]) -> Rows {
-    let mut postings = Rows::new(counts.iter().copied());
+/// Each task reads every document, and fills the lists of its own range of ranks.
+fn invert_documents(documents: &Rows<u32>, counts: impl Iterator<Item = u32>) -> Rows<u32> {
+    let mut postings = Rows::new(counts);
     let tasks = postings.divide_rows(1);
     let offsets = &postings.offsets;
     let lengths = tasks.iter().map(|ranks| (offsets[ranks.end] - offsets[ranks.start]) as usize);
@@ -75,10 +117,6 @@ fn invert_documents(ciphers: &SegmentCiphers, documents: &Rows, counts: &[u32]) 
                 part[*cursor as usize] = ordinal as u32;
                 *cursor += 1;
             }
-        }
-        let mut random = RandomStream::new(&ciphers.randomness, Domain::PostingOrder, ranks.start);
-        for (&end, &count) in cursors.iter().zip(&counts[ranks]) {
-            random.shuffle_values(&mut part[(end - count) as usize..end as usize]);
         }
     });
     postings

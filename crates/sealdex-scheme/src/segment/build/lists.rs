@@ -1,260 +1,227 @@
-//! Encodes, encrypts and tags the posting lists and the pair lists.
+//! Pads, shuffles, encrypts and tags a posting list, and computes its filter columns.
 
-use bytemuck::{Pod, Zeroable};
-use rayon::prelude::*;
-use sealdex_segment::format::bits::{decode_integer, truncate_bits};
+use bytemuck::{cast_slice, cast_slice_mut};
+use fixedbitset::FixedBitSet;
+use sealdex_segment::format::blocks::{prefetch_element, prefetch_value};
 use sealdex_segment::format::list::{
-    UNIT_POSTINGS, count_posting_bytes, count_units, expand_token, expand_tokens,
-    get_header_length, mask_positions, write_header,
+    LIST_HEADER_BYTES, ListShape, MAX_COLUMN_COUNT, POSTING_BYTES, TAGGED_POSTING_BYTES,
+    encode_header, expand_token, get_mask_input,
 };
-use sealdex_segment::format::matrix::{Matrix, MatrixKind};
 use sealdex_segment::format::modular::TAG_BYTES;
-use sealdex_segment::format::positions::PairListCodec;
 
 use super::inverted_index::InvertedIndex;
-use super::mapped_array::MappedArray;
-use super::matrix::append_matrix;
-use super::partition::{MAX_TASKS, split_slice};
-use crate::segment::ciphers::{Keyword, SegmentCiphers};
-use crate::segment::pair_rule::{PairRule, compute_score};
+use super::partition::Rows;
+use crate::segment::ciphers::{IS_PADDING, Keyword, SegmentCiphers};
+use crate::segment::columns::{BLOCK_CLASSES, CLASS_COUNT, rotate_column, select_column};
 use crate::segment::random::{Domain, RandomStream};
-use crate::segment::tags::{TagSum, encode_unit_statement};
+use crate::segment::tags::{TagSum, encode_posting_statement, write_chunk_tags};
 
-/// Lists are buffered by *stripe*, a random consecutive part of the heap. A stripe's buffers are
-/// freed once it is written, so only one stripe is in memory twice.
-const PAIRS_PER_STRIPE: usize = 1 << 23;
-const TASKS_PER_THREAD: usize = 32;
+/// The number of documents that are prefetched ahead of the one being read.
+const PREFETCH_DISTANCE: usize = 12;
+/// After this many draws, a padding posting may repeat a document of its list.
+const MAX_PADDING_DRAWS: usize = 8;
+/// A document with more keywords for each column is in all columns, which bounds its cost.
+const MAX_KEYWORDS_PER_COLUMN: usize = 2;
 
-/// Encrypted lists that have no heap offset yet.
-pub(super) struct EncodedLists {
-    /// By stripe, then by task.
-    pub buffers: Vec<Vec<MappedArray<u8>>>,
-    pub lists: MappedArray<EncodedList>,
+/// Writes lists. The vectors are buffers that are reused between them.
+pub(super) struct ListWriter<'a> {
+    ciphers: &'a SegmentCiphers,
+    index: &'a InvertedIndex<'a>,
+    /// For each document, the classes of its keywords that the columns hold.
+    classes: &'a Rows<u16>,
+    random: RandomStream<'a>,
+    /// The ordinal at each position, with its [`IS_PADDING`] flag.
+    postings: Vec<u32>,
+    /// The documents of `postings`, while the padding is drawn.
+    is_listed: FixedBitSet,
+    /// The masked blocks of each column.
+    columns: Vec<u128>,
+    choices: Vec<u128>,
+    tokens: Vec<u128>,
+    blocks: Vec<u128>,
 }
 
-/// A list in `EncodedLists::buffers`. It is small because a segment has tens of millions.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-pub(super) struct EncodedList {
-    /// The 6 lowest and the 4 highest bytes of the label. The dictionary uses no others.
-    label: [u8; 10],
-    /// The stripe times [`MAX_TASKS`], plus the index of the buffer in its stripe.
-    buffer_id: u16,
-    pub start: u32,
-    pub length: u32,
-    /// At first the priority, for lists over the budget. Then the heap order, then the heap offset.
-    pub sort_key: u32,
-}
-
-impl EncodedList {
-    pub fn get_label(&self) -> u128 {
-        decode_integer(self.label).rotate_right(32)
-    }
-
-    pub fn get_stripe(&self) -> u8 {
-        (usize::from(self.buffer_id) / MAX_TASKS) as u8
-    }
-
-    pub fn get_buffer_index(&self) -> usize {
-        usize::from(self.buffer_id) % MAX_TASKS
-    }
-}
-
-pub(super) fn count_posting_list_bytes(index: &InvertedIndex, unit_bytes: usize) -> usize {
-    let get_length =
-        |&count: &u32| get_header_length(count) + count_posting_bytes(count, unit_bytes);
-    index.counts.iter().map(get_length).sum()
-}
-
-pub(super) fn encode_lists(
-    ciphers: &SegmentCiphers,
-    index: &InvertedIndex,
-    unit_bytes: usize,
-    x_counts: &[u32],
-    pair_rule: &PairRule,
-) -> EncodedLists {
-    let pair_list_counts: Vec<usize> = (0..index.counts.len())
-        .into_par_iter()
-        .with_min_len(1 << 16)
-        .map(|rank| pair_rule.count_separate_lists(index.counts[rank], x_counts))
-        .collect();
-    let count_lists = |counts: &[usize]| counts.len() + counts.iter().sum::<usize>();
-    let tasks = index.postings.divide_rows(TASKS_PER_THREAD);
-    let mut lists = MappedArray::zeroed(count_lists(&pair_list_counts));
-    let lengths = tasks.iter().map(|ranks| count_lists(&pair_list_counts[ranks.clone()]));
-    let parts = split_slice(&mut lists, lengths);
-    let tasks = tasks.into_par_iter().zip(parts).enumerate();
-    let stripe_count = 1 + index.count_pairs() / PAIRS_PER_STRIPE;
-    let buffers_by_task = tasks.map(|(task, (ranks, lists))| {
-        let mut encoder = ListEncoder {
+impl<'a> ListWriter<'a> {
+    pub fn new(
+        ciphers: &'a SegmentCiphers,
+        index: &'a InvertedIndex,
+        classes: &'a Rows<u16>,
+        task: usize,
+    ) -> Self {
+        Self {
             ciphers,
             index,
-            output: ListOutput {
-                buffer_index: task,
-                buffers: vec![Vec::new(); stripe_count],
-                random: RandomStream::new(&ciphers.randomness, Domain::HeapStripe, task),
-                lists,
-            },
+            classes,
+            random: RandomStream::new(&ciphers.randomness, Domain::PostingOrder, task),
+            postings: Vec::new(),
+            is_listed: FixedBitSet::with_capacity(index.count_documents() as usize),
+            columns: Vec::new(),
+            choices: Vec::new(),
+            tokens: Vec::new(),
             blocks: Vec::new(),
-            masks: Vec::new(),
-            keystream: Vec::new(),
-            positions: Vec::new(),
-        };
-        for rank in ranks {
-            let matrix = pair_rule.get_matrix_kind(index.counts[rank]);
-            encoder.encode_posting_list(rank, unit_bytes, matrix);
-            if pair_list_counts[rank] > 0 {
-                encoder.collect_positions(rank, pair_list_counts[rank]);
-                encoder.encode_pair_lists(rank, pair_list_counts[rank]);
-            }
         }
-        encoder.output.buffers.iter().map(|buffer| MappedArray::from_slice(buffer)).collect()
-    });
-    let mut buffers = Vec::from_iter((0..stripe_count).map(|_| Vec::new()));
-    for mappings in buffers_by_task.collect::<Vec<Vec<_>>>() {
-        buffers.iter_mut().zip(mappings).for_each(|(stripe, mapping)| stripe.push(mapping));
     }
-    EncodedLists { buffers, lists }
-}
 
-struct ListOutput<'a> {
-    buffer_index: usize,
-    /// By stripe.
-    buffers: Vec<Vec<u8>>,
-    random: RandomStream<'a>,
-    /// The descriptors that are still to be filled.
-    lists: &'a mut [EncodedList],
-}
-
-impl ListOutput<'_> {
-    fn append_list(&mut self, label: u128, priority: f32, write_list: impl FnOnce(&mut Vec<u8>)) {
-        let stripe = self.random.generate_below(self.buffers.len());
-        let buffer = &mut self.buffers[stripe];
-        let start = buffer.len();
-        write_list(buffer);
-        let label = label.rotate_left(32).to_le_bytes();
-        *self.lists.split_off_first_mut().expect("each list has a descriptor") = EncodedList {
-            label: *label.first_chunk().expect("a label has 16 bytes"),
-            buffer_id: (stripe * MAX_TASKS + self.buffer_index)
-                .try_into()
-                .expect("a segment has at most 17 stripes"),
-            start: start as u32,
-            length: (buffer.len() - start) as u32,
-            // The bit patterns of positive floating-point numbers have the order of their values.
-            sort_key: priority.to_bits(),
-        };
-    }
-}
-
-struct ListEncoder<'a> {
-    ciphers: &'a SegmentCiphers,
-    index: &'a InvertedIndex,
-    output: ListOutput<'a>,
-    blocks: Vec<u128>,
-    masks: Vec<[u128; 2]>,
-    keystream: Vec<u128>,
-    /// The positions of the current s-term that hold each x-term, by rank.
-    positions: Vec<Vec<u32>>,
-}
-
-impl ListEncoder<'_> {
-    fn encode_posting_list(&mut self, rank: usize, unit_bytes: usize, kind: MatrixKind) {
-        let Self { ciphers, index, blocks, keystream, .. } = self;
-        let (keyword, ordinals) = (index.keywords[rank], index.postings.get_row(rank));
+    /// Fills `output` with the list of the keyword `rank`, and returns its locator.
+    pub fn write_list(&mut self, rank: usize, shape: ListShape, output: &mut [u8]) -> u128 {
+        let ciphers = self.ciphers;
+        let keyword = self.index.keywords[rank];
+        self.draw_postings(rank, shape.length as usize);
         let token = ciphers.token.encrypt_block(keyword.get_list_input());
-        let [label, header_mask] = expand_token(&ciphers.public_hash, token);
-        let matrix = Matrix::new(kind, index.counts[rank]);
-        encrypt_units(ciphers, keyword, ordinals, unit_bytes, blocks, keystream);
-        self.output.append_list(label, f32::INFINITY, |buffer| {
-            write_header(header_mask, index.counts[rank], kind, buffer);
-            if matrix.is_some() {
-                buffer.extend(ciphers.token.encrypt_block(keyword.get_salt_input()).to_le_bytes());
-            }
-            for (unit, tag) in blocks.iter().zip(&*keystream) {
-                let end = buffer.len() + unit_bytes + TAG_BYTES;
-                buffer.extend_from_slice(&(unit | tag << (8 * unit_bytes)).to_le_bytes());
-                buffer.truncate(end);
-            }
-            if let Some(matrix) = matrix {
-                append_matrix(ciphers, index, rank, matrix, keystream, buffer);
-            }
+        let [locator, header_mask] = expand_token(&ciphers.public_hash, token);
+        output[..LIST_HEADER_BYTES].copy_from_slice(&encode_header(header_mask, shape.length));
+        let mut tags = TagSum::new(&ciphers.tag);
+        tags.add_length(keyword, shape.length);
+        output[LIST_HEADER_BYTES..][..TAG_BYTES].copy_from_slice(&tags.take_tag().to_le_bytes());
+        if shape.column_count > 0 {
+            self.compute_columns(keyword, shape.column_count);
+            self.write_chunks(keyword, shape, output);
+        }
+        self.write_postings(keyword, &mut output[shape.locate_postings()]);
+        locator
+    }
+
+    /// Sets `postings` to the list of `rank` and its padding, in random order. The padding draws
+    /// documents in proportion to their keywords, as a real list does.
+    fn draw_postings(&mut self, rank: usize, length: usize) {
+        let Self { index, random, postings, is_listed, .. } = self;
+        let pairs = &index.postings.values[..];
+        postings.clear();
+        postings.extend_from_slice(index.postings.get_row(rank));
+        let member_count = postings.len();
+        postings.resize_with(length, || {
+            let pair = random.generate_below(pairs.len());
+            prefetch_element(pairs, pair);
+            pair as u32
         });
-    }
-
-    fn collect_positions(&mut self, rank: usize, list_count: usize) {
-        self.positions.resize_with(self.positions.len().max(list_count), Vec::new);
-        let positions = &mut self.positions[..list_count];
-        positions.iter_mut().for_each(Vec::clear);
-        self.index
-            .visit_pairs(rank, list_count, |x_rank, position| positions[x_rank].push(position));
-    }
-
-    fn encode_pair_lists(&mut self, rank: usize, list_count: usize) {
-        let InvertedIndex { keywords, counts, .. } = self.index;
-        let (hash, tokens) = (&self.ciphers.public_hash, &mut self.blocks);
-        tokens.clear();
-        let x_terms = keywords[..list_count].iter();
-        tokens.extend(x_terms.map(|&x_term| keywords[rank].get_pair_input(x_term)));
-        self.ciphers.token.encrypt_blocks(tokens);
-        expand_tokens(hash, list_count, |index| tokens[index], &mut self.masks);
-        let mut tags = TagSum::new(&self.ciphers.tag);
-        for (x_term, positions) in self.positions[..list_count].iter_mut().enumerate() {
-            let position_count = positions.len() as u32;
-            let codec = PairListCodec::new(position_count, counts[rank])
-                .expect("a document holds a keyword at most once");
-            if codec.is_complement {
-                *positions = list_missing_positions(positions, counts[rank]);
+        let (members, padding) = postings.split_at_mut(member_count);
+        is_listed.extend(members.iter().map(|&ordinal| ordinal as usize));
+        for posting in padding {
+            let mut ordinal = pairs[*posting as usize];
+            let mut draw_count = 1;
+            while is_listed.put(ordinal as usize) && draw_count < MAX_PADDING_DRAWS {
+                ordinal = pairs[random.generate_below(pairs.len())];
+                draw_count += 1;
             }
-            let priority = compute_score(counts[rank], counts[x_term]);
-            let [label, header_mask] = self.masks[x_term];
-            self.output.append_list(label, priority, |buffer| {
-                write_header(header_mask, position_count, MatrixKind::Absent, buffer);
-                let start = buffer.len();
-                codec.positions.encode_positions(positions, buffer);
-                let pair = (keywords[rank], keywords[x_term]);
-                tags.add_pair_list(pair, counts[rank], position_count, &buffer[start..]);
-                mask_positions(hash, tokens[x_term], &mut buffer[start..], &mut self.keystream);
-                buffer.extend(tags.take_tag().to_le_bytes());
-            });
+            *posting = ordinal | IS_PADDING;
+        }
+        for ordinal in postings.iter().map(|posting| (posting % IS_PADDING) as usize) {
+            is_listed.remove(ordinal);
+            prefetch_element(&self.classes.offsets, ordinal);
+        }
+        random.shuffle_values(postings);
+        postings
+            .iter()
+            .take(PREFETCH_DISTANCE)
+            .for_each(|&posting| prefetch_classes(self.classes, posting));
+    }
+
+    /// Sets `columns` to the masked columns of `postings`, before their rotation.
+    #[inline(never)]
+    fn compute_columns(&mut self, keyword: Keyword, column_count: u32) {
+        let Self { ciphers, classes, postings, columns, choices, tokens, blocks: masks, .. } = self;
+        choices.clear();
+        choices
+            .extend((0..CLASS_COUNT / BLOCK_CLASSES).map(|index| keyword.get_choice_input(index)));
+        ciphers.column_choice.encrypt_blocks(choices);
+        let class_columns: &mut [u16] = cast_slice_mut(choices);
+        class_columns
+            .iter_mut()
+            .for_each(|choice| *choice = select_column(*choice, column_count as u16 as u32) as u16);
+        let class_columns: &[u16; CLASS_COUNT] =
+            class_columns.first_chunk().expect("each class has a choice");
+        let get_column = |class: u16| {
+            usize::from(class_columns[usize::from(class) % CLASS_COUNT]) % MAX_COLUMN_COUNT as usize
+        };
+        tokens.clear();
+        tokens.extend((0..column_count).map(|column| keyword.get_column_input(column)));
+        ciphers.token.encrypt_blocks(tokens);
+
+        let block_count = postings.len().div_ceil(u128::BITS as usize);
+        columns.resize(tokens.len() * block_count, 0);
+        masks.resize(tokens.len(), 0);
+        let mut halves = [[0_u64; MAX_COLUMN_COUNT as usize]; 2];
+        let mut later_postings = postings.iter().skip(PREFETCH_DISTANCE);
+        for (block_index, block) in postings.chunks(u128::BITS as usize).enumerate() {
+            for (words, postings) in halves.iter_mut().zip(block.chunks(u64::BITS as usize)) {
+                let mut in_all_columns = 0;
+                for (bit, &posting) in postings.iter().enumerate() {
+                    later_postings.next().inspect(|&&later| prefetch_classes(classes, later));
+                    let row = classes.get_row((posting % IS_PADDING) as usize);
+                    if row.len() > MAX_KEYWORDS_PER_COLUMN * tokens.len() {
+                        in_all_columns |= 1 << bit;
+                    } else {
+                        row.iter().for_each(|&class| words[get_column(class)] |= 1 << bit);
+                    }
+                }
+                words[..tokens.len()].iter_mut().for_each(|word| *word |= in_all_columns);
+                // Without this, the s-term's own column would mark the padding.
+                words[get_column(keyword.get_class())] = u64::MAX;
+            }
+            ciphers
+                .public_hash
+                .hash_blocks(masks, |column| get_mask_input(tokens[column], block_index));
+            let [low, high] = &mut halves;
+            for (((column, mask), low), high) in
+                columns.chunks_exact_mut(block_count).zip(&*masks).zip(low).zip(high)
+            {
+                column[block_index] = mask
+                    ^ (u128::from(std::mem::take(high)) << 64 | u128::from(std::mem::take(low)));
+            }
+        }
+    }
+
+    /// Copies `columns` to their chunks in the list `output`, and tags those.
+    #[inline(never)]
+    fn write_chunks(&mut self, keyword: Keyword, shape: ListShape, output: &mut [u8]) {
+        let rotation = self.ciphers.token.encrypt_block(keyword.get_rotation_input());
+        let block_count = self.columns.len() / shape.column_count as usize;
+        let wrapped_count = usize::from(rotate_column(0, rotation, shape.column_count));
+        let (first, wrapped) =
+            self.columns.split_at(self.columns.len() - wrapped_count * block_count);
+        // Whole blocks are copied in the order of the file, so that each write replaces the excess
+        // of the previous one. The postings follow the last.
+        for (column, blocks) in
+            (0..).zip(wrapped.chunks_exact(block_count).chain(first.chunks_exact(block_count)))
+        {
+            let (chunk_index, range) = shape.locate_column(column);
+            let target = &mut output[shape.get_chunk_offset(chunk_index) + range.start..];
+            match blocks {
+                [block] => target[..16].copy_from_slice(&block.to_le_bytes()),
+                _ => target[..size_of_val(blocks)].copy_from_slice(cast_slice(blocks)),
+            }
+        }
+        let chunks = &mut output[shape.get_chunk_offset(0)..shape.locate_postings().start];
+        write_chunk_tags(
+            &self.ciphers.tag,
+            keyword,
+            shape.count_chunk_bytes(),
+            chunks,
+            &mut self.blocks,
+        );
+    }
+
+    #[inline(never)]
+    fn write_postings(&mut self, keyword: Keyword, output: &mut [u8]) {
+        let Self { ciphers, postings, blocks, .. } = self;
+        blocks.clear();
+        blocks.extend((0..postings.len() as u32).map(|position| keyword.get_pad_input(position)));
+        ciphers.posting.encrypt_blocks(blocks);
+        for ((position, posting), block) in (0..).zip(&mut *postings).zip(&mut *blocks) {
+            *posting ^= *block as u32 % (1 << (8 * POSTING_BYTES));
+            *block = encode_posting_statement(keyword, position, *posting);
+        }
+        ciphers.tag.encrypt_blocks(blocks);
+        let outputs = output.as_chunks_mut::<TAGGED_POSTING_BYTES>().0;
+        for ((output, &posting), tag) in outputs.iter_mut().zip(&*postings).zip(&*blocks) {
+            let tagged = tag << (8 * POSTING_BYTES) | u128::from(posting);
+            output.copy_from_slice(&tagged.to_le_bytes()[..TAGGED_POSTING_BYTES]);
         }
     }
 }
 
-/// Sets `units` to the encrypted units of the posting list `ordinals`, and `tags` to blocks that start
-/// with their tags.
-fn encrypt_units(
-    ciphers: &SegmentCiphers,
-    keyword: Keyword,
-    ordinals: &[u32],
-    unit_bytes: usize,
-    units: &mut Vec<u128>,
-    tags: &mut Vec<u128>,
-) {
-    let list_length = ordinals.len() as u32;
-    let unit_bits = 8 * unit_bytes as u32;
-    units.clear();
-    units.extend((0..count_units(list_length) as u32).map(|index| keyword.get_pad_input(index)));
-    ciphers.posting.encrypt_blocks(units);
-    for (unit, ordinals) in units.iter_mut().zip(ordinals.chunks(UNIT_POSTINGS as usize)) {
-        let postings = ordinals
-            .iter()
-            .rfold(0, |later, &ordinal| later << (unit_bits / UNIT_POSTINGS) | u64::from(ordinal));
-        *unit = truncate_bits(*unit as u64 ^ postings, unit_bits).into();
-    }
-    tags.clear();
-    tags.extend(
-        (0..)
-            .zip(&*units)
-            .map(|(index, &unit)| encode_unit_statement(keyword, list_length, index, unit as u64)),
-    );
-    ciphers.tag.encrypt_blocks(tags);
-}
-
-/// Returns the positions below `list_length` that the ascending `positions` lack.
-fn list_missing_positions(positions: &[u32], list_length: u32) -> Vec<u32> {
-    let starts = std::iter::once(0).chain(positions.iter().map(|position| position + 1));
-    starts
-        .zip(positions.iter().chain([&list_length]))
-        .flat_map(|(start, &end)| start..end)
-        .collect()
+#[inline(always)]
+fn prefetch_classes(classes: &Rows<u16>, posting: u32) {
+    let row = classes.get_row((posting % IS_PADDING) as usize);
+    row.iter().step_by(32).take(8).chain(row.last()).for_each(prefetch_value);
 }

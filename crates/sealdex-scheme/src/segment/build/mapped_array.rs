@@ -20,12 +20,6 @@ impl<T: Pod> MappedArray<T> {
         let _ = mapping.advise(memmap2::Advice::HugePage);
         Self(mapping, PhantomData)
     }
-
-    pub fn from_slice(values: &[T]) -> Self {
-        let mut array = Self::zeroed(values.len());
-        array.copy_from_slice(values);
-        array
-    }
 }
 
 impl<T: Pod> Deref for MappedArray<T> {

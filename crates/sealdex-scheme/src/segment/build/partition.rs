@@ -6,14 +6,10 @@ use super::mapped_array::MappedArray;
 
 /// Smaller tasks cost more to schedule and to merge than they gain.
 const MIN_TASK_ITEMS: usize = 8192;
-/// The index of a task and that of a heap stripe fit 16 bits together.
-pub(super) const MAX_TASKS: usize = 1024;
 
 /// Returns how many tasks `item_count` items merit, at most `tasks_per_thread` for each thread.
 pub(super) fn count_tasks(item_count: usize, tasks_per_thread: usize) -> usize {
-    (item_count / MIN_TASK_ITEMS)
-        .clamp(1, tasks_per_thread * rayon::current_num_threads())
-        .min(MAX_TASKS)
+    (item_count / MIN_TASK_ITEMS).clamp(1, tasks_per_thread * rayon::current_num_threads())
 }
 
 /// Divides `0..item_count` into `task_count` nearly equal ranges.
@@ -31,13 +27,13 @@ pub(super) fn split_slice<T>(
 }
 
 /// Variable-length rows in one array (compressed sparse rows).
-pub(super) struct Rows {
+pub(super) struct Rows<T> {
     /// The index in `values` at which each row starts, then the length of `values`.
     pub offsets: Vec<u32>,
-    pub values: MappedArray<u32>,
+    pub values: MappedArray<T>,
 }
 
-impl Rows {
+impl<T: bytemuck::Pod> Rows<T> {
     /// Allocates zeroed rows of the given `lengths`.
     pub fn new(lengths: impl Iterator<Item = u32>) -> Self {
         let mut total = 0;
@@ -50,8 +46,12 @@ impl Rows {
     }
 
     #[inline]
-    pub fn get_row(&self, row: usize) -> &[u32] {
+    pub fn get_row(&self, row: usize) -> &[T] {
         &self.values[self.offsets[row] as usize..self.offsets[row + 1] as usize]
+    }
+
+    pub fn iter_lengths(&self) -> impl Iterator<Item = usize> {
+        self.offsets.windows(2).map(|bounds| (bounds[1] - bounds[0]) as usize)
     }
 
     /// Returns the row that holds `values[index]`.

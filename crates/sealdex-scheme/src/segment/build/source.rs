@@ -2,7 +2,7 @@
 
 /// The most documents in a segment.
 pub const MAX_DOCUMENT_COUNT: u32 = 1 << 23;
-/// The most keyword-document pairs in a segment. Offsets in its heap then fit 32 bits.
+/// The most keyword-document pairs in a segment. The indexes in its tags then fit 30 bits.
 pub const MAX_PAIR_COUNT: usize = 1 << 27;
 
 /// The documents of a segment, addressed by ordinal.

@@ -18,12 +18,19 @@ const MIN_TASK_DOCUMENTS: usize = 256;
 
 /// The keywords of a range of documents, numbered in order of first appearance.
 #[derive(Default)]
-struct LocalVocabulary {
+struct LocalVocabulary<'a> {
     keywords: Vec<Keyword>,
+    texts: Vec<&'a [u8]>,
     counts: Vec<u32>,
     /// The keyword numbers of all documents.
     numbers: Vec<u32>,
     document_lengths: Vec<u32>,
+}
+
+pub(super) struct RankedKeyword<'a> {
+    pub text: &'a [u8],
+    pub digest: Keyword,
+    pub count: u32,
 }
 
 struct InternedKeyword {
@@ -32,8 +39,8 @@ struct InternedKeyword {
     last_ordinal: u32,
 }
 
-impl LocalVocabulary {
-    fn new(keys: &Keys, source: &impl SegmentSource, ordinals: Range<usize>) -> Self {
+impl<'a> LocalVocabulary<'a> {
+    fn new(keys: &Keys, source: &'a impl SegmentSource, ordinals: Range<usize>) -> Self {
         let mut local = Self::default();
         let mut short_keywords = HashMap::default();
         let mut long_keywords = HashMap::default();
@@ -43,6 +50,7 @@ impl LocalVocabulary {
                 let create_entry = || {
                     let number = local.keywords.len() as u32;
                     local.keywords.push(keys.digest_keyword(keyword).into());
+                    local.texts.push(keyword);
                     InternedKeyword { number, count: 0, last_ordinal: u32::MAX }
                 };
                 let entry = match pack_short_keyword(keyword) {
@@ -85,12 +93,12 @@ fn pack_short_keyword(keyword: &[u8]) -> Option<u128> {
     Some(bytes | (length as u128) << 120)
 }
 
-/// Returns each keyword's count and digest in descending order, which defines the ranks, and the
+/// Returns the keywords by descending count, which defines the ranks, and the
 /// ascending ranks of each document's keywords.
-pub(super) fn rank_keywords(
+pub(super) fn rank_keywords<'a>(
     keys: &Keys,
-    source: &impl SegmentSource,
-) -> (Vec<(u32, Keyword)>, Rows) {
+    source: &'a impl SegmentSource,
+) -> (Vec<RankedKeyword<'a>>, Rows<u32>) {
     let document_count = source.document_count() as usize;
     let max_tasks = rayon::current_num_threads().min(MAX_TASKS);
     let task_count = (document_count / MIN_TASK_DOCUMENTS).clamp(1, max_tasks);
@@ -116,7 +124,9 @@ pub(super) fn rank_keywords(
 }
 
 /// Returns the ranked keywords, and the rank of each keyword number of each of `locals`.
-fn merge_vocabularies(locals: &[LocalVocabulary]) -> (Vec<(u32, Keyword)>, Vec<Vec<u32>>) {
+fn merge_vocabularies<'a>(
+    locals: &[LocalVocabulary<'a>],
+) -> (Vec<RankedKeyword<'a>>, Vec<Vec<u32>>) {
     let mut occurrences = Vec::with_capacity(locals.iter().map(|local| local.counts.len()).sum());
     for (task, local) in (0_u32..).zip(locals) {
         let entries = (0_u32..).zip(&local.keywords).zip(&local.counts);
@@ -137,7 +147,11 @@ fn merge_vocabularies(locals: &[LocalVocabulary]) -> (Vec<(u32, Keyword)>, Vec<V
             ranks_by_task[task as usize][number as usize] = rank;
         }
     }
-    (groups.iter().map(|&(count, group)| (count, group[0].0)).collect(), ranks_by_task)
+    let ranked = groups.iter().map(|&(count, group)| {
+        let (digest, _, task, number) = group[0];
+        RankedKeyword { text: locals[task as usize].texts[number as usize], digest, count }
+    });
+    (ranked.collect(), ranks_by_task)
 }
 
 #[cfg(test)]

@@ -1,17 +1,15 @@
 //! Writes the requests for one segment, and verifies and decrypts the replies. It does no I/O.
 //!
-//! Each `begin_*` method appends a request and returns the state with which the matching `read_*`
-//! method consumes the reply. So the requests of many searches can share one message.
+//! [`SegmentReader::begin_operation`] appends a request and returns the state with which
+//! [`SegmentReader::read_postings`] consumes the reply. So many searches can share one message.
 
 mod absence;
-mod candidates;
+mod operation;
+mod postings;
 mod probe;
 mod scan;
 mod state;
-mod terms;
 
-pub use self::candidates::{Candidates, Ordinals};
-pub use self::probe::{Outcomes, Probe};
-pub use self::scan::Scan;
+pub use self::operation::{Operation, PendingOperation};
+pub use self::postings::Postings;
 pub use self::state::SegmentReader;
-pub use self::terms::{Role, XTerm, list_clauses};

@@ -9,9 +9,10 @@ use sealdex_segment::format::modular::{CELL_PRIME, reduce_value};
 use sealdex_segment::format::wire::{opcode, take_bytes, write_varint};
 use smallvec::SmallVec;
 
-use super::candidates::Ordinals;
+use super::postings::Postings;
 use super::state::SegmentReader;
 use crate::keys::KeywordDigest;
+use crate::ordinals::Ordinals;
 use crate::segment::ciphers::Keyword;
 use crate::segment::cross_tags::convert_to_summand;
 use crate::segment::error::{FailedCheck, SchemeError};
@@ -23,7 +24,7 @@ const ADDRESS_BLOCKS: usize = 1 + ADDRESS_CELLS;
 type ExpectedSums = SmallVec<[ExpectedSum; 4]>;
 
 /// A probe request that awaits its reply.
-pub struct Probe {
+pub(super) struct Probe {
     /// In the order of the request.
     ordinals: Ordinals,
     expected: ExpectedSums,
@@ -37,24 +38,12 @@ struct ExpectedSum {
     mac_mask: u64,
 }
 
-/// The verified result of a probe.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Outcomes(Ordinals);
-
-impl Outcomes {
-    /// Returns the probed ordinals whose documents hold the keyword, in random order.
-    #[inline]
-    pub fn ordinals(&self) -> &[u32] {
-        &self.0
-    }
-}
-
 impl SegmentReader {
     /// Appends a request that tests which of `ordinals` hold `keyword`.
     ///
     /// Each request has its own random order. Otherwise a server could link a document's addresses
     /// for different keywords (`journal/keyword-recovery.md`).
-    pub fn begin_probe(
+    pub(super) fn begin_probe(
         &self,
         ordinals: impl IntoIterator<Item = u32>,
         keyword: KeywordDigest,
@@ -114,7 +103,11 @@ impl SegmentReader {
     }
 
     /// Consumes the reply to `probe` from `reply`, and verifies it.
-    pub fn read_outcomes(&self, probe: &Probe, reply: &mut &[u8]) -> Result<Outcomes, SchemeError> {
+    pub(super) fn read_outcomes(
+        &self,
+        probe: &Probe,
+        reply: &mut &[u8],
+    ) -> Result<Postings, SchemeError> {
         let sums = take_bytes(reply, probe.ordinals.len() * CELL_BYTES)?.as_chunks().0;
         let factor = u128::from(self.ciphers.mac_factor);
         let mut hits = Ordinals::from_slice(&probe.ordinals);
@@ -132,6 +125,6 @@ impl SegmentReader {
             return Err(FailedCheck::ProbeTag.into());
         }
         hits.truncate(hit_count);
-        Ok(Outcomes(hits))
+        Ok(Postings::from_members(hits))
     }
 }

@@ -1,121 +1,171 @@
-//! The request of round 1: the tokens of an s-term and of its pairs with the x-terms.
+//! Round 1: sends the tokens of an s-term and of its columns. On the reply it repeats the server's
+//! intersection, checks the sum of the tags of all that it used, and only then decrypts postings.
 
-use sealdex_segment::format::matrix::{NO_COLUMN, get_selector_input, mask_selector};
-use sealdex_segment::format::wire::{MAX_SCAN_CLAUSES, PairTerm, opcode, write_varint};
-use smallvec::SmallVec;
+use std::cell::RefCell;
 
+use sealdex_segment::format::bits::decode_integer;
+use sealdex_segment::format::cipher::BATCH_BLOCKS;
+use sealdex_segment::format::filter::PositionFilter;
+use sealdex_segment::format::list::{ListShape, POSTING_BYTES};
+use sealdex_segment::format::wire::{
+    MalformedMessage, REPLY_LIMIT_UNIT, REPLY_TOO_LARGE, Selector, opcode, take_bytes, take_varint,
+    write_varint,
+};
+use smallvec::{SmallVec, smallvec};
+
+use super::absence::check_tag;
+use super::postings::Postings;
 use super::state::SegmentReader;
-use super::terms::{Role, XTerm, list_clauses};
 use crate::keys::KeywordDigest;
-use crate::segment::ciphers::Keyword;
-use crate::segment::column_order::ColumnOrder;
+use crate::ordinals::Ordinals;
+use crate::segment::ciphers::{IS_PADDING, Keyword};
+use crate::segment::columns::{BLOCK_CLASSES, extract_choice, rotate_column, select_column};
+use crate::segment::error::{FailedCheck, SchemeError};
 use crate::segment::scratch::with_scratch_blocks;
+use crate::segment::tags::{TagSum, encode_posting_statement};
 
 /// A scan request that awaits its reply.
-pub struct Scan {
-    pub(super) s_term: Keyword,
-    pub(super) list_token: [u8; 16],
-    /// The x-terms of the first [`MAX_SCAN_CLAUSES`] clauses.
-    pub(super) terms: SmallVec<[SentTerm; 3]>,
-    /// Includes the clauses that were not sent.
-    pub(super) clause_count: usize,
-    pub(super) max_reply_bytes: Option<u32>,
+pub(super) struct Scan {
+    s_term: Keyword,
+    list_token: [u8; 16],
+    selectors: SmallVec<[[u8; Selector::ENCODED_BYTES]; 4]>,
+    has_limit: bool,
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct SentTerm {
-    pub keyword: Keyword,
-    pub pair_token: [u8; 16],
-    pub clause: u8,
-    pub is_excluded: bool,
-    /// The keyword's column, should the s-term have a pair matrix.
-    pub column: Option<u8>,
+thread_local! {
+    /// A filter and its survivors' positions, which a thread reuses between replies.
+    static SCRATCH: RefCell<(PositionFilter, Vec<u32>)> = RefCell::default();
 }
 
 impl SegmentReader {
-    /// Appends a request for the documents of `s_term` that may satisfy `x_terms`. The server
-    /// declines it if the pair lists and postings of its reply would exceed `max_reply_bytes`.
-    ///
-    /// Servers see the order of `x_terms`, so it must not depend on their text or their counts.
-    pub fn begin_scan(
+    /// Sends a selector for each keyword of `clauses` even if the list is too short for columns.
+    /// Omitting it would reveal a bound on an estimated count.
+    pub(super) fn begin_scan<'a>(
         &self,
-        s_term: KeywordDigest,
-        x_terms: &[XTerm],
+        s_term: Keyword,
+        clauses: impl Iterator<Item = &'a [KeywordDigest]>,
         max_reply_bytes: Option<u32>,
         request: &mut Vec<u8>,
     ) -> Scan {
-        let mut scan = Scan {
-            s_term: s_term.into(),
-            list_token: [0; _],
-            terms: SmallVec::new(),
-            clause_count: 0,
-            max_reply_bytes,
-        };
-        for terms in list_clauses(x_terms) {
-            let (clause, is_excluded) = (scan.clause_count as u8, terms[0].role == Role::Excluded);
-            if scan.clause_count < MAX_SCAN_CLAUSES {
-                for keyword in terms.iter().map(|term| term.keyword.into()) {
-                    scan.terms.push(SentTerm {
-                        keyword,
-                        pair_token: [0; _],
-                        clause,
-                        is_excluded,
-                        column: None,
-                    });
-                }
+        let mut x_terms = SmallVec::<[_; 4]>::new();
+        for clause in clauses {
+            let classes = clause.iter().map(|&keyword| Keyword::from(keyword).get_class());
+            x_terms.extend(classes.enumerate().map(|(index, class)| (class, index > 0)));
+        }
+        let mut selectors = SmallVec::new();
+        let list_token = self.derive_tokens(s_term, &x_terms, &mut selectors).to_le_bytes();
+        // The order of the clauses would show servers which x-term is rarer.
+        let mut clauses =
+            SmallVec::<[_; 4]>::from_iter(selectors.chunk_by(|_, next| next.is_alternative));
+        clauses.sort_unstable_by_key(|clause| clause[0].column);
+        let selectors =
+            SmallVec::from_iter(clauses.into_iter().flatten().map(|selector| selector.encode()));
+
+        request.push(opcode::SCAN);
+        request.extend_from_slice(&list_token);
+        write_varint(max_reply_bytes.map_or(0, |limit| (limit / REPLY_LIMIT_UNIT).max(1)), request);
+        request.push(selectors.len().try_into().expect("a scan has at most 255 selectors"));
+        request.extend_from_slice(selectors.as_flattened());
+        Scan { s_term, list_token, selectors, has_limit: max_reply_bytes.is_some() }
+    }
+
+    /// Returns the list token, and adds a selector for each class and `is_alternative` of `x_terms`.
+    #[inline]
+    fn derive_tokens(
+        &self,
+        s_term: Keyword,
+        x_terms: &[(u16, bool)],
+        selectors: &mut SmallVec<[Selector; 4]>,
+    ) -> u128 {
+        let column_count = self.layout.column_count;
+        with_scratch_blocks(2 + 2 * x_terms.len(), |blocks| {
+            let (columns, tokens) = blocks.split_at_mut(x_terms.len());
+            for (block, &(class, _)) in columns.iter_mut().zip(x_terms) {
+                *block = s_term.get_choice_input(usize::from(class) / BLOCK_CLASSES);
             }
-            scan.clause_count += 1;
-        }
-        self.find_columns(scan.s_term, &mut scan.terms);
-        self.write_tokens(&mut scan, request);
-        scan
-    }
-
-    /// Sets the column of each of `terms`. A pair has one selector mask, so its column must not
-    /// depend on the rest of the query.
-    #[inline(always)]
-    fn find_columns(&self, s_term: Keyword, terms: &mut [SentTerm]) {
-        let counts = &self.summary.counts;
-        if terms.is_empty()
-            || !self.summary.pair_rule.may_have_matrix(counts.estimate_count(s_term))
-        {
-            return;
-        }
-        let order = ColumnOrder::new(&self.ciphers.column_order, s_term);
-        for term in terms {
-            let rank = counts.estimate_count(term.keyword).rank;
-            term.column = (rank < NO_COLUMN.into()).then(|| order.find_column(rank));
-        }
-    }
-
-    /// Sends a token and a selector for each term, even if it has no pair list. Omitting either
-    /// would reveal a bound on an estimated count, even to a segment that lacks the s-term.
-    #[inline(always)]
-    fn write_tokens(&self, scan: &mut Scan, request: &mut Vec<u8>) {
-        let (s_term, terms) = (scan.s_term, &mut scan.terms[..]);
-        with_scratch_blocks(2 + 2 * terms.len(), |blocks| {
-            let (masks, tokens) = blocks.split_at_mut(terms.len());
-            (tokens[0], tokens[1]) = (s_term.get_list_input(), s_term.get_salt_input());
-            for (token, term) in tokens[2..].iter_mut().zip(&*terms) {
-                *token = s_term.get_pair_input(term.keyword);
+            self.ciphers.column_choice.encrypt_blocks(columns);
+            tokens[0] = s_term.get_list_input();
+            tokens[1] = s_term.get_rotation_input();
+            for ((token, block), &(class, _)) in
+                tokens[2..].iter_mut().zip(&mut *columns).zip(x_terms)
+            {
+                let column = select_column(extract_choice(*block, class), column_count);
+                *block = column.into();
+                *token = s_term.get_column_input(column);
             }
             self.ciphers.token.encrypt_blocks(tokens);
-            let (salt, pair_tokens) = (tokens[1], &tokens[2..]);
-            self.ciphers
-                .public_hash
-                .hash_blocks(masks, |index| get_selector_input(pair_tokens[index], salt));
-            scan.list_token = tokens[0].to_le_bytes();
-            request.push(opcode::SCAN);
-            request.extend_from_slice(&scan.list_token);
-            write_varint(scan.max_reply_bytes.map_or(0, |limit| limit.max(1)), request);
-            write_varint(terms.len() as u32, request);
-            for ((&token, &mask), term) in pair_tokens.iter().zip(&*masks).zip(terms) {
-                term.pair_token = token.to_le_bytes();
-                let selector = mask_selector(term.column.map_or(NO_COLUMN, u16::from), mask);
-                let SentTerm { clause, is_excluded, .. } = *term;
-                request
-                    .extend_from_slice(&PairTerm { token, clause, is_excluded, selector }.encode());
+            for ((&token, &column), &(_, is_alternative)) in
+                tokens[2..].iter().zip(&*columns).zip(x_terms)
+            {
+                let column = rotate_column(column as u32, tokens[1], column_count);
+                selectors.push(Selector { token, column, is_alternative });
+            }
+            tokens[0]
+        })
+    }
+
+    pub(super) fn read_survivors(
+        &self,
+        scan: &Scan,
+        reply: &mut &[u8],
+    ) -> Result<Option<Postings>, SchemeError> {
+        let length = take_varint(reply)?;
+        if length == 0 {
+            self.verify_absence(u128::from_le_bytes(scan.list_token), reply)?;
+            return Ok(Some(Postings::from_members(Ordinals::new())));
+        } else if length == REPLY_TOO_LARGE && scan.has_limit {
+            return Ok(None);
+        } else if length > 2 * self.summary.document_count + 8 {
+            return Err(MalformedMessage("a list length exceeds that of any padded list").into());
+        }
+        let shape = ListShape::new(length, self.layout.column_count);
+        let selectors = shape.get_applied_selectors(&scan.selectors).iter().map(Selector::decode);
+        let chunks = take_bytes(reply, selectors.len() * shape.count_chunk_bytes())?;
+        let mut tags = TagSum::new(&self.ciphers.tag);
+        tags.add_length(scan.s_term, length);
+        for (selector, chunk) in selectors.clone().zip(chunks.chunks(shape.count_chunk_bytes())) {
+            tags.add_chunk(scan.s_term, shape.locate_column(selector.column).0, chunk);
+        }
+        SCRATCH.with_borrow_mut(|(filter, positions)| {
+            positions.clear();
+            filter.append_survivors(&self.ciphers.public_hash, shape, selectors, chunks, positions);
+            let encrypted = take_bytes(reply, positions.len() * POSTING_BYTES)?.as_chunks().0;
+            tags.add_statements(positions.iter().zip(encrypted).map(|(&position, &posting)| {
+                encode_posting_statement(scan.s_term, position, decode_integer(posting) as u32)
+            }));
+            check_tag(reply, tags.take_tag(), FailedCheck::ScanTag)?;
+            Ok(Some(self.decrypt_postings(scan.s_term, positions, encrypted)))
+        })
+    }
+
+    fn decrypt_postings(
+        &self,
+        s_term: Keyword,
+        positions: &[u32],
+        encrypted: &[[u8; POSTING_BYTES]],
+    ) -> Postings {
+        let mut ordinals: Ordinals = smallvec![0; positions.len()];
+        // Members fill `ordinals` from its start and padding from its end, without a branch.
+        let mut unfilled = 0..ordinals.len();
+        let output = &mut ordinals[..];
+        with_scratch_blocks(BATCH_BLOCKS, |pads| {
+            for (positions, encrypted) in
+                positions.chunks(BATCH_BLOCKS).zip(encrypted.chunks(BATCH_BLOCKS))
+            {
+                let pads = &mut pads[..positions.len()];
+                for (pad, &position) in pads.iter_mut().zip(positions) {
+                    *pad = s_term.get_pad_input(position);
+                }
+                self.ciphers.posting.encrypt_blocks(pads);
+                for (&pad, &posting) in pads.iter().zip(encrypted) {
+                    let posting = (decode_integer(posting) ^ pad) as u32;
+                    output[unfilled.start] = posting % IS_PADDING;
+                    output[unfilled.end - 1] = posting % IS_PADDING;
+                    unfilled.start += usize::from(posting & IS_PADDING == 0);
+                    unfilled.end -= usize::from(posting & IS_PADDING != 0);
+                }
             }
         });
+        Postings { ordinals, member_count: unfilled.start }
     }
 }

@@ -1,9 +1,10 @@
 //! What a client holds of one segment.
 
 use sealdex_segment::format::layout::Layout;
-use sealdex_segment::format::wire::{opcode, take_bytes, take_varint};
+use sealdex_segment::format::wire::{opcode, take_bytes, take_varint, write_varint};
 
-use crate::keys::{Keys, KeywordDigest};
+use crate::keys::Keys;
+use crate::segment::attachment::{PART_BYTES, decrypt_part, locate_part};
 use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::error::SchemeError;
 use crate::segment::summary::Summary;
@@ -13,12 +14,13 @@ pub struct SegmentReader {
     pub(super) ciphers: SegmentCiphers,
     pub(super) summary: Summary,
     pub(super) layout: Layout,
+    segment_id: [u8; 16],
 }
 
 impl SegmentReader {
-    /// Appends the request whose reply [`Self::open`] takes.
-    pub fn write_summary_request(request: &mut Vec<u8>) {
-        request.push(opcode::SUMMARY);
+    /// Returns the request whose reply [`Self::open`] takes.
+    pub fn create_summary_request() -> Vec<u8> {
+        vec![opcode::SUMMARY]
     }
 
     /// Authenticates and decrypts the summary of the segment `segment_id`.
@@ -30,33 +32,35 @@ impl SegmentReader {
         let length = take_varint(&mut summary_reply)? as usize;
         let summary = Summary::decrypt(keys, &segment_id, take_bytes(&mut summary_reply, length)?)?;
         let layout = Layout::new(&summary.dimensions.create_header(segment_id));
-        Ok(Self { ciphers: SegmentCiphers::new(keys, &segment_id), summary, layout })
+        Ok(Self { ciphers: SegmentCiphers::new(keys, &segment_id), summary, layout, segment_id })
     }
 
-    /// Returns the number of documents, which is one more than the highest ordinal.
-    pub fn document_count(&self) -> u32 {
-        self.summary.document_count
+    /// Returns the size of the segment's resident index, padding included.
+    pub fn count_resident_bytes(&self) -> usize {
+        self.summary.dimensions.resident_bytes as usize
     }
 
-    /// Starts loading what [`Self::estimate_count`] reads into the CPU cache.
-    #[inline]
-    pub fn prefetch_count(&self, keyword: KeywordDigest) {
-        self.summary.counts.prefetch_count(keyword.into());
+    /// Returns the number of parts whose concatenation is the resident index.
+    pub fn count_resident_parts(&self) -> usize {
+        self.count_resident_bytes().div_ceil(PART_BYTES)
     }
 
-    /// Returns an upper bound on the number of documents with `keyword`. It is exact for a common one.
-    #[inline]
-    pub fn estimate_count(&self, keyword: KeywordDigest) -> u32 {
-        self.summary.counts.estimate_count(keyword.into()).count
+    /// Returns the request for the part of the resident index at `part_index`.
+    pub fn create_resident_request(&self, part_index: usize) -> Vec<u8> {
+        let range = locate_part(self.count_resident_bytes(), part_index);
+        let mut request = vec![opcode::READ];
+        write_varint(range.start as u32, &mut request);
+        write_varint(range.len() as u32, &mut request);
+        request
     }
-}
 
-impl std::fmt::Debug for SegmentReader {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter
-            .debug_struct("SegmentReader")
-            .field("document_count", &self.document_count())
-            .field("max_probed_candidates", &self.summary.pair_rule.get_max_probed_candidates())
-            .finish_non_exhaustive()
+    /// Authenticates and decrypts the `reply` to [`Self::create_resident_request`].
+    pub fn decrypt_resident_part(
+        &self,
+        keys: &Keys,
+        part_index: usize,
+        reply: &[u8],
+    ) -> Result<Vec<u8>, SchemeError> {
+        Ok(decrypt_part(keys, &self.segment_id, part_index, reply)?)
     }
 }

@@ -1,15 +1,20 @@
 //! Sets of the ordinals of one run. A typical search has a few in each run, and allocates nothing.
 
 use fixedbitset::{Block, FixedBitSet};
-use itertools::Either;
-use sealdex_scheme::segment::Ordinals;
+use rayon::iter::Either;
+use sealdex_segment::format::loops::compact_values;
+use smallvec::SmallVec;
 
 /// From one document in this many, filling a bitmap takes less time than sorting the ordinals.
 const MAX_DOCUMENTS_PER_DENSE_ORDINAL: usize = 128;
 const MIN_DENSE_ORDINALS: usize = 32;
 
+/// A sequence of ordinals. A short one needs no allocation.
+pub type Ordinals = SmallVec<[u32; 8]>;
+
+/// Some documents of a run.
 #[derive(Clone, Debug)]
-pub(crate) enum OrdinalSet {
+pub enum OrdinalSet {
     /// Strictly ascending.
     Sparse(Ordinals),
     /// One bit for each document of the run.
@@ -17,7 +22,7 @@ pub(crate) enum OrdinalSet {
 }
 
 /// Collects ordinals in any order, with repeats.
-pub(crate) struct OrdinalUnion {
+pub struct OrdinalUnion {
     document_count: u32,
     /// If it is sparse, it is not sorted yet.
     set: OrdinalSet,
@@ -105,43 +110,57 @@ impl OrdinalSet {
         }
     }
 
-    pub fn select_ordinals(&self, mut is_selected: impl FnMut(u32) -> bool) -> Self {
-        let selected = self.iter_from(0).filter(|&ordinal| is_selected(ordinal));
+    /// Keeps the ordinals that satisfy `is_kept`, without a branch on it.
+    #[inline(always)]
+    pub fn retain_ordinals(&mut self, mut is_kept: impl FnMut(u32) -> bool) {
         match self {
-            Self::Sparse(_) => Self::Sparse(selected.collect()),
+            Self::Sparse(ordinals) => {
+                let kept_count = compact_values(ordinals, is_kept);
+                ordinals.truncate(kept_count);
+            }
             Self::Dense(bits) => {
-                let mut bits = FixedBitSet::with_capacity(bits.len());
-                bits.extend(selected.map(|ordinal| ordinal as usize));
-                Self::Dense(bits)
+                for (index, block) in (0..).zip(bits.as_mut_slice()) {
+                    let mut untested = *block;
+                    let mut kept = 0;
+                    while untested != 0 {
+                        let bit = untested.trailing_zeros();
+                        kept |= Block::from(is_kept(index * Block::BITS + bit)) << bit;
+                        untested &= untested - 1;
+                    }
+                    *block = kept;
+                }
             }
         }
     }
 
-    pub fn intersect_set(&self, other: &Self) -> Self {
-        let (smaller, larger) = match (self, other) {
-            (Self::Dense(left), Self::Dense(right)) => return Self::Dense(left & right),
-            (Self::Sparse(left), Self::Sparse(right)) if right.len() < left.len() => (other, self),
-            (Self::Dense(_), _) => (other, self),
-            _ => (self, other),
-        };
-        smaller.select_ordinals(|ordinal| larger.contains(ordinal))
+    /// Keeps the ordinals that are in `other`.
+    pub fn intersect_with(&mut self, other: &Self) {
+        match (&mut *self, other) {
+            (Self::Dense(left), Self::Dense(right)) => left.intersect_with(right),
+            (Self::Dense(_), Self::Sparse(_)) => {
+                let dense = std::mem::replace(self, other.clone());
+                self.intersect_with(&dense);
+            }
+            (Self::Sparse(_), _) => self.retain_ordinals(|ordinal| other.contains(ordinal)),
+        }
     }
 
+    /// Removes the ordinals that are in `other`.
     pub fn remove_set(&mut self, other: &Self) {
         match (self, other) {
             (set, Self::Dense(bits)) => set.remove_bits(bits),
-            (Self::Sparse(ordinals), _) => ordinals.retain(|ordinal| !other.contains(*ordinal)),
             (Self::Dense(bits), Self::Sparse(ordinals)) => {
                 ordinals.iter().for_each(|&ordinal| bits.remove(ordinal as usize));
             }
+            (set, _) => set.retain_ordinals(|ordinal| !other.contains(ordinal)),
         }
     }
 
+    /// Removes the ordinals whose bits are set in `removed`.
+    #[inline]
     pub fn remove_bits(&mut self, removed: &FixedBitSet) {
         match self {
-            Self::Sparse(ordinals) => {
-                ordinals.retain(|ordinal| !removed.contains(*ordinal as usize))
-            }
+            Self::Sparse(_) => self.retain_ordinals(|ordinal| !removed.contains(ordinal as usize)),
             Self::Dense(bits) => bits.difference_with(removed),
         }
     }
@@ -214,10 +233,12 @@ mod tests {
             });
             let mut difference = left.clone();
             difference.remove_set(&right);
+            let mut intersection = left.clone();
+            intersection.intersect_with(&right);
             let start = rng.random_range(0..DOCUMENT_COUNT + 100);
             for (actual, expected) in [
                 (difference, &left_model - &right_model),
-                (left.intersect_set(&right), &left_model & &right_model),
+                (intersection, &left_model & &right_model),
                 (
                     OrdinalSet::from_union([&left, &right], DOCUMENT_COUNT),
                     &left_model | &right_model,

@@ -1,0 +1,203 @@
+//! Stage 3: runs the scans and probes of some plans on the runs of one catalog.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::future::Either;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, TryStreamExt};
+use parking_lot::Mutex;
+use sealdex_protocol::message::Witness;
+use sealdex_scheme::search::{FetchedLists, RunSearch};
+use sealdex_scheme::segment::Operation;
+use sealdex_transport::Lane;
+use tokio::sync::{Semaphore, mpsc};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::plan::SearchPlan;
+use super::round::{Round, Route};
+use super::trace::TraceMessage;
+use crate::Result;
+use crate::cluster::{Assignment, Cluster, SegmentIndexes};
+use crate::snapshot::CatalogView;
+
+/// With fewer pairs of a plan and a run, waking other threads costs more than it saves.
+const MIN_PARALLEL_SEARCHES: usize = 1024;
+/// The most operations of one round that a plan has in a run of a batch.
+const MAX_BATCHED_OPERATIONS: u32 = 64;
+/// The most candidates that those operations probe.
+const MAX_BATCHED_PROBES: usize = 8192;
+
+/// Plans that share their messages. On the interactive lane, the size of each is limited.
+pub(super) struct Executor {
+    pub cluster: Arc<Cluster>,
+    /// One permit for each posting that is requested on the large lane and not yet decoded.
+    pub posting_permits: Arc<Semaphore>,
+    pub plans: Vec<Arc<SearchPlan>>,
+    pub lane: Lane,
+    pub trace: Option<Mutex<Vec<TraceMessage>>>,
+}
+
+/// Runs that go through both rounds together, without waiting for the other servers.
+pub(super) struct RunGroup {
+    /// The number of a server that holds all their segments.
+    pub server: Option<u16>,
+    run_indexes: SegmentIndexes,
+}
+
+/// The replies for one run, by plan.
+pub(super) struct RunReplies {
+    pub run_index: usize,
+    pub fetched: Vec<FetchedLists>,
+}
+
+impl Executor {
+    /// Loads `catalog`, and returns the replies for those runs at `run_indexes` that have a segment.
+    pub async fn search_runs(
+        self: &Arc<Self>,
+        catalog: &Arc<CatalogView>,
+        run_indexes: impl IntoIterator<Item = usize>,
+    ) -> Result<Vec<RunReplies>> {
+        if !catalog.is_loaded() {
+            Box::pin(catalog.load_runs(&self.cluster)).await?;
+        }
+        self.search_groups(catalog, self.partition_runs(catalog, run_indexes), None)
+            .try_concat()
+            .await
+    }
+
+    /// Divides those runs at `run_indexes` that have a segment and are in the scope of a plan among
+    /// few servers. The runs without a replica form one group.
+    pub fn partition_runs(
+        &self,
+        catalog: &CatalogView,
+        run_indexes: impl IntoIterator<Item = usize>,
+    ) -> Vec<RunGroup> {
+        let mut unassigned = SegmentIndexes::from_iter(run_indexes.into_iter().filter(|&index| {
+            let run = &catalog.runs[index].run;
+            run.has_segment() && self.plans.iter().any(|plan| plan.scope.overlaps_shard(run.shard))
+        }));
+        let membership = self.cluster.get_membership();
+        let mut assignment = Assignment::new(&self.cluster, &membership, self.lane);
+        unassigned.retain(|&mut index| {
+            assignment.add_segment(index, &catalog.runs[index].run.segment, &[]).is_none()
+        });
+        let assigned =
+            assignment.take_messages().map(|(member, indexes)| (Some(member.id.number), indexes));
+        let groups = assigned.chain((!unassigned.is_empty()).then_some((None, unassigned)));
+        groups.map(|(server, run_indexes)| RunGroup { server, run_indexes }).collect()
+    }
+
+    /// Returns the replies for each of `groups`, whose runs must be loaded.
+    pub fn search_groups(
+        self: &Arc<Self>,
+        catalog: &Arc<CatalogView>,
+        groups: Vec<RunGroup>,
+        witnesses: Option<mpsc::Sender<Witness>>,
+    ) -> FuturesUnordered<impl Future<Output = Result<Vec<RunReplies>>> + use<>> {
+        let search_count = catalog.runs.len() * self.plans.len();
+        let is_parallel = self.lane != Lane::Interactive || search_count >= MIN_PARALLEL_SEARCHES;
+        let searches = groups.into_iter().map(|group| {
+            let search =
+                Box::pin(self.clone().search_group(catalog.clone(), group, witnesses.clone()));
+            match is_parallel {
+                true => {
+                    Either::Left(AbortOnDropHandle::new(tokio::spawn(search)).map(|task| task?))
+                }
+                false => Either::Right(search),
+            }
+        });
+        searches.collect()
+    }
+
+    async fn search_group(
+        self: Arc<Self>,
+        catalog: Arc<CatalogView>,
+        group: RunGroup,
+        witnesses: Option<mpsc::Sender<Witness>>,
+    ) -> Result<Vec<RunReplies>> {
+        let mut route = Route {
+            cluster: &self.cluster,
+            lane: self.lane,
+            posting_permits: &self.posting_permits,
+            preferred_server: group.server,
+            witnesses,
+            trace: self.trace.as_ref(),
+        };
+        let mut replies = Vec::from_iter(group.run_indexes.iter().map(|&run_index| RunReplies {
+            run_index,
+            fetched: self.plans.iter().map(|_| FetchedLists::default()).collect(),
+        }));
+        for round_number in [1, 2] {
+            let mut round = Round::new(&route, round_number);
+            for (reply_index, run_replies) in replies.iter().enumerate() {
+                self.add_operations(&catalog, run_replies, reply_index, &mut round);
+            }
+            let has_operations = !round.is_empty();
+            let sent =
+                round.send_requests(
+                    |[reply_index, plan_index, leaf_index], postings| match postings {
+                        Some(postings) => replies[reply_index].fetched[plan_index]
+                            .add_postings(leaf_index, postings),
+                        None => self.plans[plan_index].is_too_large.store(true, Ordering::Relaxed),
+                    },
+                );
+            sent.await?;
+            // The barrier counts on a witness from the server, also if all terms are resident.
+            if let (Some(witnesses), Some(server), false) =
+                (route.witnesses.take(), group.server, has_operations)
+            {
+                self.cluster.request_witness(server, witnesses);
+            }
+        }
+        Ok(replies)
+    }
+
+    /// Adds the operations of each plan in one run, unless they are too many for a batch.
+    fn add_operations<'a>(
+        &self,
+        catalog: &'a CatalogView,
+        replies: &RunReplies,
+        reply_index: usize,
+        round: &mut Round<'a, [usize; 3]>,
+    ) {
+        let run = &catalog.runs[replies.run_index];
+        let index = &run.get_index().resident;
+        for (plan_index, (plan, fetched)) in self.plans.iter().zip(&replies.fetched).enumerate() {
+            if plan.is_too_large.load(Ordering::Relaxed)
+                || !plan.scope.overlaps_shard(run.run.shard)
+            {
+                continue;
+            }
+            let round_number = round.number;
+            let mut operation_count = 0;
+            let mut probe_count = 0;
+            let add_operation = |leaf_index, operation: Operation| {
+                operation_count += 1;
+                if let Operation::Probe { candidates, .. } = operation {
+                    probe_count += candidates.count_ordinals();
+                }
+                if self.lane == Lane::Interactive
+                    && (operation_count > MAX_BATCHED_OPERATIONS
+                        || probe_count > MAX_BATCHED_PROBES)
+                {
+                    return plan.is_too_large.store(true, Ordering::Relaxed);
+                }
+                round.add_operation(
+                    [reply_index, plan_index, leaf_index],
+                    run,
+                    operation,
+                    operation_count,
+                );
+            };
+            let search = RunSearch { plan: &plan.formula, index, fetched };
+            match round_number {
+                1 => search.visit_scans(add_operation),
+                _ => search.visit_probes(add_operation),
+            }
+            if operation_count > 0 && !plan.has_used_servers.load(Ordering::Relaxed) {
+                plan.has_used_servers.store(true, Ordering::Relaxed);
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Stage 4: evaluates the plan in each run, and removes the documents that are deleted, replaced
+//! or behind the caller's walls. No other stage applies walls to a run.
+
+use std::sync::Arc;
+
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use sealdex_protocol::RunId;
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_scheme::search::{Formula, Terms};
+
+use super::batch::{ExecutedSearch, SearchContext, SnapshotView};
+use super::matches::{Matches, RunMatches};
+use super::request::PreparedSearch;
+use crate::Result;
+use crate::formula::Wall;
+use crate::snapshot::{CatalogView, RunView, get_hash_prefix, run_on_large_runtime};
+
+/// The memory of a cached set besides its ordinals.
+const ENTRY_BYTES: u64 = 160;
+const EXPECTED_ENTRIES: usize = 1 << 12;
+
+/// The documents behind each wall that a run's resident index cannot test, such as one on a rare
+/// word. A run never changes, so an entry is never out of date.
+pub(super) struct WallCache(Cache<(RunId, u128), Arc<OrdinalSet>, SetWeighter>);
+
+#[derive(Clone)]
+struct SetWeighter;
+
+impl<K> Weighter<K, Arc<OrdinalSet>> for SetWeighter {
+    fn weight(&self, _: &K, set: &Arc<OrdinalSet>) -> u64 {
+        ENTRY_BYTES + set.count_heap_bytes() as u64
+    }
+}
+
+/// Returns the terms of `wall` if the resident index of `run` can test them.
+#[inline]
+fn get_testable_terms<'a>(wall: &'a Wall, run: &RunView) -> Option<&'a Terms> {
+    match &wall.formula {
+        Formula::Terms(terms) if terms.is_testable(&run.get_index().resident) => Some(terms),
+        _ => None,
+    }
+}
+
+impl WallCache {
+    pub fn new(max_bytes: usize) -> Self {
+        Self(Cache::with_weighter(EXPECTED_ENTRIES, max_bytes as u64, SetWeighter))
+    }
+
+    /// Returns the index of each run that cannot test `wall`, with the documents behind the wall.
+    /// It searches runs without a match too, so that servers do not learn which have one.
+    async fn load_sets(
+        &self,
+        context: &Arc<SearchContext>,
+        catalog: &Arc<CatalogView>,
+        wall: &Wall,
+    ) -> Result<Vec<(usize, Arc<OrdinalSet>)>> {
+        let mut sets = Vec::new();
+        let mut missing_indexes = Vec::new();
+        for (run_index, run) in catalog.runs.iter().enumerate() {
+            if get_testable_terms(wall, run).is_none() {
+                match self.0.get(&(run.run.id, wall.key)) {
+                    Some(set) => sets.push((run_index, set)),
+                    None => missing_indexes.push(run_index),
+                }
+            }
+        }
+        if !missing_indexes.is_empty() {
+            let search = context.clone().list_candidates(
+                wall.formula.clone(),
+                catalog.clone(),
+                missing_indexes.clone(),
+            );
+            for (set, &run_index) in run_on_large_runtime(Box::pin(search))
+                .await?
+                .into_iter()
+                .map(Arc::new)
+                .zip(&missing_indexes)
+            {
+                self.0.insert((catalog.runs[run_index].run.id, wall.key), set.clone());
+                sets.push((run_index, set));
+            }
+        }
+        Ok(sets)
+    }
+}
+
+/// Returns the matches of `executed` that the caller of `search` may see.
+pub(super) async fn mask_matches(
+    context: &Arc<SearchContext>,
+    cache: &WallCache,
+    search: &PreparedSearch,
+    executed: ExecutedSearch,
+) -> Result<Matches> {
+    let ExecutedSearch { plan, snapshot, trace } = executed;
+    let SnapshotView { catalog, hidden, mut tail, fetched } = snapshot;
+    let walls = search.restriction.get_walls(&context.snapshots.cluster.keys);
+    let mut denied_sets = Vec::new();
+    for wall in walls {
+        denied_sets.append(&mut cache.load_sets(context, &catalog, wall).await?);
+    }
+    tail.retain(|hashed| plan.scope.ends_after_prefix(get_hash_prefix(hashed.hash)));
+    let mut runs = smallvec::SmallVec::new();
+    for (run_index, run) in catalog.runs.iter().enumerate() {
+        if !plan.scope.overlaps_shard(run.run.shard) {
+            continue;
+        } else if plan.has_many_candidates(&catalog) {
+            // An abandoned search stops here, and other searches get their turn.
+            tokio::task::yield_now().await;
+        }
+        let mut possible = plan.evaluate_run(run, fetched.get(run_index), true);
+        if possible.is_empty() {
+            continue;
+        }
+        possible.remove_bits(&hidden[run_index]);
+        if plan.scope.ends_within_shard(run.run.shard) {
+            let table = run.get_table();
+            possible.retain_ordinals(|ordinal| {
+                plan.scope.ends_after_prefix(table.get_hash_prefix(ordinal))
+            });
+        }
+        for terms in walls.iter().filter_map(|wall| get_testable_terms(wall, run)) {
+            terms.remove_matches(&run.get_index().resident, &mut possible);
+        }
+        for (_, denied) in denied_sets.iter().filter(|(index, _)| *index == run_index) {
+            possible.remove_set(denied);
+        }
+        let certain = search.needs_checks.then(|| {
+            let mut certain = plan.evaluate_run(run, fetched.get(run_index), false);
+            certain.intersect_with(&possible);
+            certain
+        });
+        runs.push(RunMatches { run_index, possible, certain });
+    }
+    Ok(Matches { catalog, runs, tail, trace })
+}

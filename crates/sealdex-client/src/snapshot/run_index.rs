@@ -1,0 +1,96 @@
+//! What a client holds to search one run.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use futures::{StreamExt, TryStreamExt};
+use sealdex_protocol::catalog::{Run, SegmentLayout};
+use sealdex_scheme::keys::Keys;
+use sealdex_scheme::ordinals::Ordinals;
+use sealdex_scheme::resident::{KeywordList, ResidentIndex, encode_resident_index};
+use sealdex_scheme::segment::{SchemeError, SegmentReader};
+use sealdex_transport::Lane;
+
+use super::table_store::TableStore;
+use crate::Result;
+use crate::cluster::{Cluster, Fanout};
+use crate::record::Record;
+
+/// The number of parts of one resident index that are read at once.
+const MAX_CONCURRENT_PARTS: usize = 2;
+
+pub(crate) struct RunIndex {
+    pub resident: ResidentIndex,
+    pub source: IndexSource,
+}
+
+pub(crate) enum IndexSource {
+    /// Servers have the lists that are not resident.
+    Segment(Box<SegmentReader>),
+    /// The run is too small for a segment. Every list is resident, and the client holds the records,
+    /// so servers see no search of the run.
+    Records(Vec<Record>),
+}
+
+impl RunIndex {
+    /// Indexes `records`, which are ordered by ordinal.
+    pub fn from_records(keys: &Keys, records: Vec<Record>) -> Self {
+        let mut lists = HashMap::<&[u8], Ordinals>::default();
+        for (ordinal, record) in (0..).zip(&records) {
+            for keyword in record.get_header().iter_keywords() {
+                lists.entry(keyword).or_default().push(ordinal);
+            }
+        }
+        let lists = Vec::from_iter(lists.iter().map(|(&keyword, ordinals)| KeywordList {
+            keyword,
+            digest: keys.digest_keyword(keyword),
+            ordinals,
+        }));
+        let bytes = encode_resident_index(records.len() as u32, lists.iter().copied(), usize::MAX);
+        Self { resident: ResidentIndex::open(&bytes.into()), source: IndexSource::Records(records) }
+    }
+
+    /// Reads the summary and all of the resident index, whatever is searched.
+    pub(super) async fn from_segment(
+        cluster: &Arc<Cluster>,
+        store: &Arc<TableStore>,
+        run: &Run,
+    ) -> Result<Self> {
+        let segment = &run.segment;
+        let keys = &cluster.keys.derive_run_keys(run.id.0);
+        let request = SegmentReader::create_summary_request();
+        let reader = read_segment(cluster, segment, request, |reply| {
+            SegmentReader::open(keys, segment.id.0, reply)
+        })
+        .await?;
+        let reader = Box::new(reader);
+        let read_part = |index| {
+            let reader = &reader;
+            read_segment(cluster, segment, reader.create_resident_request(index), move |reply| {
+                reader.decrypt_resident_part(keys, index, reply)
+            })
+        };
+        let read_parts = async {
+            let reads = Vec::from_iter((0..reader.count_resident_parts()).map(read_part));
+            let mut parts = futures::stream::iter(reads).buffered(MAX_CONCURRENT_PARTS);
+            let mut bytes = Vec::with_capacity(reader.count_resident_bytes());
+            while let Some(part) = parts.try_next().await? {
+                bytes.extend(part);
+            }
+            Ok(bytes.into())
+        };
+        let bytes = store.load_table(cluster, segment.id.0, read_parts).await?;
+        Ok(Self { resident: ResidentIndex::open(&bytes), source: IndexSource::Segment(reader) })
+    }
+}
+
+async fn read_segment<T>(
+    cluster: &Cluster,
+    segment: &SegmentLayout,
+    request: Vec<u8>,
+    check_reply: impl Fn(&[u8]) -> Result<T, SchemeError>,
+) -> Result<T> {
+    let mut fanout = Fanout::new(cluster, Lane::Large);
+    fanout.add_request(segment, request.into());
+    Ok(fanout.collect_replies(|_, reply| check_reply(&reply.body)).await?.remove(0))
+}

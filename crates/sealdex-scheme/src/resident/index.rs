@@ -1,0 +1,96 @@
+//! Reads an encoded resident index.
+
+use bytes::Bytes;
+use foldhash::HashMap;
+
+use super::encode::Directory;
+use super::field::{FieldName, LabelField};
+use super::list::ResidentList;
+use super::sketch::CountSketch;
+use crate::keys::KeywordDigest;
+
+/// The resident lists, the label fields and the estimated counts of one run.
+pub struct ResidentIndex {
+    document_count: u32,
+    /// The length and the offset in `data` of each list, by digest.
+    lists: HashMap<u128, (u32, u32)>,
+    /// `None` if every keyword is resident.
+    sketch: Option<CountSketch>,
+    /// The commonest come first.
+    fields: Vec<(FieldName, Option<LabelField>)>,
+    has_all_field_names: bool,
+    data: Bytes,
+}
+
+/// What an index knows of a label field.
+pub(crate) enum FieldCoverage<'a> {
+    Array(&'a LabelField),
+    /// No document has a label of the field.
+    Absent,
+}
+
+impl ResidentIndex {
+    /// Opens the authenticated output of [`super::encode_resident_index`], which may be padded.
+    pub fn open(bytes: &Bytes) -> Self {
+        let (directory, data) = postcard::take_from_bytes::<Directory>(bytes)
+            .expect("a resident index was encoded here or authenticated");
+        let data = bytes.slice_ref(data);
+        let get_section = |[start, end]: [u32; 2]| data.slice(start as usize..end as usize);
+        let lists = directory.lists.into_iter();
+        let lists = lists
+            .map(|(digest, length, offset)| (KeywordDigest(digest).to_integer(), (length, offset)));
+        let fields = directory.fields.into_iter().map(|(name, sections)| {
+            (name.into(), sections.map(|sections| LabelField::open(sections.map(get_section))))
+        });
+        Self {
+            document_count: directory.document_count,
+            lists: lists.collect(),
+            sketch: CountSketch::open(get_section(directory.sketch)),
+            fields: fields.collect(),
+            has_all_field_names: directory.has_all_field_names,
+            data,
+        }
+    }
+
+    /// Returns the number of documents, which is one more than the highest ordinal.
+    #[inline]
+    pub fn document_count(&self) -> u32 {
+        self.document_count
+    }
+
+    /// Returns an upper bound on the number of documents with `keyword`. It is exact for a
+    /// resident one.
+    #[inline]
+    pub fn estimate_count(&self, keyword: KeywordDigest) -> u32 {
+        match self.lists.get(&keyword.to_integer()) {
+            Some(&(length, _)) => length,
+            None => self.sketch.as_ref().map_or(0, |sketch| sketch.estimate_count(keyword)),
+        }
+    }
+
+    /// Whether the index has every document with `keyword`.
+    #[inline]
+    pub fn is_resident(&self, keyword: KeywordDigest) -> bool {
+        self.sketch.is_none() || self.lists.contains_key(&keyword.to_integer())
+    }
+
+    /// Returns the list of `keyword`, if it is resident and not empty.
+    #[inline]
+    pub(crate) fn get_list(&self, keyword: KeywordDigest) -> Option<ResidentList<'_>> {
+        let &(length, offset) = self.lists.get(&keyword.to_integer())?;
+        Some(ResidentList::open(
+            &self.data[offset as usize..],
+            length as usize,
+            self.document_count,
+        ))
+    }
+
+    /// Returns `None` if only lists can tell which documents have the labels of the field `name`.
+    #[inline]
+    pub(crate) fn get_field(&self, name: &FieldName) -> Option<FieldCoverage<'_>> {
+        match self.fields.iter().find(|(other, _)| other == name) {
+            Some((_, field)) => field.as_ref().map(FieldCoverage::Array),
+            None => self.has_all_field_names.then_some(FieldCoverage::Absent),
+        }
+    }
+}

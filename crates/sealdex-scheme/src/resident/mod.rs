@@ -1,0 +1,16 @@
+//! The part of a run's index that clients hold: the lists of its commonest keywords, its label
+//! fields, and estimates of the other keywords' counts.
+//!
+//! The encoded form is also the form in memory, so it can be a mapped file.
+
+mod encode;
+mod field;
+mod index;
+mod list;
+mod sketch;
+
+pub use self::encode::encode_resident_index;
+pub use self::field::KeywordList;
+pub(crate) use self::field::{FieldName, get_field_name};
+pub(crate) use self::index::FieldCoverage;
+pub use self::index::ResidentIndex;

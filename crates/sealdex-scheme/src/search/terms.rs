@@ -1,0 +1,147 @@
+//! Alternative keywords, and what a resident index knows of them.
+
+use smallvec::{SmallVec, smallvec};
+
+use crate::keys::{Keys, KeywordDigest};
+use crate::ordinals::{OrdinalSet, OrdinalUnion};
+use crate::resident::{FieldCoverage, FieldName, ResidentIndex, get_field_name};
+
+/// More labels of one field are listed from its array, which costs less than a scan of each.
+const MAX_SCANNED_LABELS: usize = 32;
+
+/// Matches a document that has any of some keywords: labels of one field, or keywords of none.
+#[derive(Clone, Debug)]
+pub struct Terms {
+    /// Ascending by [`KeywordDigest::to_integer`], which is an order that servers cannot interpret.
+    pub(super) digests: SmallVec<[KeywordDigest; 1]>,
+    field: Option<FieldName>,
+}
+
+impl Terms {
+    /// Returns the terms that consist of `keyword`.
+    pub fn from_keyword(keys: &Keys, keyword: &[u8]) -> Self {
+        Self {
+            digests: smallvec![keys.digest_keyword(keyword)],
+            field: get_field_name(keyword).map(FieldName::from_slice),
+        }
+    }
+
+    /// Returns the union of `alternatives`, as one value for each field.
+    pub fn group_by_field(alternatives: impl IntoIterator<Item = Self>) -> Vec<Self> {
+        let mut groups = Vec::from_iter(alternatives);
+        groups.sort_unstable_by(|left, right| left.field.cmp(&right.field));
+        groups.dedup_by(|next, group| {
+            let is_same_field = next.field == group.field;
+            if is_same_field {
+                group.digests.append(&mut next.digests);
+            }
+            is_same_field
+        });
+        for group in &mut groups {
+            group.digests.sort_unstable_by_key(|digest| digest.to_integer());
+            group.digests.dedup();
+        }
+        groups.shrink_to_fit();
+        groups
+    }
+
+    /// Returns a value that identifies the keywords. Digests are secret and pseudorandom, so no
+    /// caller can find two sets with the same sum.
+    pub fn compute_key(&self) -> u128 {
+        self.digests.iter().map(|digest| digest.to_integer()).fold(0, u128::wrapping_add)
+    }
+
+    /// Whether `index` can tell for any document whether it matches.
+    #[inline]
+    pub fn is_testable(&self, index: &ResidentIndex) -> bool {
+        self.get_field(index).is_some() || self.iter_remote(index).next().is_none()
+    }
+
+    /// Removes the matches from `set`. The terms must be [testable](Self::is_testable).
+    pub fn remove_matches(&self, index: &ResidentIndex, set: &mut OrdinalSet) {
+        assert!(self.is_testable(index), "the terms need lists that are not resident");
+        self.retain_ordinals(index, &[], set, false);
+    }
+
+    /// Whether the matches are listed without a scan.
+    #[inline]
+    pub(super) fn is_listable(&self, index: &ResidentIndex) -> bool {
+        self.is_listed_from_array(index) || self.iter_remote(index).next().is_none()
+    }
+
+    pub(super) fn has_many_labels(&self) -> bool {
+        self.digests.len() > MAX_SCANNED_LABELS && self.field.is_some()
+    }
+
+    /// Iterates over the keywords whose lists are only on servers.
+    #[inline]
+    pub(super) fn iter_remote(&self, index: &ResidentIndex) -> impl Iterator<Item = KeywordDigest> {
+        self.digests.iter().copied().filter(|&digest| !index.is_resident(digest))
+    }
+
+    /// Returns the matches, given the `fetched` documents of the remote keywords.
+    pub(super) fn list_matches(&self, index: &ResidentIndex, fetched: &[u32]) -> OrdinalSet {
+        let document_count = index.document_count();
+        if self.is_listed_from_array(index) {
+            let mut matches = OrdinalSet::from_all_documents(document_count);
+            self.retain_ordinals(index, fetched, &mut matches, true);
+            return matches;
+        }
+        let mut union = OrdinalUnion::new(document_count);
+        for list in self.digests.iter().filter_map(|&digest| index.get_list(digest)) {
+            let members = list.decode_ordinals(document_count);
+            if self.digests.len() == 1 {
+                return members;
+            }
+            union.add_set(&members);
+        }
+        union.add_ordinals(fetched);
+        union.into_set()
+    }
+
+    /// Keeps the ordinals of `set` for which matching equals `is_match`, given those `fetched` of
+    /// them that have a remote keyword.
+    pub(super) fn retain_ordinals(
+        &self,
+        index: &ResidentIndex,
+        fetched: &[u32],
+        set: &mut OrdinalSet,
+        is_match: bool,
+    ) {
+        if let (&[digest], true) = (&self.digests[..], is_match)
+            && let Some(list) = index.get_list(digest)
+            && (list.is_bitmap() || self.get_field(index).is_none())
+        {
+            return list.retain_members(set);
+        }
+        let mut matches = OrdinalUnion::new(index.document_count());
+        match self.get_field(index) {
+            Some(FieldCoverage::Array(field)) => {
+                return field.retain_ordinals(set, &self.digests, is_match);
+            }
+            Some(FieldCoverage::Absent) => {}
+            None => {
+                matches.add_ordinals(fetched);
+                for list in self.digests.iter().filter_map(|&digest| index.get_list(digest)) {
+                    let mut members = set.clone();
+                    list.retain_members(&mut members);
+                    matches.add_set(&members);
+                }
+            }
+        }
+        match is_match {
+            true => set.intersect_with(&matches.into_set()),
+            false => set.remove_set(&matches.into_set()),
+        }
+    }
+
+    #[inline]
+    fn is_listed_from_array(&self, index: &ResidentIndex) -> bool {
+        self.has_many_labels() && self.get_field(index).is_some()
+    }
+
+    #[inline]
+    fn get_field<'a>(&self, index: &'a ResidentIndex) -> Option<FieldCoverage<'a>> {
+        index.get_field(self.field.as_ref()?)
+    }
+}

@@ -1,0 +1,64 @@
+//! The encrypted resident index, at the start of a segment's attachment.
+//!
+//! It is a sequence of *parts*. Each is authenticated by itself, so that a false reply names its
+//! server, and no reply is large.
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+use crate::envelope::{AuthenticationError, decrypt_message, encrypt_message, get_message_length};
+use crate::keys::{Keys, Purpose};
+
+/// The plaintext of a full part. With its length prefix, it needs no padding.
+pub(super) const PART_BYTES: usize = (1 << 20) - 4;
+
+/// Returns the size of the parts that hold `plaintext_bytes`.
+pub(super) fn count_encrypted_bytes(plaintext_bytes: usize) -> usize {
+    locate_part(plaintext_bytes, plaintext_bytes.saturating_sub(1) / PART_BYTES).end
+}
+
+/// Returns the range in the attachment of the part at `part_index`.
+pub(super) fn locate_part(plaintext_bytes: usize, part_index: usize) -> Range<usize> {
+    let start = part_index * get_message_length(PART_BYTES);
+    start..start + get_message_length(PART_BYTES.min(plaintext_bytes - part_index * PART_BYTES))
+}
+
+/// Writes the parts of `plaintext` to the start of `attachment`.
+pub(super) fn encrypt_parts(
+    keys: &Keys,
+    segment_id: &[u8; 16],
+    plaintext: &[u8],
+    attachment: &mut [u8],
+) {
+    let outputs = attachment.par_chunks_mut(get_message_length(PART_BYTES));
+    plaintext.par_chunks(PART_BYTES).zip(outputs).enumerate().for_each(
+        |(index, (part, output))| {
+            let message = encrypt_message(
+                keys,
+                Purpose::ResidentIndex,
+                &identify_part(segment_id, index),
+                part,
+            );
+            output[..message.len()].copy_from_slice(&message);
+        },
+    );
+}
+
+pub(super) fn decrypt_part(
+    keys: &Keys,
+    segment_id: &[u8; 16],
+    part_index: usize,
+    ciphertext: &[u8],
+) -> Result<Vec<u8>, AuthenticationError> {
+    decrypt_message(
+        keys,
+        Purpose::ResidentIndex,
+        &identify_part(segment_id, part_index),
+        ciphertext,
+    )
+}
+
+fn identify_part(segment_id: &[u8; 16], part_index: usize) -> Vec<u8> {
+    [&segment_id[..], &(part_index as u64).to_le_bytes()].concat()
+}

@@ -1,0 +1,88 @@
+//! Chooses the padded list lengths, the column count and the padded sizes of a file.
+//!
+//! Each size is a multiple of a fixed share of the padded pair count.
+
+use sealdex_segment::format::layout::PAGE_BYTES;
+use sealdex_segment::format::list::{
+    COLUMN_COUNT_STEP, LIST_ALIGNMENT, ListShape, MAX_COLUMN_COUNT, MIN_FILTERED_LENGTH,
+};
+
+use super::inverted_index::InvertedIndex;
+use crate::segment::ciphers::SegmentCiphers;
+use crate::segment::cross_tags::TableShape;
+use crate::segment::random::{Domain, RandomStream};
+use crate::segment::summary::Dimensions;
+
+/// With this many columns for each keyword of a document, a column passes 22% of the mismatches.
+const COLUMNS_PER_KEYWORD: usize = 4;
+/// The columns hold resident x-terms only if that leaves this many for each keyword.
+const MIN_COLUMNS_PER_KEYWORD: usize = 2;
+/// The column count keeps the heap and the cross-tags within this many bytes for each pair.
+const MAX_BYTES_PER_PAIR: usize = 49;
+/// The size of the cross-tag table for each pair that it holds.
+const CROSS_TAG_BYTES: usize = 17;
+
+/// Returns the padded length of the list of each keyword that is not resident, by rank.
+pub(super) fn pad_list_lengths(ciphers: &SegmentCiphers, index: &InvertedIndex) -> Vec<u32> {
+    let mut random = RandomStream::new(&ciphers.randomness, Domain::ListPadding, 0);
+    let lengths = index.get_stored_ranks().map(|rank| {
+        // Without the fraction, the gaps between a keyword's lengths would reveal its factor.
+        let fraction = random.generate_below(1 << 16) as f64 / 65_536.0;
+        let count = index.postings.get_row(rank).len() as f64;
+        let length = ((count + fraction) * index.keywords[rank].get_padding_factor()) as u32;
+        if length <= MIN_FILTERED_LENGTH / 2 { length } else { length.next_multiple_of(u8::BITS) }
+    });
+    lengths.collect()
+}
+
+/// Returns the space that a list of `length` postings takes in the heap.
+pub(super) fn count_list_bytes(length: u32, column_count: u32) -> usize {
+    ListShape::new(length, column_count).locate_postings().end.next_multiple_of(LIST_ALIGNMENT)
+}
+
+pub(super) fn choose_dimensions(
+    index: &InvertedIndex,
+    list_lengths: &[u32],
+    resident_bytes: usize,
+) -> Dimensions {
+    let pair_count = pad_count(index.postings.values.len(), 256);
+
+    let step = pair_count / 16;
+    let stored_pair_count = index.get_stored_pairs().len().max(256).next_multiple_of(step);
+    let count_heap_bytes = |column_count: u32| {
+        let sizes = list_lengths.iter().map(|&length| count_list_bytes(length, column_count));
+        sizes.sum::<usize>().max(1).next_multiple_of(2 * pair_count)
+    };
+    let max_heap_bytes = MAX_BYTES_PER_PAIR * pair_count - CROSS_TAG_BYTES * stored_pair_count;
+    let column_counts = Vec::from_iter(
+        (1..=MAX_COLUMN_COUNT / COLUMN_COUNT_STEP).map(|step| step * COLUMN_COUNT_STEP),
+    );
+    let fitting_count =
+        column_counts.partition_point(|&count| count_heap_bytes(count) <= max_heap_bytes);
+    let max_column_count = column_counts[fitting_count.saturating_sub(1)];
+
+    // Columns grow with the square of a document's keywords, so long documents cannot have all.
+    let keyword_count = pad_count(index.find_median_length(), 8);
+    let has_resident_columns = MIN_COLUMNS_PER_KEYWORD * keyword_count <= max_column_count as usize;
+    let covered_count = if has_resident_columns {
+        keyword_count
+    } else {
+        (keyword_count * stored_pair_count).div_ceil(pair_count)
+    };
+    let column_count = ((COLUMNS_PER_KEYWORD * covered_count) as u32)
+        .next_multiple_of(COLUMN_COUNT_STEP)
+        .min(max_column_count);
+    Dimensions {
+        entry_count: (list_lengths.len().div_ceil(step).next_power_of_two() * step) as u32,
+        heap_pages: count_heap_bytes(column_count).div_ceil(PAGE_BYTES) as u32,
+        column_count,
+        has_resident_columns,
+        table: TableShape::new(stored_pair_count as u32),
+        resident_bytes: resident_bytes.next_multiple_of(step.max(4096)) as u32,
+    }
+}
+
+/// Rounds `count` up to one of 16 values in each power of two, and to a multiple of `min_step`.
+fn pad_count(count: usize, min_step: usize) -> usize {
+    count.max(1).next_multiple_of((count.next_power_of_two() / 32).max(min_step))
+}

@@ -1,0 +1,78 @@
+//! The two operations of a search.
+
+use super::postings::Postings;
+use super::probe::Probe;
+use super::scan::Scan;
+use super::state::SegmentReader;
+use crate::keys::KeywordDigest;
+use crate::ordinals::OrdinalSet;
+use crate::resident::ResidentIndex;
+use crate::segment::error::SchemeError;
+
+/// A question about a keyword that is not resident.
+#[derive(Clone, Copy)]
+pub enum Operation<'a> {
+    /// Asks for the documents of `s_term`. The reply may omit those that fail one of `clauses`.
+    Scan {
+        /// The keyword whose list is read.
+        s_term: KeywordDigest,
+        /// A document satisfies a clause if it has any of its keywords.
+        clauses: &'a [&'a [KeywordDigest]],
+    },
+    /// Asks which of `candidates` have `keyword`.
+    Probe {
+        /// The x-term.
+        keyword: KeywordDigest,
+        /// The documents to test.
+        candidates: &'a OrdinalSet,
+    },
+}
+
+/// An operation that awaits its reply.
+pub struct PendingOperation(Pending);
+
+enum Pending {
+    Scan(Scan),
+    Probe(Probe),
+}
+
+impl SegmentReader {
+    /// Appends the request for `operation`, given this segment's resident `index`. The server
+    /// declines a scan whose columns and postings exceed about `max_reply_bytes`.
+    #[inline]
+    pub fn begin_operation(
+        &self,
+        index: &ResidentIndex,
+        operation: Operation,
+        max_reply_bytes: Option<u32>,
+        request: &mut Vec<u8>,
+    ) -> PendingOperation {
+        PendingOperation(match operation {
+            Operation::Scan { s_term, clauses } => {
+                let has_columns = |clause: &&[KeywordDigest]| {
+                    self.summary.dimensions.has_resident_columns
+                        || !clause.iter().any(|&keyword| index.is_resident(keyword))
+                };
+                let clauses = clauses.iter().copied().filter(has_columns);
+                Pending::Scan(self.begin_scan(s_term.into(), clauses, max_reply_bytes, request))
+            }
+            Operation::Probe { keyword, candidates } => {
+                Pending::Probe(self.begin_probe(candidates.iter_from(0), keyword, request))
+            }
+        })
+    }
+
+    /// Consumes the reply to `operation` from `reply`, and verifies it. Returns `None` if the server
+    /// declined a scan for its `max_reply_bytes`, which needs no proof.
+    #[inline]
+    pub fn read_postings(
+        &self,
+        operation: &PendingOperation,
+        reply: &mut &[u8],
+    ) -> Result<Option<Postings>, SchemeError> {
+        match &operation.0 {
+            Pending::Scan(scan) => self.read_survivors(scan, reply),
+            Pending::Probe(probe) => self.read_outcomes(probe, reply).map(Some),
+        }
+    }
+}
