@@ -15,7 +15,7 @@ pub(super) fn extract_zip(bytes: &[u8], output: &mut Output) -> Result {
         let is_docx = memchr::memmem::find(bytes, b"word/").is_some();
         ExtractError::damaged(if is_docx { "DOCX" } else { "ZIP" }, error)
     })?;
-    let names = list_members(&mut archive)?;
+    let names = list_members(&mut archive, output)?;
     if let Some(format) = package::detect_format(&mut archive, &names) {
         return package::extract_text(bytes, archive, &names, format, output);
     }
@@ -43,16 +43,24 @@ fn extract_member(decompressor: impl Read, name: &str, output: &mut Output) -> R
     output.parse_member(name, &bytes)
 }
 
-fn list_members(archive: &mut Archive) -> Result<Vec<String>> {
-    (0..archive.len())
-        .map(|index| {
-            let member =
-                archive.by_index_raw(index).map_err(|error| ExtractError::damaged("ZIP", error))?;
-            // Many programs write UTF-8 without setting its flag.
-            let name = str::from_utf8(member.name_raw()).map(str::to_owned);
-            Ok(name.unwrap_or_else(|_| member.name().unwrap_or_default().into_owned()))
-        })
-        .collect()
+fn list_members(archive: &mut Archive, output: &mut Output) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    let mut legacy_names = Vec::new();
+    for index in 0..archive.len() {
+        let member =
+            archive.by_index_raw(index).map_err(|error| ExtractError::damaged("ZIP", error))?;
+        // Many programs write UTF-8 without setting its flag.
+        names.push(str::from_utf8(member.name_raw()).map(str::to_owned).unwrap_or_else(|_| {
+            legacy_names.extend([member.name_raw(), b"\n"].concat());
+            member.name().unwrap_or_default().into_owned()
+        }));
+    }
+    if !legacy_names.is_empty() {
+        output.add_text_with_alternatives("", &[&decode_file(&legacy_names)?]);
+        output
+            .add_warning("the names of members are in an undeclared code page, and may be misread");
+    }
+    Ok(names)
 }
 
 /// Excludes directories and the metadata that file managers add.

@@ -4,14 +4,13 @@ use std::path::Path;
 
 use flate2::read::ZlibDecoder;
 
-use super::binary::{read_counted, read_u16};
 use super::error::{ExtractError, Result};
 use super::format::OfficeFormat;
 use super::mail::outlook;
-use super::office::{document, object};
+use super::office::{document, object, records};
 use super::output::Output;
-use super::plain_text::decode_utf16;
 use super::storage::Storages;
+use crate::PART_SEPARATOR;
 
 const MAIN_STREAMS: [(&str, OfficeFormat); 4] = [
     ("WordDocument", OfficeFormat::Doc),
@@ -44,9 +43,8 @@ pub(super) fn extract_text(bytes: &[u8], output: &mut Output) -> Result {
     for (name, format) in MAIN_STREAMS {
         let Some(stream) = storages.read_stream(root, name)? else { continue };
         output.set_format(format);
-        let ruby =
-            if format == OfficeFormat::Doc { find_ruby_text(&stream) } else { String::new() };
-        document::extract_text(bytes, format, &[&ruby], output)?;
+        let omitted = find_omitted_text(&mut storages, &stream, format, output);
+        document::extract_text(bytes, format, &[&omitted], output)?;
         if format == OfficeFormat::Ppt {
             extract_slide_objects(&stream, output);
         }
@@ -59,6 +57,32 @@ pub(super) fn extract_text(bytes: &[u8], output: &mut Output) -> Result {
         return Ok(());
     }
     extract_object(&mut storages, root, output)
+}
+
+fn find_omitted_text(
+    storages: &mut Storages,
+    stream: &[u8],
+    format: OfficeFormat,
+    output: &mut Output,
+) -> String {
+    let mut read_stream = |name| {
+        let stream = storages.read_stream(Path::new("/"), name);
+        stream.inspect_err(|error| output.add_warning(error)).ok().flatten().unwrap_or_default()
+    };
+    let mut parts = Vec::from_iter(records::find_word_art(stream));
+    match format {
+        OfficeFormat::Xls => parts.extend(records::find_sheet_text(stream, output)),
+        OfficeFormat::Ppt => parts.extend(records::find_slide_text(stream, output)),
+        _ => {
+            parts.push(records::find_ruby_text(stream));
+            parts.extend(records::decode_with_font_charsets(stream).unwrap_or_default());
+            parts.extend(records::find_selected_entries(&read_stream("Data")));
+            for name in ["0Table", "1Table", "Data"] {
+                parts.extend(records::find_word_art(&read_stream(name)));
+            }
+        }
+    }
+    parts.join(&PART_SEPARATOR.to_string())
 }
 
 fn extract_object(storages: &mut Storages, root: &Path, output: &mut Output) -> Result {
@@ -78,10 +102,10 @@ fn extract_object(storages: &mut Storages, root: &Path, output: &mut Output) -> 
     }
 }
 
-fn extract_slide_objects(mut stream: &[u8], output: &mut Output) {
-    while let Some(content) = read_counted(stream, 4) {
-        if read_u16(stream, 2) == Some(EMBEDDED_OBJECT_RECORD) {
-            let is_compressed = read_u16(stream, 0) != Some(0);
+fn extract_slide_objects(stream: &[u8], output: &mut Output) {
+    for records::Record { instance, kind, content } in records::read_records(stream) {
+        if kind == EMBEDDED_OBJECT_RECORD {
+            let is_compressed = instance != 0;
             output.read_nested(object::LABEL, |output| match content.get(4..) {
                 Some(compressed) if is_compressed => {
                     let mut bytes = Vec::new();
@@ -97,22 +121,5 @@ fn extract_slide_objects(mut stream: &[u8], output: &mut Output) {
                 _ => output.parse_file("", content),
             });
         }
-        stream = &stream[8 + content.len()..];
     }
-}
-
-/// Word stores text with a phonetic guide only in a field instruction, which `office_oxide` omits:
-/// `EQ \o\ad(\s\up 9(guide),base)`. Returns all bases, then all guides.
-fn find_ruby_text(stream: &[u8]) -> String {
-    const MAX_INSTRUCTION_BYTES: usize = 256;
-    let mut bases = String::new();
-    let mut guides = String::new();
-    for start in memchr::memmem::find_iter(stream, b"\\\0s\0\\\0u\0p\0") {
-        let instruction =
-            decode_utf16(&stream[start..stream.len().min(start + MAX_INSTRUCTION_BYTES)]);
-        let mut arguments = instruction.split(['(', ')']).skip(1);
-        guides.extend(arguments.next());
-        bases.extend(arguments.next().and_then(|base| base.get(1..)));
-    }
-    format!("{bases}\n{guides}").trim().to_owned()
 }

@@ -7,7 +7,7 @@ use super::event::{Event, ImageRole};
 use super::format::Format;
 use super::limits::MAX_FILE_BYTES;
 use super::output::{Output, read_limited};
-use super::{archive, compound, html, mail, metafile, office, pdf, plain_text};
+use super::{archive, compound, escapes, html, mail, metafile, office, pdf, plain_text};
 
 /// Parses a whole file. Failures become warnings.
 pub(super) fn parse_stream(
@@ -18,7 +18,7 @@ pub(super) fn parse_stream(
 ) {
     Output::new(sink, parse_bytes, has_ocr).read_section("", |output| {
         if format == Format::Text {
-            return Ok(plain_text::decode_stream(input, |text| output.add_text(text))?);
+            return extract_plain_text(input, output);
         }
         let mut bytes = Vec::new();
         read_limited(input, MAX_FILE_BYTES, &mut bytes)?;
@@ -28,8 +28,10 @@ pub(super) fn parse_stream(
 
 fn parse_bytes(bytes: &[u8], format: Format, output: &mut Output) -> Result {
     match format {
-        Format::Text => plain_text::decode_stream(bytes, |text| output.add_text(text))?,
-        Format::Html => html::extract_text(&html::decode_page(bytes)?, output),
+        Format::Text => extract_plain_text(bytes, output)?,
+        Format::Xml => escapes::extract_xml(bytes, output)?,
+        Format::Json => escapes::extract_json(bytes, output)?,
+        Format::Html => html::extract_page(bytes, None, output)?,
         Format::Pdf => pdf::extract_text(bytes, output)?,
         Format::Zip => archive::extract_zip(bytes, output)?,
         Format::Gzip => archive::extract_gzip(bytes, output)?,
@@ -41,9 +43,16 @@ fn parse_bytes(bytes: &[u8], format: Format, output: &mut Output) -> Result {
         Format::TextWithHeaders => mail::extract_text_with_headers(bytes, output)?,
         Format::Mbox => mail::extract_mbox(bytes, output)?,
         Format::Calendar => mail::body::extract_calendar(bytes, None, output)?,
-        Format::Image => output.request_ocr(bytes.to_vec(), ImageRole::Scan)?,
+        Format::Image => output.add_image(bytes, ImageRole::Scan)?,
         Format::Metafile => metafile::extract_text(bytes, output)?,
         Format::Unsupported => return Err(ExtractError::Unsupported),
     }
     Ok(())
+}
+
+fn extract_plain_text(input: impl Read, output: &mut Output) -> Result {
+    Ok(plain_text::decode_stream(input, |text, bytes| {
+        let alternative = plain_text::decode_alternative(bytes, text).unwrap_or_default();
+        output.add_text_with_alternatives(text, &[&alternative]);
+    })?)
 }

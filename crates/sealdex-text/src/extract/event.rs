@@ -48,8 +48,10 @@ pub(super) enum ImageRole {
     Scan,
     /// An illustration, which may hold no text.
     Picture,
-    /// A page whose text layer is already extracted. Its OCR is an alternative reading.
+    /// A page whose text layer or first image is already read. Its OCR is an alternative reading.
     PageWithText,
+    /// A logo or a banner. Its OCR is an alternative reading, and uncertain words merit no warning.
+    SmallPicture,
 }
 
 fn serialize_base64<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {

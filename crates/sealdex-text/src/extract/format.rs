@@ -27,6 +27,8 @@ const OFFICE_XML_ROOTS: [&str; 3] = ["<w:worddocument", "<pkg:package", "<office
 pub(super) enum Format {
     Text,
     Html,
+    Xml,
+    Json,
     Pdf,
     /// An archive, or an Office Open XML or OpenDocument package.
     Zip,
@@ -130,6 +132,9 @@ impl Format {
             {
                 Self::Html
             }
+            _ if is_markup => Self::Xml,
+            "json" | "jsonl" | "ndjson" => Self::Json,
+            _ if text.starts_with(['{', '[']) && text.contains("\":") => Self::Json,
             _ if has_mail_headers(&text, 3) && text.contains('@') => Self::TextWithHeaders,
             _ => Self::Text,
         }
@@ -159,7 +164,7 @@ impl Format {
         let guess = mime_guess::from_path(file_name).first_raw();
         let is_text = |media_type: &&str| media_type.starts_with("text/");
         match self {
-            Self::Text | Self::TextWithHeaders | Self::Calendar => {
+            Self::Text | Self::TextWithHeaders | Self::Calendar | Self::Xml | Self::Json => {
                 guess.filter(is_text).unwrap_or("text/plain")
             }
             Self::Html => "text/html",

@@ -8,7 +8,7 @@ use regex::bytes::Regex;
 
 use super::error::Result;
 use super::output::Output;
-use super::plain_text::decode_labeled;
+use super::plain_text::{decode_alternative, decode_labeled};
 use super::readings::{RunStyle, TextBuilder};
 
 /// Elements that can begin or end inside a word. Every other tag separates words.
@@ -33,6 +33,20 @@ pub(super) fn decode_page(bytes: &[u8]) -> Result<String> {
         !["utf-16", "unicode", "x-user-defined"].iter().any(|prefix| label.starts_with(prefix))
     });
     Ok(decode_labeled(bytes, label)?)
+}
+
+/// Reads a page. `charset` overrides the one that it declares.
+pub(super) fn extract_page(bytes: &[u8], charset: Option<&str>, output: &mut Output) -> Result {
+    let page = match charset {
+        Some(_) => decode_labeled(bytes, charset)?,
+        None => decode_page(bytes)?,
+    };
+    extract_text(&page, output);
+    if let Some(alternative) = decode_alternative(bytes, &page) {
+        output.is_alternative = true;
+        extract_text(&alternative, output);
+    }
+    Ok(())
 }
 
 pub(super) fn extract_text(html: &str, output: &mut Output) {

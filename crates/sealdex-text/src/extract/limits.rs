@@ -15,9 +15,9 @@ pub(super) const MAX_FIELD_VALUES: usize = 30_000;
 pub(super) const MAX_FIELD_BYTES: usize = 1000;
 pub(super) const MAX_WARNINGS: usize = 20;
 pub(super) const MAX_WARNING_BYTES: usize = 500;
-/// A smaller picture in a document or a message body is taken for a logo and not read.
+/// A smaller picture in a document or a message body is probably a logo.
 pub(super) const MIN_PICTURE_PIXELS: u64 = 60_000;
-/// A smaller image is an icon, and is not read even as an attachment.
-pub(super) const MIN_IMAGE_PIXELS: u64 = 2500;
+/// The height of the smallest text that OCR can read.
+pub(super) const MIN_LEGIBLE_SIDE_PIXELS: u32 = 8;
 /// Concurrent OCR processes for one file.
 pub(super) const MAX_OCR_PROCESSES: usize = 4;

@@ -10,6 +10,7 @@ mod collector;
 mod compound;
 mod dispatch;
 mod error;
+mod escapes;
 mod event;
 mod format;
 mod html;
@@ -26,7 +27,9 @@ mod process;
 mod readings;
 #[cfg(target_os = "linux")]
 mod sandbox;
+mod scan;
 mod storage;
+mod timestamp;
 mod worker;
 
 use std::fs::File;
@@ -118,7 +121,7 @@ fn read_file(
                 Ok(())
             });
             queue.drain_entries(0);
-            result
+            result.map(drop)
         }
     }
 }

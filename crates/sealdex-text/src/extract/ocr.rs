@@ -88,27 +88,40 @@ impl<'a> OcrQueue<'a> {
 
 fn recognize_image(worker_program: &Path, image: Image, deadline: Instant) -> Vec<Event> {
     let mut recognition = Recognition::default();
-    let result = get_tesseract_task().ok_or(ExtractError::OcrUnavailable).and_then(|task| {
+    let result = get_tesseract_task().ok_or(ExtractError::OcrUnavailable).and_then(|mut task| {
+        if let (Task::Execute { arguments, .. }, ImageRole::SmallPicture) = (&mut task, image.role)
+        {
+            // One block of text. The analysis of a page's layout discards a lone word.
+            arguments.extend(["--psm", "6"].map(str::to_owned));
+        }
         let timeout = deadline.saturating_duration_since(Instant::now());
         run_worker(worker_program, task, timeout, &image.bytes[..], |row| recognition.add_row(row))
     });
-    let Recognition { text, word_count, uncertain_count } = recognition;
+    let Recognition { text, has_page, word_count, uncertain_count } = recognition;
     let warning = match result {
         Err(ExtractError::Timeout(_)) => {
             Some("not read, because the OCR of this file exceeded its timeout".to_owned())
         }
         Err(error) => Some(error.to_string()),
-        Ok(()) if word_count == 0 && image.role == ImageRole::Scan => {
+        // tesseract exits with status 0 in the next two cases.
+        Ok(_) if !has_page => Some("OCR cannot decode the image".to_owned()),
+        Ok(message) if message.contains("Failed loading language") => {
+            Some(format!("OCR lacks a language of {LANGUAGES_VARIABLE}: {}", message.trim()))
+        }
+        Ok(_) if word_count == 0 && image.role == ImageRole::Scan => {
             Some("OCR found no text".to_owned())
         }
-        Ok(()) => (uncertain_count * 100 > word_count)
+        Ok(_) if image.role == ImageRole::SmallPicture => None,
+        Ok(_) => (uncertain_count * 100 > word_count)
             .then(|| format!("OCR may have misread {uncertain_count} of {word_count} words")),
     };
     let mut known = KnownPhrases::default();
     known.insert_text(&text);
     let rejoined = known.find_new_passages(&text.replace("-\n", ""));
-    let create_event =
-        if image.role == ImageRole::PageWithText { Event::Alternative } else { Event::Text };
+    let create_event = match image.role {
+        ImageRole::Scan | ImageRole::Picture => Event::Text,
+        ImageRole::PageWithText | ImageRole::SmallPicture => Event::Alternative,
+    };
     let mut events = vec![create_event(text + "\n")];
     events.extend(rejoined.into_iter().map(Event::Alternative));
     events.extend(warning.map(|warning| Event::Warning(image.location + &warning)));
@@ -118,18 +131,20 @@ fn recognize_image(worker_program: &Path, image: Image, deadline: Instant) -> Ve
 #[derive(Default)]
 struct Recognition {
     text: String,
+    has_page: bool,
     word_count: usize,
     uncertain_count: usize,
 }
 
 impl Recognition {
-    /// Reads a row of TSV output. Level 4 begins a line, and level 5 is a word.
+    /// Reads a row of TSV output. Level 1 begins a page, level 4 a line, and level 5 is a word.
     fn add_row(&mut self, row: &[u8]) -> Result {
         if (self.text.len() + row.len()) as u64 > MAX_MEMBER_BYTES {
             return Err(ExtractError::TooLarge { limit_bytes: MAX_MEMBER_BYTES });
         }
         let row = String::from_utf8_lossy(row);
         match row.splitn(12, '\t').map(str::trim).collect::<Vec<_>>()[..] {
+            ["1", ..] => self.has_page = true,
             ["4", ..] => self.text.push('\n'),
             ["5", .., confidence, word] if !word.is_empty() => {
                 let separator = if self.text.ends_with('\n') { "" } else { " " };

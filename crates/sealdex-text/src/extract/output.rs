@@ -1,18 +1,21 @@
 //! The interface through which parsers report text and descend into nested files.
 
+use std::hash::BuildHasher;
 use std::io::Read;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use foldhash::HashSet;
 use mail_parser::DateTime;
 
 use super::error::{ExtractError, Result};
 use super::event::{Event, Field, Image, ImageRole};
 use super::format::{Format, OfficeFormat};
 use super::limits::{
-    MAX_DECOMPRESSED_BYTES, MAX_MEMBER_BYTES, MAX_NESTING_DEPTH, MIN_IMAGE_PIXELS,
-    MIN_PICTURE_PIXELS,
+    MAX_DECOMPRESSED_BYTES, MAX_MEMBER_BYTES, MAX_NESTING_DEPTH, MIN_PICTURE_PIXELS,
 };
 use super::readings::{KnownPhrases, Readings};
+use super::scan;
+use super::timestamp::parse_timestamp;
 use crate::{FileDate, PART_SEPARATOR};
 
 /// Dispatches to the parser of a format. It is passed in, so that parsers do not import each other.
@@ -24,6 +27,8 @@ pub(super) struct Output<'a> {
     /// For each level of nesting, what warnings call it. It may be empty.
     labels: Vec<String>,
     decompressed_bytes: u64,
+    /// A logo recurs on every page and in every message, and is recognized once.
+    small_picture_hashes: HashSet<u64>,
     /// Whether a separator precedes the next text. Sending it later saves most of the events.
     is_part_ended: bool,
     /// While set, text is indexed but not displayed.
@@ -41,6 +46,7 @@ impl<'a> Output<'a> {
             parse,
             labels: Vec::new(),
             decompressed_bytes: 0,
+            small_picture_hashes: HashSet::default(),
             is_part_ended: false,
             is_alternative: false,
             is_attachment: false,
@@ -119,6 +125,15 @@ impl<'a> Output<'a> {
         }
     }
 
+    /// Adds the date that `text` states, or a warning. Text without a nonzero digit is ignored.
+    pub(super) fn add_written_date(&mut self, text: &str) {
+        let date = parse_timestamp(text);
+        if date.is_none() && text.contains(|character| matches!(character, '1'..='9')) {
+            self.add_warning(format!("the date {:?} is invalid or ambiguous", text.trim()));
+        }
+        self.add_date(date);
+    }
+
     pub(super) fn add_warning(&mut self, warning: impl ToString) {
         let warning = self.describe_location() + &warning.to_string();
         (self.sink)(Event::Warning(warning));
@@ -131,30 +146,54 @@ impl<'a> Output<'a> {
         }
     }
 
-    pub(super) fn request_ocr(&mut self, bytes: Vec<u8>, role: ImageRole) -> Result {
-        if count_pixels(&bytes).is_some_and(|count| count < MIN_IMAGE_PIXELS) {
+    /// Requests the OCR of each page of an image file.
+    pub(super) fn add_image(&mut self, bytes: &[u8], role: ImageRole) -> Result {
+        if !matches!(bytes, [b'I' | b'M', ..]) {
+            return self.request_ocr(bytes.to_vec(), role);
+        }
+        for (index, page) in scan::tiff::split_pages(bytes).enumerate() {
+            self.read_section(&format!("page {}", index + 1), |output| {
+                output.request_ocr(page?, role)
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) fn request_ocr(&mut self, bytes: Vec<u8>, mut role: ImageRole) -> Result {
+        match scan::get_dimensions(&bytes) {
+            Some((width, height)) if !scan::is_legible(width, height) => return Ok(()),
+            Some((width, height))
+                if role == ImageRole::Picture
+                    && u64::from(width) * u64::from(height) < MIN_PICTURE_PIXELS =>
+            {
+                role = ImageRole::SmallPicture;
+            }
+            _ => {}
+        }
+        let hashes = &mut self.small_picture_hashes;
+        if role == ImageRole::SmallPicture && !hashes.insert(hashes.hasher().hash_one(&bytes)) {
             return Ok(());
         }
         if !self.has_ocr {
             return Err(ExtractError::OcrUnavailable);
         }
-        if bytes.len() as u64 > MAX_MEMBER_BYTES {
-            return Err(ExtractError::TooLarge { limit_bytes: MAX_MEMBER_BYTES });
+        for (bytes, role) in scan::prepare_page(bytes, role) {
+            if bytes.len() as u64 > MAX_MEMBER_BYTES {
+                return Err(ExtractError::TooLarge { limit_bytes: MAX_MEMBER_BYTES });
+            }
+            self.add_text("");
+            let image = Image { location: self.describe_location(), role, bytes };
+            (self.sink)(Event::Image(image));
         }
-        self.add_text("");
-        let image = Image { location: self.describe_location(), role, bytes };
-        (self.sink)(Event::Image(image));
         Ok(())
     }
 
-    /// Reads an illustration in a document or a message body, unless it is as small as a logo.
+    /// Reads an illustration in a document or a message body.
     pub(super) fn add_picture(&mut self, bytes: &[u8]) {
         let format = Format::detect(bytes, "");
-        let is_small = count_pixels(bytes).is_some_and(|count| count < MIN_PICTURE_PIXELS);
         self.read_nested("picture", |output| match format {
-            Format::Image if is_small => Ok(()),
-            Format::Image => output.request_ocr(bytes.to_vec(), ImageRole::Picture),
-            Format::Text => Ok(()),
+            Format::Image => output.add_image(bytes, ImageRole::Picture),
+            Format::Text | Format::Xml | Format::Json => Ok(()),
             _ => output.parse_bytes(bytes, format),
         });
     }
@@ -244,8 +283,4 @@ pub(super) fn read_limited(input: impl Read, limit_bytes: u64, bytes: &mut Vec<u
         return Err(ExtractError::TooLarge { limit_bytes });
     }
     Ok(())
-}
-
-fn count_pixels(image: &[u8]) -> Option<u64> {
-    imagesize::blob_size(image).ok().map(|size| size.width.saturating_mul(size.height) as u64)
 }

@@ -4,26 +4,38 @@ use std::borrow::Cow;
 use std::io::{self, BufRead, BufReader, Read};
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
+use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1250};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use mail_parser::decoders::charsets::map::charset_decoder;
 
+use crate::PART_SEPARATOR;
+
 const CHUNK_BYTES: u64 = 1 << 20;
 const DETECTION_BYTES: usize = 16 << 10;
+/// The accented letters of French, Spanish, Portuguese, Italian, and German and Nordic languages.
+const WESTERN_ALPHABETS: [&str; 5] =
+    ["àâçéèêëîïôœùûü", "áéíñóúüªº", "àáâãçéêíóôõúªº", "àèéìòù", "åäæéöøßü"];
 
-/// Passes the text of `input` to `consume` in chunks that split no word.
-pub(super) fn decode_stream(input: impl Read, mut consume: impl FnMut(&str)) -> io::Result<()> {
+/// Passes the text of `input` to `consume` in chunks that split no word, each with its bytes.
+pub(super) fn decode_stream(
+    input: impl Read,
+    mut consume: impl FnMut(&str, &[u8]),
+) -> io::Result<()> {
     let mut reader = transcode_utf16(input)?;
     let mut chunk = Vec::new();
     while reader.by_ref().take(CHUNK_BYTES).read_to_end(&mut chunk)? as u64 == CHUNK_BYTES {
         // The last word may continue in the next chunk, so it stays in the buffer.
         let end = (chunk.iter().rposition(u8::is_ascii_whitespace))
-            .or_else(|| chunk.iter().rposition(u8::is_ascii_punctuation))
+            .or_else(|| {
+                chunk
+                    .iter()
+                    .rposition(|byte| byte.is_ascii_punctuation() && !b"\\&#".contains(byte))
+            })
             .map_or(chunk.len(), |index| index + 1);
-        consume(&decode_chunk(&chunk[..end]));
+        consume(&decode_chunk(&chunk[..end]), &chunk[..end]);
         chunk.drain(..end);
     }
-    consume(&decode_chunk(&chunk));
+    consume(&decode_chunk(&chunk), &chunk);
     Ok(())
 }
 
@@ -71,18 +83,47 @@ fn decode_chunk(bytes: &[u8]) -> Cow<'_, str> {
     if let Ok(text) = str::from_utf8(bytes) {
         return Cow::Borrowed(text);
     }
+    // A Western domain resolves ties in favor of Windows-1252: see journal/file-extraction.md.
+    Cow::Owned(decode_lines(bytes, create_detector(bytes).guess(Some(b"fr"), Utf8Detection::Deny)))
+}
+
+/// Returns other decodings of `bytes`, if `text` is a guess that fits no Western language. The
+/// detector cannot tell Windows-1250, -1254 and -1257 from Windows-1252 reliably.
+pub(super) fn decode_alternative(bytes: &[u8], text: &str) -> Option<String> {
+    if str::from_utf8(bytes).is_ok() || decode_chunk(bytes) != text {
+        return None;
+    }
+    let letters = text.chars().filter(|letter| !letter.is_ascii() && letter.is_alphanumeric());
+    let letters = letters.filter(|&letter| letter <= 'ž').flat_map(char::to_lowercase);
+    if WESTERN_ALPHABETS
+        .iter()
+        .any(|alphabet| letters.clone().all(|letter| alphabet.contains(letter)))
+    {
+        return None;
+    }
+    let mut encodings = vec![WINDOWS_1250, create_detector(bytes).guess(None, Utf8Detection::Deny)];
+    encodings.dedup();
+    let readings = encodings.into_iter().map(|encoding| decode_lines(bytes, encoding));
+    readings
+        .filter(|reading| reading != text)
+        .reduce(|first, second| format!("{first}{PART_SEPARATOR}{second}"))
+}
+
+fn create_detector(bytes: &[u8]) -> EncodingDetector {
     let lines = bytes.split_inclusive(|&byte| byte == b'\n');
-    let legacy_lines = lines.clone().filter(|line| str::from_utf8(line).is_err());
+    let legacy_lines = lines.filter(|line| str::from_utf8(line).is_err());
     let sample: Vec<u8> = legacy_lines.flatten().take(DETECTION_BYTES).copied().collect();
     let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
     detector.feed(&sample, false);
-    // A Western domain resolves ties in favor of Windows-1252: see journal/file-extraction.md.
-    let encoding = detector.guess(Some(b"fr"), Utf8Detection::Deny);
+    detector
+}
+
+fn decode_lines(bytes: &[u8], encoding: &'static Encoding) -> String {
     let decode_line = |line| match str::from_utf8(line) {
         Ok(text) => Cow::Borrowed(text),
         Err(_) => encoding.decode_without_bom_handling(line).0,
     };
-    Cow::Owned(lines.map(decode_line).collect())
+    bytes.split_inclusive(|&byte| byte == b'\n').map(decode_line).collect()
 }
 
 /// Undoes what an editor does to a line-based format: a byte order mark, UTF-16, bare CR line ends.

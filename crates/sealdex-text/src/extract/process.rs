@@ -17,7 +17,7 @@ use super::limits::{MAX_MEMBER_BYTES, MAX_WARNING_BYTES};
 pub const WORKER_SUBCOMMAND: &str = "extract-text";
 
 /// Detects a binary that was replaced while the gateway was running.
-pub(super) const PROTOCOL_VERSION: u8 = 2;
+pub(super) const PROTOCOL_VERSION: u8 = 3;
 
 /// The longest line holds an image in base64.
 const MAX_LINE_BYTES: u64 = MAX_MEMBER_BYTES * 3 / 2;
@@ -38,13 +38,14 @@ pub(super) enum Task {
 }
 
 /// Runs `task` on `input` in a new process of `program`. Time in `consume_line` is not counted.
+/// Returns the beginning of its standard error.
 pub(super) fn run_worker(
     program: &Path,
     task: Task,
     timeout: Duration,
     mut input: impl Read + Send,
     mut consume_line: impl FnMut(&[u8]) -> Result,
-) -> Result {
+) -> Result<String> {
     let request = WorkerRequest { version: PROTOCOL_VERSION, task, timeout };
     let mut child = Command::new(program)
         .arg(WORKER_SUBCOMMAND)
@@ -96,18 +97,19 @@ pub(super) fn run_worker(
         // The signal does not change the status of a process that is already exiting.
         let status = child.kill().and_then(|()| child.wait())?;
         result?;
-        check_status(status, &error_reader.join().expect("the reader does not panic"))?;
+        let message =
+            check_status(status, &error_reader.join().expect("the reader does not panic"))?;
         match writer.join().expect("the writer does not panic") {
             Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-            _ => Ok(()),
+            _ => Ok(message),
         }
     })
 }
 
-fn check_status(status: ExitStatus, stderr: &[u8]) -> Result {
-    if status.success() {
-        return Ok(());
-    }
+fn check_status(status: ExitStatus, stderr: &[u8]) -> Result<String> {
     let message = String::from_utf8_lossy(stderr).replace('\n', " ");
+    if status.success() {
+        return Ok(message);
+    }
     Err(ExtractError::ParserFailed { reason: format!("{status} {message}").trim().to_owned() })
 }

@@ -197,3 +197,33 @@ fn reads_nested_archives_past_an_unreadable_member() {
     let nested = (0..40).fold(b"innermost".to_vec(), |content, _| build_zip(&[("a", content)]));
     assert_warns(&extract_bytes("a.zip", nested), "nested more than 32 levels");
 }
+
+#[test]
+fn undeclared_central_european_text_is_found() {
+    let text = "Sąd oddalił powództwo, a najemca złożył zażalenie";
+    for (name, prefix) in [("a.txt", ""), ("a.html", "<p>"), ("a.eml", "Subject: a\n\n")] {
+        let bytes = [prefix.as_bytes(), &encoding_rs::WINDOWS_1250.encode(text).0].concat();
+        assert_phrases(&extract_bytes(name, bytes), &[text], &[]);
+    }
+}
+
+#[test]
+fn json_and_xml_escapes_are_decoded() {
+    let json = r#"{"text": "Note:\ncaf\u00e9 \"lease\" of A &amp; B in C:\\notes"}"#;
+    assert_phrases(&extract_bytes("export", json), &["note café lease of A B in C notes"], &[]);
+    let xml = "<row owner='Zo&#235;'>Smith &amp; Sons <b>pa</b>id</row>";
+    assert_phrases(&extract_bytes("a.xml", xml), &["zoë", "smith sons paid"], &["amp"]);
+    let extraction = extract_bytes("a.eml", build_email(&[("a.json", json.as_bytes())]));
+    assert_phrases(&extraction, &["note café"], &[]);
+}
+
+#[test]
+fn member_names_in_a_code_page_are_guessed_and_reported() {
+    let name = encoding_rs::IBM866.encode("Исковое заявление").0;
+    let placeholder = "x".repeat(name.len());
+    let archive = build_zip(&[(&placeholder, "text")]);
+    let archive = regex::bytes::Regex::new(&placeholder).unwrap().replace_all(&archive, &*name);
+    let extraction = extract_bytes("a.zip", archive);
+    assert!(contains_phrase(&extraction, "исковое заявление"), "{extraction:?}");
+    assert_warns(&extraction, "code page");
+}

@@ -1,9 +1,16 @@
-use std::io::{Cursor, Write};
+use std::io::{Cursor, Read, Write};
 
 use sealdex_text::{ExtractOptions, Extraction, PART_SEPARATOR, extract_file};
 
 pub const LEASE_DOCX: &[u8] = include_bytes!("../fixtures/lease.docx");
 pub const LEASE_PDF: &[u8] = include_bytes!("../fixtures/lease.pdf");
+
+pub fn read_office_fixture(name: &str) -> Vec<u8> {
+    let file = Cursor::new(include_bytes!("../fixtures/office.zip"));
+    let mut bytes = Vec::new();
+    zip::ZipArchive::new(file).unwrap().by_name(name).unwrap().read_to_end(&mut bytes).unwrap();
+    bytes
+}
 
 pub fn extract_with_options(name: &str, bytes: &[u8], options: &ExtractOptions) -> Extraction {
     let mut file = tempfile::NamedTempFile::new().unwrap();

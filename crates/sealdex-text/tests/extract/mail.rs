@@ -198,3 +198,46 @@ fn typed_memo_keeps_its_heading_lines() {
     let memo = "Received: March 3\nClient: Ostrel Bank\n\nCall back.";
     assert_phrases(&extract_bytes("memo", memo), &["march 3", "ostrel bank", "call back"], &[]);
 }
+
+#[test]
+fn obsolete_dates_are_read_and_leave_the_next_header() {
+    const NOON: i64 = 1_028_203_200;
+    for (header, utc_offset_hours) in [
+        ("Date: Thu, 1 Aug 2002 12:00:00 Z", 0),
+        ("Date: Thu, 1 Aug 2002 12:00:00 UT", 0),
+        ("Date: 1 Aug 02 12:00 PDT", -7),
+        ("Date: Thu, Aug 01 2002 12:00:00 +0200 (MET DST)", 2),
+        ("Date: Thu Aug  1 12:00:00 EDT 2002", -4),
+        ("DATE: Thursday, 01-Aug-02\n 12:00:00", 0),
+        ("Date: 2002-08-01T12:00:00.5-03:00", -3),
+        ("Date: 01.08.2002 12:00 GMT+1", 1),
+        ("Sent: Thursday, August 1st, 2002 at 12:00 PM", 0),
+        ("Received: by relay; Thu, 1 Aug 2002 12:00:00 UT", 0),
+    ] {
+        let fields =
+            extract_bytes("a.eml", format!("{header}\nTo: bo@firm.example\n\nText")).fields;
+        let utc_offset_seconds = utc_offset_hours * 3600;
+        let unix_seconds = NOON - i64::from(utc_offset_seconds);
+        assert_eq!(fields.dates, [FileDate { unix_seconds, utc_offset_seconds }], "{header}");
+        assert_eq!(fields.to, ["bo@firm.example"], "{header}");
+    }
+    for date in ["8/1/2002 12:00", "mar., 4 avr. 2002 12:00", "31 Feb 2002"] {
+        let extraction = extract_bytes("a.eml", format!("Date: {date}\n\nText"));
+        assert_warns(&extraction, date);
+        assert_eq!(extraction.fields.dates, []);
+    }
+}
+
+#[test]
+fn exchange_names_get_the_smtp_address_of_the_same_person() {
+    let file = build_compound_file(&[
+        ("__properties_version1.0", vec![0; 32]),
+        ("__substg1.0_0C1A001E", b"Ada".to_vec()),
+        ("__substg1.0_0C1F001E", b"/O=FIRM/CN=A1".to_vec()),
+        ("__substg1.0_3FF8001E", b"Clerk".to_vec()),
+        ("__substg1.0_5D0A001E", b"clerk@firm.example".to_vec()),
+        ("__substg1.0_3FFA001E", b"Ada".to_vec()),
+        ("__substg1.0_5D0B001E", b"ada@firm.example".to_vec()),
+    ]);
+    assert_eq!(extract_bytes("a.msg", file).fields.from, ["Ada <ada@firm.example>"]);
+}

@@ -6,3 +6,4 @@ mod helpers;
 mod mail;
 mod office;
 mod pdf;
+mod records;

@@ -1,14 +1,13 @@
 //! Word processing documents, spreadsheets and presentations.
 
-use std::io::{Cursor, Read};
+use std::io::Cursor;
 
 use sealdex_text::Extraction;
 
 use crate::helpers::{
     LEASE_DOCX, assert_phrases, assert_warns, build_compound_file, build_zip, extract_bytes,
+    read_office_fixture,
 };
-
-const OFFICE_FILES: &[u8] = include_bytes!("../fixtures/office.zip");
 
 fn extract_docx(body: &str, other_parts: &[(&str, &[u8])]) -> Extraction {
     let document = format!("<document><body>{body}</body></document>");
@@ -20,7 +19,6 @@ fn extract_docx(body: &str, other_parts: &[(&str, &[u8])]) -> Extraction {
 
 #[test]
 fn reads_each_format_without_its_file_name() {
-    let mut archive = zip::ZipArchive::new(Cursor::new(OFFICE_FILES)).unwrap();
     for (stem, extensions, expected, absent) in [
         (
             "lease",
@@ -42,12 +40,7 @@ fn reads_each_format_without_its_file_name() {
         ),
     ] {
         for extension in extensions {
-            let mut bytes = Vec::new();
-            archive
-                .by_name(&format!("{stem}.{extension}"))
-                .unwrap()
-                .read_to_end(&mut bytes)
-                .unwrap();
+            let bytes = read_office_fixture(&format!("{stem}.{extension}"));
             let extraction = extract_bytes("unnamed", bytes);
             assert_eq!(
                 Some(extraction.media_type.as_str()),
@@ -139,4 +132,51 @@ fn rtf_escapes_and_destinations_are_decoded() {
         &["arial", "writer", "ref"],
     );
     assert_warns(&extract_bytes("a.rtf", &rtf[..90]), "truncated");
+}
+
+#[test]
+fn drop_caps_and_plain_creation_dates_are_read() {
+    let body = r#"<p><pPr><framePr dropCap="drop"/></pPr><t>W</t></p><p><t>hereas</t></p><p><t>the</t></p>"#;
+    let extraction = extract_docx(body, &[("docProps/core.xml", b"<created>1970-01-03</created>")]);
+    assert_phrases(&extraction, &["whereas the"], &[]);
+    assert_eq!(extraction.fields.dates[0].unix_seconds, 2 * 86_400);
+    let rtf = r"{\rtf1\dropcapli3\dropcapt1 W\par\pard hereas\par the}";
+    assert_phrases(&extract_bytes("a.rtf", rtf), &["whereas the"], &[]);
+}
+
+#[test]
+fn rtf_code_pages_and_drop_down_fields_are_read() {
+    let rtf = r"{\rtf1\pca{\fonttbl{\f1\cpg852 Courier;}}d\'82lai {\f1 s\'a5d} {\field{\*\fldinst FORMDROPDOWN
+        {\*\formfield{\ffres25\ffdefres1{\*\ffl Kent}{\*\ffl Essex}}}}{\fldrslt}} county}";
+    assert_phrases(
+        &extract_bytes("a.rtf", rtf),
+        &["délai sąd essex county"],
+        &["kent", "formdropdown"],
+    );
+    assert_warns(&extract_bytes("a.rtf", r"{\rtf1\ansicpg1361 a\'88\'61}"), "code page 1361");
+}
+
+#[test]
+fn open_document_and_slide_lists_are_numbered() {
+    let styles = r#"<styles><outline-style><outline-level-style level="1" num-format="I" num-prefix="Article "/></outline-style>
+        <list-style name="L"><list-level-style-number level="1" num-format="1" start-value="4"/>
+        <list-level-style-number level="2" num-format="a" display-levels="2"/></list-style></styles>"#;
+    let content = r#"<body><h>Rent</h><list style-name="L"><list-item><p>Amount</p><p>Net</p>
+        <list><list-item><p>Interest</p></list-item></list></list-item></list><h>Term</h>
+        <list style-name="L" continue-numbering="true"><list-item><p>Renewal</p></list-item></list>
+        <list style-name="L"><list-item><p>Annex</p></list-item></list></body>"#;
+    let file = build_zip(&[("mimetype", ""), ("content.xml", content), ("styles.xml", styles)]);
+    let expected = "Article I Rent 4 Amount Net 4.a Interest Article II Term 5 Renewal 4 Annex";
+    assert_phrases(&extract_bytes("a.odt", file), &[expected], &[]);
+
+    let items = r#"<a:pPr><a:buAutoNum type="romanUcPeriod" startAt="3"/></a:pPr><a:r><a:t>Relief</a:t></a:r></a:p><a:p>"#;
+    let mut archive =
+        zip::ZipArchive::new(Cursor::new(read_office_fixture("hearing.pptx"))).unwrap();
+    let names: Vec<String> = archive.file_names().map(|name| name.unwrap().into()).collect();
+    let members = names.iter().map(|name| {
+        let xml = std::io::read_to_string(archive.by_name(name).unwrap()).unwrap();
+        (name.as_str(), xml.replacen("<a:p>", &format!("<a:p>{items}{items}"), 1))
+    });
+    let file = build_zip(&members.collect::<Vec<_>>());
+    assert_phrases(&extract_bytes("a.pptx", file), &["III Relief IV Relief"], &[]);
 }

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use mail_parser::decoders::base64::base64_decode;
-use mail_parser::{Address, HeaderName, HeaderValue, Message};
+use mail_parser::{Address, DateTime, HeaderName, HeaderValue, Message, MessageParser};
 use regex::Regex;
 
 use super::body::decode_quoted_printable;
@@ -12,6 +12,7 @@ use crate::extract::error::Result;
 use crate::extract::event::Field;
 use crate::extract::output::Output;
 use crate::extract::plain_text::{decode_file, decode_labeled};
+use crate::extract::timestamp::parse_timestamp;
 
 static ENCODED_WORD: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"=\?([!->@-~]+)\?([bBqQ])\?([^?\r\n]*)\?=").expect("the pattern is valid")
@@ -77,13 +78,51 @@ pub(super) fn decode_headers(bytes: &[u8]) -> Result<String> {
     Ok(merged + text[end..].trim_end() + "\n\n")
 }
 
+/// Leaves dates unparsed: the library's date parser can consume the next header.
+pub(super) fn parse_headers(text: &str) -> Option<Message<'_>> {
+    static PARSER: LazyLock<MessageParser> = LazyLock::new(|| {
+        let parser = MessageParser::new().with_mime_headers().with_address_headers();
+        let list_headers = ["Archive", "Help", "Id", "Owner", "Post", "Subscribe", "Unsubscribe"];
+        let parser = (list_headers.iter())
+            .fold(parser, |parser, name| parser.header_address(format!("List-{name}")));
+        parser
+            .header_text(HeaderName::Subject)
+            .header_text(HeaderName::Comments)
+            .default_header_raw()
+    });
+    PARSER.parse_headers(text)
+}
+
+/// Returns the date of sending, or else the one that the first relay recorded.
+pub(super) fn find_date(message: &Message) -> Option<DateTime> {
+    let stated = ["Date", "Sent"].into_iter().flat_map(|name| list_values(message, name));
+    let received = list_values(message, "Received").rev();
+    let mut values = stated.chain(received.filter_map(|value| Some(value.rsplit_once(';')?.1)));
+    values.find_map(|value| parse_timestamp(value).filter(DateTime::is_valid))
+}
+
+pub(super) fn extract_date(message: &Message, output: &mut Output) {
+    match (find_date(message), list_values(message, "Date").next()) {
+        (None, Some(text)) => output.add_written_date(text),
+        (date, _) => output.add_date(date),
+    }
+}
+
+fn list_values<'a>(
+    message: &'a Message,
+    name: &'a str,
+) -> impl DoubleEndedIterator<Item = &'a str> {
+    let headers =
+        message.headers().iter().filter(|header| header.name().eq_ignore_ascii_case(name));
+    headers.filter_map(|header| header.value().as_text())
+}
+
 pub(super) fn extract_headers(message: &Message, output: &mut Output) {
     for header in message.headers() {
         match (&header.name, header.value()) {
             (HeaderName::Subject | HeaderName::Comments, HeaderValue::Text(text)) => {
                 output.add_part(text)
             }
-            (HeaderName::Date, HeaderValue::DateTime(date)) => output.add_date(Some(*date)),
             (name, HeaderValue::Address(address)) => extract_addresses(name, address, output),
             _ => {}
         }

@@ -11,14 +11,14 @@ use std::borrow::Cow;
 use std::sync::LazyLock;
 
 use mail_parser::decoders::base64::base64_decode;
-use mail_parser::{Message, MessageParser, MimeHeaders};
+use mail_parser::{Message, MimeHeaders};
 use regex::bytes::Regex;
 
 use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
 use super::output::{Output, format_label};
-use super::plain_text::{decode_file, decode_labeled, normalize_lines};
+use super::plain_text::{decode_alternative, decode_file, decode_labeled, normalize_lines};
 
 /// A `From ` line that a header follows. Not every program escapes such lines in a body.
 static MBOX_SEPARATOR: LazyLock<Regex> = LazyLock::new(|| {
@@ -77,13 +77,14 @@ fn strip_emlx_framing(bytes: &[u8]) -> &[u8] {
 fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Result {
     let (header_bytes, body) = headers::split_headers(bytes);
     let header_text = headers::decode_headers(header_bytes)?;
-    let Some(message) = MessageParser::default().parse_headers(&header_text) else {
+    let Some(message) = headers::parse_headers(&header_text) else {
         return match default_type {
             "message/rfc822" => extract_message(body, output),
             _ => body::extract_plain_text(&decode_file(body)?, output),
         };
     };
     headers::extract_headers(&message, output);
+    headers::extract_date(&message, output);
     output.is_attachment = true;
     let media_type = match message.content_type() {
         Some(value) => format!("{}/{}", value.ctype(), value.subtype().unwrap_or_default()),
@@ -210,20 +211,19 @@ fn extract_content(
         }
         (_, "css" | "javascript" | "woff" | "woff2" | "font-woff") if is_resource => {}
         (Format::Image, _) if is_resource => output.add_picture(content),
-        (Format::Text | Format::TextWithHeaders | Format::Email, "html" | "xhtml+xml")
-        | (Format::Html, _) => {
-            let page = match charset {
-                Some(_) => decode_labeled(content, charset)?,
-                None => html::decode_page(content)?,
-            };
-            html::extract_text(&page, output);
-        }
+        (
+            Format::Text | Format::TextWithHeaders | Format::Email | Format::Xml | Format::Json,
+            "html" | "xhtml+xml",
+        )
+        | (Format::Html, _) => html::extract_page(content, charset, output)?,
         (Format::Text | Format::Unsupported, "rfc822" | "global") => {
             extract_message(content, output)?
         }
         (Format::Calendar, _) => body::extract_calendar(content, charset, output)?,
         (format, _) if format == Format::Text || is_body_text(format, media_type, name) => {
             let mut text = decode_labeled(content, charset)?;
+            let alternative = decode_alternative(content, &text).unwrap_or_default();
+            output.add_text_with_alternatives("", &[&alternative]);
             if get_parameter(message, "delsp")
                 .is_some_and(|value| value.eq_ignore_ascii_case("yes"))
             {

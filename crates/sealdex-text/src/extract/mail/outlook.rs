@@ -3,9 +3,10 @@
 use std::path::Path;
 
 use encoding_rs::Encoding;
-use mail_parser::{DateTime, MessageParser};
+use mail_parser::DateTime;
 
 use super::body::extract_plain_text;
+use super::headers;
 use crate::extract::binary::read_u32;
 use crate::extract::error::{ExtractError, Result};
 use crate::extract::event::Field;
@@ -25,13 +26,22 @@ const PLAIN_BODY: &[u16] = &[0x1000];
 const RTF_BODY: u16 = 0x1009;
 const HTML_BODY: u16 = 0x1013;
 const DISPLAY_NAME: &[u16] = &[0x3001];
-const RECIPIENT_ADDRESS: &[u16] = &[0x39fe, 0x3003];
+const RECIPIENT_ADDRESS: &[u16] = &[0x39fe, 0x3003, 0x403e];
 const RECIPIENT_LISTS: [u16; 3] = [0x0e04, 0x0e03, 0x0e02];
 const ATTACHMENT_NAME: &[u16] = &[0x3707, 0x3704, 0x3001];
 const ATTACHMENT_DATA: u16 = 0x3701;
 /// The name and address of the sender, and of the person on whose behalf the message was sent.
 const SENDERS: [(&[u16], &[u16]); 2] =
     [(&[0x0c1a], &[0x5d01, 0x0c1f]), (&[0x0042], &[0x5d02, 0x0065])];
+/// Names and SMTP addresses: of both senders, both receivers, the creator and the last modifier.
+const SMTP_MAILBOXES: [(u16, u16); 6] = [
+    (0x0c1a, 0x5d01),
+    (0x0042, 0x5d02),
+    (0x0040, 0x5d07),
+    (0x0044, 0x5d08),
+    (0x3ff8, 0x5d0a),
+    (0x3ffa, 0x5d0b),
+];
 /// Submission, delivery and creation time.
 const TIME: &[u16] = &[0x0039, 0x0e06, 0x3007];
 const INTERNET_CODE_PAGE: u16 = 0x3fde;
@@ -72,18 +82,15 @@ impl Item<'_, '_> {
         let path = self.path;
         output.add_part(&self.read_string(path, SUBJECT)?);
         for (name, address) in SENDERS {
-            output.add_mailbox(
-                &self.read_string(path, name)?,
-                &self.read_string(path, address)?,
-                Some(Field::From),
-            );
+            let name = self.read_string(path, name)?;
+            output.add_mailbox(&name, &self.find_address(path, &name, address)?, Some(Field::From));
         }
         let recipients = self.storages.list_storages(path, "__recip");
         for recipient in &recipients {
             let name = self.read_string(recipient, DISPLAY_NAME)?;
             output.add_mailbox(
                 &name,
-                &self.read_string(recipient, RECIPIENT_ADDRESS)?,
+                &self.find_address(recipient, &name, RECIPIENT_ADDRESS)?,
                 Some(Field::To),
             );
         }
@@ -101,16 +108,28 @@ impl Item<'_, '_> {
         }
         // These have the time zone, and SMTP addresses where the properties have Exchange names.
         let transport_headers = self.read_string(path, TRANSPORT_HEADERS)? + "\n\n";
-        let message = MessageParser::default().parse_headers(&transport_headers);
-        message.iter().for_each(|message| super::headers::extract_headers(message, output));
-        if message.is_none_or(|message| message.date().is_none_or(|date| !date.is_valid())) {
-            output.add_date(self.get_number(TIME).map(|ticks| {
-                DateTime::from_timestamp(
-                    ticks / FILETIME_TICKS_PER_SECOND - SECONDS_FROM_1601_TO_1970,
-                )
-            }));
-        }
+        let message = headers::parse_headers(&transport_headers);
+        message.iter().for_each(|message| headers::extract_headers(message, output));
+        output.add_date(message.as_ref().and_then(headers::find_date).or_else(|| {
+            let seconds = self.get_number(TIME)? / FILETIME_TICKS_PER_SECOND;
+            Some(DateTime::from_timestamp(seconds - SECONDS_FROM_1601_TO_1970))
+        }));
         Ok(())
+    }
+
+    /// Prefers an SMTP address to an Exchange name, also one that another role of `name` has.
+    fn find_address(&mut self, storage: &Path, name: &str, identifiers: &[u16]) -> Result<String> {
+        let mut candidates = Vec::new();
+        for &identifier in identifiers {
+            candidates.push(self.read_string(storage, &[identifier])?);
+        }
+        for (name_identifier, address_identifier) in SMTP_MAILBOXES {
+            if !name.is_empty() && self.read_string(self.path, &[name_identifier])? == name {
+                candidates.push(self.read_string(self.path, &[address_identifier])?);
+            }
+        }
+        let address = candidates.into_iter().find(|address| address.contains('@'));
+        address.map_or_else(|| self.read_string(storage, identifiers), Ok)
     }
 
     /// Displays the first of the plain, HTML and RTF bodies, and indexes all.

@@ -4,7 +4,6 @@ use std::io::Cursor;
 use std::mem;
 
 use indexmap::IndexSet;
-use mail_parser::DateTime;
 use office_oxide::ir::{DocumentIR, Element, InlineContent, List, Section, VerticalAlign};
 use office_oxide::options::ParseOptions;
 use office_oxide::{Document, DocumentFormat};
@@ -39,8 +38,8 @@ pub(in crate::extract) fn extract_text(
         return Ok(());
     }
     let model = document.to_ir();
-    output.add_date(model.metadata.created.as_deref().and_then(DateTime::parse_rfc3339));
-    let joined_text = Parts::render_document(model.clone(), false).text;
+    output.add_written_date(model.metadata.created.as_deref().unwrap_or_default());
+    let joined_text = join_drop_caps(&Parts::render_document(model.clone(), false).text);
     let parts = Parts::render_document(model, true);
     if format == OfficeFormat::Doc
         && parts.numbered_item_count * 100 > parts.text.split_whitespace().count()
@@ -61,6 +60,13 @@ pub(in crate::extract) fn extract_text(
         parts.pictures.iter().for_each(|picture| output.add_picture(picture));
     }
     Ok(())
+}
+
+/// Word stores a drop cap as a paragraph of one letter.
+fn join_drop_caps(text: &str) -> String {
+    let lines = text.split_inclusive('\n').filter(|line| !line.trim().is_empty());
+    let is_letter = |line: &str| line.trim_end().parse().is_ok_and(char::is_uppercase);
+    lines.map(|line| if is_letter(line) { line.trim_end() } else { line }).collect()
 }
 
 fn open_document(bytes: &[u8], format: OfficeFormat, include_deletions: bool) -> Result<Document> {

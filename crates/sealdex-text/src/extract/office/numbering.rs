@@ -6,9 +6,9 @@ use quick_xml::events::{BytesStart, Event};
 
 use super::element::{get_attribute, get_number};
 
-const LEVEL_COUNT: usize = 9;
+pub(super) const LEVEL_COUNT: usize = 9;
 const MAX_STYLE_DEPTH: usize = 16;
-const MAX_PATTERN_BYTES: usize = 200;
+pub(super) const MAX_PATTERN_BYTES: usize = 200;
 const CARDINALS: &str = "One Two Three Four Five Six Seven Eight Nine Ten Eleven Twelve Thirteen \
     Fourteen Fifteen Sixteen Seventeen Eighteen Nineteen Twenty";
 const ORDINALS: &str = "First Second Third Fourth Fifth Sixth Seventh Eighth Ninth Tenth Eleventh \
@@ -49,8 +49,11 @@ impl ListReference {
     }
 }
 
-#[derive(Default, Clone)]
-struct Level {
+/// The latest number at each level.
+pub(super) type Counters = [Option<u32>; LEVEL_COUNT];
+
+#[derive(Default, Clone, PartialEq, Eq)]
+pub(super) struct Level {
     start: u32,
     format: String,
     /// Such as `Section %1.%2`.
@@ -59,6 +62,12 @@ struct Level {
     is_legal: bool,
     /// Whether the next item takes `start` regardless of earlier lists.
     is_restart_pending: bool,
+}
+
+impl Level {
+    pub(super) fn new(start: Option<u32>, format: &str, pattern: String) -> Self {
+        Self { start: start.unwrap_or(1), format: format.to_owned(), pattern, ..Self::default() }
+    }
 }
 
 #[derive(Default, Clone)]
@@ -74,13 +83,17 @@ pub(super) struct Numbering {
     styles: HashMap<String, ListReference>,
     definitions: HashMap<u32, List>,
     lists: HashMap<u32, List>,
-    /// The latest number at each level. Lists of one definition continue each other.
-    counters: HashMap<u32, [Option<u32>; LEVEL_COUNT]>,
+    /// Lists of one definition continue each other.
+    counters: HashMap<u32, Counters>,
 }
 
 impl Numbering {
-    /// Reads `styles.xml` or `numbering.xml`.
-    pub(super) fn read_definitions(&mut self, xml: &str) -> quick_xml::Result<()> {
+    /// Reads `styles.xml` or `numbering.xml`, and also passes each element to `visit`.
+    pub(super) fn read_definitions(
+        &mut self,
+        xml: &str,
+        mut visit: impl FnMut(&BytesStart),
+    ) -> quick_xml::Result<()> {
         let mut reader = quick_xml::Reader::from_str(xml);
         let mut list = List::default();
         let mut list_id = 0;
@@ -102,6 +115,7 @@ impl Numbering {
                 Event::Eof => return Ok(()),
                 _ => continue,
             };
+            visit(&element);
             let read_number = |name| get_number(&element, name).unwrap_or_default();
             let read_value = || {
                 get_attribute(&element, "val")
@@ -149,23 +163,30 @@ impl Numbering {
         let index = ancestry.find_map(|reference| reference.level).unwrap_or(0) as usize;
         let level = list.levels.get_mut(index).filter(|level| level.format != "bullet")?;
         let counters = self.counters.entry(list.definition_id).or_default();
-        let is_restarted = std::mem::take(&mut level.is_restart_pending);
-        counters[index] = Some(
-            counters[index]
-                .filter(|_| !is_restarted)
-                .map_or(level.start, |previous| previous.saturating_add(1)),
-        );
-        counters[index + 1..].fill(None);
-        let mut label = level.pattern.clone();
-        let is_legal = level.is_legal;
-        for (index, level) in list.levels[..=index].iter().enumerate() {
-            let format =
-                if is_legal && level.format != "decimalZero" { "decimal" } else { &level.format };
-            let number = format_number(*counters[index].get_or_insert(level.start), format);
-            label = label.replace(&format!("%{}", index + 1), &number);
-        }
-        Some(label)
+        let restart = std::mem::take(&mut level.is_restart_pending).then_some(level.start);
+        Some(count_item(&list.levels, counters, index, restart))
     }
+}
+
+/// Counts an item at the level `index`, and returns its label. `restart` overrides its number.
+pub(super) fn count_item(
+    levels: &[Level; LEVEL_COUNT],
+    counters: &mut Counters,
+    index: usize,
+    restart: Option<u32>,
+) -> String {
+    let next = counters[index].map_or(levels[index].start, |previous| previous.saturating_add(1));
+    counters[index] = restart.or(Some(next));
+    counters[index + 1..].fill(None);
+    let mut label = levels[index].pattern.clone();
+    let is_legal = levels[index].is_legal;
+    for (index, level) in levels[..=index].iter().enumerate() {
+        let format =
+            if is_legal && level.format != "decimalZero" { "decimal" } else { &level.format };
+        let number = format_number(*counters[index].get_or_insert(level.start), format);
+        label = label.replace(&format!("%{}", index + 1), &number);
+    }
+    label
 }
 
 fn format_number(number: u32, format: &str) -> String {

@@ -15,7 +15,7 @@ pub(in crate::extract) type Archive<'a> = ZipArchive<Cursor<&'a [u8]>>;
 
 /// Members whose path contains one of these hold settings, templates, previews or copies. Cell
 /// values and the text of slide masters are left to `office_oxide`.
-const IGNORED_PATHS: [&str; 25] = [
+const IGNORED_PATHS: [&str; 26] = [
     "_rels/",
     "_xmlsignatures/",
     "[trash]/",
@@ -35,6 +35,7 @@ const IGNORED_PATHS: [&str; 25] = [
     "printersettings",
     "sharedstrings",
     "slidelayouts/",
+    "styleswitheffects",
     "theme/",
     "thumbnails/",
     "vbaproject",
@@ -125,6 +126,10 @@ pub(in crate::extract) fn extract_text(
 
     let mut xml_text =
         XmlText::new(if is_open_document { Dialect::OpenDocument } else { Dialect::Ooxml });
+    // The lists of the body need these definitions. The next loop reports damage.
+    if let Some(index) = names.iter().position(|name| name == "styles.xml") {
+        let _ = read_member(index, output).and_then(|content| xml_text.read_numbering(&content));
+    }
     for &(index, name) in
         members.iter().filter(|(_, name)| classify_member(name) <= MemberKind::Xml)
     {
@@ -139,7 +144,7 @@ pub(in crate::extract) fn extract_text(
             Ok(()) => {}
         }
     }
-    output.add_date(xml_text.get_creation_date());
+    output.add_written_date(&xml_text.creation_date);
     let readings = xml_text.into_readings();
     if is_open_document || format == OfficeFormat::Docx {
         output.add_readings(&readings);

@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 use std::mem;
 
-use encoding_rs::{Encoding, WINDOWS_1252};
 use mail_parser::DateTime;
 
+use super::code_page::{decode_code_page, get_font_code_page};
 use super::object::extract_serialized_object;
+use super::records::resolve_selection;
 use super::rtf_lexer::{Lexer, Token};
 use crate::extract::error::{ExtractError, Result};
 use crate::extract::output::Output;
@@ -39,6 +40,13 @@ struct RtfGroup {
 }
 
 #[derive(Default)]
+struct DropDown {
+    selected_index: Option<usize>,
+    default_index: usize,
+    entry_count: usize,
+}
+
+#[derive(Default)]
 struct Parser {
     group: RtfGroup,
     outer_groups: Vec<RtfGroup>,
@@ -50,9 +58,12 @@ struct Parser {
     /// Whether the previous token was `\*`, which marks a group that a reader may skip.
     is_optional: bool,
     is_at_group_start: bool,
-    default_encoding: Option<&'static Encoding>,
+    default_code_page: Option<u16>,
     default_font: i32,
-    font_encodings: HashMap<i32, &'static Encoding>,
+    font_code_pages: HashMap<i32, u16>,
+    unknown_code_page: Option<u16>,
+    is_drop_cap: bool,
+    drop_down: DropDown,
     property_name: Vec<u8>,
     creation_time: Option<DateTime>,
     files: Vec<(Destination, Vec<u8>)>,
@@ -72,6 +83,9 @@ pub(in crate::extract) fn extract_text(bytes: &[u8], output: &mut Output) -> Res
             Destination::Picture => output.add_picture(&content),
             _ => extract_serialized_object(&content, output),
         }
+    }
+    if let Some(code_page) = parser.unknown_code_page {
+        output.add_warning(format!("text in the unsupported code page {code_page} is misread"));
     }
     if !parser.outer_groups.is_empty() {
         return Err(ExtractError::damaged("RTF", "the file is truncated"));
@@ -131,6 +145,9 @@ impl Parser {
     fn read_control(&mut self, name: &str, parameter: Option<i32>) {
         let is_optional = mem::take(&mut self.is_optional);
         let value = parameter.unwrap_or(1);
+        if name == "par" && mem::take(&mut self.is_drop_cap) {
+            return self.text.current.push_choice("", " ");
+        }
         if let Some(text) = get_control_text(name) {
             return self.push_text(text);
         }
@@ -143,13 +160,19 @@ impl Parser {
                 self.remaining_fallback = self.group.fallback_length;
             }
             "uc" => self.group.fallback_length = value.max(0) as usize,
-            "ansicpg" => self.default_encoding = codepage::to_encoding(value as u16),
-            "mac" => self.default_encoding = Some(encoding_rs::MACINTOSH),
+            "ansicpg" if value > 0 => self.default_code_page = Some(value as u16),
+            "mac" => self.default_code_page = Some(10000),
+            "pc" => self.default_code_page = Some(437),
+            "pca" => self.default_code_page = Some(850),
+            "dropcapt" => self.is_drop_cap = value != 0,
+            "ffres" => self.drop_down.selected_index = Some(value as usize),
+            "ffdefres" => self.drop_down.default_index = value as usize,
             "deff" => self.default_font = value,
             "f" => self.group.font = Some(value),
             "fcharset" => {
-                self.font_encodings.extend(self.group.font.zip(get_charset_encoding(value)))
+                self.font_code_pages.extend(self.group.font.zip(get_font_code_page(value)))
             }
+            "cpg" => self.font_code_pages.extend(self.group.font.zip(Some(value as u16))),
             "plain" => (self.group.style, self.group.font) = (RunStyle::default(), None),
             "super" | "sub" | "up" | "dn" => self.group.style.is_script = value != 0,
             "nosupersub" => self.group.style.is_script = false,
@@ -165,7 +188,18 @@ impl Parser {
     fn select_destination(&mut self, name: &str, is_optional: bool) {
         self.group.destination = match name {
             "fonttbl" => Destination::FontTable,
-            "info" | "shpinst" | "do" | "upr" | "shppict" => Destination::Container,
+            "info" | "shpinst" | "do" | "upr" | "shppict" | "fldinst" => Destination::Container,
+            "formfield" => {
+                self.drop_down = DropDown::default();
+                Destination::Container
+            }
+            "ffl" => {
+                let DropDown { selected_index, default_index, entry_count } = self.drop_down;
+                self.drop_down.entry_count += 1;
+                let index =
+                    resolve_selection(selected_index.unwrap_or(default_index), default_index);
+                if index == entry_count { Destination::Text } else { Destination::Skipped }
+            }
             "creatim" => Destination::CreationTime,
             "ud" if self
                 .outer_groups
@@ -197,9 +231,7 @@ impl Parser {
                 destination
             }
             "colortbl" | "stylesheet" | "listtable" | "listoverridetable" | "revtbl"
-            | "fldinst" | "nonshppict" | "shprslt" | "nonesttables" | "xe" | "tc" => {
-                Destination::Skipped
-            }
+            | "nonshppict" | "shprslt" | "nonesttables" | "xe" | "tc" => Destination::Skipped,
             _ if is_optional => Destination::Skipped,
             _ => return,
         };
@@ -221,10 +253,16 @@ impl Parser {
         if self.pending_utf16.is_empty() && self.pending_bytes.is_empty() {
             return;
         }
-        let font_encoding = self.font_encodings.get(&self.group.font.unwrap_or(self.default_font));
-        let encoding = font_encoding.copied().or(self.default_encoding).unwrap_or(WINDOWS_1252);
-        let text = String::from_utf16_lossy(&self.pending_utf16)
-            + &*encoding.decode_without_bom_handling(&self.pending_bytes).0;
+        let font_code_page =
+            self.font_code_pages.get(&self.group.font.unwrap_or(self.default_font));
+        let code_page = font_code_page.copied().or(self.default_code_page).unwrap_or(1252);
+        let decoded = decode_code_page(&self.pending_bytes, code_page).unwrap_or_else(|| {
+            if !self.pending_bytes.is_ascii() {
+                self.unknown_code_page = Some(code_page);
+            }
+            encoding_rs::mem::decode_latin1(&self.pending_bytes).into_owned()
+        });
+        let text = String::from_utf16_lossy(&self.pending_utf16) + decoded.as_str();
         self.pending_utf16.clear();
         self.pending_bytes.clear();
         self.push_text(&text);
@@ -250,28 +288,6 @@ fn get_control_text(name: &str) -> Option<&'static str> {
         "rquote" => "’",
         "ldblquote" => "“",
         "rdblquote" => "”",
-        _ => return None,
-    })
-}
-
-/// Converts the parameter of `\fcharset`.
-fn get_charset_encoding(charset: i32) -> Option<&'static Encoding> {
-    codepage::to_encoding(match charset {
-        0 => 1252,
-        77 => 10000,
-        128 => 932,
-        129 => 949,
-        134 => 936,
-        136 => 950,
-        161 => 1253,
-        162 => 1254,
-        163 => 1258,
-        177 => 1255,
-        178 => 1256,
-        186 => 1257,
-        204 => 1251,
-        222 => 874,
-        238 => 1250,
         _ => return None,
     })
 }

@@ -7,22 +7,21 @@ use std::collections::HashMap;
 use std::io::Cursor;
 
 use indexmap::IndexSet;
-use mail_parser::DateTime;
 use office_oxide::cfb::CfbReader;
 use office_oxide::{Document, xls, xlsx};
-use ssfmt::{DateSystem, FormatOptions, NumberFormat};
+use pure_rust_locales::locale_match;
+use ssfmt::{DateSystem, FormatOptions, Locale, NumberFormat};
 
+use super::records::{decode_flagged, read_workbook_records};
 use crate::PART_SEPARATOR;
-use crate::extract::binary::{read_slice, read_u16};
+use crate::extract::binary::read_u16;
+use crate::extract::escapes::decode_cell_escapes;
 use crate::extract::output::Output;
-use crate::extract::plain_text::decode_utf16;
 
 const DATE_SYSTEM_RECORD: usize = 0x22;
 const STYLE_RECORD: usize = 0xe0;
 const FORMAT_RECORD: usize = 0x41e;
 const END_RECORD: usize = 0x0a;
-/// Excel shows this built-in format in the short date format of the system.
-const SHORT_DATE_FORMAT_ID: u32 = 14;
 
 pub(super) fn extract_workbook(
     bytes: &[u8],
@@ -41,10 +40,14 @@ pub(super) fn extract_workbook(
             workbook.summary_properties().and_then(|summary| summary.created.as_deref());
         formatted_numbers = format_xls_numbers(bytes, workbook).unwrap_or_default();
     }
-    output.add_date(creation_date.and_then(DateTime::parse_rfc3339));
+    output.add_written_date(creation_date.unwrap_or_default());
     // An empty line follows each sheet.
     let text = document.plain_text().replace("\n\n", &format!("\n{PART_SEPARATOR}"));
-    output.add_text_with_alternatives(&text, &[other_readings, &[&formatted_numbers]].concat());
+    let other_text = other_readings.join(&PART_SEPARATOR.to_string());
+    output.add_text_with_alternatives(
+        &decode_cell_escapes(&text),
+        &[&decode_cell_escapes(&other_text), &formatted_numbers],
+    );
     for image in document.as_xls().into_iter().flat_map(|workbook| workbook.images()) {
         output.add_picture(&image.data);
     }
@@ -53,7 +56,7 @@ pub(super) fn extract_workbook(
 fn format_xlsx_numbers(workbook: &xlsx::XlsxDocument) -> String {
     let cells = workbook.worksheets.iter().flat_map(|sheet| &sheet.rows).flat_map(|row| &row.cells);
     let numbers = cells.filter_map(|cell| match cell.value {
-        xlsx::CellValue::Number(value) => Some((value, cell.style_index?)),
+        xlsx::CellValue::Number(value) => Some((value, cell.style_index.unwrap_or(0))),
         _ => None,
     });
     format_numbers(numbers, workbook.workbook.date1904, |style| {
@@ -70,24 +73,16 @@ fn format_xls_numbers(bytes: &[u8], workbook: &xls::XlsDocument) -> Option<Strin
     let mut codes = HashMap::new();
     let mut format_ids = Vec::new();
     let mut is_1904 = false;
-    let mut offset = 0;
-    loop {
-        let record = read_slice(&stream, offset + 4, read_u16(&stream, offset + 2)?)?;
-        match (read_u16(&stream, offset)?, record) {
+    for (kind, record) in read_workbook_records(&stream) {
+        match (kind, record) {
             (END_RECORD, _) => break,
             (DATE_SYSTEM_RECORD, [1, ..]) => is_1904 = true,
             (STYLE_RECORD, _) => format_ids.push(read_u16(record, 2)?),
-            (FORMAT_RECORD, [_, _, _, _, is_wide, code @ ..]) => {
-                let code = if *is_wide == 1 {
-                    decode_utf16(code)
-                } else {
-                    encoding_rs::mem::decode_latin1(code).into_owned()
-                };
-                codes.insert(read_u16(record, 0)?, code);
+            (FORMAT_RECORD, [_, _, _, _, code @ ..]) => {
+                codes.insert(read_u16(record, 0)?, decode_flagged(code));
             }
             _ => {}
         }
-        offset += 4 + record.len();
     }
     let rows = workbook.sheets.iter().flat_map(|sheet| sheet.rows.iter().zip(&sheet.xf));
     let numbers =
@@ -101,10 +96,15 @@ fn format_xls_numbers(bytes: &[u8], workbook: &xls::XlsDocument) -> Option<Strin
     }))
 }
 
+/// Formats that depend on the system are those of the United States.
 fn get_built_in_code(format_id: u32) -> Option<&'static str> {
     match format_id {
-        0 => None,
-        SHORT_DATE_FORMAT_ID => Some("m/d/yyyy"),
+        5 | 6 | 42 => Some("$#,##0"),
+        7 | 8 | 44 => Some("$#,##0.00"),
+        14 => Some("m/d/yyyy"),
+        22 => Some("m/d/yyyy h:mm"),
+        41 => Some("#,##0"),
+        43 => Some("#,##0.00"),
         _ => ssfmt::format_code_from_id(format_id),
     }
 }
@@ -116,17 +116,57 @@ fn format_numbers<'a>(
     get_code: impl Fn(u32) -> Option<&'a str>,
 ) -> String {
     let date_system = if is_1904 { DateSystem::Date1904 } else { DateSystem::Date1900 };
-    let options = FormatOptions { date_system, ..FormatOptions::default() };
     let distinct: IndexSet<_> = numbers.map(|(value, style)| (value.to_bits(), style)).collect();
     let mut formats = HashMap::new();
     let mut text = String::new();
     for (bits, style) in distinct {
-        if let Some(format) =
-            formats.entry(style).or_insert_with(|| NumberFormat::parse(get_code(style)?).ok())
-        {
-            text += &format.format(f64::from_bits(bits), &options);
+        let value = f64::from_bits(bits);
+        // Excel keeps 15 significant digits, so 4349.999999999999 is 4350.
+        let rounded = format!("{value:.14e}").parse().unwrap_or(value);
+        if rounded != value {
+            text += &format!("{rounded}{PART_SEPARATOR}");
+        }
+        let (format, locales) = formats.entry(style).or_insert_with(|| {
+            let code = get_code(style).unwrap_or("General");
+            let is_system_date = code.starts_with("[$-F800]") || code.starts_with("[$-x-sysdate]");
+            let code = if is_system_date { "dddd, mmmm d, yyyy" } else { code };
+            let format = NumberFormat::parse(code).ok();
+            let is_date = format.as_ref().is_some_and(NumberFormat::is_date_format);
+            (
+                format,
+                find_locales(code).filter(|_| is_date).unwrap_or_else(|| vec![Locale::default()]),
+            )
+        });
+        let Some(format) = format else { continue };
+        for locale in locales.iter().cloned() {
+            text += &format.format(rounded, &FormatOptions { date_system, locale });
             text.push(PART_SEPARATOR);
         }
     }
     text
+}
+
+/// Returns the names of months and days for a `code` with a language, such as `[$-407]mmmm`.
+/// Some languages have two sets, because they inflect a month after a day.
+fn find_locales(code: &str) -> Option<Vec<Locale>> {
+    let tag = code.split_once("[$-")?.1.split([']', ',']).next()?;
+    let name = match u32::from_str_radix(tag, 16) {
+        Ok(identifier) => <&lcid::LanguageId>::try_from(identifier & 0xffff).ok()?.name,
+        Err(_) => tag.split("-x-").next()?,
+    };
+    let language = pure_rust_locales::Locale::try_from(name.replace('-', "_").as_str()).ok()?;
+    let months = [
+        Some(locale_match!(language => LC_TIME::MON)),
+        locale_match!(language => LC_TIME::ALT_MON),
+    ];
+    let create_locale = |months: &[&'static str]| {
+        Some(Locale {
+            month_names_full: months.try_into().ok()?,
+            month_names_short: locale_match!(language => LC_TIME::ABMON).try_into().ok()?,
+            day_names_full: locale_match!(language => LC_TIME::DAY).try_into().ok()?,
+            day_names_short: locale_match!(language => LC_TIME::ABDAY).try_into().ok()?,
+            ..Locale::default()
+        })
+    };
+    months.into_iter().flatten().map(create_locale).collect()
 }

@@ -1,11 +1,11 @@
 //! The text in the XML of OpenDocument, Office Open XML and PDF forms.
 
-use mail_parser::DateTime;
 use mail_parser::decoders::base64::base64_decode;
 use quick_xml::escape::resolve_predefined_entity;
 use quick_xml::events::{BytesStart, Event};
 
 use super::element::{get_attribute, get_number};
+use super::lists::{OpenDocumentLists, SlideList};
 use super::numbering::{ListReference, Numbering};
 use crate::extract::error::{ExtractError, Result};
 use crate::extract::output::Output;
@@ -41,6 +41,7 @@ struct Scope {
     is_in_master_page: bool,
     is_in_spreadsheet: bool,
     is_aside: bool,
+    list_depth: usize,
     /// What the end tag adds to the primary and the alternative reading.
     suffix: (&'static str, &'static str),
 }
@@ -49,9 +50,11 @@ struct Scope {
 pub(in crate::extract) struct XmlText {
     dialect: Dialect,
     text: TextBuilder,
-    creation_date: String,
+    pub(super) creation_date: String,
     encoded_files: Vec<String>,
     numbering: Numbering,
+    open_document_lists: OpenDocumentLists,
+    slide_list: SlideList,
     /// The properties of the current paragraph, run and drop-down field of a DOCX.
     list_reference: ListReference,
     is_script: bool,
@@ -65,7 +68,7 @@ pub(in crate::extract) fn extract_flat_document(bytes: &[u8], output: &mut Outpu
         XmlText::new(if is_open_document { Dialect::OpenDocument } else { Dialect::Ooxml });
     let result = text.read_part(bytes);
     let encoded_files = std::mem::take(&mut text.encoded_files);
-    output.add_date(text.get_creation_date());
+    output.add_written_date(&text.creation_date);
     output.add_readings(&text.into_readings());
     for file in encoded_files.iter().filter_map(|encoded| base64_decode(encoded.as_bytes())) {
         output.add_picture(&file);
@@ -91,13 +94,10 @@ impl XmlText {
 
     pub(super) fn read_numbering(&mut self, xml: &[u8]) -> Result {
         self.numbering
-            .read_definitions(&decode_file(xml)?)
+            .read_definitions(&decode_file(xml)?, |element| {
+                self.open_document_lists.read_definition(element)
+            })
             .map_err(|error| ExtractError::damaged("XML", error))
-    }
-
-    pub(super) fn get_creation_date(&self) -> Option<DateTime> {
-        // OpenDocument omits the time zone.
-        DateTime::parse_rfc3339(&format!("{}Z", self.creation_date.trim().get(..19)?))
     }
 
     pub(in crate::extract) fn into_readings(self) -> Readings {
@@ -112,15 +112,23 @@ impl XmlText {
         loop {
             let scope = scopes.last().copied().unwrap_or_default();
             match reader.read_event()? {
-                Event::Start(element) => scopes.push(self.open_element(&element, scope)),
+                Event::Start(element) => {
+                    // A drop cap is a paragraph of its own, whose word continues in the next.
+                    if let [.., paragraph, _] = &mut scopes[..]
+                        && element.local_name().into_inner() == "framePr"
+                        && get_attribute(&element, "dropCap").is_some_and(|value| value != "none")
+                    {
+                        paragraph.suffix = ("", " ");
+                    }
+                    scopes.push(self.open_element(&element, scope));
+                }
                 Event::End(element) => {
                     if element.local_name().into_inner() == "pPr"
                         && scope.content != Content::Skipped
-                        && let Some(label) = self
-                            .numbering
-                            .count_paragraph(&std::mem::take(&mut self.list_reference))
                     {
-                        self.text.current.push_text(&(label + " "));
+                        let paragraph = std::mem::take(&mut self.list_reference);
+                        let label = self.numbering.count_paragraph(&paragraph);
+                        self.push_label(label);
                     }
                     self.text.current.push_choice(scope.suffix.0, scope.suffix.1);
                     if scope.is_aside {
@@ -160,6 +168,9 @@ impl XmlText {
             Dialect::OpenDocument => self.open_odf_element(element, &mut scope),
             Dialect::Xfa => open_xfa_element(element, &mut scope),
         }
+        if scope.content == Content::CreationDate && !self.creation_date.is_empty() {
+            scope.content = Content::Skipped;
+        }
         if scope.content == Content::Base64 {
             self.encoded_files.push(String::new());
         }
@@ -169,7 +180,15 @@ impl XmlText {
         scope
     }
 
+    fn push_label(&mut self, label: Option<String>) {
+        if let Some(label) = label.filter(|label| label.contains(char::is_alphanumeric)) {
+            self.text.current.push_text(&(label + " "));
+        }
+    }
+
     fn open_ooxml_element(&mut self, element: &BytesStart, scope: &mut Scope) {
+        let label = self.slide_list.read_element(element);
+        self.push_label(label);
         match element.local_name().into_inner() {
             "t" | "delText" => scope.content = Content::Text,
             // A value in a chart, and a comment on a slide or a cell.
@@ -214,12 +233,19 @@ impl XmlText {
     }
 
     fn open_odf_element(&mut self, element: &BytesStart, scope: &mut Scope) {
+        let label = self.open_document_lists.read_element(element, scope.list_depth);
+        self.push_label(label);
         match element.local_name().into_inner() {
             "p" | "h" => (scope.content, scope.suffix) = (Content::Text, ("\n", "\n")),
             // Only its style says whether a span is a superscript or continues the word.
             "span" => {
                 self.text.current.push_choice("", " ");
                 scope.suffix = ("", " ");
+            }
+            "list" => scope.list_depth += 1,
+            // A stored copy of the label.
+            "number" if element.name().into_inner() == "text:number" => {
+                scope.content = Content::Skipped
             }
             "s" | "tab" => self.text.current.push_text(" "),
             "line-break" => self.text.current.push_text("\n"),

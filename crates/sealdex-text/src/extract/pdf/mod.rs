@@ -13,15 +13,19 @@ mod words;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use foldhash::HashSet;
 use hayro::vello_cpu::color::palette::css::WHITE;
 use hayro::{PixmapSettings, RenderCache, RenderSettings};
 use hayro_interpret::hayro_syntax::page::Page;
 use hayro_interpret::hayro_syntax::{LoadPdfError, Pdf};
+use hayro_interpret::kurbo::Rect;
 use hayro_interpret::{InterpreterCache, InterpreterSettings, InterpreterWarning};
+use image::{GenericImageView, GrayImage, Luma, imageops};
 
 use super::error::{ExtractError, Result};
 use super::event::ImageRole;
 use super::output::Output;
+use super::scan::encode_page;
 use flow::TextFlow;
 use page::PageContent;
 
@@ -58,6 +62,7 @@ fn extract_pages(pdf: &Pdf, output: &mut Output) {
     let settings = InterpreterSettings { warning_sink, ..InterpreterSettings::default() };
     let cache = InterpreterCache::new();
     let mut flow = TextFlow::default();
+    let mut seen_pictures = HashSet::default();
     let mut unreadable_count = 0;
     let mut textless_count = 0;
     let mut unrecognized_count = 0;
@@ -70,6 +75,7 @@ fn extract_pages(pdf: &Pdf, output: &mut Output) {
             let is_scan = is_unreadable
                 || content.is_mostly_image() && content.glyphs.len() < MIN_BODY_GLYPHS
                 || content.glyphs.is_empty();
+            let pictures = content.find_new_pictures(&mut seen_pictures);
             unreadable_count += usize::from(is_unreadable);
             textless_count += usize::from(content.glyphs.is_empty() && !needs_ocr);
             flow.add_page(
@@ -77,14 +83,20 @@ fn extract_pages(pdf: &Pdf, output: &mut Output) {
                 page.render_dimensions().1.into(),
                 output,
             );
-            unrecognized_count += usize::from(needs_ocr && !output.has_ocr);
-            if !needs_ocr || !output.has_ocr {
+            if !needs_ocr && pictures.is_empty() {
                 return Ok(());
             }
-            output.request_ocr(
-                render_page(page),
-                if is_scan { ImageRole::Scan } else { ImageRole::PageWithText },
-            )
+            if !output.has_ocr {
+                unrecognized_count += 1;
+                return Ok(());
+            }
+            let (image, scale) = render_page(page);
+            let (image, role) = match (needs_ocr, is_scan) {
+                (false, _) => (crop_pictures(&image, scale, &pictures), ImageRole::SmallPicture),
+                (true, false) => (image, ImageRole::PageWithText),
+                (true, true) => (image, ImageRole::Scan),
+            };
+            output.request_ocr(encode_page(&image), role)
         });
     }
     for (count, problem) in [
@@ -101,8 +113,8 @@ fn extract_pages(pdf: &Pdf, output: &mut Output) {
     }
 }
 
-/// Returns the page as a grayscale image in PGM format.
-fn render_page(page: &Page) -> Vec<u8> {
+/// Returns the image of the page, and its pixels per point.
+fn render_page(page: &Page) -> (GrayImage, f64) {
     let (width, height) = page.render_dimensions();
     let scale = OCR_PIXELS_PER_POINT.min(MAX_RENDERED_SIDE_PIXELS / width.max(height));
     let pixmap = hayro::render(
@@ -112,9 +124,33 @@ fn render_page(page: &Page) -> Vec<u8> {
         &RenderSettings { force_image_interpolation: true, ..RenderSettings::default() },
         &PixmapSettings { x_scale: scale, y_scale: scale, bg_color: WHITE },
     );
-    let mut image = format!("P5\n{} {}\n255\n", pixmap.width(), pixmap.height()).into_bytes();
-    image.extend(pixmap.data().iter().map(|pixel| {
-        ((u16::from(pixel.r) * 5 + u16::from(pixel.g) * 9 + u16::from(pixel.b) * 2) / 16) as u8
-    }));
-    image
+    let mut image = GrayImage::new(pixmap.width().into(), pixmap.height().into());
+    for (value, pixel) in image.iter_mut().zip(pixmap.data()) {
+        *value =
+            ((u16::from(pixel.r) * 5 + u16::from(pixel.g) * 9 + u16::from(pixel.b) * 2) / 16) as u8;
+    }
+    (image, scale.into())
+}
+
+/// Returns the smallest area of `page` that contains `pictures`, with all else in it erased.
+fn crop_pictures(page: &GrayImage, scale: f64, pictures: &[Rect]) -> GrayImage {
+    let page_bounds = Rect::new(0.0, 0.0, page.width().into(), page.height().into());
+    let areas = (pictures.iter())
+        .map(|bounds| bounds.scale_from_origin(scale).round().intersect(page_bounds))
+        .filter(|area| area.area() > 0.0);
+    let union =
+        areas.clone().reduce(|left, right| left.union(right)).unwrap_or_default().inflate(8.0, 8.0);
+    let mut cropped =
+        GrayImage::from_pixel(union.width() as u32, union.height() as u32, Luma([u8::MAX]));
+    for area in areas {
+        let picture =
+            page.view(area.x0 as u32, area.y0 as u32, area.width() as u32, area.height() as u32);
+        imageops::replace(
+            &mut cropped,
+            &*picture,
+            (area.x0 - union.x0) as i64,
+            (area.y0 - union.y0) as i64,
+        );
+    }
+    cropped
 }

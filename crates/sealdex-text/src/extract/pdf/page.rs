@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hayro_interpret::font::{self, GlyphRun, PositionedGlyph};
 use hayro_interpret::hayro_cmap::{BfString, WritingMode};
 use hayro_interpret::hayro_syntax::object::{self, Dict};
@@ -10,16 +10,17 @@ use hayro_interpret::hayro_syntax::page::Page;
 use hayro_interpret::kurbo::{Affine, BezPath, PathEl, Point, Rect, Vec2};
 use hayro_interpret::util::TransformExt;
 use hayro_interpret::{
-    BlendMode, ClipPath, Context, Device, DrawMode, DrawProps, Image, ImageDrawProps,
+    BlendMode, CacheKey, ClipPath, Context, Device, DrawMode, DrawProps, Image, ImageDrawProps,
     InterpreterCache, InterpreterSettings, SoftMask, interpret_page,
 };
 
 use super::objects::decode_string;
 use super::words::Glyph;
 use crate::extract::limits::MIN_PICTURE_PIXELS;
+use crate::extract::scan::is_legible;
 
 const GLYPH_UNITS_PER_EM: f64 = 1000.0;
-/// Images that cover a smaller fraction of a page with text are taken for logos.
+/// Images that cover a smaller fraction of a page with text are recognized without the page.
 const MIN_IMAGE_COVERAGE: f64 = 0.03;
 /// This many invisible glyphs are the text layer of an earlier OCR.
 const MIN_OCR_LAYER_GLYPHS: usize = 100;
@@ -32,6 +33,8 @@ const GRID_POINTS: f64 = 3.0;
 pub(super) struct PageContent {
     /// In drawing order, without spaces.
     pub glyphs: Vec<Glyph>,
+    /// The identity and bounds of each image that has room for a word.
+    pictures: Vec<(u128, Rect)>,
     follows_space: bool,
     /// The index of a glyph by its first character and grid cell.
     grid: HashMap<(char, i32, i32), usize>,
@@ -84,6 +87,12 @@ impl PageContent {
             && self.image_area >= MIN_IMAGE_COVERAGE * self.page_area;
         (has_picture || self.is_mostly_image() || self.curve_count >= MIN_OUTLINE_CURVES)
             && self.invisible_count < MIN_OCR_LAYER_GLYPHS
+    }
+
+    /// Returns the bounds of the pictures that are not in `seen`, unless OCR has read the page.
+    pub(super) fn find_new_pictures(&self, seen: &mut HashSet<u128>) -> Vec<Rect> {
+        let pictures = self.pictures.iter().filter(|_| self.invisible_count < MIN_OCR_LAYER_GLYPHS);
+        pictures.filter(|(key, _)| seen.insert(*key)).map(|picture| picture.1).collect()
     }
 
     pub(super) fn is_mostly_image(&self) -> bool {
@@ -219,6 +228,11 @@ impl Device<'_> for PageContent {
 
     fn draw_image(&mut self, image: Image, properties: ImageDrawProps) {
         let pixels = u64::from(image.width()) * u64::from(image.height());
+        if is_legible(image.width(), image.height()) {
+            let bounds = Rect::new(0.0, 0.0, image.width().into(), image.height().into());
+            self.pictures
+                .push((image.cache_key(), properties.transform.transform_rect_bbox(bounds)));
+        }
         self.image_pixels += pixels;
         self.image_area += properties.transform.determinant().abs() * pixels as f64;
     }

@@ -1,0 +1,56 @@
+//! Decodes the escape sequences of JSON, XML and spreadsheet strings.
+
+use std::borrow::Cow;
+use std::sync::LazyLock;
+
+use html5gum::{Token, Tokenizer};
+use regex::{Captures, Regex};
+
+use super::error::Result;
+use super::html::decode_page;
+use super::output::Output;
+use super::plain_text::decode_stream;
+
+static JSON_ESCAPES: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r#"(?:\\u[0-9a-fA-F]{4})+|\\["\\/bfnrt]"#));
+static ENTITY: LazyLock<Regex> = LazyLock::new(|| compile_pattern("&#?[0-9a-zA-Z]{1,32};"));
+static TAG: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"<!\[CDATA\[|\]\]>|<[^<>]*>"));
+static CELL_ESCAPE: LazyLock<Regex> = LazyLock::new(|| compile_pattern("_x([0-9a-fA-F]{4})_"));
+
+fn compile_pattern(pattern: &str) -> Regex {
+    Regex::new(pattern).expect("the pattern is valid")
+}
+
+/// Adds all of a JSON file, which need not be valid. Chat exports also use entities in its strings.
+pub(super) fn extract_json(bytes: &[u8], output: &mut Output) -> Result {
+    let decode_escape = |escape: &Captures| {
+        serde_json::from_str(&format!("\"{}\"", &escape[0])).unwrap_or_else(|_| " ".to_owned())
+    };
+    Ok(decode_stream(bytes, |text, _| {
+        output.add_text(&decode_entities(&JSON_ESCAPES.replace_all(text, decode_escape)));
+    })?)
+}
+
+/// Adds all of an XML file, and the words and phrases that its tags interrupt.
+pub(super) fn extract_xml(bytes: &[u8], output: &mut Output) -> Result {
+    Ok(decode_stream(decode_page(bytes)?.as_bytes(), |text, _| {
+        let [separated, joined] =
+            [" ", ""].map(|gap| decode_entities(&TAG.replace_all(text, gap)).into_owned());
+        output.add_text_with_alternatives(&decode_entities(text), &[&separated, &joined]);
+    })?)
+}
+
+fn decode_entities(text: &str) -> Cow<'_, str> {
+    ENTITY.replace_all(text, |entity: &Captures| match Tokenizer::new(&entity[0]).next() {
+        Some(Ok(Token::String(decoded))) => String::from_utf8_lossy(&decoded).into_owned(),
+        _ => entity[0].to_owned(),
+    })
+}
+
+/// Decodes `_x000D_` and the like (`ST_Xstring` in ECMA-376).
+pub(super) fn decode_cell_escapes(text: &str) -> Cow<'_, str> {
+    CELL_ESCAPE.replace_all(text, |escape: &Captures| {
+        let character = u32::from_str_radix(&escape[1], 16).ok().and_then(char::from_u32);
+        character.filter(|character| !character.is_control()).unwrap_or(' ').to_string()
+    })
+}
