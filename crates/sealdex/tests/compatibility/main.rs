@@ -126,6 +126,10 @@ fn check_upgrade(release: Release) {
     fixture.start_processes();
     fixture.wait_for_gateway();
     assert_released_data(&fixture);
+    // Only the current analyzer ends an exported text with a part separator.
+    process::wait_until("every file is indexed again", || {
+        fixture.run_command(&["export"]).matches(r#"\u001e","fields""#).count() == FILE_IDS.len()
+    });
     fixture.run_command(&["compact"]);
     fixture.run_command(&["verify"]);
     fixture.kill_processes();
