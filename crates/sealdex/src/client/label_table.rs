@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use sealdex_text::{DocumentDate, normalize_keyword};
@@ -98,8 +98,13 @@ fn build_label(column: &str, value: &str) -> Result<String> {
         !column.is_empty(),
         "the header has no name for it; put a value with a separator in quotes"
     );
+    ensure!(!value.contains(char::is_control), "it has a control character");
     let label = match LABEL_COLUMNS.contains(&column) {
         true => parse_keyword(value)?,
+        false if is_converted_value(value) => bail!(
+            "a spreadsheet seems to have converted it; format the column as text, or write the \
+             whole label in a column `labels`"
+        ),
         false => parse_keyword(&format!("{column}:{value}"))?,
     };
     ensure!(
@@ -107,6 +112,13 @@ fn build_label(column: &str, value: &str) -> Result<String> {
         "write a date as year, month and day, such as 2019-03-31"
     );
     Ok(label)
+}
+
+/// Whether `value` is like `1.042E+03`, `1042.0`, `1,042` or `#N/A`, which a wall on `1042` misses.
+fn is_converted_value(value: &str) -> bool {
+    let is_number = value.replace(',', "").parse::<f64>().is_ok() && !value.starts_with('+');
+    (is_number && (value.contains(['+', ',']) || value.ends_with(".0")))
+        || (value.starts_with('#') && (value.ends_with(['!', '?']) || value == "#N/A"))
 }
 
 #[cfg(test)]
@@ -133,6 +145,7 @@ mod tests {
             (&b"a.pdf,acme"[..], "column `id`"),
             (b"id,client\na.pdf,Acme, Inc.", "row 2: \"Inc.\" in column 3"),
             (b"id,date\na.pdf,3/4/2019", "2019-03-31"),
+            (b"id,matter\na.pdf,1.042E+03", "as text"),
             (b"id,client\n,acme", "no ID"),
             (b"id,client\na.pdf,\"acme\nb.pdf,beta\n", "not closed"),
             (b"id,client\na.pdf,Zo\xeb", "CSV UTF-8"),
