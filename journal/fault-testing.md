@@ -185,3 +185,16 @@ server, so its search succeeds whenever it gets a batch of its own.
 
 The test now requires the error from a client with an empty cache, and from the other client that error or the exact answer. With the answers
 checked, 184 of 184 runs passed, with 16 right answers from the cache. A model review found that the first replacement accepted any error, which was corrected.
+
+## Campaigns before the matter clients
+
+Release builds of commit `e88d43a`. No run had a violation.
+
+| Campaign | Seeds | Successful operations | Faults |
+|---|---|--:|--:|
+| `heavy --rate 300` with real files; seeds 62 and 63 with `--min-segment-pairs 1000000`, the product's default | 61 to 63 | 325,065 | 561 |
+| `run` on 3, 5 and 9 servers | 71 to 73 | 392,416 | 248 |
+| `clients` on 5 servers and 2 gateways, each a separate machine | 81 | 226,008 | 33 |
+
+The last had 17 partitions and 16 power losses that dropped unsynced writes, 10 of them on all machines at once.
+These campaigns sent no label changes, holds or walls; [model audits](promise-audit.md) covered those under faults.

@@ -66,6 +66,11 @@ impl GatewayClient {
         Ok(Self { http, url: url.trim_end_matches('/').into(), api_key: api_key.trim().into() })
     }
 
+    /// Returns a client of the same gateway with another API key.
+    pub fn with_api_key(&self, api_key: &str) -> Self {
+        Self { api_key: api_key.into(), ..self.clone() }
+    }
+
     /// Starts an authenticated request, for [`send_request`].
     pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
         self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.api_key)

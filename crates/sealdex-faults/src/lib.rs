@@ -13,6 +13,7 @@ pub mod faults;
 pub mod gateway_client;
 pub mod heavy;
 pub mod history;
+mod matters;
 pub mod model;
 pub mod report;
 pub mod retry;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::{Args, Parser};
 use sealdex_faults::campaign::{CampaignOptions, run_campaign, run_heavy_campaign};
-use sealdex_faults::cluster::ClusterOptions;
+use sealdex_faults::cluster::{ClusterOptions, Setting};
 use sealdex_faults::gateway_client::GatewayClient;
 use sealdex_faults::heavy::HeavyOptions;
 use sealdex_faults::history::{read_history, write_history};
@@ -49,9 +49,12 @@ struct RunArguments {
     /// Mark a server as down after this many milliseconds. A low value makes more faults start repairs
     #[arg(long = "liveness-timeout")]
     liveness_timeout_millis: Option<u64>,
-    /// Runs with fewer pairs are indexed in the gateways' memory, and get no segment
-    #[arg(long, default_value_t = 0)]
-    min_segment_pairs: u64,
+    /// Changes a default of the servers, as in log.snapshot_interval_bytes=1048576; may be repeated
+    #[arg(long = "server-setting", value_name = "PATH=JSON")]
+    server_settings: Vec<Setting>,
+    /// Changes a default of the gateways, as in indexer.min_segment_pairs=0; may be repeated
+    #[arg(long = "gateway-setting", value_name = "PATH=JSON")]
+    gateway_settings: Vec<Setting>,
     #[command(flatten)]
     campaign: CampaignOptions,
 }
@@ -86,14 +89,16 @@ async fn run_local_campaign(
         server_count,
         gateway_count,
         liveness_timeout_millis,
-        min_segment_pairs,
+        server_settings,
+        gateway_settings,
         campaign,
     } = arguments;
     let binary = binary.unwrap_or(std::env::current_exe()?.with_file_name("sealdex"));
     let options = ClusterOptions {
         gateway_count,
         liveness_timeout_millis,
-        min_segment_pairs,
+        server_settings,
+        gateway_settings,
         ..ClusterOptions::new(binary, server_count)
     };
     let run = async {

@@ -10,7 +10,7 @@ use crate::cluster::Cluster;
 use crate::history::{Operation, Outcome, RequestKind, write_history};
 use crate::workload::Workload;
 
-const PRINTED_VIOLATION_COUNT: usize = 10;
+const PRINTED_VIOLATIONS_PER_KIND: usize = 10;
 const PRINTED_ERROR_COUNT: usize = 40;
 
 /// The result of checking one history.
@@ -62,6 +62,11 @@ impl Report {
         self.error_counts.extend(other.error_counts);
     }
 
+    /// Returns the number of successful requests of `kind`, as the report names it.
+    pub fn count_successes(&self, kind: &str) -> usize {
+        self.request_counts.get(kind).map_or(0, |counts| counts[Outcome::Succeeded as usize])
+    }
+
     /// Adds a violation of `kind` for each of `descriptions`.
     pub fn add_violations(
         &mut self,
@@ -98,11 +103,11 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
-            "{:<12}{:>10}{:>10}{:>10}",
+            "{:<20}{:>10}{:>10}{:>10}",
             "request", "succeeded", "refused", "unknown"
         )?;
         for (kind, [succeeded, refused, unknown]) in &self.request_counts {
-            writeln!(formatter, "{kind:<12}{succeeded:>10}{refused:>10}{unknown:>10}")?;
+            writeln!(formatter, "{kind:<20}{succeeded:>10}{refused:>10}{unknown:>10}")?;
         }
         let mut errors =
             Vec::from_iter(self.error_counts.iter().map(|(message, count)| (count, message)));
@@ -116,8 +121,13 @@ impl fmt::Display for Report {
         for reason in &self.skipped_faults {
             writeln!(formatter, "SKIPPED {reason}")?;
         }
-        for violation in self.violations.iter().rev().take(PRINTED_VIOLATION_COUNT) {
-            writeln!(formatter, "VIOLATION {violation}")?;
+        let mut printed_counts = BTreeMap::<u8, usize>::new();
+        for violation in self.violations.iter().rev() {
+            let count = printed_counts.entry(violation.kind as u8).or_default();
+            *count += 1;
+            if *count <= PRINTED_VIOLATIONS_PER_KIND {
+                writeln!(formatter, "VIOLATION {violation}")?;
+            }
         }
         write!(
             formatter,

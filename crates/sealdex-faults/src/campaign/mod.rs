@@ -15,9 +15,10 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::checker::ViolationKind;
-use crate::cluster::{Cluster, ClusterOptions, NodeId};
+use crate::cluster::{Cluster, ClusterOptions, NodeId, Setting};
 use crate::faults::{Fault, FaultKind};
 use crate::heavy::{HeavyOptions, HeavyWorkload};
+use crate::matters::MatterWorkload;
 use crate::report::{Report, check_cluster};
 use crate::workload::{Workload, WorkloadOptions};
 
@@ -34,6 +35,9 @@ pub struct CampaignOptions {
     /// Inject only these faults, comma-separated, and none that affect the whole cluster
     #[arg(long = "only", value_delimiter = ',')]
     pub selected_kinds: Vec<FaultKind>,
+    /// Further clients, which use labels, holds, walls, changes by query and restores
+    #[arg(long = "matters", default_value_t = 4)]
+    pub matter_count: usize,
     /// The clients.
     #[command(flatten)]
     pub workload: WorkloadOptions,
@@ -49,13 +53,16 @@ pub async fn run_campaign(
 
 /// Like [`run_campaign`], with large data beside the ordinary workload, and more frequent faults.
 pub async fn run_heavy_campaign(
-    cluster_options: ClusterOptions,
+    mut cluster_options: ClusterOptions,
     options: &CampaignOptions,
     heavy_options: &HeavyOptions,
 ) -> Result<Report> {
     // An import of a tenth of the documents then has several chunks.
-    let import_chunk_bytes = Some(u64::from(heavy_options.document_count) * 12);
-    let cluster_options = ClusterOptions { tmpfs_gib: 3, import_chunk_bytes, ..cluster_options };
+    let chunk_bytes = u64::from(heavy_options.document_count) * 12;
+    cluster_options
+        .gateway_settings
+        .insert(0, Setting::new("indexer.import_chunk_bytes", chunk_bytes));
+    cluster_options.tmpfs_gib = 3;
     run_workloads(cluster_options, options, Some(heavy_options)).await
 }
 
@@ -64,17 +71,21 @@ async fn run_workloads(
     options: &CampaignOptions,
     heavy_options: Option<&HeavyOptions>,
 ) -> Result<Report> {
-    let binary = cluster_options.binary.clone();
     let founder_count = cluster_options.server_count.into();
     let mut cluster =
         Cluster::start(ClusterOptions { has_host_faults: true, ..cluster_options }).await?;
     let mut heavy = None;
     if let Some(heavy_options) = heavy_options {
-        let started =
-            HeavyWorkload::start(&cluster, binary, heavy_options, options.workload.seed).await;
+        let started = HeavyWorkload::start(&cluster, heavy_options, options.workload.seed).await;
         heavy = Some(started.inspect_err(|_| cluster.keep_files())?);
     }
     let workload = Workload::start(cluster.gateways.clone(), &options.workload).await?;
+    let matters = MatterWorkload::start(
+        &cluster,
+        options.matter_count,
+        options.workload.seed,
+        workload.get_start_time(),
+    );
     let mut campaign = Campaign {
         cluster: &mut cluster,
         workload: &workload,
@@ -87,16 +98,16 @@ async fn run_workloads(
     };
     let schedule_result = campaign.run_rounds().await;
     let fault_counts = campaign.fault_counts;
-    let mut heavy_report = Report::default();
+    let mut other_report = matters.finish().await;
     if let Some(heavy) = heavy {
-        heavy_report = heavy.finish(schedule_result.is_ok()).await;
-        heavy_report.add_violations(ViolationKind::Liveness, cluster.find_stalled_tasks());
+        other_report.merge_report(heavy.finish(schedule_result.is_ok()).await);
+        other_report.add_violations(ViolationKind::Liveness, cluster.find_stalled_tasks());
     }
-    if !heavy_report.violations.is_empty() {
+    if !other_report.violations.is_empty() {
         cluster.keep_files();
     }
     let mut report = check_cluster(&mut cluster, workload, schedule_result).await?;
-    report.merge_report(heavy_report);
+    report.merge_report(other_report);
     report.fault_counts = fault_counts;
     for (kind, error) in [
         (FaultKind::FullDisk, &cluster.tmpfs_error),
@@ -151,6 +162,9 @@ impl Campaign<'_> {
             self.workload.wait_for_progress(1).await?;
             self.cluster.wait_until_healthy().await?;
             self.print_event("healthy");
+            if self.options.matter_count > 0 {
+                self.pause_gateways_briefly().await?;
+            }
             // The first rounds each end with a scenario, so that a short campaign covers them all.
             let probability = if self.scenario_count < SCENARIO_COUNT { 1.0 } else { 0.25 };
             if self.draw_cluster_fault(probability) {

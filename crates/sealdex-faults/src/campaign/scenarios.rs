@@ -16,6 +16,7 @@ use crate::faults::{Fault, FaultKind};
 const STALL_DURATION: Duration = Duration::from_secs(6);
 /// Long enough for every server to learn the others' write counts.
 const EVIDENCE_DURATION: Duration = Duration::from_secs(2);
+const BRIEF_PAUSE_COUNT: usize = 12;
 
 impl Campaign<'_> {
     /// Kills every process, or splits them all into two sides.
@@ -57,6 +58,19 @@ impl Campaign<'_> {
             self.heal_faults(fault).await?;
         }
         self.heal_faults([pause]).await
+    }
+
+    /// Pauses one gateway after another, each for long enough that a client retries elsewhere and
+    /// sends further writes. Few pauses interrupt a commit, so they do not count as faults.
+    pub(super) async fn pause_gateways_briefly(&mut self) -> Result<()> {
+        self.print_event("brief pauses of the gateways");
+        for number in (1..=self.cluster.gateways.len() as u16).cycle().take(BRIEF_PAUSE_COUNT) {
+            self.cluster.get_node(NodeId::Gateway(number)).pause_process()?;
+            self.sleep_up_to(800).await;
+            self.cluster.get_node(NodeId::Gateway(number)).resume_process()?;
+            self.sleep_up_to(200).await;
+        }
+        Ok(())
     }
 
     /// Runs a schedule that independent faults seldom produce. The cluster must be healthy.

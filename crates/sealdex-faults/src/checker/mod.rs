@@ -32,6 +32,18 @@ pub enum ViolationKind {
     WrongVersion,
     /// A page's total is wrong.
     WrongCount,
+    /// An attempt of a write applied after its retry was acknowledged.
+    LateWrite,
+    /// A caller read a document behind their wall.
+    ReadPastWall,
+    /// A caller changed a document behind their wall.
+    WritePastWall,
+    /// A held document was deleted or replaced, or its hold is missing.
+    IgnoredHold,
+    /// A released hold is in force again.
+    RevivedHold,
+    /// A revoked API key is accepted again.
+    RevivedKey,
     /// A reply is wrong in every state.
     InvalidReply,
     /// A server stored, logged or received plaintext.

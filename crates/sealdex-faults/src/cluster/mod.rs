@@ -28,7 +28,7 @@ use self::command::run_command;
 pub use self::disk::{Disk, list_files};
 pub use self::network::{Link, Network};
 pub use self::node::{Node, NodeId};
-pub use self::options::ClusterOptions;
+pub use self::options::{ClusterOptions, Setting};
 use self::secrets::SecretScanner;
 use crate::gateway_client::{GatewayClient, send_request};
 use crate::retry::retry_until_success;
@@ -105,6 +105,15 @@ impl Cluster {
     /// Returns the directory that `sealdex init` wrote.
     pub fn get_deployment_directory(&self) -> &Path {
         self.directory.path()
+    }
+
+    /// Returns the options of a minimal cluster without faults that has the same master key.
+    pub fn build_reference_options(&self) -> ClusterOptions {
+        ClusterOptions {
+            gateway_count: 1,
+            master_key_file: Some(self.directory.path().join("master.key")),
+            ..ClusterOptions::new(&self.options.binary, 1)
+        }
     }
 
     /// Keeps the logs and files after the cluster is dropped, and prints where they are.

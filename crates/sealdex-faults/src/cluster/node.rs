@@ -16,8 +16,6 @@ use super::{ClusterOptions, Disk};
 /// Where Debian, Fedora and a build from source install libfaketime.
 const FAKETIME_DIRECTORIES: [&str; 4] =
     ["/usr/lib/x86_64-linux-gnu", "/usr/lib/aarch64-linux-gnu", "/usr/lib64", "/usr/local/lib"];
-/// Far below the default, so that short runs truncate the log and install snapshots.
-const SNAPSHOT_INTERVAL_BYTES: u64 = 1 << 20;
 const CLOCK_OFFSET_FILE: &str = "clock-offset";
 
 /// Names a process. Servers and gateways are each numbered from 1.
@@ -82,18 +80,12 @@ impl Node {
         let settings_file = bundle_directory.join(id.get_subcommand()).with_extension("json");
         let mut settings: Value = serde_json::from_slice(&fs::read(&settings_file)?)?;
         if id.is_server() {
-            settings["log"]["snapshot_interval_bytes"] = SNAPSHOT_INTERVAL_BYTES.into();
+            options.server_settings.iter().for_each(|setting| setting.apply_to(&mut settings));
             if let Some(timeout) = options.liveness_timeout_millis {
                 settings["log"]["liveness_timeout_milliseconds"] = timeout.into();
             }
         } else {
-            settings["indexer"]["min_segment_pairs"] = options.min_segment_pairs.into();
-            if options.min_segment_pairs == 0 {
-                settings["indexer"]["resident_keyword_count"] = 2.into();
-            }
-            if let Some(bytes) = options.import_chunk_bytes {
-                settings["indexer"]["import_chunk_bytes"] = bytes.into();
-            }
+            options.gateway_settings.iter().for_each(|setting| setting.apply_to(&mut settings));
         }
         fs::write(settings_file, settings.to_string())?;
         let identity = serde_json::from_value(settings["tls"].take())?;

@@ -20,7 +20,7 @@ use self::context::{Context, TRANSFER_TIMEOUT};
 use self::corpus::{Corpus, LARGE_FILE_COUNT};
 use self::registers::Registers;
 use crate::checker::{Violation, ViolationKind};
-use crate::cluster::{Cluster, ClusterOptions};
+use crate::cluster::Cluster;
 use crate::report::Report;
 
 const READ_INTERVAL: Duration = Duration::from_millis(300);
@@ -59,12 +59,7 @@ pub(crate) struct HeavyWorkload {
 
 impl HeavyWorkload {
     /// Stores the documents and the large files, then starts the clients.
-    pub async fn start(
-        cluster: &Cluster,
-        binary: PathBuf,
-        options: &HeavyOptions,
-        seed: u64,
-    ) -> Result<Self> {
+    pub async fn start(cluster: &Cluster, options: &HeavyOptions, seed: u64) -> Result<Self> {
         let directory = options.file_directory.as_deref();
         let corpus =
             Corpus::new(options.document_count as usize, options.max_content_bytes, directory)?;
@@ -72,11 +67,7 @@ impl HeavyWorkload {
             registers: Registers::new(corpus.files.end).into(),
             corpus,
             gateways: cluster.gateways.clone(),
-            reference_options: ClusterOptions {
-                gateway_count: 1,
-                master_key_file: Some(cluster.get_deployment_directory().join("master.key")),
-                ..ClusterOptions::new(binary, 1)
-            },
+            reference_options: cluster.build_reference_options(),
             request_counts: Default::default(),
             errors: Default::default(),
             stop: Default::default(),

@@ -167,8 +167,12 @@ async fn server_can_be_lost_as_soon_as_the_status_says_so() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn short_fault_campaign_breaks_no_promise() -> Result<()> {
-    let options =
-        CampaignOptions { fault_count: 20, selected_kinds: Vec::new(), workload: WORKLOAD_OPTIONS };
+    let options = CampaignOptions {
+        fault_count: 20,
+        selected_kinds: Vec::new(),
+        matter_count: 0,
+        workload: WORKLOAD_OPTIONS,
+    };
     let report = run_campaign(build_options(5), &options).await?;
     for reason in &report.skipped_faults {
         // The test harness captures `eprintln!`, and a skipped fault must be visible.
@@ -181,10 +185,34 @@ async fn short_fault_campaign_breaks_no_promise() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn short_campaign_with_default_settings_keeps_walls_and_holds() -> Result<()> {
+    let mut cluster_options = build_options(3);
+    cluster_options.server_settings.clear();
+    cluster_options.gateway_settings.clear();
+    let options = CampaignOptions {
+        fault_count: 8,
+        selected_kinds: Vec::new(),
+        matter_count: 2,
+        workload: WORKLOAD_OPTIONS,
+    };
+    let report = run_campaign(cluster_options, &options).await?;
+    assert!(
+        report.violations.is_empty() && report.count_successes("MatterRestore") > 0,
+        "{report}"
+    );
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn one_round_of_a_small_heavy_campaign_keeps_every_promise() -> Result<()> {
     let selected_kinds = vec![sealdex_faults::faults::FaultKind::Kill];
-    let options = CampaignOptions { fault_count: 1, selected_kinds, workload: WORKLOAD_OPTIONS };
+    let options = CampaignOptions {
+        fault_count: 1,
+        selected_kinds,
+        matter_count: 0,
+        workload: WORKLOAD_OPTIONS,
+    };
     let heavy =
         HeavyOptions { document_count: 3000, max_content_bytes: 6 << 20, file_directory: None };
     let report = run_heavy_campaign(build_options(3), &options, &heavy).await?;
