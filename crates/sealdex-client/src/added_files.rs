@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 
 use sealdex_protocol::codec;
 use sealdex_protocol::command::{Command, Task};
+use sealdex_protocol::state::StoredSetting;
 use sealdex_scheme::keys::Purpose;
 use sealdex_transport::Lane;
 
 use crate::cluster::{ObjectWriter, Payload, retry_operation};
 use crate::error::check_limit;
 use crate::limits::{MAX_ADDED_FILE_BUCKET_BYTES, MAX_INLINE_ADDED_FILE_BYTES};
-use crate::{Attempt, Client, Result};
+use crate::{Attempt, Client, Result, SettingsSnapshot};
 
 type Fingerprints = BTreeSet<[u8; 16]>;
 
@@ -28,6 +29,16 @@ impl Client {
     /// Returns the fingerprints in `bucket`.
     pub async fn get_added_files(&self, bucket: u8) -> Result<Fingerprints> {
         Ok(self.load_added_files(bucket).await?.1)
+    }
+
+    /// Returns the fingerprints that `bucket` has in the `settings` of a scan that is still open.
+    pub async fn get_scanned_added_files(
+        &self,
+        settings: &SettingsSnapshot,
+        bucket: u8,
+    ) -> Result<Fingerprints> {
+        let name = self.build_bucket_name(bucket);
+        retry_operation(|| self.read_bucket(&name, settings.stored.get(&name))).await
     }
 
     /// Applies `change` to `bucket` by compare-and-swap.
@@ -78,16 +89,21 @@ impl Client {
         let name = self.build_bucket_name(bucket);
         retry_operation(|| async {
             self.synchronize().await?;
-            let Some(setting) = cluster.read_state(|state| state.settings.get(&name).cloned())
-            else {
-                return Ok((0, Fingerprints::new()));
-            };
-            let associated = codec::encode(&(&name, setting.version));
-            let set =
-                cluster.load_payload(Purpose::Setting, &associated, &setting.value, Lane::Bulk);
-            Ok((setting.version, set.await?))
+            let setting = cluster.read_state(|state| state.settings.get(&name).cloned());
+            let version = setting.as_ref().map_or(0, |setting| setting.version);
+            Ok((version, self.read_bucket(&name, setting.as_ref()).await?))
         })
         .await
+    }
+
+    async fn read_bucket(
+        &self,
+        name: &str,
+        setting: Option<&StoredSetting>,
+    ) -> Result<Fingerprints> {
+        let Some(setting) = setting else { return Ok(Fingerprints::new()) };
+        let associated = codec::encode(&(name, setting.version));
+        self.0.cluster.load_payload(Purpose::Setting, &associated, &setting.value, Lane::Bulk).await
     }
 
     /// The hash is keyed, because `bucket` is derived from a directory's name without a key.

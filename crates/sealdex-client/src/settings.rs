@@ -23,7 +23,7 @@ pub struct Setting {
 /// All settings at one index of the log.
 pub struct SettingsSnapshot {
     cluster: Arc<Cluster>,
-    stored: BTreeMap<String, StoredSetting>,
+    pub(crate) stored: BTreeMap<String, StoredSetting>,
     write_count: u64,
 }
 

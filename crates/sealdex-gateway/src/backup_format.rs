@@ -62,6 +62,8 @@ pub(crate) enum Entry {
     Hold(sealdex_client::Hold),
     /// What had been revoked or released. Format 2 lacks this.
     Tombstones(Vec<sealdex_client::Tombstone>),
+    /// Some of the fingerprints in one bucket of the added files. The buckets ascend.
+    AddedFiles(u8, Vec<[u8; 16]>),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -78,6 +78,13 @@ async fn stream_backup(
             backup.write_entry(&Entry::Directory(json), &mut writer.buffer);
             writer.flush_if_full().await?;
         }
+        for bucket in 0..=u8::MAX {
+            let files = state.client.get_scanned_added_files(&settings, bucket).await?;
+            for chunk in Vec::from_iter(files).chunks(VERSIONS_PER_ENTRY) {
+                backup.write_entry(&Entry::AddedFiles(bucket, chunk.to_vec()), &mut writer.buffer);
+                writer.flush_if_full().await?;
+            }
+        }
         while let Some((document, content)) = scan.next_document().await? {
             let version = document.compute_version_hash();
             manifest.add_versions(&[version]).await?;

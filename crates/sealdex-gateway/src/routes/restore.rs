@@ -104,6 +104,7 @@ impl Restore {
             )));
         }
         if self.importer.publish_documents().await? {
+            self.settings.install_added_files().await?;
             self.settings.install_access().await?;
         }
         Ok(())

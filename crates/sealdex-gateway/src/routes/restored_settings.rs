@@ -1,11 +1,14 @@
 //! Restores what a backup has besides documents: protections before them, and access after them.
 
+use std::collections::BTreeMap;
+use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 
-use sealdex_client::{Attempt, Hold, Tombstone};
+use sealdex_client::{Attempt, Hold, SetChange, Tombstone};
+use tempfile::SpooledTempFile;
 
 use crate::access::{DirectoryEntry, DirectoryEntryId};
-use crate::backup_format::{Entry, build_error};
+use crate::backup_format::{Entry, FRAME_BYTES, build_error};
 use crate::context::GatewayState;
 use crate::error::ApiError;
 
@@ -16,6 +19,9 @@ pub(super) struct RestoredSettings {
     tombstones: Vec<Tombstone>,
     holds: Vec<Hold>,
     directory_entries: Vec<DirectoryEntry>,
+    /// The fingerprints of the added files, in the order of their buckets.
+    fingerprints: SpooledTempFile,
+    bucket_lengths: BTreeMap<u8, usize>,
     has_pending_protections: bool,
     /// Whether anything may have been stored.
     pub has_changes: bool,
@@ -25,6 +31,8 @@ pub(super) struct RestoredSettings {
 impl RestoredSettings {
     pub fn new(state: Arc<GatewayState>, step: Attempt) -> Self {
         Self {
+            fingerprints: SpooledTempFile::new_in(FRAME_BYTES, &state.spool_directory),
+            bucket_lengths: BTreeMap::new(),
             state,
             step,
             tombstones: Vec::new(),
@@ -48,6 +56,13 @@ impl RestoredSettings {
             Entry::Directory(json) => {
                 self.directory_entries.push(serde_json::from_str(&json).map_err(build_error)?);
             }
+            Entry::AddedFiles(bucket, fingerprints) => {
+                *self.bucket_lengths.entry(bucket).or_default() += fingerprints.len();
+                self.fingerprints
+                    .write_all(fingerprints.as_flattened())
+                    .map_err(ApiError::from_spool_error)?;
+                return Ok(None);
+            }
             entry => {
                 if std::mem::take(&mut self.has_pending_protections) {
                     let result = self.install_protections().await;
@@ -65,6 +80,24 @@ impl RestoredSettings {
         let entries = std::mem::take(&mut self.directory_entries);
         let result = self.install_entries(entries).await;
         self.ignore_error_after_retry(result).await
+    }
+
+    /// Call this once the documents are published, or their files would count as deleted.
+    pub async fn install_added_files(&mut self) -> Result<(), ApiError> {
+        self.fingerprints.rewind().map_err(ApiError::from_spool_error)?;
+        for (bucket, length) in std::mem::take(&mut self.bucket_lengths) {
+            let mut fingerprints = vec![[0; 16]; length];
+            self.fingerprints
+                .read_exact(fingerprints.as_flattened_mut())
+                .map_err(ApiError::from_spool_error)?;
+            self.has_changes = true;
+            let client = &self.state.client;
+            let result = client
+                .update_added_files(bucket, SetChange::Insert, &fingerprints, &self.step)
+                .await;
+            self.ignore_error_after_retry(result.map_err(Into::into)).await?;
+        }
+        Ok(())
     }
 
     async fn install_protections(&mut self) -> Result<(), ApiError> {

@@ -70,3 +70,27 @@ async fn restore_revives_nothing_that_an_admin_removed() {
         assert_eq!(groups[0]["name"], "recreated");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn added_files_are_restored_only_with_their_documents() {
+    let (_source_system, source) = start_single_server().await;
+    let buckets = [(3, 0..2), (200, 2..300)].map(|(bucket, numbers)| {
+        let fingerprints = Vec::from_iter(numbers.map(|number| format!("{number:032}")));
+        json!({"bucket": bucket, "fingerprints": fingerprints})
+    });
+    for files in &buckets {
+        source.request("POST /v1/added-files/insert").json(files).expect_json().await;
+    }
+    source.put_document("a", json!({"text": "lease"})).await;
+    let backup = source.request("GET /v1/backup").expect_bytes().await;
+
+    let (_system, target) = start_single_server().await;
+    let find_files = |files| target.request("POST /v1/added-files/find").json(files).expect_json();
+    let truncated = backup[..backup.len() - 40].to_vec();
+    target.request("POST /v1/restore").body(truncated).expect_error(400, "truncated").await;
+    assert_eq!(find_files(&buckets[0]).await["fingerprints"], json!([]));
+    restore_backup(&target, &backup).await;
+    for files in &buckets {
+        assert_eq!(&find_files(files).await, files);
+    }
+}
