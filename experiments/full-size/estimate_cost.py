@@ -4,11 +4,11 @@
 Forty servers hold at least 16 segments in three copies, which is over 100 GB at full size. So
 three local clusters are measured, one after another, with every answer checked:
 
-  base       1 server and no segment
-  segments   1 server with --segments segments of 781,250 documents, about 3 GB each
+  base       1 server with one segment of 781,250 documents, about 3 GB
+  segments   1 server with --segments of them
   fan-out    40 servers with 16 small segments, 2 gateways and 800 updates a second
 
-The estimate is fan-out + (segments - base) * 64 / --segments. Its calls are those of fan-out.
+The estimate is fan-out + (segments - base) * 64 / (--segments - 1). Calls are those of fan-out.
 """
 
 import argparse
@@ -26,7 +26,6 @@ from typing import Any
 
 DOCUMENTS_PER_SEGMENT = 781_250
 FULL_SEGMENT_COUNT = 64
-SEARCH_RATE_PER_GATEWAY = 1500
 
 Settings = dict[str, Any]
 Cost = dict[str, float]
@@ -83,6 +82,8 @@ def run_searches(command: list[str], report_path: Path, manifest: Settings) -> C
     if process.returncode != 0:
         raise subprocess.CalledProcessError(process.returncode, command)
     step = json.loads(report_path.read_text())["steps"][0]
+    if errors := step["measurements"]["errors"]:
+        raise RuntimeError(f"requests failed, so lower --rate or --update-rate: {errors}")
     timeline = step["measurements"]["timeline"]
     start, *_, end = [second for second in sorted(map(int, timeline))[1:] if second in samples]
     search_count = sum(timeline[str(second)]["search"]["count"] for second in range(start, end))
@@ -105,7 +106,7 @@ def measure_shape(arguments: argparse.Namespace, shape: Shape) -> Cost:
     seed = f"--seed={arguments.seed}"
     load = [*bench, "load", seed, f"--documents={shape.document_count}", "--wait-for-merges"]
     run = [*bench, "run", seed, "--mix=day", f"--update-rate={shape.update_rate}"]
-    run += [f"--rate={SEARCH_RATE_PER_GATEWAY * shape.gateway_count}"]
+    run += [f"--rate={arguments.rate * shape.gateway_count}"]
     run += [f"--duration={arguments.duration}", f"--warmup={arguments.duration / 2}"]
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
@@ -126,8 +127,10 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("binary", type=Path, help="the sealdex executable of the clusters")
     parser.add_argument("--generator", type=Path, help="a newer one for `sealdex bench`")
-    parser.add_argument("--segments", type=int, choices=[1, 2, 4, 8, 16, 32, 64], default=4)
+    parser.add_argument("--segments", type=int, choices=[2, 4, 8, 16, 32, 64], default=4)
     parser.add_argument("--duration", type=int, default=20, help="measured seconds of each cluster")
+    parser.add_argument("--rate", type=int, default=1500, help="searches a second on each gateway")
+    parser.add_argument("--update-rate", type=int, default=800)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--correlated", action="store_true")
     parser.add_argument("--no-repeats", action="store_true")
@@ -143,13 +146,13 @@ def main() -> None:
     arguments = parse_arguments()
     for name in ["SEALDEX_URL", "SEALDEX_API_KEY", "SEALDEX_CA_FILE"]:
         os.environ.pop(name, None)
-    base = measure_shape(arguments, Shape(10_000))
+    base = measure_shape(arguments, Shape(DOCUMENTS_PER_SEGMENT))
     segments = measure_shape(arguments, Shape(arguments.segments * DOCUMENTS_PER_SEGMENT))
-    scale = FULL_SEGMENT_COUNT // arguments.segments
+    scale = FULL_SEGMENT_COUNT / (arguments.segments - 1)
     scaled = {name: (segments[name] - base[name]) * scale for name in base} | {"calls": 0}
-    rows = {"base": base, "segments": segments, f"(segments - base) * {scale}": scaled}
+    rows = {"base": base, "segments": segments, f"{FULL_SEGMENT_COUNT} further segments": scaled}
     if not arguments.no_fan_out:
-        shape = Shape(200_000, server_count=40, gateway_count=2, update_rate=800)
+        shape = Shape(400_000, server_count=40, gateway_count=2, update_rate=arguments.update_rate)
         rows["fan-out"] = measure_shape(arguments, shape)
         rows["estimate"] = {name: rows["fan-out"][name] + scaled[name] for name in base}
     print(f"{'for each search':24}", *(f"{name:>10}" for name in base))

@@ -1,156 +1,198 @@
-"""Guesses keywords by matching a transcript's statistics to those of the auxiliary passages."""
+"""Infers the s-terms and the x-terms jointly, by belief propagation between nodes and pairs."""
 
+from collections import defaultdict
 from dataclasses import dataclass
 
 import numpy as np
-from linking import LinkedView, link_searches
-from scipy.optimize import linear_sum_assignment
-from scipy.special import expit, softmax
-from transcript import Observation
-from workload import Floats, Integers, Workload, draw_searches
+from correlations import (
+    compute_keyword_lifts,
+    observe_columns,
+    observe_overlaps,
+    remove_diagonal,
+    standardize_rows,
+)
+from knowledge import Knowledge
+from likelihoods import PairModel, compute_share_probabilities, score_frequency, score_nodes
+from linking import NONE, LinkedView
+from scipy.sparse import csr_array
+from workload import KEYWORD_COUNT, TERM_COUNT, Floats, Integers
 
-SIMULATED_SEARCHES = 200_000
-ITERATION_COUNT = 60
-NORMALIZATION_COUNT = 10
-QUANTILE_COUNT = 12
-LIFT_PSEUDOCOUNT = 10
-# Words cluster in documents, so their counts vary this many times more than Poisson counts.
-LENGTH_DISPERSION = 10
-OVERLAP_DISPERSION = 4
-FREQUENCY_DISPERSION = 1.5
+ITERATION_COUNT = 4
 
 
 @dataclass
-class Knowledge:
-    """What the server expects, by keyword."""
+class Weights:
+    """Corrections for evidence that the model wrongly treats as independent, tuned on seed 0."""
 
-    co_occurrences: Floats
-    s_term_frequencies: Floats
+    # The weight of a pair's message to its s-term.
+    pair: float
+    # The number of pairs beyond which the evidence of a class grows only as its square root.
+    class_size: int
+    overlap: float
+    # The share of two keywords' lift that their lists show despite the padding.
+    lift: float
 
 
-def build_knowledge(workload: Workload, keyword_count: int, rng: np.random.Generator) -> Knowledge:
-    auxiliary = workload.auxiliary
-    searches = draw_searches(
-        auxiliary, workload.popularity, (SIMULATED_SEARCHES, keyword_count), rng
+# By segment format.
+WEIGHTS = {
+    6: Weights(pair=0.35, class_size=100, overlap=0.6, lift=1),
+    7: Weights(pair=0.5, class_size=1, overlap=2, lift=0.3),
+}
+
+
+def exponentiate_scores(scores: Floats) -> Floats:
+    """A softmax of each row that avoids subnormal numbers, which are slow."""
+    weights = np.exp(np.maximum(scores - scores.max(axis=1, keepdims=True), -30), dtype=np.float32)
+    return np.asarray(weights / weights.sum(axis=1, keepdims=True))
+
+
+def balance_scores(scores: Floats, weights: Floats | None = None) -> Floats:
+    """Returns offsets by keyword, with which rows for distinct keywords share each about once."""
+    beliefs, factors = exponentiate_scores(scores), np.ones(KEYWORD_COUNT, np.float32)
+    for _ in range(10):
+        row_factors = (1 if weights is None else weights) / (beliefs @ factors)
+        factors /= np.maximum(row_factors @ beliefs * factors, 1)
+    return np.log(factors)
+
+
+def sum_rows(rows: Floats, targets: Integers, weights: Floats, target_count: int) -> Floats:
+    cells = (np.maximum(targets, 0), np.arange(len(targets)))
+    matrix = csr_array((weights.astype(np.float32), cells), shape=(target_count, len(targets)))
+    return np.asarray(matrix @ rows)
+
+
+def score_isolation(linked: LinkedView, probed_counts: Floats, document_count: int) -> Floats:
+    """Scores that no other pair probed a pair's addresses, which is rare for a popular x-term."""
+    sizes = np.array([max(map(len, pair.addresses), default=0) for pair in linked.pairs])
+    link_probabilities = -np.expm1(
+        -sizes * sizes.sum() / (np.count_nonzero(sizes) + 1) / document_count
     )
-    frequencies = np.bincount(searches[:, 0], minlength=len(workload.keywords)) + 1
-    scale = len(workload.indexed) / len(auxiliary)
-    return Knowledge((auxiliary.T @ auxiliary + 1) * scale, frequencies / frequencies.sum())
-
-
-def score_counts(observed: Floats, expected: Floats, dispersion: float) -> Floats:
-    """Returns a log-likelihood. The square root of a Poisson count has the variance 1/4."""
-    differences: Floats = np.sqrt(observed) - np.sqrt(expected)
-    return -2 * differences**2 / dispersion
-
-
-def normalize_scores(scores: Floats) -> Floats:
-    """Returns each s-term's probabilities, scaled so that a keyword has at most about 1 in all."""
-    beliefs: Floats = softmax(scores, axis=1) + 1e-30
-    for _ in range(NORMALIZATION_COUNT):
-        beliefs /= np.maximum(beliefs.sum(axis=0), 1)
-        beliefs /= beliefs.sum(axis=1, keepdims=True)
-    return beliefs
-
-
-def fit_independent_overlaps(overlaps: Floats, lengths: Floats) -> Floats:
-    """Returns the overlaps that the row sums alone predict. Which overlaps a server sees depends on
-    the lengths of both lists, so the sums are taken for each quantile of the lengths.
-    """
-    quantiles = lengths.argsort().argsort() * QUANTILE_COUNT // len(lengths)
-    indicators = np.eye(QUANTILE_COUNT)[quantiles]
-    row_sums = overlaps @ indicators + 0.1
-    totals = (indicators.T @ row_sums)[quantiles][:, quantiles]
-    return remove_diagonal(row_sums[:, quantiles] * row_sums[:, quantiles].T / totals)
-
-
-def remove_diagonal(matrix: Floats) -> Floats:
-    return matrix - np.diag(matrix.diagonal())
-
-
-def assign_s_terms(view: LinkedView, knowledge: Knowledge, length_scores: Floats) -> Integers:
-    """Returns a keyword for each s-term, refined by the overlaps under the previous beliefs."""
-    expected_counts = knowledge.s_term_frequencies * len(view.s_terms)
-    search_counts = np.bincount(view.s_terms)[:, None].astype(np.float64)
-    base_scores = length_scores + score_counts(search_counts, expected_counts, FREQUENCY_DISPERSION)
-    overlaps = remove_diagonal(view.overlaps)
-    independent = fit_independent_overlaps(overlaps, view.list_lengths)
-    auxiliary = remove_diagonal(knowledge.co_occurrences)
-    auxiliary_independent = fit_independent_overlaps(auxiliary, knowledge.co_occurrences.diagonal())
-    lifts = (auxiliary + LIFT_PSEUDOCOUNT) / (auxiliary_independent + LIFT_PSEUDOCOUNT)
-    scores = base_scores
-    for _ in range(ITERATION_COUNT):
-        expected_lifts = normalize_scores(scores) @ lifts
-        likelihoods = overlaps @ np.log(expected_lifts) - independent @ (expected_lifts - 1)
-        scores = (scores + base_scores + likelihoods / OVERLAP_DISPERSION) / 2
-    return linear_sum_assignment(scores, maximize=True)[1].astype(np.int64)
-
-
-def score_results(view: LinkedView, observations: list[Observation]) -> Floats:
-    """Returns, by search and s-term, how much more of the results than expected are in its list."""
-    fractions = view.overlaps / np.maximum(view.overlaps.diagonal(), 1)[:, None]
-    result_counts = np.array([len(seen.results) for seen in observations])
-    expected = result_counts[:, None] * fractions[view.s_terms]
-    return -score_counts(np.maximum(view.result_overlaps, expected), expected, 1)
-
-
-def score_x_term(
-    observations: list[Observation],
-    term_index: int,
-    expected: Floats,
-    counts: Floats,
-    popularity: Floats,
-) -> tuple[Floats, Floats]:
-    """Returns the scores of one x-term by search and keyword, and each keyword's expected probes.
-
-    `expected` has the co-occurrences of each search's s-term, and `counts` the list lengths.
-    """
-    lengths = np.array([[seen.list_length] for seen in observations])
-    has_list = np.array([[term_index in seen.pair_counts] for seen in observations])
-    pair_counts = np.array([[seen.pair_counts.get(term_index, -1)] for seen in observations])
-    # A pair has a list if the product of its counts reaches a threshold.
-    threshold = lengths[~has_list].max(initial=1) ** 2
-    list_probabilities = expit(10 * np.log(lengths * counts / threshold))
-    priors = expected * popularity / (popularity + 10 * popularity.mean())
-    priors *= expit(10 * np.log(counts / lengths))
-    priors *= np.where(has_list, list_probabilities, 1 - list_probabilities) + 0.01
-    priors /= priors.sum(axis=1, keepdims=True)
-    count_scores = score_counts(np.maximum(pair_counts, 0), expected, OVERLAP_DISPERSION)
-    return np.log(priors) + (pair_counts >= 0) * count_scores, (priors * ~has_list).sum(axis=0)
-
-
-def guess_keywords(
-    observations: list[Observation], knowledge: Knowledge, popularity: Floats, is_padded: bool
-) -> Integers:
-    """Returns the keywords of each search, the s-term first.
-
-    With `is_padded`, each list length is known only up to the next power of two.
-    """
-    view = link_searches(observations)
-    counts = knowledge.co_occurrences.diagonal()
-    lengths = view.list_lengths[:, None]
-    nearest_lengths = np.clip(counts, lengths / 2 if is_padded else lengths, lengths)
-    assignment = assign_s_terms(
-        view, knowledge, score_counts(nearest_lengths, counts, LENGTH_DISPERSION)
+    return np.asarray(
+        -3 * np.log1p(np.outer(link_probabilities, probed_counts) / 3, dtype=np.float32)
     )
-    guesses = [assignment[view.s_terms]]
-    expected = knowledge.co_occurrences[guesses[0]]
-    rows = np.arange(len(observations))
-    expected[rows, guesses[0]] = 1
-    result_scores = score_results(view, observations)
-    class_scores = np.zeros((view.x_classes.max(initial=0) + 1, len(counts)))
-    expected_probes = np.zeros(len(counts))
-    for term_index, classes in enumerate(view.x_classes.T):
-        scores, probe_counts = score_x_term(observations, term_index, expected, counts, popularity)
-        scores[:, assignment] += result_scores
-        np.add.at(class_scores, classes, scores)
-        expected_probes += probe_counts
-    # A class that spans several s-terms has nearly all probes of its keyword.
-    class_s_terms = np.unique(view.x_classes * len(assignment) + view.s_terms[:, None])
-    s_term_counts = np.bincount(class_s_terms // len(assignment), minlength=len(class_scores))
-    class_scores[s_term_counts > 1] -= expected_probes
-    for classes in view.x_classes.T:
-        scores = class_scores[classes]
-        scores[rows, np.array(guesses)] = -np.inf
-        guesses.append(scores.argmax(axis=1))
-    return np.array(guesses).T
+
+
+class Estimator:
+    def __init__(self, linked: LinkedView, knowledge: Knowledge) -> None:
+        self.knowledge, self.model = knowledge, PairModel(linked, knowledge)
+        scheme, pairs = knowledge.scheme, linked.pairs
+        self.weights = WEIGHTS[scheme.segment_format]
+        self.s_nodes = np.array([pair.s_node for pair in pairs])
+        self.x_nodes = np.array([pair.x_node for pair in pairs])
+        self.is_probed = np.array([bool(pair.addresses) for pair in pairs])
+        term_counts = [1 if pair.is_visible else pair.search_count for pair in pairs]
+        self.s_weights = self.weights.pair * np.sqrt(np.array(term_counts, np.float32))
+        discounts = np.sqrt(
+            1 + np.bincount(self.x_nodes + 1)[self.x_nodes + 1] / self.weights.class_size
+        )
+        self.x_weights = np.array((self.x_nodes != NONE) / discounts, np.float32)
+        # Messages from each pair to its s-term and its x-term, and from its column to the pair.
+        self.to_s, self.to_x, self.from_columns = np.zeros(
+            (3, len(pairs), KEYWORD_COUNT), np.float32
+        )
+
+        residency = compute_share_probabilities(knowledge, knowledge.get_resident_threshold())
+        presences = self.model.presences * (1.002 - residency[0][:, None])
+        probed_counts = (presences * (1.002 - self.model.shares[0])).sum(axis=0)
+        self.x_priors = np.log([presences.sum(axis=0) + 0.1, probed_counts + 0.1])
+        self.isolation = score_isolation(linked, probed_counts, scheme.document_count)
+        self.base = score_nodes(linked, knowledge)
+        class_sizes = np.bincount(self.x_nodes + 1, self.is_probed, len(self.base) + 1)[1:].astype(
+            float
+        )
+        if not scheme.is_padded:
+            self.base[class_sizes > 1] += score_frequency(
+                class_sizes[class_sizes > 1], probed_counts
+            )
+        self.scores = self.base.copy()
+        self.is_class = class_sizes > 3
+
+        lists = [node.list_lengths for node in linked.nodes if node.list_lengths]
+        self.list_shares = np.array(list(map(len, lists)), np.float32) / scheme.segment_count
+        self.overlaps = observe_overlaps(linked, knowledge)
+        self.lifts = compute_keyword_lifts(knowledge) * self.weights.lift
+        self.from_overlaps = np.zeros((len(lists), KEYWORD_COUNT))
+        self.columns_by_list = defaultdict(list)
+        for index, pair in enumerate(pairs):
+            if pair.columns:
+                self.columns_by_list[pair.s_node].append(index)
+        # The correlations of format 7's columns are mostly those of other keywords.
+        self.columns = [
+            (indexes, observe_columns([pairs[index] for index in indexes], lists[node]))
+            for node, indexes in self.columns_by_list.items()
+            if not scheme.is_padded
+        ]
+
+    def update_nodes(self) -> None:
+        scores = self.base + sum_rows(self.to_s, self.s_nodes, self.s_weights, len(self.base))
+        scores += sum_rows(self.to_x, self.x_nodes, self.x_weights, len(self.base))
+        if self.is_class.any():
+            scores[self.is_class] += balance_scores(scores[self.is_class])
+        lists = scores[: len(self.list_shares)]
+        for _ in range(15):
+            current = lists + self.from_overlaps
+            beliefs = exponentiate_scores(current + balance_scores(current, self.list_shares))
+            self.from_overlaps += self.weights.overlap * self.overlaps.score_keywords(
+                beliefs @ self.lifts
+            )
+            self.from_overlaps /= 2
+        lists += self.from_overlaps
+        lists += balance_scores(lists, self.list_shares)
+        self.scores = scores.astype(np.float32)
+
+    def update_pairs(self) -> Floats:
+        """Returns the scores of each pair's x-term, without those from its column."""
+        s_beliefs = exponentiate_scores(
+            self.scores[self.s_nodes] - self.s_weights[:, None] * self.to_s
+        )
+        x_priors = self.x_priors[self.is_probed.astype(int)]
+        from_nodes = self.scores[self.x_nodes] - self.x_weights[:, None] * self.to_x
+        from_nodes = np.log(exponentiate_scores(from_nodes) + 1e-7) - x_priors
+        from_nodes = np.where(self.x_nodes[:, None] == NONE, self.isolation, from_nodes)
+        x_beliefs = exponentiate_scores(from_nodes + self.from_columns)
+        pair_counts = self.model.presences.sum(axis=1)
+        for rows, likelihoods in self.model.list_likelihoods():
+            self.to_s[rows] = x_beliefs[rows] @ likelihoods.T / pair_counts
+            self.to_x[rows] = s_beliefs[rows] / pair_counts @ likelihoods
+        x_scores = np.log(self.to_x + 1e-35) + from_nodes
+        self.to_x /= np.exp(x_priors)
+        for messages in (self.to_s, self.to_x):
+            np.log(messages / (messages.max(axis=1, keepdims=True) + 1e-35) + 1e-3, out=messages)
+        return np.asarray(x_scores)
+
+    def update_columns(self, x_scores: Floats) -> None:
+        passages = self.knowledge.passages
+        rows = standardize_rows(passages.T)
+        overall: Floats = rows @ rows.T
+        overall = remove_diagonal(overall - overall.mean())
+        for indexes, correlations in self.columns:
+            for _ in range(3):
+                scores = x_scores[indexes] + self.from_columns[indexes]
+                beliefs = exponentiate_scores(scores + balance_scores(scores))
+                messages = 0.7 * correlations.score_keywords(beliefs @ overall)
+                self.from_columns[indexes] = (self.from_columns[indexes] + messages) / 2
+
+    def compute_beliefs(self) -> tuple[Floats, Floats]:
+        """Returns the keyword probabilities of each node, and of each pair's x-term."""
+        for _ in range(ITERATION_COUNT):
+            self.update_nodes()
+            self.update_columns(self.update_pairs())
+        self.update_nodes()
+        x_scores = self.update_pairs() + self.from_columns
+        for indexes in self.columns_by_list.values():
+            x_scores[indexes] += balance_scores(x_scores[indexes])
+        return exponentiate_scores(self.scores), exponentiate_scores(x_scores)
+
+
+def guess_keywords(linked: LinkedView, knowledge: Knowledge, search_count: int) -> Integers:
+    """Returns the likeliest keywords of each search. One without requests has resident terms."""
+    simulated = knowledge.searches
+    is_resident = knowledge.counts[simulated[:, 0]] >= knowledge.get_resident_threshold()
+    counts = np.bincount(simulated[is_resident].ravel(), minlength=KEYWORD_COUNT)
+    guesses = np.tile(counts.argsort()[-TERM_COUNT:], (search_count, 1))
+    if linked.searches:
+        nodes, pairs = Estimator(linked, knowledge).compute_beliefs()
+        for search in linked.searches:
+            beliefs = nodes[search.s_node] + pairs[search.pairs].sum(axis=0)
+            guesses[search.index] = beliefs.argpartition(-TERM_COUNT)[-TERM_COUNT:]
+    return guesses

@@ -1,89 +1,110 @@
-"""Measures how many searched keywords a server recovers from the traffic of a local cluster."""
+"""Measures how many searched keywords the servers of a local cluster recover from its traffic."""
 
 import argparse
+import gc
 import json
 import pickle
 from pathlib import Path
 
 import numpy as np
-from inference import build_knowledge, guess_keywords
+from inference import guess_keywords
+from knowledge import build_knowledge
+from linking import link_searches
 from recorded_cluster import start_cluster
-from transcript import ID_BYTES, Observation, parse_calls
-from variants import VARIANTS
-from workload import Integers, Workload, create_workload, draw_searches
+from transcript import Evaluation, Scheme, list_evaluations, parse_search
+from workload import TERM_COUNT, Integers, Workload, count_words, create_workload, draw_searches
+
+DEFAULT_RESIDENT_KEYWORD_COUNT = 4096
 
 
 def record_searches(
-    binary: Path, version: int, workload: Workload, searches: Integers, rng: np.random.Generator
-) -> list[Observation]:
-    """Runs each of `searches`, and after it a get of one random result."""
-    observations = []
-    with start_cluster(binary) as cluster:
-        lines = (
-            json.dumps({"id": f"{number:0{ID_BYTES}}", "keywords": sorted(words)})
+    arguments: argparse.Namespace, workload: Workload, searches: Integers
+) -> tuple[Scheme, list[list[Evaluation]]]:
+    """Runs each of `searches` as the command line does, and checks its answer."""
+    # Without merges, each import stays a segment of its own.
+    settings = {"enabled": False, "min_segment_pairs": 0}
+    resident_count = arguments.resident_keywords if arguments.segment_format >= 7 else 0
+    if arguments.segment_format >= 7:
+        settings["resident_keyword_count"] = resident_count
+    transcript = []
+    with start_cluster(arguments.binary, settings) as cluster:
+        lines = [
+            json.dumps({"id": str(number), "keywords": sorted(words)})
             for number, words in enumerate(workload.indexed_passages)
-        )
-        cluster.send_request("/v1/import", "\n".join(lines))
-        cluster.send_request("/v1/compact", "{}")
+        ]
+        order = np.random.default_rng(arguments.seed).permutation(len(lines))
+        for numbers in np.array_split(order, arguments.segments):
+            cluster.send_request("/v1/import", "\n".join(lines[number] for number in numbers))
+        cluster.wait_until_ready()
+        segment_count = cluster.send_request("/v1/status")[0]["segment_count"]
         lists = np.ascontiguousarray(workload.indexed.T, bool)
         for search in searches:
-            body = json.dumps({"keywords": sorted(workload.keywords[number] for number in search)})
-            response, search_calls = cluster.send_request("/v1/search", body)
-            ids = sorted(response["ids"])
-            if list(map(int, ids)) != np.flatnonzero(lists[search].all(axis=0)).tolist():
+            query = " ".join(f'"{workload.keywords[number]}"' for number in search)
+            body = json.dumps({"query": query, "explain": not arguments.no_explain})
+            response, calls = cluster.send_request("/v1/search", body)
+            expected = np.flatnonzero(lists[search].all(axis=0)).tolist()
+            if sorted(map(int, response["ids"])) != expected:
                 raise RuntimeError(f"wrong answer for {body}")
-            _, get_calls = cluster.send_request(f"/v1/documents/{ids[rng.integers(len(ids))]}")
-            observations.append(parse_calls(search_calls, get_calls, version))
-    return observations
+            transcript.append(list(dict.fromkeys(list_evaluations(calls))))
+    scheme = Scheme(arguments.segment_format, resident_count, segment_count, len(workload.indexed))
+    return scheme, transcript
+
+
+def print_recovery(
+    workload: Workload, scheme: Scheme, searches: Integers, guesses: Integers
+) -> None:
+    counts = workload.indexed.sum(axis=0)[searches]
+    ranked_counts = list(count_words(workload.indexed_passages).values())
+    resident_counts = ranked_counts[: scheme.resident_keyword_count]
+    print(f"resident pairs: {sum(resident_counts) / sum(ranked_counts):.0%}")
+    is_recovered = (searches[:, :, None] == guesses[:, None, :]).any(axis=2)
+    for name, is_counted in [
+        ("all", counts >= 0),
+        ("non-resident", counts < min(resident_counts, default=np.inf)),
+        ("rarest", counts.argsort().argsort() == 0),
+    ]:
+        if total := is_counted.sum():
+            constant_count = np.sort(np.bincount(searches[is_counted]))[-TERM_COUNT:].sum()
+            print(
+                f"{name} keywords: {is_recovered[is_counted].mean():.1%} of {total} recovered; "
+                f"the best constant guess gets {constant_count / total:.1%}"
+            )
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the sealdex executable")
     parser.add_argument("corpus", type=Path, help="a JSONL file with a `text` on each line")
-    parser.add_argument("--segment-format", type=int, choices=[5, 6], default=6)
-    parser.add_argument("--keywords", type=int, default=3, help="keywords in each search")
-    parser.add_argument("--searches", type=int, nargs="+", default=[3000, 30_000])
+    parser.add_argument("--segment-format", type=int, choices=[6, 7], default=7)
+    parser.add_argument("--resident-keywords", type=int, default=DEFAULT_RESIDENT_KEYWORD_COUNT)
+    parser.add_argument("--segments", type=int, default=16)
+    parser.add_argument("--searches", type=int, default=30_000)
+    parser.add_argument("--empty-fraction", type=float, default=0.1, help="searches with no match")
+    parser.add_argument("--no-explain", action="store_true", help="do not explain empty results")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument(
-        "--variants", nargs="+", default=[""], help=f"comma-separated sets of {list(VARIANTS)}"
-    )
     parser.add_argument("--transcript", type=Path, help="keeps the recording for the next run")
     return parser.parse_args()
 
 
 def main() -> None:
+    # Collections of the millions of parsed objects would take most of the time.
+    gc.disable()
     arguments = parse_arguments()
-    rng, get_rng = np.random.default_rng(arguments.seed).spawn(2)
-    workload = create_workload(arguments.corpus, rng)
-    shape = (max(arguments.searches), arguments.keywords)
-    searches = draw_searches(workload.indexed, workload.popularity, shape, rng)
+    rng = np.random.default_rng(arguments.seed).spawn(1)[0]
+    workload = create_workload(arguments.corpus, arguments.empty_fraction, rng)
+    searches = draw_searches(workload.indexed, workload, arguments.searches, rng)
     if arguments.transcript and arguments.transcript.exists():
-        observations = pickle.loads(arguments.transcript.read_bytes())
+        scheme, transcript = pickle.loads(arguments.transcript.read_bytes())
     else:
-        observations = record_searches(
-            arguments.binary, arguments.segment_format, workload, searches, get_rng
-        )
+        scheme, transcript = record_searches(arguments, workload, searches)
         if arguments.transcript:
-            arguments.transcript.write_bytes(pickle.dumps(observations))
-    knowledge = build_knowledge(workload, arguments.keywords, rng)
-    best_counts = np.sort(np.bincount(searches.ravel()))[-arguments.keywords :]
-    print(f"the best constant guess: {best_counts.sum() / searches.size:.1%}")
-    for search_count in arguments.searches:
-        # A search that the gateway answers from its cache is invisible, and counts as a miss.
-        visible = [index for index in range(search_count) if observations[index].list_length]
-        for names in arguments.variants:
-            seen = [observations[index] for index in visible]
-            for name in filter(None, names.split(",")):
-                seen = VARIANTS[name](seen)
-            guesses = guess_keywords(seen, knowledge, workload.popularity, "padded-lists" in names)
-            is_correct = (guesses[:, :, None] == searches[visible, None, :]).any(axis=2)
-            rates = is_correct.sum(axis=0) / search_count
-            print(
-                f"{search_count} searches, {len(visible)} visible, {names or 'as recorded'}: "
-                f"{rates.mean():.1%} of keywords, {rates[0]:.1%} of s-terms",
-                flush=True,
-            )
+            arguments.transcript.write_bytes(pickle.dumps((scheme, transcript)))
+    linked = link_searches([parse_search(search, scheme) for search in transcript], scheme)
+    print(f"{scheme}: servers saw {len(linked.searches)} of {len(searches)} searches")
+    if scheme.is_padded and linked.searches:
+        print(f"{linked.column_count} columns, {linked.has_resident_columns=}")
+    knowledge = build_knowledge(workload, scheme, len(searches), rng)
+    print_recovery(workload, scheme, searches, guess_keywords(linked, knowledge, len(searches)))
 
 
 if __name__ == "__main__":

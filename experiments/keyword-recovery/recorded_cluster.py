@@ -119,7 +119,7 @@ def find_free_port() -> int:
 
 
 @contextlib.contextmanager
-def start_cluster(binary: Path) -> Iterator[RecordedCluster]:
+def start_cluster(binary: Path, indexer_settings: dict[str, int]) -> Iterator[RecordedCluster]:
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         listener = socket.create_server((HOST, 0))
@@ -130,6 +130,9 @@ def start_cluster(binary: Path) -> Iterator[RecordedCluster]:
             f"--gateways={HOST}:{gateway_port}",
         ]
         subprocess.run([binary, "init", directory, *addresses], check=True, capture_output=True)
+        settings_path = directory / "gateway-1/gateway.json"
+        settings = json.loads(settings_path.read_text()) | {"indexer": indexer_settings}
+        settings_path.write_text(json.dumps(settings))
         cluster = RecordedCluster(directory, server_port, gateway_port)
 
         context = create_tls_context(directory / "server-1/server.json", ssl.Purpose.CLIENT_AUTH)

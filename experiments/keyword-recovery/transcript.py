@@ -1,159 +1,198 @@
-"""Parses the calls of one conjunctive search in segment format 5 or 6. It uses no key."""
+"""Parses the calls of conjunctive searches in segment format 6 or 7. It uses no secret key."""
 
 import io
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import cache, reduce
+from operator import and_
 
-import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from recorded_cluster import Call
-from workload import Integers
 
 EVALUATE = 0
-SCAN, PROBE, READ_IDS = 2, 3, 4
+SCAN, PROBE = 2, 3
 TOKEN_BYTES = 16
-# With IDs of this length, a format 5 ID cell has as many bytes before its tag.
-ID_BYTES = 12
-MIN_BLOCK_BYTES = 1024
+TAG_BYTES = 8
+ADDRESS_BYTES = 7
+POSTING_BYTES = 3
+MIN_COLUMN_LENGTH = 8
+
+# A segment's ID, its concatenated requests, and their replies unless they are to probes.
+Evaluation = tuple[bytes, bytes, bytes]
+
+
+@dataclass(frozen=True)
+class Scheme:
+    """The public parameters of the index."""
+
+    segment_format: int
+    resident_keyword_count: int
+    segment_count: int
+    document_count: int
+
+    @property
+    def is_padded(self) -> bool:
+        """Whether lists are padded, and columns are shared by several x-terms."""
+        return self.segment_format >= 7
+
+
+@dataclass(slots=True)
+class Column:
+    """A pair list of format 6, or a filter column of format 7."""
+
+    index: int
+    token: bytes
+    # A bit for each position of the list, or None if the list has no such column.
+    bits: int | None = None
+
+
+@dataclass(slots=True)
+class Scan:
+    token: bytes
+    length: int
+    columns: list[Column]
+
+    def compute_survivors(self) -> int:
+        columns = (column.bits for column in self.columns if column.bits is not None)
+        return reduce(and_, columns, (1 << self.length) - 1)
+
+
+@dataclass(slots=True)
+class SegmentView:
+    """One search in one segment. The scans after the first explain an empty result."""
+
+    scans: list[Scan] = field(default_factory=list)
+    # The concatenated addresses of each probe.
+    probes: list[bytes] = field(default_factory=list)
+
+
+# By segment ID.
+Observation = dict[bytes, SegmentView]
 
 
 class Message(io.BytesIO):
     def read_varint(self) -> int:
         value = shift = 0
-        while True:
-            (byte,) = self.read(1)
+        while (byte := self.read_integer(1)) >= 0x80:
             value |= (byte & 0x7F) << shift
             shift += 7
-            if byte < 0x80:
-                return value
+        return value | byte << shift
 
-    def read_identifier(self, length: int) -> int:
-        """Consumes `length` pseudorandom bytes and returns the first 7 as an integer."""
-        return int.from_bytes(self.read(length)[:7], "little")
+    def read_integer(self, length: int) -> int:
+        return int.from_bytes(self.read(length), "little")
 
-
-@dataclass
-class Observation:
-    """What the server saw of one search, and of the get that followed it."""
-
-    s_token: int = 0
-    list_length: int = 0
-    pair_tokens: list[int] = field(default_factory=list)
-    # By x-term index, for each applied pair list: its size, or -1 if the reply lacks it.
-    pair_counts: dict[int, int] = field(default_factory=dict)
-    # Candidates by probed x-terms.
-    addresses: Integers = field(default_factory=lambda: np.zeros((0, 0), np.int64))
-    # Whether the addresses of a row belong to one document.
-    has_common_order: bool = True
-    # Format 5 only: the encrypted ID of each result, and its row in `addresses`.
-    results: list[int] = field(default_factory=list)
-    result_rows: list[int] = field(default_factory=list)
-    get_request: bytes = b""
+    def read_string(self) -> bytes:
+        return self.read(min(self.read_varint(), 1 << 30))
 
 
-def list_evaluations(calls: list[Call]) -> Iterator[tuple[Message, Message]]:
-    """Yields the segment request and the segment reply of each call that has exactly one."""
-    for request, response in calls:
-        if request[:2] == bytes([EVALUATE, 1]):
-            body = Message(request[2 + TOKEN_BYTES :])
-            yield Message(body.read(body.read_varint())), find_segment_reply(response)
-
-
-def find_segment_reply(response: bytes) -> Message:
-    """Skips the witness, whose encoding depends on the version, up to a list of one `Ok`."""
-    message = Message(response)
+def find_replies(response: bytes, count: int) -> list[bytes]:
+    """Skips the witness, whose encoding depends on the version, up to a list of `count` `Ok`s."""
     start = 0
-    while True:
-        start = response.index(b"\x01\x00", start) + 1
-        message.seek(start + 1)
-        if message.read_varint() + message.tell() == len(response):
-            return message
+    while start := response.find(bytes([count, 0]), start) + 1:
+        message = Message(response[start:] + b"\xff")
+        replies = [message.read_string() for _ in range(count) if message.read(1) == b"\0"]
+        if len(replies) == count and all(replies) and message.read() == b"\xff":
+            return replies
+    return []
 
 
-def read_pair_count(reply: Message, list_length: int) -> int:
-    """Consumes a pair list and returns its size. Returns -1 for a matrix chunk, which is masked."""
-    position_count = reply.read_varint()
-    stored_count = min(position_count, list_length - position_count)
+def list_evaluations(calls: list[Call]) -> Iterator[Evaluation]:
+    for payload, response in calls:
+        request = Message(payload)
+        if request.read_varint() == EVALUATE and (count := request.read_varint()):
+            for reply in find_replies(response, count):
+                segment, body = request.read(TOKEN_BYTES), request.read_string()
+                yield segment, body, b"" if body[0] == PROBE else reply
+
+
+@cache
+def compute_mask(segment: bytes, token: bytes, length: int) -> int:
+    """Returns `length` bytes of the public hash that masks the positions of `token`."""
+    counters = range(2, 2 + (length + 15) // 16)
+    value = int.from_bytes(token, "little")
+    inputs = b"".join((value ^ counter).to_bytes(16, "little") for counter in counters)
+    outputs = Cipher(algorithms.AES(segment), modes.ECB()).encryptor().update(inputs)
+    return int.from_bytes(inputs[:length], "little") ^ int.from_bytes(outputs[:length], "little")
+
+
+def read_chunk(reply: Message, mask: int, column_bytes: int, chunk_bits: int) -> list[int]:
+    """Returns each column of a chunk of at least `2 ** chunk_bits` bytes, under `mask`."""
+    column_count = 1 << max(0, chunk_bits + 1 - column_bytes.bit_length())
+    return [reply.read_integer(column_bytes) ^ mask for _ in range(column_count)]
+
+
+def read_pair_list(reply: Message, length: int) -> int | None:
+    """Decodes a bitmap or an Elias-Fano code. Returns None if the bytes are neither."""
+    count, all_bits = reply.read_varint(), (1 << length) - 1
+    stored_count = min(count, length - count)
     if stored_count <= 0:
-        return position_count if position_count == list_length else -1
-    low_bits = (list_length // stored_count).bit_length() - 1
-    bit_count = stored_count * (low_bits + 1) + (list_length >> low_bits)
-    if low_bits < (4 if list_length >= 8192 else 2):
-        stored_count, low_bits, bit_count = position_count, 0, list_length
-    unary_part = (
-        int.from_bytes(reply.read((bit_count + 7) // 8), "little") >> stored_count * low_bits
-    )
-    return position_count if unary_part.bit_count() == stored_count else -1
+        return {0: 0, length: all_bits}.get(count)
+    width = (length // stored_count).bit_length() - 1
+    if width < (4 if length >= 8192 else 2):
+        bits = reply.read_integer((length + 7) // 8)
+    else:
+        code = reply.read_integer((stored_count * (width + 1) + (length >> width) + 7) // 8)
+        unary = bin(code >> stored_count * width)[::-1]
+        bits = 0
+        for index, offset in enumerate(offset for offset, bit in enumerate(unary) if bit == "1"):
+            bits |= 1 << ((offset - index) << width | (code >> index * width) % (1 << width))
+        bits ^= all_bits * (stored_count < count)
+    return bits if bits.bit_count() == count and bits <= all_bits else None
 
 
-def parse_scan(request: Message, reply: Message, version: int, seen: Observation) -> None:
-    seen.s_token = request.read_identifier(TOKEN_BYTES)
-    if version == 6:
-        request.read_varint()
-    for _ in range(request.read_varint()):
-        request.read(2)
-        seen.pair_tokens.append(request.read_identifier(TOKEN_BYTES))
-    seen.list_length = reply.read_varint()
+def read_format_6_reply(reply: Message, segment: bytes, scan: Scan, scheme: Scheme) -> None:
     applied_mask = reply.read_varint()
-    for index in range(len(seen.pair_tokens)):
-        if applied_mask >> index & 1:
-            is_readable = version == 6 and -1 not in seen.pair_counts.values()
-            seen.pair_counts[index] = (
-                read_pair_count(reply, seen.list_length) if is_readable else -1
-            )
+    columns = [column for index, column in enumerate(scan.columns) if applied_mask >> index & 1]
+    start = reply.tell()
+    for column in columns:
+        column.bits = read_pair_list(reply, scan.length)
+    survivors = scan.compute_survivors()
+    unit_count = ((survivors | survivors >> 1) & 4**scan.length // 3).bit_count()
+    unit_bytes = ((scheme.document_count // scheme.segment_count).bit_length() + 3) // 4
+    end = reply.seek(unit_count * unit_bytes + TAG_BYTES, io.SEEK_CUR)
+    if any(column.bits is None or end != len(reply.getvalue()) for column in columns):
+        # The reply has matrix chunks. A server finds the column through a salt in its file; here
+        # it is the sparsest one, because the others stay masked.
+        reply.seek(start)
+        column_bytes = (scan.length + 7) // 8
+        for column in columns:
+            mask = compute_mask(segment, column.token, column_bytes)
+            bits = min(read_chunk(reply, mask, column_bytes, 5), key=int.bit_count)
+            column.bits = bits % (1 << scan.length)
 
 
-def read_addresses(request: Message, term_count: int, address_bytes: int) -> Integers:
-    candidate_count = request.read_varint()
-    rows = np.frombuffer(request.read(), np.uint8).reshape(candidate_count, -1)
-    fields = rows[:, : term_count * address_bytes].reshape(-1, term_count, address_bytes)
-    return fields.astype(np.int64) @ (256 ** np.arange(address_bytes))
+def read_format_7_reply(reply: Message, segment: bytes, scan: Scan) -> None:
+    column_bytes = (scan.length + 7) // 8
+    for column in scan.columns if scan.length >= MIN_COLUMN_LENGTH else []:
+        mask = compute_mask(segment, column.token, column_bytes)
+        chunk = read_chunk(reply, mask, column_bytes, 4)
+        column.bits = chunk[column.index % len(chunk)] % (1 << scan.length)
+    length = scan.compute_survivors().bit_count() * POSTING_BYTES + TAG_BYTES
+    if len(reply.read(length)) != length:
+        raise ValueError("a scan reply does not have format 7")
 
 
-def parse_blind_probe(request: Message, seen: Observation) -> None:
-    """Adds a column to `seen.addresses` for each of the concatenated format 6 probes."""
-    probes = request.getvalue()
-    probe_bytes = 7 * request.read_varint() + request.tell()
-    starts = range(0, len(probes), probe_bytes)
-    bodies = (Message(probes[start + 1 : start + probe_bytes]) for start in starts)
-    seen.addresses = np.hstack([read_addresses(body, 1, 7) for body in bodies])
-    seen.has_common_order = False
+def parse_evaluation(evaluation: Evaluation, scheme: Scheme, view: SegmentView) -> None:
+    segment, request, reply = evaluation[0], Message(evaluation[1]), Message(evaluation[2])
+    while (opcode := request.read_integer(1)) in (SCAN, PROBE):
+        if opcode == PROBE:
+            view.probes.append(request.read(request.read_varint() * ADDRESS_BYTES))
+            continue
+        token, _ = request.read(TOKEN_BYTES), request.read_varint()
+        count = request.read_varint()
+        columns = [Column(request.read_integer(2), request.read(TOKEN_BYTES)) for _ in range(count)]
+        scan = Scan(token, reply.read_varint(), columns)
+        if not 0 < scan.length < 2**32 - 1:
+            return
+        view.scans.append(scan)
+        if scheme.segment_format == 6:
+            read_format_6_reply(reply, segment, scan, scheme)
+        else:
+            read_format_7_reply(reply, segment, scan)
 
 
-def parse_released_probe(request: Message, reply: Message, seen: Observation) -> None:
-    """Assumes that the format 5 probe asks for all IDs, and that its addresses have 4 bytes."""
-    request.read(1)
-    seen.addresses = read_addresses(request, request.read_varint(), 4)
-    row = 0
-    while code := reply.read_varint():
-        gap, has_id = divmod(code - 1, 2)
-        row += gap
-        reply.read(8)
-        if has_id:
-            seen.results.append(reply.read_identifier(ID_BYTES + 8))
-            seen.result_rows.append(row)
-
-
-def parse_ids(request: Message, reply: Message, seen: Observation) -> None:
-    for index in range(request.read_varint()):
-        seen.results.append(reply.read_identifier(ID_BYTES))
-        if index % 64 == 63:
-            reply.read(9)
-
-
-def parse_calls(search_calls: list[Call], get_calls: list[Call], version: int) -> Observation:
-    seen = Observation()
-    for request, reply in list_evaluations(search_calls):
-        (opcode,) = request.read(1)
-        if opcode == SCAN:
-            parse_scan(request, reply, version, seen)
-        elif opcode == PROBE and version == 6:
-            parse_blind_probe(request, seen)
-        elif opcode == PROBE:
-            parse_released_probe(request, reply, seen)
-        elif opcode == READ_IDS:
-            parse_ids(request, reply, seen)
-    # A lookup identifies a document. Without one, the first block that is read narrows it down.
-    lookups = [request.read() for request, _ in list_evaluations(get_calls)]
-    reads = [request for request, response in get_calls if len(response) >= MIN_BLOCK_BYTES]
-    seen.get_request = next(iter(lookups + reads), b"")
-    return seen
+def parse_search(evaluations: list[Evaluation], scheme: Scheme) -> Observation:
+    observation: Observation = {}
+    for evaluation in evaluations:
+        parse_evaluation(evaluation, scheme, observation.setdefault(evaluation[0], SegmentView()))
+    return {segment: view for segment, view in observation.items() if view.scans}
