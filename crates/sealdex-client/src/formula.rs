@@ -2,16 +2,23 @@
 
 use std::ops::RangeInclusive;
 
+use foldhash::HashSet;
 use sealdex_scheme::keys::Keys;
 use sealdex_scheme::search::{Formula, Terms};
-use sealdex_text::query::Query;
+use sealdex_scheme::segment::DateKind;
+use sealdex_text::query::{self, Pattern, Query};
 
-/// A part of a query that no posting list decides.
+/// A part of a query that no keyword decides.
 #[derive(Clone, Debug)]
 pub(crate) enum Condition {
     Days(RangeInclusive<i32>),
-    /// Only the document's record can tell.
-    Check,
+    /// The leaf of the query, which tests these dates.
+    FurtherDays(Box<Query>, DateKind, RangeInclusive<i32>),
+    /// A prefix or a pattern. A plan sets `query_index`.
+    Text {
+        leaf: Box<Query>,
+        query_index: usize,
+    },
 }
 
 /// Some of the keywords that a caller is denied: those of one field, or those that are not one term.
@@ -22,17 +29,46 @@ pub(crate) struct Wall {
     pub key: u128,
 }
 
-/// Converts `query`, whose prefixes must be expanded.
+/// Returns the pattern of `leaf`, if it is a check of one.
+pub(crate) fn get_pattern(leaf: &Query) -> Option<&Pattern> {
+    let Query::Check(check) = leaf else { return None };
+    if let query::Condition::Pattern(pattern) = &check.0 { Some(pattern) } else { None }
+}
+
+/// Converts `query`. It omits the terms that a pattern implies, so servers never receive those.
 pub(crate) fn convert_query(keys: &Keys, query: &Query) -> Formula<Condition> {
     let convert_part = |part| convert_query(keys, part);
     match query {
         Query::Term(term) => Formula::Terms(Terms::from_keyword(keys, term.as_bytes())),
-        Query::Prefix(_) => unreachable!("the query has an unexpanded prefix"),
+        Query::Prefix(_) => Formula::Condition(Condition::from_text(query)),
         Query::Date(days) => Formula::Condition(Condition::Days(days.clone())),
-        Query::Check(_) => Formula::Condition(Condition::Check),
+        Query::Check(check) => Formula::Condition(match &check.0 {
+            query::Condition::Pattern(_) => Condition::from_text(query),
+            query::Condition::AnyDate(days) => {
+                Condition::FurtherDays(query.clone().into(), DateKind::Own, days.clone())
+            }
+            query::Condition::AnyFileDate(days) => {
+                Condition::FurtherDays(query.clone().into(), DateKind::File, days.clone())
+            }
+        }),
         Query::Not(part) => Formula::Not(Box::new(convert_query(keys, part))),
-        Query::All(parts) => Formula::All(parts.iter().map(convert_part).collect()),
+        Query::All(parts) => {
+            let mut implied = HashSet::default();
+            for pattern in parts.iter().filter_map(get_pattern) {
+                if let Query::All(terms) = pattern.build_candidate_query() {
+                    implied.extend(terms);
+                }
+            }
+            let needed = parts.iter().filter(|&part| !implied.contains(part));
+            Formula::All(needed.map(convert_part).collect())
+        }
         Query::Any(parts) => Formula::from_alternatives(parts.iter().map(convert_part)),
+    }
+}
+
+impl Condition {
+    fn from_text(leaf: &Query) -> Self {
+        Self::Text { leaf: leaf.clone().into(), query_index: 0 }
     }
 }
 

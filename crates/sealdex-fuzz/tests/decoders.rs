@@ -42,7 +42,7 @@ fn open_segment() -> Searcher {
         &create_keys(),
         [3; 16],
         &Multiples,
-        &BuildOptions { resident_keyword_count: 0 },
+        &BuildOptions { resident_keyword_count: 0, ..BuildOptions::default() },
     );
     InProcessSearcher::open(&create_keys(), file).unwrap()
 }

@@ -14,10 +14,6 @@ pub const MAX_FILE_NAME_BYTES: usize = 4096;
 pub const MAX_SEARCH_KEYWORDS: usize = 4096;
 /// IDs in a page. A search without a limit streams any number.
 pub const MAX_PAGE_IDS: usize = 1_000_000;
-/// Records that a search reads to count the matches of phrases, if it also has a page.
-pub const MAX_CHECKS_FOR_COUNT: usize = 20_000;
-/// Records that a search may read in vain to fill one page.
-pub const MAX_MISMATCHES_FOR_PAGE: usize = 100_000;
 /// Postings that the large searches of a client have requested and not yet decoded.
 pub const MAX_POSTINGS_IN_FLIGHT: usize = 32 << 20;
 /// How long a search waits for the outdated documents that it depends on to be indexed again.

@@ -13,7 +13,7 @@ const OBJECT_VERSION: u8 = 1;
 const MESSAGE_VERSION: u8 = 2;
 const SALT_BYTES: usize = 16;
 const HEADER_BYTES: usize = 1 + SALT_BYTES;
-const TAG_BYTES: usize = 16;
+pub(crate) const TAG_BYTES: usize = 16;
 const LENGTH_BYTES: usize = 4;
 /// Plaintext bytes in one independently readable block of an object.
 const BLOCK_BYTES: usize = 16 * 1024 - TAG_BYTES;
@@ -135,28 +135,31 @@ impl ObjectCipher {
     }
 }
 
-struct Cipher(LessSafeKey);
+pub(crate) struct Cipher(LessSafeKey);
 
 impl Cipher {
-    fn new(keys: &Keys, purpose: Purpose, scope: &[u8]) -> Self {
+    pub fn new(keys: &Keys, purpose: Purpose, scope: &[u8]) -> Self {
         let key = UnboundKey::new(&AES_256_GCM, keys.derive_key(purpose, scope).as_bytes());
         Self(LessSafeKey::new(key.expect("derived keys have 256 bits")))
     }
 
     /// Encrypts `buffer[start..]` and appends its tag.
     fn encrypt_suffix(&self, index: u64, associated: &[u8], buffer: &mut Vec<u8>, start: usize) {
-        let tag = self
-            .0
-            .seal_in_place_separate_tag(
-                build_nonce(index),
-                Aad::from(associated),
-                &mut buffer[start..],
-            )
-            .expect("the plaintext is within the length limit of AES-GCM");
-        buffer.extend(tag.as_ref());
+        buffer.extend([0; TAG_BYTES]);
+        self.encrypt_in_place(index, associated, &mut buffer[start..]);
     }
 
-    fn decrypt_into(
+    /// Encrypts `buffer`, whose last bytes are replaced by the tag.
+    pub fn encrypt_in_place(&self, index: u64, associated: &[u8], buffer: &mut [u8]) {
+        let (plaintext, tag) = buffer.split_at_mut(buffer.len() - TAG_BYTES);
+        let sealed =
+            self.0.seal_in_place_separate_tag(build_nonce(index), Aad::from(associated), plaintext);
+        tag.copy_from_slice(
+            sealed.expect("the plaintext is within the length limit of AES-GCM").as_ref(),
+        );
+    }
+
+    pub fn decrypt_into(
         &self,
         index: u64,
         associated: &[u8],

@@ -105,6 +105,10 @@ pub enum Purpose {
     ResidentIndex = 46,
     /// Encrypts the tables and resident indexes that a gateway keeps on its disk.
     DiskCache = 47,
+    /// Maps the names of a segment's text lists to their dictionary entries.
+    TextName = 48,
+    /// Encrypts a segment's text lists.
+    TextBlock = 49,
 }
 
 /// The keyed hash of a document ID. Only the trusted side sees it.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::format::cross_tags::ADDRESS_BYTES;
+use crate::format::layout::TEXT_BLOCK_BYTES;
 use crate::format::list::ListShape;
 use crate::format::wire::{
     MalformedMessage, REPLY_LIMIT_UNIT, Selector, opcode, take_array, take_bytes, take_varint,
@@ -12,8 +13,14 @@ pub(crate) enum Request<'a> {
     Summary,
     Scan(ScanRequest<'a>),
     Probe(ProbeRequest<'a>),
-    /// A range of the attachment.
-    Read(Range<usize>),
+    Read(Region, Range<usize>),
+}
+
+/// A region that clients read by range.
+#[derive(Clone, Copy)]
+pub(crate) enum Region {
+    Attachment,
+    TextBlocks,
 }
 
 impl<'a> Request<'a> {
@@ -26,7 +33,12 @@ impl<'a> Request<'a> {
             [opcode::PROBE] => ProbeRequest::parse(input).map(Self::Probe),
             [opcode::READ] => {
                 let offset = take_varint(input)? as usize;
-                Ok(Self::Read(offset..offset + take_varint(input)? as usize))
+                Ok(Self::Read(Region::Attachment, offset..offset + take_varint(input)? as usize))
+            }
+            [opcode::READ_TEXT] => {
+                let offset = take_varint(input)? as usize * TEXT_BLOCK_BYTES;
+                let length = take_varint(input)? as usize * TEXT_BLOCK_BYTES;
+                Ok(Self::Read(Region::TextBlocks, offset..offset + length))
             }
             _ => Err(MalformedMessage("the opcode is unknown")),
         }

@@ -11,7 +11,7 @@ use crate::format::cipher::PublicHash;
 use crate::format::layout::{HEADER_BYTES, Header, Layout};
 use crate::format::wire::{MAX_READ_BYTES, MalformedMessage, write_varint};
 use crate::probe::ProbeEvaluator;
-use crate::request::Request;
+use crate::request::{Region, Request};
 use crate::scan::ScanEvaluator;
 use crate::view::{SegmentView, check_reply_length};
 
@@ -144,8 +144,8 @@ fn evaluate_batch(
         match request {
             Request::Scan(request) => scans.push(request),
             Request::Probe(request) => probes.push(request),
-            Request::Read(range) => {
-                view.file.prefetch_range(locate_attached_range(view, range)?, range.len())
+            Request::Read(region, range) => {
+                view.file.prefetch_range(locate_range(view, *region, range)?, range.len())
             }
             Request::Summary => {}
         }
@@ -164,8 +164,8 @@ fn evaluate_batch(
                 scan_index += 1;
             }
             Request::Probe(request) => probe.write_reply(request, replies),
-            Request::Read(range) => {
-                let offset = locate_attached_range(view, range)?;
+            Request::Read(region, range) => {
+                let offset = locate_range(view, *region, range)?;
                 replies.extend_from_slice(view.file.read_bytes(offset, range.len())?);
             }
             Request::Summary => read_summary(view, replies)?,
@@ -175,15 +175,20 @@ fn evaluate_batch(
     Ok(())
 }
 
-/// Returns the payload offset of `range` of the attachment.
-fn locate_attached_range(
+/// Returns the payload offset of `range` of `region`.
+fn locate_range(
     view: &SegmentView,
+    region: Region,
     range: &Range<usize>,
 ) -> Result<usize, MalformedMessage> {
-    if range.end > view.layout.attachment.len() || range.len() > MAX_READ_BYTES {
-        return Err(MalformedMessage("a read exceeds the attachment or 16 MiB"));
+    let region = match region {
+        Region::Attachment => &view.layout.attachment,
+        Region::TextBlocks => &view.layout.text_blocks,
+    };
+    if range.end > region.len() || range.len() > MAX_READ_BYTES {
+        return Err(MalformedMessage("a read exceeds its region or 16 MiB"));
     }
-    Ok(view.layout.attachment.start + range.start)
+    Ok(region.start + range.start)
 }
 
 fn read_summary(view: &mut SegmentView, reply: &mut Vec<u8>) -> Result<(), IndexError> {

@@ -23,10 +23,9 @@ mod normalize;
 pub mod previous_version;
 pub mod query;
 mod restore;
-mod stream;
+pub mod stream;
 pub mod term;
 mod tokenizer;
-mod vocabulary;
 
 pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words};
 pub use date::DocumentDate;
@@ -38,8 +37,6 @@ pub use extracted::{ExtractedText, FileDate, FileFields, Member};
 pub use label::{list_implied_labels, may_imply_labels};
 pub use normalize::normalize_keyword;
 pub use restore::restore_text;
-pub use stream::visit_adjacent_words;
-pub use vocabulary::Vocabulary;
 
 /// Separates the parts of an extracted text, such as a message and its attachment. No phrase spans it.
 pub const PART_SEPARATOR: char = '\u{1e}';

@@ -69,7 +69,7 @@ impl Query {
     /// Returns a query that each document of that version matches if reindexing may change whether
     /// it matches `self`.
     pub fn select_affected_documents(&self) -> Self {
-        let has_checks = !self.list_checks().is_empty();
+        let has_checks = self.has_leaf(|leaf| matches!(leaf, Self::Check(_)));
         let mut changes = Vec::new();
         let mut dates = Vec::new();
         self.visit_leaves(&mut |leaf| match leaf {

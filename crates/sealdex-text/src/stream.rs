@@ -5,8 +5,10 @@ const GAP: u32 = 1;
 const JOINED_WORD: u32 = 2;
 const FIRST_WORD: u32 = 3;
 
+/// An element of a token stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Symbol {
+#[allow(missing_docs, reason = "the variants describe their fields")]
+pub enum Symbol {
     /// The word with this index takes the next position.
     Word(u32),
     /// The next `token_count` words also read as the word `word_index`. One may lie inside another.
@@ -18,7 +20,7 @@ pub(crate) enum Symbol {
 }
 
 impl Symbol {
-    pub fn append_to(self, stream: &mut Vec<u8>) {
+    pub(crate) fn append_to(self, stream: &mut Vec<u8>) {
         let mut append_number = |mut number: u32| {
             while number >= 0x80 {
                 stream.push(number as u8 | 0x80);
@@ -37,40 +39,10 @@ impl Symbol {
     }
 }
 
-pub(crate) fn iter_symbols(mut stream: &[u8]) -> impl Iterator<Item = Symbol> {
+/// Decodes `stream`.
+#[inline]
+pub fn iter_symbols(mut stream: &[u8]) -> impl Iterator<Item = Symbol> {
     std::iter::from_fn(move || split_symbol(&mut stream))
-}
-
-/// Calls `on_pair` with the indexes of any two words of `stream` that a phrase can match in a row.
-pub fn visit_adjacent_words(stream: &[u8], mut on_pair: impl FnMut(u32, u32)) {
-    // The word and the joined words that end here.
-    let mut previous = Vec::new();
-    // The joined words that have begun, and the number of their tokens that remain.
-    let mut joined: Vec<(u32, u32)> = Vec::new();
-    for symbol in iter_symbols(stream) {
-        if let Symbol::Word(word_index) | Symbol::JoinedWord { word_index, .. } = symbol {
-            previous.iter().for_each(|&first| on_pair(first, word_index));
-        }
-        match symbol {
-            Symbol::Word(word_index) => {
-                let ended = joined.extract_if(.., |(_, remaining_count)| {
-                    *remaining_count -= 1;
-                    *remaining_count == 0
-                });
-                previous.clear();
-                previous.push(word_index);
-                previous.extend(ended.map(|(word_index, _)| word_index));
-            }
-            Symbol::JoinedWord { word_index, token_count } => {
-                joined.push((word_index, token_count))
-            }
-            Symbol::Gap => {}
-            Symbol::PartEnd => {
-                previous.clear();
-                joined.clear();
-            }
-        }
-    }
 }
 
 /// Like [`iter_symbols`], but skips most words that are not among `word_indexes`. Each symbol comes

@@ -3,6 +3,7 @@
 
 use compact_str::CompactString;
 
+use crate::amount::is_currency_symbol;
 use crate::limits::MAX_TERM_BYTES;
 
 /// A string under which documents are indexed.
@@ -65,6 +66,12 @@ pub(crate) fn build_possible_term(word: &str) -> Term {
 /// Whether `term` is neither a label nor a word of the text.
 pub fn is_internal(term: &[u8]) -> bool {
     term.first().is_some_and(u8::is_ascii_uppercase)
+}
+
+/// Whether a prefix by itself can stand for `word`. A compound is found through its first word.
+pub fn can_match_prefix(word: &[u8]) -> bool {
+    word.iter().all(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
+        || str::from_utf8(word).is_ok_and(|word| word.starts_with(is_currency_symbol))
 }
 
 /// Whether `term` is of a field, a date or a warning, which an outdated document lacks.

@@ -1,12 +1,12 @@
 //! The typed query syntax. What queries match is tested on records, in `sealdex-client`.
 
 use rand::prelude::*;
+use sealdex_text::limits;
 use sealdex_text::query::SyntaxProblem::*;
 use sealdex_text::query::{
     Query, QueryError, QueryHint, check_query_argument, join_arguments, list_hints,
     list_required_operands, parse_denied_keyword, parse_legacy_query, parse_query,
 };
-use sealdex_text::{Vocabulary, limits};
 
 fn build_terms<const N: usize>(terms: [&str; N]) -> [Query; N] {
     terms.map(Query::from_term)
@@ -233,21 +233,9 @@ fn an_argument_with_spaces_and_no_operator_is_one_term() {
 }
 
 #[test]
-fn expansions_are_padded_and_limited() {
-    let words =
-        Vec::from_iter((0..=limits::MAX_PREFIX_EXPANSIONS).map(|index| format!("w{index}")));
-    let vocabulary =
-        Vocabulary::open(Vocabulary::build(words.iter().map(String::as_bytes))).unwrap();
-    let expand_query = |query| parse_query(query).unwrap().expand_prefixes(&[&vocabulary], false);
-    // Two more terms are the label that the prefix spells and the marker of documents with text.
-    for (query, expected_count) in [("x*", 4 + 2), ("w999*", 16 + 2), ("w9*", 2048 + 2)] {
-        let mut term_count = 0;
-        expand_query(query).unwrap().visit_leaves(&mut |_| term_count += 1);
-        assert_eq!(term_count, expected_count, "{query}");
-    }
-    assert_eq!(expand_query("w*"), Err(QueryError::TooManyExpansions { prefix: "w".into() }));
-    let broad = parse_query("w* indemn*").unwrap();
-    broad.expand_prefixes(&[&vocabulary], true).unwrap();
+fn only_prefixes_that_need_positions_are_limited() {
+    assert_eq!(parse_query("w* indemn*").unwrap().check_prefix_lengths(50_000_000), Ok(()));
+    let broad = parse_query("w* w/5 indemn*").unwrap();
     assert_eq!(broad.check_prefix_lengths(100_000), Ok(()));
     assert_eq!(
         broad.check_prefix_lengths(50_000_000),

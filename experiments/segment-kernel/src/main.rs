@@ -85,7 +85,7 @@ fn compare_options(
 ) -> anyhow::Result<()> {
     let pair_count = sources.iter().map(Source::count_pairs).sum::<usize>() as f64;
     for &resident_keyword_count in &arguments.resident_counts {
-        let options = BuildOptions { resident_keyword_count };
+        let options = BuildOptions { resident_keyword_count, ..BuildOptions::default() };
         let (mut cpu_time, mut wall_time, mut file_bytes) = (Duration::ZERO, Duration::ZERO, 0);
         let initial_memory = read_memory_mebibytes("VmRSS:");
         let (mut searchers, mut peak_memory) = (Vec::new(), None);

@@ -6,18 +6,16 @@ use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::command::Upload;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
-use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::DocumentHash;
-use sealdex_scheme::segment::{BuildOptions, SegmentSource, build_segment};
-use sealdex_text::Vocabulary;
+use sealdex_scheme::segment::{BuildOptions, SegmentSource, SourceText, build_segment};
+use sealdex_text::DocumentDate;
 
 use super::contents::{Repacking, RunRecords, pack_contents};
 use super::{Indexer, policy};
 use crate::Result;
 use crate::cluster::{ObjectWriter, run_blocking};
 use crate::snapshot::{
-    HashedRecord, PairFilter, PurgePoint, RecordLocation, RunDescriptor, RunFormat, RunSections,
-    RunTable,
+    HashedRecord, PurgePoint, RecordLocation, RunDescriptor, RunFormat, RunSections, RunTable,
 };
 
 const MAX_CONCURRENT_RUNS: usize = 10;
@@ -51,9 +49,33 @@ impl SegmentSource for LocatedRecords {
     fn get_keywords(&self, ordinal: u32) -> impl Iterator<Item = &[u8]> {
         self.0[ordinal as usize].0.record.get_header().iter_keywords()
     }
+
+    fn get_text(&self, ordinal: u32) -> Option<SourceText<'_>> {
+        let details = self.0[ordinal as usize].0.record.get_details()?;
+        let mut own_days = Vec::from_iter(details.dates.iter().map(|date| date.get_day()));
+        let file_dates = details.fields.dates.iter().copied().map(DocumentDate::from);
+        let mut file_days = Vec::from_iter(file_dates.map(|date| date.get_day()));
+        // A query for either kind also matches the first date, and one for file dates the own ones.
+        if file_days == own_days {
+            file_days.clear();
+        }
+        if own_days.len() == 1 {
+            own_days.clear();
+        }
+        Some(SourceText {
+            word_count: details.word_count,
+            stream: details.stream,
+            own_days,
+            file_days,
+        })
+    }
 }
 
-pub(super) fn count_pairs<'a>(records: impl IntoIterator<Item = &'a HashedRecord>) -> u64 {
+pub(super) fn count_weighted_pairs<'a>(records: impl IntoIterator<Item = &'a HashedRecord>) -> u64 {
+    records.into_iter().map(|hashed| hashed.record.count_weighted_pairs()).sum()
+}
+
+fn count_pairs<'a>(records: impl IntoIterator<Item = &'a HashedRecord>) -> u64 {
     records.into_iter().map(|hashed| u64::from(hashed.record.get_header().keyword_count)).sum()
 }
 
@@ -119,7 +141,7 @@ impl Indexer {
     ) -> Result<BuiltRun> {
         let RunRecords { records, mut uploads, has_foreign_content } = run;
         let (id, document_count) = (RunId::generate(), records.len() as u32);
-        let (manifest, pair_count, mut objects, (data, format, located)) =
+        let (manifest, pair_count, mut objects, (data, sections, located)) =
             run_blocking(usize::MAX, move || {
                 let extents =
                     records.iter().flat_map(|hashed| hashed.record.get_content_extents().0);
@@ -140,13 +162,17 @@ impl Indexer {
         };
         let write_segment = async move {
             match needs_segment {
-                true => self.write_segment(session, id, shard, located, pair_count).await,
+                true => {
+                    self.write_segment(session, id, shard, located, sections.weighted_pair_count)
+                        .await
+                }
                 false => Ok(SegmentLayout::ABSENT),
             }
         };
         let ((data, data_uploads), segment) = tokio::try_join!(write_data, write_segment)?;
         objects.extend(data.iter_objects());
         uploads.extend(data_uploads);
+        let format = RunFormat::Segment7(sections);
         let descriptor =
             RunDescriptor { document_count, pair_count, data, has_foreign_content, purged, format };
         Ok(BuiltRun { id, shard, descriptor, segment, manifest, objects, uploads })
@@ -159,12 +185,15 @@ impl Indexer {
         run: RunId,
         shard: Shard,
         records: LocatedRecords,
-        pair_count: u64,
+        weighted_pair_count: u64,
     ) -> Result<SegmentLayout> {
-        let weight = policy::get_weight(records.0.len() as u64, pair_count);
+        let weight = policy::get_weight(records.0.len() as u64, weighted_pair_count);
         let _memory = self.workers.reserve_memory(weight).await?;
         let (id, keys) = (SegmentId::generate(), self.cluster.keys.derive_run_keys(run.0));
-        let options = BuildOptions { resident_keyword_count: self.config.resident_keyword_count };
+        let options = BuildOptions {
+            resident_keyword_count: self.config.resident_keyword_count,
+            ..BuildOptions::default()
+        };
         let build = move || build_segment(&keys, id.0, &records, &options);
         let bytes =
             self.workers.run_build(weight, self.snapshots.has_recent_search(), build).await?;
@@ -175,7 +204,7 @@ impl Indexer {
 
 /// Lays out [`RunDescriptor::data`]. The records are shuffled, so that the range that a get reads
 /// says nothing about the document's hash.
-fn serialize_records(records: Vec<HashedRecord>) -> (Bytes, RunFormat, LocatedRecords) {
+fn serialize_records(records: Vec<HashedRecord>) -> (Bytes, RunSections, LocatedRecords) {
     let unassigned = RecordLocation::default();
     let mut located = Vec::from_iter(records.into_iter().map(|record| (record, unassigned)));
     let mut order = Vec::from_iter(0..located.len());
@@ -187,20 +216,14 @@ fn serialize_records(records: Vec<HashedRecord>) -> (Bytes, RunFormat, LocatedRe
         offset += u64::from(location.length);
     }
     let mut data = RunTable::encode(&located);
-    let iter_records = || located.iter().map(|(hashed, _)| &hashed.record);
-    let vocabulary = Vocabulary::build(iter_records().flat_map(|record| record.iter_vocabulary()));
-    let (pair_filter, filter_rows) = PairFilter::build(iter_records());
-    let format = RunFormat::Segment7(RunSections {
-        pair_filter,
-        table_bytes: data.len() as u64,
-        vocabulary_bytes: vocabulary.len() as u64,
-        outdated_record_count: iter_records().filter(|record| record.is_outdated()).count() as u32,
-    });
-    let records_start = data.len() + pad_length(vocabulary.len()) + filter_rows.len();
-    data.reserve_exact(records_start - data.len() + offset as usize);
-    data.extend(vocabulary);
-    data.resize(records_start - filter_rows.len(), 0);
-    data.extend(filter_rows);
+    let records = located.iter().map(|(hashed, _)| hashed);
+    let records_start = data.len();
+    let sections = RunSections {
+        table_bytes: records_start as u64,
+        weighted_pair_count: count_weighted_pairs(records.clone()),
+        outdated_record_count: records.filter(|hashed| hashed.record.is_outdated()).count() as u32,
+    };
+    data.reserve_exact(offset as usize);
     order.iter().for_each(|&ordinal| data.extend_from_slice(&located[ordinal].0.record.0));
     // This frees the input buffers of a merge, so that a build holds each record only once.
     let data = Bytes::from(data);
@@ -208,5 +231,5 @@ fn serialize_records(records: Vec<HashedRecord>) -> (Bytes, RunFormat, LocatedRe
         let start = records_start + location.offset as usize;
         record.0 = data.slice(start..start + record.0.len());
     }
-    (data, format, LocatedRecords(located))
+    (data, sections, LocatedRecords(located))
 }

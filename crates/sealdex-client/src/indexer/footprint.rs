@@ -27,7 +27,7 @@ impl InputSize {
         let content_objects = run.descriptor.objects.len().saturating_sub(descriptor.data.0.len());
         Self {
             document_count,
-            weight: super::policy::get_weight(document_count, descriptor.pair_count),
+            weight: super::policy::get_weight(document_count, descriptor.count_weighted_pairs()),
             record_bytes: descriptor.data.get_length(),
             content_bytes: (content_objects * OBJECT_BYTES) as u64,
         }

@@ -98,7 +98,8 @@ impl Indexer {
                 RunSummary {
                     id: run.id,
                     shard: run.shard,
-                    weight: policy::get_weight(stored, descriptor.pair_count) * (stored - deleted)
+                    weight: policy::get_weight(stored, descriptor.count_weighted_pairs())
+                        * (stored - deleted)
                         / stored,
                     needs_rewrite: deleted * 4 > stored
                         || (has_garbage && (is_overdue || needs_compaction)),

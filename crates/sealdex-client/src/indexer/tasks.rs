@@ -7,7 +7,7 @@ use sealdex_protocol::command::{Rejection, Task};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_transport::Lane;
 
-use super::build::{LocatedRecords, count_pairs};
+use super::build::{LocatedRecords, count_weighted_pairs};
 use super::contents::Repacking;
 use super::policy::{self, MergePlan};
 use super::publish::{PendingPublication, Replaced};
@@ -60,7 +60,7 @@ impl Indexer {
     ) -> Result<PendingPublication> {
         let catalog = self.load_latest_catalog().await?;
         let (weight, records) = run_blocking(records.len() * 64, move || {
-            (policy::get_weight(records.len() as u64, count_pairs(&records)), records)
+            (policy::get_weight(records.len() as u64, count_weighted_pairs(&records)), records)
         })
         .await?;
         let existing_weight = policy::sum_weights(&self.summarize_runs(&catalog, 0));
@@ -171,7 +171,7 @@ impl Indexer {
                 run.run.id,
                 run.run.shard,
                 records,
-                run.descriptor.pair_count,
+                run.descriptor.count_weighted_pairs(),
             )
             .await?;
         let command = Maintenance::ReplaceSegment {

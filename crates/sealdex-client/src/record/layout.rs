@@ -10,8 +10,7 @@
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
-use sealdex_text::term::is_internal;
-use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, Member, Vocabulary};
+use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, Member};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Extents;
@@ -21,6 +20,8 @@ use crate::error::Result;
 pub(super) const RECORD_FORMAT: u8 = 2;
 /// Contents up to this size stay in the record when it is stored in an object.
 const MAX_INLINE_CONTENT_BYTES: usize = 256;
+/// A build needs as much memory for this many bytes of a token stream as for one index term.
+const STREAM_BYTES_PER_PAIR: u64 = 5;
 const WELL_FORMED: &str = "a record is well-formed: it was encoded here or authenticated";
 
 /// An encoded record.
@@ -137,16 +138,10 @@ impl Record {
         header.iter_keywords().skip(start as usize).take(count as usize).map(to_str).collect()
     }
 
-    /// Returns the terms that prefixes are expanded from.
-    pub fn iter_vocabulary(&self) -> impl Iterator<Item = &[u8]> {
-        let word_count = self.get_details().map(|details| details.word_count);
-        word_count.into_iter().flat_map(|word_count| {
-            let terms = (0..).zip(self.get_header().iter_keywords());
-            terms
-                .filter(move |&(index, term)| index < word_count || is_internal(term))
-                .map(|(_, term)| term)
-                .filter(|term| Vocabulary::accepts_term(term))
-        })
+    /// Returns the number of index terms, or more if the text lists cost more than those.
+    pub fn count_weighted_pairs(&self) -> u64 {
+        let stream_bytes = self.get_details().map_or(0, |details| details.stream.len() as u64);
+        u64::from(self.get_header().keyword_count).max(stream_bytes / STREAM_BYTES_PER_PAIR)
     }
 
     /// Returns the date by which the document is sorted.

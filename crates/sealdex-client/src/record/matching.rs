@@ -3,10 +3,9 @@
 use std::cell::LazyCell;
 
 use foldhash::HashSet;
-use sealdex_text::Vocabulary;
 use sealdex_text::previous_version::PREVIOUS_ANALYZER_VERSION;
 use sealdex_text::query::{DocumentText, Query};
-use sealdex_text::term::is_internal;
+use sealdex_text::term::{can_match_prefix, is_internal};
 
 use super::layout::Record;
 use crate::document::BodyKind;
@@ -56,7 +55,7 @@ impl Record {
             }),
             Query::Prefix(prefix) => words
                 .iter()
-                .any(|word| word.starts_with(prefix.as_bytes()) && Vocabulary::accepts_term(word)),
+                .any(|word| word.starts_with(prefix.as_bytes()) && can_match_prefix(word)),
             Query::Date(days) => {
                 details.dates.first().is_some_and(|date| days.contains(&date.get_day()))
             }

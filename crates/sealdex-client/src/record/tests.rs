@@ -30,22 +30,7 @@ fn assert_matches(record: &Record, matching: &str, others: &str) {
     for (queries, expected) in [(matching, true), (others, false)] {
         for query in queries.split_terminator(';') {
             assert_eq!(record.matches(&parse_query(query).unwrap()), expected, "{query}");
-            assert_has_required_pairs(record, &parse_query(query).unwrap());
         }
-    }
-}
-
-/// A pair filter must pass `record` for each check of `query` that it satisfies.
-fn assert_has_required_pairs(record: &Record, query: &Query) {
-    let words = record.list_words();
-    let mut pairs = Vec::new();
-    let stream = record.get_details().unwrap_or_default().stream;
-    sealdex_text::visit_adjacent_words(stream, |first, second| {
-        pairs.push([words[first as usize], words[second as usize]]);
-    });
-    for (check, _) in query.list_checks() {
-        let has_pairs = check.list_required_pairs().iter().all(|pair| pairs.contains(pair));
-        assert!(has_pairs || !record.matches(&Query::Check(check.clone().into())), "{check:?}");
     }
 }
 
@@ -193,7 +178,6 @@ fn any_copied_passage_finds_its_document() {
         if !sealdex_text::extract_words(&passage).is_empty() {
             let query = parse_query(&format!("\"{passage}\"")).unwrap();
             assert!(encode_text(&text).matches(&query), "{passage:?} in {text:?}");
-            assert_has_required_pairs(&encode_text(&text), &query);
             passage_count += 1;
         }
     }

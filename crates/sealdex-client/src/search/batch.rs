@@ -17,7 +17,8 @@ use super::plan::{PlannedSearch, SearchPlan};
 use super::request::{PreparedSearch, SearchRequest};
 use super::scope::Scope;
 use super::tail::find_tail_candidates;
-use super::trace::TraceMessage;
+use super::text::{search_text, select_step};
+use super::trace::{TraceMessage, append_later_rounds};
 use crate::Result;
 use crate::formula::{Condition, convert_query};
 use crate::snapshot::{CatalogView, HashedRecord, Snapshots};
@@ -120,7 +121,9 @@ impl SearchContext {
         let reading = async move { context.read_snapshot(vec![&shared_search]).await };
         let mut views = self.snapshots.cluster.run_in_foreground(reading).await?;
         let catalog = views[0].catalog.clone();
-        let plan = SearchPlan::new(self.expand_query(search, &catalog).await?, scope, &catalog);
+        let keys = &self.snapshots.cluster.keys;
+        catalog.load_runs(&self.snapshots.cluster).await?;
+        let plan = SearchPlan::new(keys, convert_query(keys, &search.query), scope, &catalog);
         let executor = self.create_executor(vec![plan.clone()], Lane::Large, search.is_traced);
         for replies in executor.search_runs(&catalog, 0..catalog.runs.len()).await? {
             distribute_replies(&mut views, replies);
@@ -131,7 +134,7 @@ impl SearchContext {
         Ok(ExecutedSearch { plan, snapshot: views.remove(0), trace })
     }
 
-    /// Returns a superset of the ordinals that match `query` in each run at `run_indexes`.
+    /// Returns the ordinals that match `query` in each run at `run_indexes`.
     pub async fn find_candidates(
         self: &Arc<Self>,
         query: Query,
@@ -139,8 +142,11 @@ impl SearchContext {
         run_indexes: Vec<usize>,
     ) -> Result<Vec<OrdinalSet>> {
         let request = SearchRequest { query: Some(query), ..SearchRequest::default() };
-        let search = PreparedSearch::new(&self.snapshots.cluster.keys, request)?;
-        let formula = self.expand_query(&search, &catalog).await?;
+        let cluster = &self.snapshots.cluster;
+        let search = PreparedSearch::new(&cluster.keys, request)?;
+        search.check_prefix_lengths(catalog.stored_document_count)?;
+        catalog.load_runs(cluster).await?;
+        let formula = convert_query(&cluster.keys, &search.query);
         self.clone().list_candidates(formula, catalog, run_indexes).await
     }
 
@@ -151,33 +157,44 @@ impl SearchContext {
         catalog: Arc<CatalogView>,
         run_indexes: Vec<usize>,
     ) -> Result<Vec<OrdinalSet>> {
-        let plan = SearchPlan::new(formula, Scope::ALL, &catalog);
+        let plan = SearchPlan::new(&self.snapshots.cluster.keys, formula, Scope::ALL, &catalog);
         let executor = self.create_executor(vec![plan.clone()], Lane::Large, false);
-        let replies = executor.search_runs(&catalog, run_indexes.clone()).await?;
-        let sets = run_indexes.iter().map(|&run_index| {
-            let replies = replies.iter().find(|replies| replies.run_index == run_index);
-            plan.evaluate_run(
-                &catalog.runs[run_index],
-                replies.map(|replies| &replies.fetched[0]),
-                true,
-            )
-        });
-        Ok(sets.collect())
+        let mut fetched = Vec::from_iter(catalog.runs.iter().map(|_| FetchedLists::default()));
+        for replies in executor.search_runs(&catalog, run_indexes.clone()).await? {
+            fetched[replies.run_index] = replies.fetched.into_iter().next().unwrap_or_default();
+        }
+        if !plan.text.is_empty() {
+            let runs = run_indexes.iter().copied();
+            search_text(&executor, &catalog, runs.collect(), Some(Scope::ALL), &mut fetched)
+                .await?;
+        }
+        let evaluate_run = |index| plan.evaluate_run(&catalog.runs[index], fetched.get(index));
+        Ok(run_indexes.into_iter().map(evaluate_run).collect())
     }
 
-    /// Loads `catalog`, and returns the formula of `search` for its runs.
-    async fn expand_query(
+    /// Searches the text of `executed` in the step that follows `previous`, and returns that step.
+    pub(super) async fn search_next_step(
         &self,
-        search: &PreparedSearch,
-        catalog: &CatalogView,
-    ) -> Result<Formula<Condition>> {
-        let cluster = &self.snapshots.cluster;
-        catalog.load_runs(cluster).await?;
-        if !search.query.has_prefix() {
-            return Ok(convert_query(&cluster.keys, &search.query));
+        executed: &mut ExecutedSearch,
+        previous: Option<Scope>,
+    ) -> Result<Scope> {
+        let ExecutedSearch { plan, snapshot: SnapshotView { catalog, fetched, .. }, trace } =
+            executed;
+        fetched.resize_with(catalog.runs.len(), FetchedLists::default);
+        loop {
+            let (step, lane) = select_step(plan, catalog, fetched, previous);
+            let runs = (0..catalog.runs.len()).filter(|&index| {
+                step.unwrap_or(plan.scope).overlaps_shard(catalog.runs[index].run.shard)
+            });
+            let executor = self.create_executor(vec![plan.clone()], lane, !trace.is_empty());
+            search_text(&executor, catalog, runs.collect(), step, fetched).await?;
+            if let Some(messages) = &executor.trace {
+                append_later_rounds(trace, messages.lock().split_off(0));
+            }
+            if let Some(step) = step {
+                return Ok(step);
+            }
         }
-        let vocabularies = catalog.load_vocabularies(cluster).await?;
-        Ok(convert_query(&cluster.keys, &search.expand_prefixes(&vocabularies, catalog)?))
     }
 
     fn create_executor(

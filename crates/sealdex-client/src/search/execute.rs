@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::plan::SearchPlan;
-use super::round::{Round, Route};
+use super::round::{Reply, Round, Route};
 use super::trace::TraceMessage;
 use crate::Result;
 use crate::cluster::{Assignment, Cluster, SegmentIndexes};
@@ -42,7 +42,7 @@ pub(super) struct Executor {
 pub(super) struct RunGroup {
     /// The number of a server that holds all their segments.
     pub server: Option<u16>,
-    run_indexes: SegmentIndexes,
+    pub run_indexes: SegmentIndexes,
 }
 
 /// The replies for one run, by plan.
@@ -110,38 +110,46 @@ impl Executor {
         searches.collect()
     }
 
+    pub fn create_route(&self, group: &RunGroup) -> Route<'_> {
+        Route {
+            cluster: &self.cluster,
+            lane: self.lane,
+            posting_permits: &self.posting_permits,
+            preferred_server: group.server,
+            witnesses: None,
+            trace: self.trace.as_ref(),
+        }
+    }
+
     async fn search_group(
         self: Arc<Self>,
         catalog: Arc<CatalogView>,
         group: RunGroup,
         witnesses: Option<mpsc::Sender<Witness>>,
     ) -> Result<Vec<RunReplies>> {
-        let mut route = Route {
-            cluster: &self.cluster,
-            lane: self.lane,
-            posting_permits: &self.posting_permits,
-            preferred_server: group.server,
-            witnesses,
-            trace: self.trace.as_ref(),
-        };
+        let mut route = Route { witnesses, ..self.create_route(&group) };
         let mut replies = Vec::from_iter(group.run_indexes.iter().map(|&run_index| RunReplies {
             run_index,
             fetched: self.plans.iter().map(|_| FetchedLists::default()).collect(),
         }));
         for round_number in [1, 2] {
             let mut round = Round::new(&route, round_number);
-            for (reply_index, run_replies) in replies.iter().enumerate() {
+            for (reply_index, run_replies) in replies.iter_mut().enumerate() {
                 self.add_operations(&catalog, run_replies, reply_index, &mut round);
             }
             let has_operations = !round.is_empty();
-            let sent =
-                round.send_requests(
-                    |[reply_index, plan_index, leaf_index], postings| match postings {
-                        Some(postings) => replies[reply_index].fetched[plan_index]
-                            .add_postings(leaf_index, postings),
-                        None => self.plans[plan_index].is_too_large.store(true, Ordering::Relaxed),
-                    },
-                );
+            let sent = round.send_requests(|[reply_index, plan_index, leaf_index], reply| {
+                let fetched = &mut replies[reply_index].fetched[plan_index];
+                match reply {
+                    Reply::Postings(postings) => fetched.add_postings(leaf_index, postings),
+                    Reply::Declined => {
+                        self.plans[plan_index].is_too_large.store(true, Ordering::Relaxed)
+                    }
+                    Reply::Blocks(blocks) => {
+                        fetched.text.as_mut().expect("it requested the blocks").add_blocks(blocks)
+                    }
+                }
+            });
             sent.await?;
             // The barrier counts on a witness from the server, also if all terms are resident.
             if let (Some(witnesses), Some(server), false) =
@@ -157,13 +165,14 @@ impl Executor {
     fn add_operations<'a>(
         &self,
         catalog: &'a CatalogView,
-        replies: &RunReplies,
+        replies: &mut RunReplies,
         reply_index: usize,
         round: &mut Round<'a, [usize; 3]>,
     ) {
         let run = &catalog.runs[replies.run_index];
         let index = &run.get_index().resident;
-        for (plan_index, (plan, fetched)) in self.plans.iter().zip(&replies.fetched).enumerate() {
+        for (plan_index, (plan, fetched)) in self.plans.iter().zip(&mut replies.fetched).enumerate()
+        {
             if plan.is_too_large.load(Ordering::Relaxed)
                 || !plan.scope.overlaps_shard(run.run.shard)
             {
@@ -194,6 +203,12 @@ impl Executor {
             match round_number {
                 1 => search.visit_scans(add_operation),
                 _ => search.visit_probes(add_operation),
+            }
+            if let Some(request) =
+                plan.text.request_batched_blocks(&plan.formula, plan.scope, catalog, run, fetched)
+            {
+                round.add_read([reply_index, plan_index, 0], run, request);
+                operation_count += 1;
             }
             if operation_count > 0 && !plan.has_used_servers.load(Ordering::Relaxed) {
                 plan.has_used_servers.store(true, Ordering::Relaxed);

@@ -12,6 +12,7 @@ use sealdex_scheme::search::{Formula, Terms};
 use super::batch::{ExecutedSearch, SearchContext, SnapshotView};
 use super::matches::{Matches, RunMatches};
 use super::request::PreparedSearch;
+use super::scope::Scope;
 use crate::Result;
 use crate::formula::Wall;
 use crate::snapshot::{CatalogView, RunView, get_hash_prefix, run_on_large_runtime};
@@ -85,39 +86,40 @@ impl WallCache {
     }
 }
 
-/// Returns the matches of `executed` that the caller of `search` may see.
+/// Returns the matches of `executed` in `scope` that the caller of `search` may see.
 pub(super) async fn mask_matches(
     context: &Arc<SearchContext>,
     cache: &WallCache,
     search: &PreparedSearch,
-    executed: ExecutedSearch,
+    executed: &ExecutedSearch,
+    scope: Scope,
 ) -> Result<Matches> {
     let ExecutedSearch { plan, snapshot, trace } = executed;
-    let SnapshotView { catalog, hidden, mut tail, fetched } = snapshot;
+    let SnapshotView { catalog, hidden, tail, fetched } = snapshot;
     let walls = search.restriction.get_walls(&context.snapshots.cluster.keys);
     let mut denied_sets = Vec::new();
     for wall in walls {
-        denied_sets.append(&mut cache.load_sets(context, &catalog, wall).await?);
+        denied_sets.append(&mut cache.load_sets(context, catalog, wall).await?);
     }
-    tail.retain(|hashed| plan.scope.ends_after_prefix(get_hash_prefix(hashed.hash)));
+    let tail = tail.iter().filter(|hashed| scope.ends_after_prefix(get_hash_prefix(hashed.hash)));
+    let tail = tail.cloned().collect();
     let mut runs = smallvec::SmallVec::new();
     for (run_index, run) in catalog.runs.iter().enumerate() {
-        if !plan.scope.overlaps_shard(run.run.shard) {
+        if !scope.overlaps_shard(run.run.shard) {
             continue;
-        } else if plan.has_many_candidates(&catalog) {
+        } else if plan.has_many_candidates(catalog) {
             // An abandoned search stops here, and other searches get their turn.
             tokio::task::yield_now().await;
         }
-        let mut possible = plan.evaluate_run(run, fetched.get(run_index), true);
+        let mut possible = plan.evaluate_run(run, fetched.get(run_index));
         if possible.is_empty() {
             continue;
         }
         possible.remove_bits(&hidden[run_index]);
-        if plan.scope.ends_within_shard(run.run.shard) {
+        if scope.ends_within_shard(run.run.shard) {
             let table = run.get_table();
-            possible.retain_ordinals(|ordinal| {
-                plan.scope.ends_after_prefix(table.get_hash_prefix(ordinal))
-            });
+            possible
+                .retain_ordinals(|ordinal| scope.ends_after_prefix(table.get_hash_prefix(ordinal)));
         }
         for terms in walls.iter().filter_map(|wall| get_testable_terms(wall, run)) {
             terms.remove_matches(&run.get_index().resident, &mut possible);
@@ -125,12 +127,7 @@ pub(super) async fn mask_matches(
         for (_, denied) in denied_sets.iter().filter(|(index, _)| *index == run_index) {
             possible.remove_set(denied);
         }
-        let certain = search.needs_checks.then(|| {
-            let mut certain = plan.evaluate_run(run, fetched.get(run_index), false);
-            certain.intersect_with(&possible);
-            certain
-        });
-        runs.push(RunMatches { run_index, possible, certain });
+        runs.push(RunMatches { run_index, ordinals: possible });
     }
-    Ok(Matches { catalog, runs, tail, trace })
+    Ok(Matches { catalog: catalog.clone(), runs, tail, trace: trace.clone() })
 }

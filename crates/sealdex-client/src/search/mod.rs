@@ -3,9 +3,9 @@
 //! 1. [`request`] validates it, and [`outdated`] delays it if documents are not indexed for it yet.
 //! 2. [`plan`] orders its terms, and [`scope`] chooses its shards.
 //! 3. [`execute`] scans and probes each segment for the terms that are not resident.
+//!    The same rounds begin the reads of a [`text_plan`], and [`text`] completes them.
 //! 4. [`mask`] evaluates the plan, and drops deleted and walled documents.
-//! 5. [`matches`](mod@matches) checks the phrases that [`prefilter`] leaves open, and [`tail`] those of
-//!    unsealed documents.
+//! 5. [`tail`] checks the phrases of unsealed documents, which completes the [`matches`](mod@matches).
 //! 6. [`page`] selects a page.
 //! 7. [`results`] looks up the IDs.
 //!
@@ -22,13 +22,14 @@ mod matches;
 mod outdated;
 mod page;
 mod plan;
-mod prefilter;
 mod request;
 mod results;
 mod round;
 mod scope;
 mod searcher;
 mod tail;
+mod text;
+mod text_plan;
 mod trace;
 
 use std::sync::Arc;

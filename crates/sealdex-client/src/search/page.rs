@@ -1,19 +1,16 @@
-//! Stage 6: merges the matches of all runs in page order, and checks only those that a page needs.
+//! Stage 6: merges the matches of all runs in page order.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
 
 use itertools::{Either, Itertools};
-use sealdex_protocol::limits::{MAX_CHECKS_FOR_COUNT, MAX_MISMATCHES_FOR_PAGE, MAX_PAGE_IDS};
+use sealdex_protocol::limits::MAX_PAGE_IDS;
 use sealdex_scheme::keys::Keys;
 use sealdex_text::DocumentDate;
-use sealdex_text::query::Query;
 
 use super::cursor::{Position, SortOrder};
 use super::matches::{Candidate, Matches};
 use super::request::Page;
 use super::results::SearchResults;
-use crate::cluster::Cluster;
 use crate::snapshot::get_hash_prefix;
 use crate::{Error, Result};
 
@@ -24,22 +21,7 @@ struct Entry {
     candidate: Candidate,
 }
 
-pub(super) async fn select_page(
-    cluster: &Arc<Cluster>,
-    query: &Query,
-    page: Page,
-    mut matches: Matches,
-) -> Result<SearchResults> {
-    let unchecked_count = if page.skip_count { 0 } else { matches.count_unchecked() };
-    if unchecked_count > MAX_CHECKS_FOR_COUNT {
-        let reason = format!(
-            "needs a check of {unchecked_count} documents, above the limit of \
-             {MAX_CHECKS_FOR_COUNT}: set count to false, or add a keyword to the query"
-        );
-        return Err(Error::from_input("count", reason));
-    } else if unchecked_count > 0 {
-        Box::pin(matches.check_all(cluster, query)).await?;
-    }
+pub(super) fn select_page(keys: &Keys, page: Page, mut matches: Matches) -> Result<SearchResults> {
     let candidate_count = matches.count_candidates();
     if page.limit.min(candidate_count) > MAX_PAGE_IDS && page.order == SortOrder::Date {
         return Err(Error::from_input(
@@ -49,66 +31,29 @@ pub(super) async fn select_page(
     }
 
     matches.tail.sort_unstable_by_key(|hashed| hashed.hash);
-    let mut selected = collect_matches(cluster, query, page, &matches).await?;
+    let mut selected = match page.limit {
+        0 => Vec::new(),
+        limit => merge_sources(keys, page, &matches).take(limit.saturating_add(1)).collect(),
+    };
     let has_next_page = selected.len() > page.limit;
     selected.truncate(page.limit);
     let cursor = selected.last().filter(|_| has_next_page).map(|&last| {
         let date = get_entry(&matches, page.order, last).key.0;
-        let hash = cluster.keys.hash_document_id(matches.get_id(last));
-        Position { date, hash }.format_cursor(&cluster.keys, page.order)
+        let hash = keys.hash_document_id(matches.get_id(last));
+        Position { date, hash }.format_cursor(keys, page.order)
     });
     let count = if page.skip_count { selected.len() } else { candidate_count };
     SearchResults::from_page(matches, &selected, count, cursor)
 }
 
-/// Returns the matches of `page` in order, and then at least one more if there is one.
-async fn collect_matches(
-    cluster: &Arc<Cluster>,
-    query: &Query,
-    page: Page,
-    matches: &Matches,
-) -> Result<Vec<Candidate>> {
-    if page.limit == 0 {
-        return Ok(Vec::new());
-    }
-    let mut ordered = merge_sources(&cluster.keys, page, matches);
-    let mut selected = Vec::new();
-    let mut mismatch_count = 0;
-    while selected.len() <= page.limit {
-        if mismatch_count >= MAX_MISMATCHES_FOR_PAGE {
-            let reason = format!(
-                "has words that {mismatch_count} documents contain in other positions, before a \
-                 page is full: add a keyword"
-            );
-            return Err(Error::from_input("query", reason));
-        }
-        // The step grows with the mismatches, so that a rare phrase needs few round trips.
-        let extra_count = (mismatch_count / 2).min(MAX_MISMATCHES_FOR_PAGE - mismatch_count);
-        let step_count = (page.limit - selected.len()).saturating_add(1 + extra_count);
-        let mut step = Vec::from_iter(ordered.by_ref().take(step_count));
-        let taken_count = step.len();
-        matches.retain_matches(cluster, query, &mut step).await?;
-        mismatch_count += taken_count - step.len();
-        selected.append(&mut step);
-        if taken_count < step_count {
-            break;
-        }
-    }
-    Ok(selected)
-}
-
 /// Iterates over the candidates after the cursor, in the order of `page`.
-fn merge_sources<'a>(
-    keys: &'a Keys,
-    page: Page,
-    matches: &'a Matches,
-) -> Box<dyn Iterator<Item = Candidate> + Send + 'a> {
+fn merge_sources(keys: &Keys, page: Page, matches: &Matches) -> impl Iterator<Item = Candidate> {
     let get_hash = |entry: &Entry| keys.hash_document_id(matches.get_id(entry.candidate));
     let precedes = move |left: &Entry, right: &Entry| {
         left.key.cmp(&right.key).then_with(|| get_hash(left).cmp(&get_hash(right))).is_lt()
     };
     let sources = (0..=matches.runs.len()).map(|source| sort_source(keys, page, matches, source));
-    Box::new(sources.kmerge_by(precedes).map(|entry| entry.candidate))
+    sources.kmerge_by(precedes).map(|entry| entry.candidate)
 }
 
 /// Iterates over the candidates of one source after the cursor. Its ordinals ascend with the hash.
@@ -134,10 +79,7 @@ fn sort_source<'a>(
     let lower_bound = page.after.map(|after| (after.date, first_later_hash));
     let entries =
         entries.filter(|entry| Some((entry.key.0, entry.candidate.ordinal)) >= lower_bound);
-    // `collect_matches` takes no more than this from all sources together.
-    let unchecked_count = matches.runs.get(source).map_or(0, |run| run.count_unchecked());
-    let max_count = page.limit.min(MAX_PAGE_IDS) + 1 + unchecked_count.min(MAX_MISMATCHES_FOR_PAGE);
-    Either::Right(entries.k_smallest(max_count))
+    Either::Right(entries.k_smallest(page.limit.min(MAX_PAGE_IDS) + 1))
 }
 
 #[inline]

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use sealdex_scheme::keys::Keys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::search::{FetchedLists, Formula, Plan, RunSearch};
 
 use super::request::PreparedSearch;
 use super::scope::Scope;
+use super::text_plan::TextPlan;
 use crate::formula::Condition;
 use crate::snapshot::{CatalogView, RunView};
 
@@ -17,6 +19,7 @@ const MAX_FOREGROUND_CANDIDATES: u64 = 1 << 17;
 /// What the runs in `scope` are searched for.
 pub(super) struct SearchPlan {
     pub formula: Plan<Condition>,
+    pub text: TextPlan,
     pub scope: Scope,
     /// Set once the search has turned out to be too large for a batch.
     pub is_too_large: AtomicBool,
@@ -29,8 +32,14 @@ pub(super) type PlannedSearch = (Arc<PreparedSearch>, Arc<SearchPlan>);
 
 impl SearchPlan {
     /// `catalog` must be loaded. It affects only the cost: the plan is right for any other.
-    pub fn new(formula: Formula<Condition>, scope: Scope, catalog: &CatalogView) -> Arc<Self> {
+    pub fn new(
+        keys: &Keys,
+        mut formula: Formula<Condition>,
+        scope: Scope,
+        catalog: &CatalogView,
+    ) -> Arc<Self> {
         Arc::new(Self {
+            text: TextPlan::new(keys, &mut formula),
             formula: Plan::new(formula, |keyword| catalog.estimate_count(keyword)),
             scope,
             is_too_large: false.into(),
@@ -48,30 +57,32 @@ impl SearchPlan {
         self.estimate_candidates(catalog) > MAX_FOREGROUND_CANDIDATES
     }
 
-    /// Returns the matches in `run`, deleted documents included. With `includes_unchecked` they are the
-    /// possible matches, and otherwise the certain ones.
+    /// Returns the matches in `run`, deleted documents included.
     #[inline]
-    pub fn evaluate_run(
-        &self,
-        run: &RunView,
-        fetched: Option<&FetchedLists>,
-        includes_unchecked: bool,
-    ) -> OrdinalSet {
+    pub fn evaluate_run(&self, run: &RunView, fetched: Option<&FetchedLists>) -> OrdinalSet {
         let no_lists = FetchedLists::default();
         let search = RunSearch {
             plan: &self.formula,
             index: &run.get_index().resident,
             fetched: fetched.unwrap_or(&no_lists),
         };
-        search.list_matches(|condition, is_negated, set| match condition {
+        search.list_matches(|condition, set| match condition {
             Condition::Days(days) => {
                 let table = run.get_table();
                 set.retain_ordinals(|ordinal| {
                     table.get_date(ordinal).is_some_and(|date| days.contains(&date.get_day()))
                 });
             }
-            Condition::Check if includes_unchecked == is_negated => *set = OrdinalSet::default(),
-            Condition::Check => {}
+            Condition::FurtherDays(leaf, kind, days) => match run.get_text_index() {
+                Some(index) => set.intersect_with(&index.list_dated_documents(*kind, days)),
+                None => set.retain_ordinals(|ordinal| {
+                    run.get_resident_records()[ordinal as usize].matches(leaf)
+                }),
+            },
+            Condition::Text { query_index, .. } => {
+                let text = search.fetched.text.as_ref().expect("the text of the run was searched");
+                set.intersect_with(text.get_matches(*query_index));
+            }
         })
     }
 }

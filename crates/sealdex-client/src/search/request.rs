@@ -4,15 +4,13 @@ use std::sync::Arc;
 
 use sealdex_protocol::limits::{MAX_PAGE_IDS, MAX_SEARCH_KEYWORDS};
 use sealdex_scheme::keys::Keys;
-use sealdex_text::Vocabulary;
-use sealdex_text::query::{Query, QueryError};
+use sealdex_text::query::Query;
 use tokio::sync::Semaphore;
 
 use super::cursor::{Position, SortOrder};
 use crate::Restriction;
 use crate::document::validate_keyword;
 use crate::error::{Error, Result, check_limit};
-use crate::snapshot::CatalogView;
 
 /// A query with more terms does not join a batch.
 const MAX_BATCHED_TERMS: usize = 64;
@@ -38,7 +36,7 @@ pub struct SearchRequest {
     /// The order of the IDs.
     pub sort: SortOrder,
     /// Whether [`SearchResults::count`](crate::SearchResults::count) covers only the returned IDs.
-    /// A page of a phrase then reads only the records that it needs.
+    /// The search then stops when its page is full.
     pub skip_count: bool,
     /// Whether whole words are searched among those that an older version read from a file, instead
     /// of waiting until the file is indexed again.
@@ -55,8 +53,6 @@ pub(super) struct PreparedSearch {
     pub restriction: Restriction,
     /// `None` for all IDs, in any order.
     pub page: Option<Page>,
-    /// Whether some candidates may need a check against their records.
-    pub needs_checks: bool,
     pub allows_outdated: bool,
     /// Whether the shape of the search, which servers see anyway, lets it join a batch.
     pub is_batchable: bool,
@@ -103,11 +99,7 @@ impl PreparedSearch {
             query = Query::all(restriction.iter_required().chain([query]));
         }
         let mut leaf_count = 0;
-        let mut needs_checks = false;
-        query.visit_leaves(&mut |leaf| {
-            leaf_count += 1;
-            needs_checks |= matches!(leaf, Query::Check(_));
-        });
+        query.visit_leaves(&mut |_| leaf_count += 1);
 
         let after =
             request.cursor.map(|cursor| Position::parse_cursor(keys, sort, &cursor)).transpose()?;
@@ -121,29 +113,18 @@ impl PreparedSearch {
                 after,
                 skip_count: request.skip_count,
             }),
-            needs_checks,
             allows_outdated: request.allow_outdated,
-            is_batchable: leaf_count <= MAX_BATCHED_TERMS && !query.has_prefix() && !request.trace,
+            is_batchable: leaf_count <= MAX_BATCHED_TERMS && !request.trace,
             is_traced: request.trace,
             caller_permits: request.caller_permits,
             query,
         })
     }
 
-    /// Returns the query without prefixes. No refusal depends on a word that the caller may not read.
-    pub fn expand_prefixes(
-        &self,
-        vocabularies: &[&Vocabulary],
-        catalog: &CatalogView,
-    ) -> Result<Query> {
-        let convert_error = |error: QueryError| Error::from_input("query", error.to_string());
-        let is_restricted = !self.restriction.is_empty();
-        if is_restricted {
-            self.query
-                .check_prefix_lengths(catalog.stored_document_count)
-                .map_err(convert_error)?;
-        }
-        self.query.expand_prefixes(vocabularies, is_restricted).map_err(convert_error)
+    /// Refuses the search if its prefixes are too short for `document_count` documents.
+    pub fn check_prefix_lengths(&self, document_count: u64) -> Result<()> {
+        let outcome = self.query.check_prefix_lengths(document_count);
+        outcome.map_err(|error| Error::from_input("query", error.to_string()))
     }
 }
 

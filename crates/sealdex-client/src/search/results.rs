@@ -1,15 +1,11 @@
 //! Stage 7: turns matches into IDs, all at once or as the caller reads them.
 
-use std::sync::Arc;
-
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use smallvec::SmallVec;
 
 use super::matches::{Candidate, Matches};
-use super::request::PreparedSearch;
 use super::trace::TraceMessage;
-use crate::cluster::Cluster;
 use crate::{Error, Result};
 
 /// A larger result without a page is streamed in batches of this many candidates.
@@ -136,28 +132,21 @@ impl SearchResults {
         })
     }
 
-    /// Returns every match. Checks run as the IDs are read.
-    pub(super) fn from_matches(
-        cluster: &Arc<Cluster>,
-        search: &Arc<PreparedSearch>,
-        mut matches: Matches,
-    ) -> Result<Self> {
+    /// Returns every match.
+    pub(super) fn from_matches(mut matches: Matches) -> Result<Self> {
         let candidate_count = matches.count_candidates();
-        if candidate_count <= MAX_BATCH_IDS && matches.count_unchecked() == 0 {
+        if candidate_count <= MAX_BATCH_IDS {
             let all = matches.list_candidates(Candidate::default(), candidate_count);
             return Self::from_page(matches, &all, all.len(), None);
         }
-        // The newest runs are merged soonest, after which their records cannot be checked for long.
-        matches.runs.sort_unstable_by_key(|run| std::cmp::Reverse(run.run_index));
         let trace = std::mem::take(&mut matches.trace);
-        let state = (cluster.clone(), search.clone(), matches, Candidate::default());
-        let batches = stream::try_unfold(state, |(cluster, search, matches, start)| async move {
-            let mut batch = matches.list_candidates(start, MAX_BATCH_IDS);
+        let state = (matches, Candidate::default());
+        let batches = stream::try_unfold(state, |(matches, start)| async move {
+            let batch = matches.list_candidates(start, MAX_BATCH_IDS);
             let Some(&last) = batch.last() else { return Ok(None) };
-            matches.retain_matches(&cluster, &search.query, &mut batch).await?;
             tokio::task::yield_now().await;
             let next = Candidate { ordinal: last.ordinal + 1, ..last };
-            Ok(Some((IdBatch::new(&matches, &batch)?, (cluster, search, matches, next))))
+            Ok(Some((IdBatch::new(&matches, &batch)?, (matches, next))))
         });
         Ok(Self {
             count: 0,

@@ -1,10 +1,12 @@
-//! One round of scans and probes. Only replies that pass their checks leave this module.
+//! One round of scans, probes and reads of text lists. Only replies that pass their checks leave this module.
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sealdex_protocol::limits::MAX_POSTINGS_IN_FLIGHT;
 use sealdex_protocol::message::Witness;
-use sealdex_scheme::segment::{Operation, PendingOperation, Postings, SchemeError, SegmentReader};
+use sealdex_scheme::segment::{
+    BlockRequest, Blocks, Operation, PendingOperation, Postings, SchemeError, SegmentReader,
+};
 use sealdex_transport::Lane;
 use tokio::sync::{Semaphore, mpsc};
 
@@ -17,6 +19,8 @@ use crate::snapshot::RunView;
 const MAX_MESSAGE_POSTINGS: usize = 1 << 20;
 /// The request and reply of a probe have the size of this many postings.
 const POSTINGS_PER_PROBE: usize = 3;
+/// The size of a posting in a reply.
+const POSTING_BYTES: usize = 3;
 /// In a batch, a server declines a search's first scan of a segment if it would return more.
 const MAX_BATCHED_REPLY_BYTES: u32 = 64 << 10;
 
@@ -44,10 +48,23 @@ pub(super) struct Round<'a, I> {
 struct SentOperation<'a, I> {
     id: I,
     run: &'a RunView,
-    pending: PendingOperation,
+    pending: Pending,
     request_bytes: usize,
     /// Estimates the size of the reply. It is 0 in a batch.
     posting_count: usize,
+}
+
+enum Pending {
+    Postings(PendingOperation),
+    Blocks(BlockRequest),
+}
+
+/// A verified reply.
+pub(super) enum Reply {
+    Postings(Postings),
+    /// The scan is too large for a batch.
+    Declined,
+    Blocks(Blocks),
 }
 
 fn get_reader(run: &RunView) -> &SegmentReader {
@@ -83,12 +100,26 @@ impl<'a, I: Copy> Round<'a, I> {
         let pending =
             get_reader(run).begin_operation(index, operation, max_reply_bytes, &mut self.requests);
         let request_bytes = self.requests.len() - start;
+        let pending = Pending::Postings(pending);
         self.operations.push(SentOperation { id, run, pending, request_bytes, posting_count });
     }
 
-    /// Passes the reply to each operation to `on_reply`, in order. It is `None` for a scan that is too
-    /// large for a batch.
-    pub async fn send_requests(self, mut on_reply: impl FnMut(I, Option<Postings>)) -> Result<()> {
+    /// Adds a read of the text lists of `run`.
+    pub fn add_read(&mut self, id: I, run: &'a RunView, request: BlockRequest) {
+        let start = self.requests.len();
+        request.write_request(&mut self.requests);
+        let is_batched = self.route.lane == Lane::Interactive;
+        self.operations.push(SentOperation {
+            id,
+            run,
+            request_bytes: self.requests.len() - start,
+            posting_count: if is_batched { 0 } else { request.count_reply_bytes() / POSTING_BYTES },
+            pending: Pending::Blocks(request),
+        });
+    }
+
+    /// Passes the reply to each operation to `on_reply`, in order.
+    pub async fn send_requests(self, mut on_reply: impl FnMut(I, Reply)) -> Result<()> {
         let Self { route, number, .. } = self;
         let mut unsent_requests = Bytes::from(self.requests);
         let mut unsent = &self.operations[..];
@@ -132,11 +163,19 @@ impl<'a, I: Copy> Round<'a, I> {
 fn read_replies<I>(
     operations: &[SentOperation<I>],
     mut body: &[u8],
-) -> Result<Vec<Option<Postings>>, SchemeError> {
-    let reader = get_reader(operations[0].run);
+) -> Result<Vec<Reply>, SchemeError> {
+    let run = operations[0].run;
     let mut replies = Vec::with_capacity(operations.len());
     for operation in operations {
-        replies.push(reader.read_postings(&operation.pending, &mut body)?);
+        replies.push(match &operation.pending {
+            Pending::Postings(pending) => get_reader(run)
+                .read_postings(pending, &mut body)?
+                .map_or(Reply::Declined, Reply::Postings),
+            Pending::Blocks(request) => {
+                let index = run.get_text_index().expect("a round has only runs with a segment");
+                Reply::Blocks(index.read_blocks(request, &mut body)?)
+            }
+        });
     }
     Ok(replies)
 }

@@ -1,14 +1,22 @@
 //! The range of hashes that a search covers. A page without a count starts with one shard, and
-//! widens its scope only while it is not full.
+//! widens its scope only while it is not full. Within a scope, it reads long text lists in growing *steps*.
+
+use std::ops::Range;
 
 use sealdex_protocol::Shard;
 
 use super::cursor::SortOrder;
 use super::request::PreparedSearch;
-use crate::snapshot::{CatalogView, get_hash_prefix};
+use crate::snapshot::{CatalogView, RunTable, get_hash_prefix};
 
 /// A scope grows by this factor, and a cluster with fewer shards is always searched whole.
 const GROWTH_FACTOR: u64 = 8;
+/// The first step of a page reads at most about this much, and [`STEP_BYTES_PER_ID`] for each ID.
+const FIRST_STEP_BYTES: u64 = 48 << 10;
+const STEP_BYTES_PER_ID: u64 = 512;
+/// A step grows by this factor if the matches of its text would have filled the page.
+const DEFAULT_STEP_FACTOR: u64 = 4;
+const MAX_STEP_FACTOR: u64 = 16;
 const PREFIX_COUNT: u64 = 1 << u32::BITS;
 
 /// A range of 32-bit hash prefixes.
@@ -16,25 +24,38 @@ const PREFIX_COUNT: u64 = 1 << u32::BITS;
 pub(super) struct Scope {
     start: u64,
     end: u64,
+    /// `None` if the search needs every match.
+    page: Option<PageGoal>,
+}
+
+#[derive(Clone, Copy)]
+struct PageGoal {
+    /// The hash prefix of the cursor, or 0.
+    cursor: u64,
+    limit: u64,
+    /// The width of the previous scope, which did not fill the page.
+    searched_width: u64,
 }
 
 impl Scope {
-    pub const ALL: Self = Self { start: 0, end: PREFIX_COUNT };
+    pub const ALL: Self = Self { start: 0, end: PREFIX_COUNT, page: None };
 
     /// Returns the first scope of `search`.
     pub fn new(search: &PreparedSearch, catalog: &CatalogView) -> Self {
         let shard_width = PREFIX_COUNT >> catalog.leaf_depth;
+        let width =
+            if shard_width * GROWTH_FACTOR <= PREFIX_COUNT { shard_width } else { PREFIX_COUNT };
         match search.page {
             Some(page)
                 if page.skip_count
                     && page.order == SortOrder::Hash
                     && (1..usize::MAX).contains(&page.limit)
-                    && shard_width * GROWTH_FACTOR <= PREFIX_COUNT
                     && !search.is_traced =>
             {
                 let cursor = page.after.map_or(0, |after| get_hash_prefix(after.hash).into());
-                let start = cursor - cursor % shard_width;
-                Self { start, end: start + shard_width }
+                let page = Some(PageGoal { cursor, limit: page.limit as u64, searched_width: 0 });
+                let start = cursor - cursor % width;
+                Self { start, end: start + width, page }
             }
             _ => Self::ALL,
         }
@@ -46,7 +67,53 @@ impl Scope {
             true => self.start + (self.end - self.start) * GROWTH_FACTOR,
             false => PREFIX_COUNT,
         };
-        (self.end < PREFIX_COUNT).then_some(Self { end: end.min(PREFIX_COUNT), ..self })
+        let page = self.page.map(|page| PageGoal { searched_width: self.end - self.start, ..page });
+        (self.end < PREFIX_COUNT).then_some(Self { end: end.min(PREFIX_COUNT), page, ..self })
+    }
+
+    /// Returns the first step of a search that would read `total_bytes` for all hashes.
+    pub fn select_first_step(self, total_bytes: u64) -> Self {
+        let Some(PageGoal { cursor, limit, searched_width }) = self.page else { return self };
+        let step_count = total_bytes.div_ceil(FIRST_STEP_BYTES + limit * STEP_BYTES_PER_ID);
+        let width = (PREFIX_COUNT / step_count.next_power_of_two()).max(1);
+        // An unaligned start would show servers the ordinal of the previous page's last match.
+        let start = self.start.max(cursor - cursor % width);
+        let end = start + width.max(searched_width * DEFAULT_STEP_FACTOR);
+        Self { start, end: end.min(self.end), ..self }
+    }
+
+    /// Returns the step after `step`, in which the text lists had `match_count` matches. That count
+    /// includes deleted and walled documents, so the size of the next reads does not reveal those.
+    pub fn select_next_step(self, step: Self, match_count: u64) -> Self {
+        let limit = self.page.map_or(0, |page| page.limit);
+        let factor = match match_count > limit {
+            true => DEFAULT_STEP_FACTOR,
+            false => ((limit + limit / 2 + 2) / (match_count + 1)).next_power_of_two(),
+        };
+        let end = step.start + (step.end - step.start) * factor.clamp(2, MAX_STEP_FACTOR);
+        Self { end: end.min(self.end), ..step }
+    }
+
+    pub fn ends_with_scope(self, other: Self) -> bool {
+        self.end == other.end
+    }
+
+    /// Returns the ordinals of `table` that are in the scope.
+    pub fn locate_documents(self, table: &RunTable) -> Range<u32> {
+        table.count_prefixes_below(self.start)..table.count_prefixes_below(self.end)
+    }
+
+    /// Reverses [`Self::scale_count`].
+    pub fn extrapolate_count(self, count: u64) -> u64 {
+        ((u128::from(count) << u32::BITS) / u128::from(self.end - self.start)) as u64
+    }
+
+    /// Returns the share in the scope of `count` hashes that are uniformly distributed in `shard`.
+    pub fn scale_shard_count(self, shard: Shard, count: u64) -> u64 {
+        let other = Self::from_shard(shard);
+        let start = self.start.max(other.start);
+        Self { start, end: self.end.min(other.end).max(start), ..self }
+            .scale_count(count << shard.depth)
     }
 
     /// Returns the share of `count` uniformly distributed hashes that is in the scope.
@@ -73,6 +140,10 @@ impl Scope {
     #[inline]
     fn from_shard(shard: Shard) -> Self {
         let width = PREFIX_COUNT >> shard.depth;
-        Self { start: u64::from(shard.prefix) * width, end: (u64::from(shard.prefix) + 1) * width }
+        Self {
+            start: u64::from(shard.prefix) * width,
+            end: (u64::from(shard.prefix) + 1) * width,
+            page: None,
+        }
     }
 }

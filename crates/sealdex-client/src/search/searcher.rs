@@ -14,9 +14,8 @@ use super::dispatch::{BatchOutcomes, QueuedSearches, dispatch_batches};
 use super::mask::{WallCache, mask_matches};
 use super::page::select_page;
 use super::plan::SearchPlan;
-use super::prefilter::apply_pair_filters;
 use super::request::PreparedSearch;
-use super::results::{MAX_BATCH_IDS, SearchResults};
+use super::results::SearchResults;
 use super::scope::Scope;
 use super::tail::check_tail_candidates;
 use crate::cluster::OPERATION_TIMEOUT;
@@ -69,9 +68,10 @@ impl Searcher {
     ) -> Result<BatchOutcomes> {
         let catalog = self.context.snapshots.get_searchable_catalog().await?;
         let searches = searches.iter().map(|search| {
-            let formula = convert_query(&self.context.snapshots.cluster.keys, &search.query);
+            let keys = &self.context.snapshots.cluster.keys;
+            let formula = convert_query(keys, &search.query);
             let scope = scope.unwrap_or_else(|| Scope::new(search, &catalog));
-            (search.clone(), SearchPlan::new(formula, scope, &catalog))
+            (search.clone(), SearchPlan::new(keys, formula, scope, &catalog))
         });
         let (reply, outcomes) = oneshot::channel();
         if self.queue.try_send(QueuedSearches { searches: searches.collect(), reply }).is_err() {
@@ -165,36 +165,42 @@ impl Searcher {
     async fn build_results(
         &self,
         search: &Arc<PreparedSearch>,
-        executed: ExecutedSearch,
+        mut executed: ExecutedSearch,
     ) -> Result<SearchResults> {
-        let cluster = &self.context.snapshots.cluster;
         if executed.plan.has_used_servers.load(Ordering::Relaxed) {
             self.server_search_count.fetch_add(1, Ordering::Relaxed);
         }
-        let mut matches = mask_matches(&self.context, &self.walls, search, executed).await?;
-        check_tail_candidates(search, &mut matches.tail).await?;
-        if search.needs_checks {
-            Box::pin(apply_pair_filters(cluster, &search.query, &mut matches)).await?;
+        let mut previous_step = None;
+        loop {
+            let mut step = executed.plan.scope;
+            if !executed.plan.text.is_empty() {
+                search.check_prefix_lengths(executed.snapshot.catalog.stored_document_count)?;
+                step =
+                    Box::pin(self.context.search_next_step(&mut executed, previous_step)).await?;
+            }
+            let mut matches =
+                mask_matches(&self.context, &self.walls, search, &executed, step).await?;
+            check_tail_candidates(search, &mut matches.tail).await?;
+            let results = match search.page {
+                Some(page) => select_page(&self.context.snapshots.cluster.keys, page, matches)?,
+                None => SearchResults::from_matches(matches)?,
+            };
+            if results.cursor().is_some() || step.ends_with_scope(executed.plan.scope) {
+                return Ok(results);
+            }
+            previous_step = Some(step);
         }
-        if let Some(page) = search.page {
-            return Box::pin(select_page(cluster, &search.query, page, matches)).await;
-        } else if search.needs_checks && matches.count_unchecked() <= MAX_BATCH_IDS {
-            // A failed read is retried here, but ends a stream.
-            Box::pin(matches.check_all(cluster, &search.query)).await?;
-        }
-        SearchResults::from_matches(cluster, search, matches)
     }
 }
 
-/// Whether the results of `executed` need no record and little time.
+/// Whether the results of `executed` need little time.
 fn fits_foreground(search: &PreparedSearch, executed: &ExecutedSearch) -> bool {
     let catalog = &executed.snapshot.catalog;
     let sorted_count = search.page.map_or(0, |page| match page.order {
         SortOrder::Hash => page.limit as u64,
         SortOrder::Date => u64::MAX,
     });
-    !search.needs_checks
-        && !executed.plan.has_many_candidates(catalog)
+    !executed.plan.has_many_candidates(catalog)
         && sorted_count.min(executed.plan.estimate_candidates(catalog))
             <= MAX_FOREGROUND_SORTED_CANDIDATES
 }

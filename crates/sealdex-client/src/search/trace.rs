@@ -46,3 +46,13 @@ impl TraceMessage {
         }
     }
 }
+
+/// Appends `messages`, whose rounds follow all those of `trace`.
+pub(super) fn append_later_rounds(trace: &mut Vec<TraceMessage>, mut messages: Vec<TraceMessage>) {
+    let last_round = trace.last().map_or(0, |message| message.round);
+    messages.sort_by_key(|message| message.round);
+    messages
+        .iter_mut()
+        .for_each(|message| message.round = message.round.saturating_add(last_round));
+    trace.append(&mut messages);
+}

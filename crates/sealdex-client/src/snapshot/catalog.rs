@@ -8,7 +8,6 @@ use futures::future::try_join;
 use sealdex_protocol::RunId;
 use sealdex_protocol::catalog::Catalog;
 use sealdex_scheme::keys::{KeywordDigest, Purpose};
-use sealdex_text::Vocabulary;
 use sealdex_transport::Lane;
 
 use super::deletions::DeletionDelta;
@@ -129,13 +128,5 @@ impl CatalogView {
         }
         self.is_loaded.store(true, Ordering::Release);
         Ok(())
-    }
-
-    pub async fn load_vocabularies<'a>(
-        &'a self,
-        cluster: &'a Cluster,
-    ) -> Result<Vec<&'a Vocabulary>> {
-        let loads = self.runs.iter().map(|run| run.load_vocabulary(cluster));
-        run_concurrently(MAX_CONCURRENT_LOADS, loads.collect()).await
     }
 }

@@ -6,7 +6,6 @@ mod deletions;
 mod disk_cache;
 mod lookup;
 mod own_updates;
-mod pair_filter;
 mod refusals;
 mod run;
 mod run_index;
@@ -28,7 +27,6 @@ pub(crate) use catalog::CatalogView;
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
 pub(crate) use lookup::{Resolution, find_ordinals};
 pub(crate) use own_updates::{OwnUpdates, load_updates};
-pub(crate) use pair_filter::{PROBES_PER_PAIR, PairFilter, Probe, count_columns};
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use run::{
     PurgePoint, RunDescriptor, RunFormat, RunSections, RunView, encode_run_identity,

@@ -8,21 +8,19 @@ use sealdex_protocol::catalog::Run;
 use sealdex_protocol::{RunId, Shard, codec};
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
-use sealdex_scheme::segment::SegmentReader;
-use sealdex_text::Vocabulary;
+use sealdex_scheme::segment::{SegmentReader, TextIndex};
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::pair_filter::PairFilter;
 use super::run_index::{IndexSource, RunIndex};
 use super::run_table::{HashedRecord, RecordLocation, RunTable};
 use super::table_store::TableStore;
+use crate::Result;
 use crate::cluster::{Cluster, Extents, Layouts, run_blocking};
 use crate::record::Record;
-use crate::{Error, Result};
 
 /// The number of runs that one caller loads at once.
 pub(super) const MAX_CONCURRENT_LOADS: usize = 8;
@@ -48,26 +46,57 @@ pub(crate) struct RunDescriptor {
 pub(crate) enum RunFormat {
     /// The data starts with the document hashes.
     Segment5,
-    Segment6(RunSections),
+    Segment6(Segment6Sections),
     Segment7(RunSections),
 }
 
-/// The data starts with the run's table and its vocabulary, which are padded, and its pair filter.
+/// The data starts with the run's table, which is padded.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RunSections {
     pub table_bytes: u64,
-    /// Without the padding.
-    pub vocabulary_bytes: u64,
     /// The number of records that an older analyzer indexed.
     pub outdated_record_count: u32,
-    pub pair_filter: PairFilter,
+    /// The sum of [`Record::count_weighted_pairs`].
+    pub weighted_pair_count: u64,
+}
+
+/// The table is followed by a padded vocabulary and a filter of word pairs, which are skipped.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Segment6Sections {
+    table_bytes: u64,
+    /// Without the padding.
+    vocabulary_bytes: u64,
+    outdated_record_count: u32,
+    filter_key: [u8; 32],
+    filter_row_bytes: u64,
+}
+
+impl Segment6Sections {
+    const FILTER_ROW_COUNT: u64 = 4096;
+
+    fn count_bytes(self) -> u64 {
+        self.table_bytes
+            + pad_length(self.vocabulary_bytes as usize) as u64
+            + Self::FILTER_ROW_COUNT * self.filter_row_bytes
+    }
+}
+
+impl RunDescriptor {
+    /// Returns the sum of [`Record::count_weighted_pairs`], or the pair count if that is unknown.
+    pub fn count_weighted_pairs(&self) -> u64 {
+        match self.format {
+            RunFormat::Segment7(sections) => sections.weighted_pair_count,
+            RunFormat::Segment5 | RunFormat::Segment6(_) => self.pair_count,
+        }
+    }
 }
 
 impl RunFormat {
-    fn get_sections(self) -> Option<RunSections> {
+    fn get_table_bytes(self) -> Option<u64> {
         match self {
             Self::Segment5 => None,
-            Self::Segment6(sections) | Self::Segment7(sections) => Some(sections),
+            Self::Segment6(sections) => Some(sections.table_bytes),
+            Self::Segment7(sections) => Some(sections.table_bytes),
         }
     }
 
@@ -102,7 +131,6 @@ pub(crate) struct RunView {
     table_store: Arc<TableStore>,
     table: Arc<OnceCell<Arc<RunTable>>>,
     index: Arc<OnceCell<RunIndex>>,
-    vocabulary: Arc<OnceCell<Vocabulary>>,
 }
 
 /// Returns the associated data that binds a descriptor to the unencrypted fields of its run.
@@ -136,7 +164,6 @@ impl RunView {
             table_store: table_store.clone(),
             table: Arc::default(),
             index: Arc::default(),
-            vocabulary: Arc::default(),
         })
     }
 
@@ -161,10 +188,25 @@ impl RunView {
     /// Returns the reader of the segment, if the run has one.
     #[inline]
     pub fn get_reader(&self) -> Option<&SegmentReader> {
-        if let IndexSource::Segment(reader) = &self.get_index().source {
-            Some(reader)
-        } else {
-            None
+        match &self.get_index().source {
+            IndexSource::Segment(reader, _) => Some(reader),
+            IndexSource::Records(_) => None,
+        }
+    }
+
+    /// Returns the text lists of the segment, if the run has one.
+    pub fn get_text_index(&self) -> Option<&TextIndex> {
+        match &self.get_index().source {
+            IndexSource::Segment(_, text) => Some(text),
+            IndexSource::Records(_) => None,
+        }
+    }
+
+    /// Returns the records by ordinal if the run has no segment, and otherwise none.
+    pub fn get_resident_records(&self) -> &[Record] {
+        match &self.get_index().source {
+            IndexSource::Segment(..) => &[],
+            IndexSource::Records(records) => records,
         }
     }
 
@@ -182,24 +224,6 @@ impl RunView {
         run_blocking(usize::MAX, move || RunIndex::from_records(&cluster.keys, records)).await
     }
 
-    pub(super) async fn load_vocabulary(&self, cluster: &Cluster) -> Result<&Vocabulary> {
-        let read_vocabulary = || async {
-            let mut bytes = Bytes::new();
-            if let Some(RunSections { table_bytes, vocabulary_bytes, .. }) =
-                self.descriptor.format.get_sections()
-            {
-                let padded_bytes = self.get_records_start() - table_bytes;
-                bytes = self.read_data(cluster, table_bytes, padded_bytes, Lane::Large).await?;
-                bytes.truncate(vocabulary_bytes as usize);
-            }
-            let vocabulary = Vocabulary::open(bytes.into());
-            vocabulary.ok_or_else(|| Error::Corrupt {
-                reason: format!("the vocabulary of run {} is malformed", self.run.id),
-            })
-        };
-        self.vocabulary.get_or_try_init(read_vocabulary).await
-    }
-
     /// Returns the table, and reads all of it on first use. A read of single blocks would show the
     /// servers which documents are results.
     pub async fn load_table(&self, cluster: &Arc<Cluster>) -> Result<&Arc<RunTable>> {
@@ -209,8 +233,8 @@ impl RunView {
 
     async fn read_table(self, cluster: Arc<Cluster>) -> Result<Arc<RunTable>> {
         let read_from_servers = async {
-            if let Some(sections) = self.descriptor.format.get_sections() {
-                return self.read_data(&cluster, 0, sections.table_bytes, Lane::Large).await;
+            if let Some(table_bytes) = self.descriptor.format.get_table_bytes() {
+                return self.read_data(&cluster, 0, table_bytes, Lane::Large).await;
             }
             let records = self.read_records(&cluster).await?;
             run_blocking(usize::MAX, move || RunTable::encode(&records).into()).await
@@ -269,30 +293,14 @@ impl RunView {
         self.read_data(cluster, offset, location.length.into(), lane).await.map(Record)
     }
 
-    /// Returns `None` if no document has text.
-    pub fn get_pair_filter(&self) -> Option<PairFilter> {
-        let pair_filter = self.descriptor.format.get_sections()?.pair_filter;
-        (pair_filter.count_bytes() > 0).then_some(pair_filter)
-    }
-
-    pub async fn read_pair_filter_row(&self, cluster: &Arc<Cluster>, row: u64) -> Result<Bytes> {
-        let row_bytes = self.get_pair_filter().map_or(0, |filter| filter.get_row_bytes());
-        let offset = self.get_pair_filter_start() + row * row_bytes;
-        self.read_data(cluster, offset, row_bytes, Lane::Large).await
-    }
-
     /// Returns the offset in the data from which record locations count.
     fn get_records_start(&self) -> u64 {
-        self.get_pair_filter_start()
-            + self.get_pair_filter().map_or(0, |filter| filter.count_bytes())
-    }
-
-    fn get_pair_filter_start(&self) -> u64 {
-        match self.descriptor.format.get_sections() {
-            None => u64::from(self.descriptor.document_count) * size_of::<DocumentHash>() as u64,
-            Some(RunSections { table_bytes, vocabulary_bytes, .. }) => {
-                table_bytes + pad_length(vocabulary_bytes as usize) as u64
+        match self.descriptor.format {
+            RunFormat::Segment5 => {
+                u64::from(self.descriptor.document_count) * size_of::<DocumentHash>() as u64
             }
+            RunFormat::Segment6(sections) => sections.count_bytes(),
+            RunFormat::Segment7(sections) => sections.table_bytes,
         }
     }
 

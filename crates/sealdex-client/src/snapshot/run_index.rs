@@ -8,7 +8,7 @@ use sealdex_protocol::catalog::{Run, SegmentLayout};
 use sealdex_scheme::keys::Keys;
 use sealdex_scheme::ordinals::Ordinals;
 use sealdex_scheme::resident::{KeywordList, ResidentIndex, encode_resident_index};
-use sealdex_scheme::segment::{SchemeError, SegmentReader};
+use sealdex_scheme::segment::{SchemeError, SegmentReader, TextIndex};
 use sealdex_transport::Lane;
 
 use super::table_store::TableStore;
@@ -26,7 +26,7 @@ pub(crate) struct RunIndex {
 
 pub(crate) enum IndexSource {
     /// Servers have the lists that are not resident.
-    Segment(Box<SegmentReader>),
+    Segment(Box<SegmentReader>, Box<TextIndex>),
     /// The run is too small for a segment. Every list is resident, and the client holds the records,
     /// so servers see no search of the run.
     Records(Vec<Record>),
@@ -80,7 +80,11 @@ impl RunIndex {
             Ok(bytes.into())
         };
         let bytes = store.load_table(cluster, segment.id.0, read_parts).await?;
-        Ok(Self { resident: ResidentIndex::open(&bytes), source: IndexSource::Segment(reader) })
+        let text = Box::new(reader.open_text_index(keys, &bytes));
+        Ok(Self {
+            resident: ResidentIndex::open(&bytes),
+            source: IndexSource::Segment(reader, text),
+        })
     }
 }
 

@@ -112,12 +112,18 @@ impl RunTable {
         RecordLocation { offset: self.record_offsets.get_value(ordinal), length }
     }
 
+    /// Returns the number of documents whose hash prefix is below `bound`.
+    #[inline]
+    pub fn count_prefixes_below(&self, bound: u64) -> u32 {
+        let prefixes = self.hash_prefixes.as_chunks().0;
+        prefixes.partition_point(|&bytes| u64::from(u32::from_le_bytes(bytes)) < bound) as u32
+    }
+
     /// Returns the ordinal of `hash`, or as the error the first ordinal with a greater hash.
     pub fn find_ordinal(&self, keys: &Keys, hash: DocumentHash) -> Result<u32, u32> {
         let prefixes = self.hash_prefixes.as_chunks().0;
         let prefix = get_hash_prefix(hash);
-        let mut ordinal =
-            prefixes.partition_point(|&bytes| u32::from_le_bytes(bytes) < prefix) as u32;
+        let mut ordinal = self.count_prefixes_below(prefix.into());
         while prefixes.get(ordinal as usize) == Some(&prefix.to_le_bytes()) {
             match keys.hash_document_id(self.get_id(ordinal)).cmp(&hash) {
                 std::cmp::Ordering::Less => ordinal += 1,

@@ -91,6 +91,18 @@ impl Coalition {
     }
 }
 
+/// Makes the servers at `indexes` tell every kind of lie, and returns a counter of those.
+pub(super) fn start_lying(
+    servers: &InProcessCluster,
+    indexes: std::ops::Range<usize>,
+    lie_probability: f64,
+) -> impl Fn() -> usize + use<> {
+    let coalition = Coalition::start(servers, indexes);
+    coalition.lock().lies = ALL_LIES.into();
+    coalition.lock().lie_probability = lie_probability;
+    move || coalition.lock().lie_count
+}
+
 fn intercept_request(coalition: Arc<Mutex<Coalition>>, request: &mut Request) -> ResultEditor {
     let Request::Evaluate(requests) = request else { return Box::new(|_| {}) };
     let planned = Vec::from_iter(requests.iter_mut().map(|request| {

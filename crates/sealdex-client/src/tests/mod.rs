@@ -3,6 +3,7 @@
 mod commits;
 mod conditional;
 mod contents;
+mod early_stopping;
 mod error_causes;
 mod false_files;
 mod imports;

@@ -1,11 +1,11 @@
-//! Random nested queries equal a plaintext model over segments, runs in memory and the tail.
+//! Random nested queries equal a plaintext model over segments, runs in memory and the tail,
+//! under updates, a merge and lying servers.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use sealdex_protocol::limits::MAX_CHECKS_FOR_COUNT;
 use sealdex_text::query::{Query, parse_query};
 
 use super::*;
@@ -13,8 +13,8 @@ use super::*;
 struct Plaintext {
     words: Vec<String>,
     client: u32,
-    /// A day of January 2020.
-    day: Option<u32>,
+    /// Days of January 2020.
+    days: Vec<u32>,
 }
 
 type Model = BTreeMap<String, Plaintext>;
@@ -31,25 +31,68 @@ fn generate_documents(
     numbers: std::ops::Range<u32>,
 ) -> Vec<Document> {
     let documents = numbers.map(|number| {
-        let words = Vec::from_iter((0..8).map(|_| draw_word(rng, 1.0)));
+        let words = Vec::from_iter(
+            (0..if number % 50 == 0 { 400 } else { 8 }).map(|_| draw_word(rng, 1.0)),
+        );
         let client = rng.random_range(0..60);
-        let day = rng.random_ratio(9, 10).then(|| rng.random_range(1..=28));
-        let date_label = day.map(|day| format!("date:2020-01-{day:02}")).unwrap_or_default();
+        let day_count = [0, 1, 1, 1, 1, 3][rng.random_range(0..6)];
+        let days = Vec::from_iter((0..day_count).map(|_| rng.random_range(1..=28)));
+        let date_labels =
+            String::from_iter(days.iter().map(|day| format!(" date:2020-01-{day:02}")));
         let labelled =
-            create_document(&format!("d{number}"), &format!("client:{client} {date_label}"));
+            create_document(&format!("d{number}"), &format!("client:{client} {date_labels}"));
         let body = Body::Text(words.join(" "));
-        model.insert(labelled.id.clone(), Plaintext { words, client, day });
+        model.insert(labelled.id.clone(), Plaintext { words, client, days });
         Document { body, ..labelled }
     });
     documents.collect()
 }
 
+/// Returns up to `max_length` words, of which some are prefixes.
+fn generate_phrase(rng: &mut StdRng, max_length: usize) -> Vec<String> {
+    let words = (0..rng.random_range(max_length / 2..=max_length)).map(|_| {
+        let first = [1.0, 1.0, 1.0, 30.0][rng.random_range(0..4)];
+        draw_word(rng, first) + if rng.random_ratio(1, 5) { "*" } else { "" }
+    });
+    words.collect()
+}
+
+fn find_phrase(document: &Plaintext, phrase: &[String]) -> Vec<std::ops::Range<usize>> {
+    let matches_word = |(word, typed): (&String, &String)| match typed.strip_suffix('*') {
+        Some(prefix) => word.starts_with(prefix),
+        None => word == typed,
+    };
+    let windows = document.words.windows(phrase.len()).enumerate();
+    let found = windows.filter(|(_, words)| words.iter().zip(phrase).all(matches_word));
+    found.map(|(start, _)| start..start + phrase.len()).collect()
+}
+
 fn generate_leaf(rng: &mut StdRng) -> (String, Predicate) {
-    match rng.random_range(0..10) {
-        0 => {
-            let phrase = [draw_word(rng, 1.0), draw_word(rng, 30.0)];
+    match rng.random_range(0..12) {
+        0 | 4 => {
+            let phrase = generate_phrase(rng, 4);
             let text = format!("\"{}\"", phrase.join(" "));
-            (text, Box::new(move |document| document.words.windows(2).any(|pair| pair == phrase)))
+            (text, Box::new(move |document| !find_phrase(document, &phrase).is_empty()))
+        }
+        5 | 6 => {
+            let phrases = [(); 2].map(|()| generate_phrase(rng, 2));
+            let operator = ["w", "pre"][rng.random_range(0..2)];
+            let distance = rng.random_range(1..20);
+            let text = format!(
+                "\"{}\" {operator}/{distance} \"{}\"",
+                phrases[0].join(" "),
+                phrases[1].join(" ")
+            );
+            let predicate = move |document: &Plaintext| {
+                let [lefts, rights] =
+                    phrases.each_ref().map(|phrase| find_phrase(document, phrase));
+                let reaches = |end: usize, start| (end..end + distance).contains(&start);
+                itertools::iproduct!(&lefts, &rights).any(|(left, right)| {
+                    reaches(left.end, right.start)
+                        || operator == "w" && reaches(right.end, left.start)
+                })
+            };
+            (text, Box::new(predicate))
         }
         1 => {
             let prefix = format!("w{}", rng.random_range(10..30));
@@ -64,7 +107,7 @@ fn generate_leaf(rng: &mut StdRng) -> (String, Predicate) {
         2 => {
             let days = rng.random_range(1..14)..=rng.random_range(14..28);
             let text = format!("date:2020-01-{:02}..2020-01-{:02}", days.start(), days.end());
-            (text, Box::new(move |document| document.day.is_some_and(|day| days.contains(&day))))
+            (text, Box::new(move |document| document.days.iter().any(|day| days.contains(day))))
         }
         3 => {
             let client = rng.random_range(0..61);
@@ -141,8 +184,19 @@ async fn nested_queries_equal_the_model_in_every_order_and_page_size() {
     let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
     assert_eq!(BTreeSet::from_iter(catalog.runs.iter().map(|run| run.run.has_segment())).len(), 2);
 
+    let count_lies = lying_replicas::start_lying(&servers, 0..5, 0.05);
     let mut nonempty_count = 0;
-    for _ in 0..300 {
+    for query_number in 0..400 {
+        if query_number == 200 {
+            client.seal().await.unwrap();
+            client.0.indexer.merge_runs(&plan_full_merge(&client, 3).await).await.unwrap();
+        } else if query_number % 50 == 49 {
+            let documents = generate_documents(rng, &mut model, query_number..query_number + 40);
+            client
+                .apply_batch(documents.into_iter().map(Operation::Put).collect(), None)
+                .await
+                .unwrap();
+        }
         let (query, predicate) = generate_query(rng, 3);
         if !query.is_bounded() {
             continue;
@@ -155,7 +209,7 @@ async fn nested_queries_equal_the_model_in_every_order_and_page_size() {
             .filter(|(_, document)| document.client >= denied_count && predicate(document));
         let mut expected = Vec::from_iter(matches.map(|(id, _)| id.clone()));
         let get_position = |id: &String| {
-            let day = model[id].day.filter(|_| sort == SortOrder::Date);
+            let day = model[id].days.first().filter(|_| sort == SortOrder::Date);
             (Reverse(day), client.0.cluster.keys.hash_document_id(id.as_bytes()))
         };
         expected.sort_by_cached_key(get_position);
@@ -175,24 +229,5 @@ async fn nested_queries_equal_the_model_in_every_order_and_page_size() {
         nonempty_count += usize::from(!expected.is_empty());
     }
     assert!(nonempty_count > 100, "nonempty_count = {nonempty_count}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn count_that_needs_too_many_checks_is_refused_but_its_pages_are_not() {
-    let (_servers, client) = start_cluster(1).await;
-    let documents =
-        create_corpus(MAX_CHECKS_FOR_COUNT + 1).into_iter().zip(0..).map(|(document, number)| {
-            let text = if number % 2 == 0 { "act of god" } else { "god of act" };
-            Document { body: Body::Text(text.into()), ..document }
-        });
-    import_documents(&client, documents.collect()).await;
-    let query = Some(parse_query("\"act of god\"").unwrap());
-    let request = SearchRequest { query, limit: Some(10), ..SearchRequest::default() };
-    let refusal = client.search(request.clone()).await;
-    assert!(matches!(refusal, Err(Error::InvalidInput { field, .. }) if field == "count"));
-
-    let mut page = client.search(SearchRequest { skip_count: true, ..request }).await.unwrap();
-    let ids = page.collect_ids().await.unwrap();
-    let even_count = ids.iter().filter(|id| id[1..].parse::<u32>().unwrap() % 2 == 0).count();
-    assert_eq!((ids.len(), even_count, page.cursor().is_some()), (10, 10, true));
+    assert!(count_lies() > 100, "lie_count = {}", count_lies());
 }

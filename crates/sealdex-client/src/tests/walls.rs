@@ -193,16 +193,15 @@ async fn queries_with_a_thousand_alternatives_or_two_hundred_branches_are_exact(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn words_behind_a_wall_do_not_make_a_prefix_too_broad() {
     let (_servers, client) = start_cluster(1).await;
-    let numbers = 0..=sealdex_text::limits::MAX_PREFIX_EXPANSIONS;
+    let numbers = 0..20_000;
     let hidden = Body::Text(numbers.map(|number| format!("merg{number} ")).collect());
     let documents = vec![
         Document { body: hidden, ..create_document("hidden", "matter:secret") },
-        Document { body: Body::Text("merger".into()), ..create_document("visible", "") },
+        Document { body: Body::Text("the merger".into()), ..create_document("visible", "") },
     ];
     import_documents(&client, documents).await;
-    let query = sealdex_text::query::parse_query("merg*").ok();
+    let query = sealdex_text::query::parse_query("merg* (the w/2 merg*)").ok();
     let request = SearchRequest { query, ..SearchRequest::default() };
-    assert!(client.search(request.clone()).await.is_err());
     let restriction = Restriction::new(&[], &["matter:secret".into()]).unwrap();
     let ids = collect_matches(&client, SearchRequest { restriction, ..request }).await;
     assert_eq!(Vec::from_iter(ids), ["visible"]);

@@ -95,7 +95,7 @@ async fn a_paragraph_a_long_list_and_a_wide_prefix_are_exact() {
 async fn a_rare_phrase_of_common_words_is_counted_without_reading_every_candidate() {
     let (_system, api) = start_single_server().await;
     let filler = ["w", "x", "y", "z"].map(|letter| letter.repeat(200)).join(" ");
-    let lines = (0..=sealdex_protocol::limits::MAX_CHECKS_FOR_COUNT).map(|number| {
+    let lines = (0..=20_000).map(|number| {
         let words = if number % 1000 == 7 { "a b" } else { "b a" };
         json!({"id": number.to_string(), "text": format!("{words} {filler}")})
     });
@@ -104,7 +104,7 @@ async fn a_rare_phrase_of_common_words_is_counted_without_reading_every_candidat
         |query| api.request("POST /v1/search").json(&json!({"query": query, "limit": 0}));
     assert_eq!(count_matches("\"a b\"").expect_json().await["count"], 20);
     assert_eq!(count_matches("a -\"a b\"").expect_json().await["count"], 19_981);
-    count_matches("a pre/1 b").expect_error(400, "count").await;
+    assert_eq!(count_matches("a pre/1 b").expect_json().await["count"], 20);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -40,6 +40,8 @@ impl<C> Formula<C> {
 /// A formula whose conjunctions start with their rarest part.
 pub struct Plan<C> {
     pub(super) root: Node<C>,
+    /// Whether every match is in the list of one of its terms.
+    pub(super) is_bounded: bool,
     max_match_count: Option<u64>,
 }
 
@@ -102,7 +104,7 @@ impl<C> Plan<C> {
             Cost::Bounded { has_many_labels: false, posting_count, .. } => Some(posting_count),
             _ => None,
         };
-        Self { root, max_match_count }
+        Self { root, is_bounded: cost != Cost::Unbounded, max_match_count }
     }
 
     /// Estimates the documents that an evaluation visits. `None` stands for all.
@@ -155,6 +157,15 @@ fn order_parts<C>(
 }
 
 impl<C> Node<C> {
+    pub fn has_condition(&self) -> bool {
+        match self {
+            Self::Terms { .. } => false,
+            Self::Condition(_) => true,
+            Self::Not(part) => part.has_condition(),
+            Self::All { parts, .. } | Self::Any(parts) => parts.iter().any(Self::has_condition),
+        }
+    }
+
     /// Whether `predicate` holds for any terms, given their leaf index. It stops at the first.
     #[inline]
     pub fn has_terms<'a>(&'a self, predicate: &mut impl FnMut(usize, &'a Terms) -> bool) -> bool {

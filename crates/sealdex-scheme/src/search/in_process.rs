@@ -10,7 +10,7 @@ use super::terms::Terms;
 use crate::keys::Keys;
 use crate::ordinals::OrdinalSet;
 use crate::resident::ResidentIndex;
-use crate::segment::{Operation, PendingOperation, SchemeError, SegmentReader};
+use crate::segment::{Operation, PendingOperation, SchemeError, SegmentReader, TextIndex};
 
 /// An error of either side.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +40,8 @@ pub struct InProcessSearcher<B> {
     pub reader: SegmentReader,
     /// The client's lists.
     pub index: ResidentIndex,
+    /// The client's directory of the text lists.
+    pub text: TextIndex,
     /// The totals since [`Self::open`] returned.
     pub traffic: Traffic,
     request: Vec<u8>,
@@ -64,6 +66,7 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
         }
         Ok(Self {
             segment,
+            text: reader.open_text_index(keys, &resident),
             reader,
             index: ResidentIndex::open(&resident.into()),
             traffic: Traffic::default(),
@@ -88,7 +91,7 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
         &mut self,
         formula: Formula<Infallible>,
     ) -> Result<OrdinalSet, InProcessError> {
-        let Self { segment, reader, index, traffic, request, reply, pending } = self;
+        let Self { segment, reader, index, traffic, request, reply, pending, .. } = self;
         let plan = &Plan::new(formula, |keyword| index.estimate_count(keyword).into());
         let mut fetched = FetchedLists::default();
         for (round_index, round_count) in traffic.round_counts.iter_mut().enumerate() {
@@ -115,6 +118,6 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
                 fetched.add_postings(*leaf_index, postings.expect("the scan has no limit"));
             }
         }
-        Ok(RunSearch { plan, index, fetched: &fetched }.list_matches(|&never, _, _| match never {}))
+        Ok(RunSearch { plan, index, fetched: &fetched }.list_matches(|&never, _| match never {}))
     }
 }

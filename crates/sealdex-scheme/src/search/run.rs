@@ -14,7 +14,7 @@ use super::formula::{Node, Plan};
 use crate::keys::KeywordDigest;
 use crate::ordinals::{OrdinalSet, OrdinalUnion};
 use crate::resident::ResidentIndex;
-use crate::segment::{Operation, Postings};
+use crate::segment::{Operation, Postings, TextSearch};
 
 /// A further column would cost more bytes than the postings that it removes.
 const MAX_CLAUSES: usize = 4;
@@ -22,37 +22,45 @@ const MAX_CLAUSES: usize = 4;
 const MAX_CLAUSE_ALTERNATIVES: usize = 3;
 /// Up to this many probes in a run, no list is scanned instead, which would reveal its length.
 const MAX_PROBES_WITHOUT_SCANS: usize = 4096;
+/// A term beside a condition, such as the label that a phrase spells, is nearly always absent. Up to
+/// this estimate it is scanned, which costs less than a probe of each candidate.
+const MAX_IMPLICIT_POSTINGS: usize = 32;
 /// A probe moves as many bytes as this many postings with their padding.
 const POSTINGS_PER_PROBE: usize = 5;
 
 /// For each of some required terms, its alternatives.
 type Clauses<'a> = SmallVec<[&'a [KeywordDigest]; MAX_CLAUSES]>;
 
-/// The verified replies of one search in one run, by leaf index.
+/// The verified replies of one search in one run.
 #[derive(Default)]
-pub struct FetchedLists(SmallVec<[(usize, Postings); 1]>);
+pub struct FetchedLists {
+    /// By leaf index.
+    lists: SmallVec<[(usize, Postings); 1]>,
+    /// Of the conditions that text lists decide, if there are any.
+    pub text: Option<Box<TextSearch>>,
+}
 
 impl FetchedLists {
     /// Adds the reply to an operation for the terms at `leaf_index`.
     #[inline]
     pub fn add_postings(&mut self, leaf_index: usize, postings: Postings) {
-        match self.0.binary_search_by_key(&leaf_index, |(index, _)| *index) {
-            Ok(index) => self.0[index].1.append(postings),
+        match self.lists.binary_search_by_key(&leaf_index, |(index, _)| *index) {
+            Ok(index) => self.lists[index].1.append(postings),
             Err(_) if postings.is_empty() => {}
-            Err(index) => self.0.insert(index, (leaf_index, postings)),
+            Err(index) => self.lists.insert(index, (leaf_index, postings)),
         }
     }
 
-    /// Whether no reply had a posting.
+    /// Whether no reply had a posting, and no text is searched.
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.lists.is_empty() && self.text.is_none()
     }
 
     #[inline]
     fn get_postings(&self, leaf_index: usize) -> Option<&Postings> {
-        let index = self.0.binary_search_by_key(&leaf_index, |(index, _)| *index).ok()?;
-        Some(&self.0[index].1)
+        let index = self.lists.binary_search_by_key(&leaf_index, |(index, _)| *index).ok()?;
+        Some(&self.lists[index].1)
     }
 
     #[inline]
@@ -112,9 +120,17 @@ impl<'a, C> RunSearch<'a, C> {
         self.add_probes(&self.plan.root, &Clauses::new(), &mut visit);
     }
 
+    /// Returns a superset of the matches after round 1, unless the plan's terms do not bound them.
+    /// It depends on no probe, and includes padding.
+    pub fn list_survivors(&self) -> Option<OrdinalSet> {
+        let mut survivors = OrdinalUnion::new(self.index.document_count());
+        self.plan.is_bounded.then(|| self.collect_survivors(&self.plan.root, &mut survivors))?;
+        Some(survivors.into_set())
+    }
+
     /// Returns the matches after both rounds, deleted documents included. `retain_condition` removes
-    /// the ordinals that fail a condition, and is told whether that condition is negated.
-    pub fn list_matches(&self, retain_condition: impl Fn(&C, bool, &mut OrdinalSet)) -> OrdinalSet {
+    /// the ordinals that fail a condition.
+    pub fn list_matches(&self, retain_condition: impl Fn(&C, &mut OrdinalSet)) -> OrdinalSet {
         self.list_node(&self.plan.root, &retain_condition)
     }
 
@@ -234,11 +250,13 @@ impl<'a, C> RunSearch<'a, C> {
         let has_many_probes = candidate_count * open_terms.len() > MAX_PROBES_WITHOUT_SCANS;
         let is_keyword = |index: usize| matches!(&parts[index], Node::Terms { terms, .. } if terms.digests.len() == 1);
         for (part_index, leaf_index, keyword) in open_terms {
+            let posting_count = self.index.estimate_count(keyword) as usize;
+            let is_implicit =
+                posting_count <= MAX_IMPLICIT_POSTINGS && parts[part_index].has_condition();
             // A conjunction of keywords reveals the length of one list only.
-            if has_many_probes
+            if (has_many_probes || is_implicit)
                 && !(is_keyword(source_index) && is_keyword(part_index))
-                && self.index.estimate_count(keyword) as usize
-                    <= candidate_count * POSTINGS_PER_PROBE
+                && posting_count <= candidate_count * POSTINGS_PER_PROBE
             {
                 let clauses = &add_clauses(clauses, parts, part_index);
                 visit(leaf_index, Operation::Scan { s_term: keyword, clauses });
@@ -271,7 +289,7 @@ impl<'a, C> RunSearch<'a, C> {
     fn list_node(
         &self,
         node: &Node<C>,
-        retain_condition: &impl Fn(&C, bool, &mut OrdinalSet),
+        retain_condition: &impl Fn(&C, &mut OrdinalSet),
     ) -> OrdinalSet {
         let document_count = self.index.document_count();
         match node {
@@ -289,13 +307,13 @@ impl<'a, C> RunSearch<'a, C> {
                 for (_, part) in
                     parts.iter().enumerate().filter(|&(index, _)| index != source.part_index)
                 {
-                    self.test_node(part, false, &mut matches, retain_condition);
+                    self.test_node(part, &mut matches, retain_condition);
                 }
                 matches
             }
             _ => {
                 let mut matches = OrdinalSet::from_all_documents(document_count);
-                self.test_node(node, false, &mut matches, retain_condition);
+                self.test_node(node, &mut matches, retain_condition);
                 matches
             }
         }
@@ -305,13 +323,12 @@ impl<'a, C> RunSearch<'a, C> {
     fn test_node(
         &self,
         node: &Node<C>,
-        is_negated: bool,
         set: &mut OrdinalSet,
-        retain_condition: &impl Fn(&C, bool, &mut OrdinalSet),
+        retain_condition: &impl Fn(&C, &mut OrdinalSet),
     ) {
-        let test_copy = |part, is_negated| {
+        let test_copy = |part| {
             let mut matches = set.clone();
-            self.test_node(part, is_negated, &mut matches, retain_condition);
+            self.test_node(part, &mut matches, retain_condition);
             matches
         };
         match node {
@@ -319,16 +336,16 @@ impl<'a, C> RunSearch<'a, C> {
             Node::Terms { terms, leaf_index } => {
                 terms.retain_ordinals(self.index, self.fetched.get_members(*leaf_index), set, true);
             }
-            Node::Condition(condition) => retain_condition(condition, is_negated, set),
+            Node::Condition(condition) => retain_condition(condition, set),
             Node::Not(part) => {
-                let excluded = test_copy(part, !is_negated);
+                let excluded = test_copy(part);
                 set.remove_set(&excluded);
             }
-            Node::All { parts, .. } => parts
-                .iter()
-                .for_each(|part| self.test_node(part, is_negated, set, retain_condition)),
+            Node::All { parts, .. } => {
+                parts.iter().for_each(|part| self.test_node(part, set, retain_condition))
+            }
             Node::Any(parts) => {
-                let alternatives = parts.iter().map(|part| test_copy(part, is_negated));
+                let alternatives = parts.iter().map(test_copy);
                 *set = OrdinalSet::from_union(alternatives, self.index.document_count());
             }
         }

@@ -9,7 +9,7 @@ pub enum SchemeError {
     /// The reply violates the grammar.
     #[error("malformed segment reply: {0}")]
     MalformedReply(#[from] MalformedMessage),
-    /// A summary or a resident index was modified, or belongs to another segment or key.
+    /// A summary, a resident index or a text block was modified, or is not the requested one.
     #[error("invalid segment reply: {0}")]
     Authentication(#[from] AuthenticationError),
     /// The reply is well-formed, but is not the segment's answer to the request.

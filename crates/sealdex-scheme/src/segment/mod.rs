@@ -15,7 +15,11 @@ mod reader;
 mod scratch;
 mod summary;
 mod tags;
+mod text;
 
-pub use build::{BuildOptions, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, build_segment};
+pub use build::{
+    BuildOptions, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, SourceText, build_segment,
+};
 pub use error::{FailedCheck, SchemeError};
 pub use reader::{Operation, PendingOperation, Postings, SegmentReader};
+pub use text::{BlockRequest, Blocks, DateKind, TextIndex, TextQuery, TextSearch};

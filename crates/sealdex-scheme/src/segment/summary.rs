@@ -17,6 +17,8 @@ pub(super) struct Summary {
     pub dimensions: Dimensions,
     /// The salt of each partition of the cross-tag table.
     pub salts: Vec<u16>,
+    /// The offset of the text lists' directory in the resident index.
+    pub text_directory_start: usize,
 }
 
 /// The padded sizes of a file. [`Header`] describes them.
@@ -30,6 +32,7 @@ pub(super) struct Dimensions {
     pub table: TableShape,
     /// The size of the resident index before its encryption.
     pub resident_bytes: u32,
+    pub text_block_count: u32,
 }
 
 impl Dimensions {
@@ -43,6 +46,7 @@ impl Dimensions {
             cell_count: self.table.partition_count * self.table.partition_cells,
             window_bits: self.table.window_bits,
             attachment_bytes: count_encrypted_bytes(self.resident_bytes as usize) as u32,
+            text_block_count: self.text_block_count,
         }
     }
 }

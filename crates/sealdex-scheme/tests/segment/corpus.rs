@@ -76,7 +76,12 @@ impl Corpus {
 
     pub fn build_file(&self, segment_number: u64, resident_keyword_count: usize) -> Vec<u8> {
         let segment_id = u128::from(segment_number).to_le_bytes();
-        build_segment(&create_keys(), segment_id, self, &BuildOptions { resident_keyword_count })
+        build_segment(
+            &create_keys(),
+            segment_id,
+            self,
+            &BuildOptions { resident_keyword_count, ..BuildOptions::default() },
+        )
     }
 
     pub fn open_searcher(&self, segment_number: u64, resident_count: usize) -> Searcher {

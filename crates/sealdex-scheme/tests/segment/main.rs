@@ -7,3 +7,4 @@ mod lying_server;
 mod model;
 mod privacy_at_rest;
 mod privacy_of_requests;
+mod text_lists;

@@ -14,9 +14,11 @@ use crate::IndexError;
 pub const FORMAT_VERSION: u32 = 7;
 /// The size of each of [`Layout::pages`].
 pub const PAGE_BYTES: usize = 480;
+/// The size of each of [`Layout::text_blocks`].
+pub const TEXT_BLOCK_BYTES: usize = 256;
 
 const MAGIC: [u8; 8] = *b"SDXSEGMT";
-pub(crate) const HEADER_BYTES: usize = 56;
+pub(crate) const HEADER_BYTES: usize = 60;
 
 /// Everything that a segment stores in the clear.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,6 +39,8 @@ pub struct Header {
     pub window_bits: u32,
     /// The size of the attachment.
     pub attachment_bytes: u32,
+    /// The number of blocks of the text lists.
+    pub text_block_count: u32,
 }
 
 impl Header {
@@ -50,6 +54,7 @@ impl Header {
             self.cell_count,
             self.window_bits,
             self.attachment_bytes,
+            self.text_block_count,
         ]
         .map(u32::to_le_bytes);
         [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &self.segment_id, sizes.as_flattened()].concat()
@@ -73,6 +78,7 @@ impl Header {
             cell_count: take_u32(input)?,
             window_bits: take_u32(input)?,
             attachment_bytes: take_u32(input)?,
+            text_block_count: take_u32(input)?,
         };
         if header.column_count > MAX_COLUMN_COUNT
             || !header.column_count.is_multiple_of(COLUMN_COUNT_STEP)
@@ -101,6 +107,8 @@ pub struct Layout {
     pub cross_tags: CrossTagTable,
     /// Ciphertext that clients read by range, and authenticate themselves.
     pub attachment: Range<usize>,
+    /// The text lists, which clients read by block, and authenticate themselves.
+    pub text_blocks: Range<usize>,
     /// The number of filter columns in a list.
     pub column_count: u32,
 }
@@ -117,13 +125,25 @@ impl Layout {
         let cross_tags = CrossTagTable::new(page_tags.end, header.cell_count, header.window_bits);
         let attachment =
             cross_tags.cells.end..cross_tags.cells.end + header.attachment_bytes as usize;
+        let text_blocks =
+            attachment.end..attachment.end + header.text_block_count as usize * TEXT_BLOCK_BYTES;
         let column_count = header.column_count;
-        Self { summary, dictionary, heap, pages, page_tags, cross_tags, attachment, column_count }
+        Self {
+            summary,
+            dictionary,
+            heap,
+            pages,
+            page_tags,
+            cross_tags,
+            attachment,
+            text_blocks,
+            column_count,
+        }
     }
 
     /// Returns the size of the payload.
     pub fn get_payload_length(&self) -> usize {
-        self.attachment.end
+        self.text_blocks.end
     }
 
     /// Returns the size of the file, checksums included.

@@ -13,6 +13,8 @@ pub mod opcode {
     pub const PROBE: u8 = 3;
     /// Returns a range of the attachment.
     pub const READ: u8 = 4;
+    /// Returns adjacent blocks of the text lists.
+    pub const READ_TEXT: u8 = 5;
 }
 
 /// Names and unmasks the column of an x-term in a scan.
@@ -54,7 +56,7 @@ impl Selector {
     }
 }
 
-/// The most bytes in one read of the attachment.
+/// The most bytes in one read of the attachment or of the text lists.
 pub const MAX_READ_BYTES: usize = 16 << 20;
 /// A scan gives the limit on its reply in units of this many bytes.
 pub const REPLY_LIMIT_UNIT: u32 = 1024;

@@ -242,6 +242,7 @@ pub fn create_segment(id: SegmentId, heap_bytes: u32) -> Bytes {
         entry_count: 16,
         heap_pages: heap_bytes.div_ceil(480),
         attachment_bytes: 0,
+        text_block_count: 0,
         cell_count: 48,
         window_bits: 4,
         summary_bytes: 1000,

@@ -9,13 +9,16 @@ use crate::date::DocumentDate;
 use crate::extracted::FileDate;
 use crate::stream::{Symbol, iter_selected_symbols};
 
-/// A condition that the index cannot decide.
+/// A condition that no keyword decides.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Check(pub(super) Condition);
+pub struct Check(pub Condition);
 
+/// What a [`Check`] requires.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Condition {
+pub enum Condition {
+    /// The text has a match.
     Pattern(Pattern),
+    /// One of the document's own dates is among these days.
     AnyDate(RangeInclusive<i32>),
     /// Only holds of earlier releases match the dates of attachments.
     AnyFileDate(RangeInclusive<i32>),
@@ -35,16 +38,6 @@ pub struct DocumentText<'a> {
 }
 
 impl Check {
-    /// Returns pairs of adjacent words that every match has, the longest first.
-    pub fn list_required_pairs(&self) -> Vec<[&str; 2]> {
-        let Condition::Pattern(pattern) = &self.0 else { return Vec::new() };
-        let mut pairs = pattern.list_required_pairs();
-        pairs
-            .sort_unstable_by_key(|&pair| (std::cmp::Reverse(pair[0].len() + pair[1].len()), pair));
-        pairs.dedup();
-        pairs
-    }
-
     /// Whether the condition holds for `document`.
     pub fn matches(&self, document: DocumentText) -> bool {
         match &self.0 {
@@ -69,13 +62,37 @@ pub(super) fn find_token_ranges(pattern: &Pattern, document: DocumentText) -> Ve
 }
 
 /// The positions of two parts differ by more than any distance.
-const PART_DISTANCE: u64 = 1 << 32;
+pub const PART_DISTANCE: u64 = 1 << 32;
 
-/// The tokens from `start` up to, but excluding, `end`.
+/// Consecutive tokens.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Span {
-    start: u64,
-    end: u64,
+pub struct Span {
+    /// The position of the first.
+    pub start: u64,
+    /// The position after the last.
+    pub end: u64,
+}
+
+impl Pattern {
+    /// Returns the ascending matches among some occurrences of `words`, which may repeat. `gaps`
+    /// are the positions among them that follow a [`Symbol::Gap`].
+    pub fn find_spans(&self, words: Vec<(&str, Vec<Span>)>, mut gaps: Vec<u64>) -> Vec<Span> {
+        gaps.sort_unstable();
+        let mut occurrences = Occurrences { gaps, ..Occurrences::default() };
+        occurrences.register_pattern(self);
+        for (word, spans) in words {
+            let list_index = occurrences.register_word(word.as_bytes());
+            match &mut occurrences.spans[list_index] {
+                list if list.is_empty() => *list = spans,
+                list => list.extend(spans),
+            }
+        }
+        for spans in &mut occurrences.spans {
+            spans.sort();
+            spans.dedup();
+        }
+        occurrences.find_spans(self)
+    }
 }
 
 /// Where the words and prefixes of one pattern occur in one document.
@@ -132,11 +149,11 @@ impl<'a> Occurrences<'a> {
         }
     }
 
-    fn register_word(&mut self, word: &'a [u8]) {
-        self.list_indexes.entry(word).or_insert_with(|| {
+    fn register_word(&mut self, word: &'a [u8]) -> usize {
+        *self.list_indexes.entry(word).or_insert_with(|| {
             self.spans.push(Vec::new());
             self.spans.len() - 1
-        });
+        })
     }
 
     fn get_word_spans(&self, word: &str) -> &[Span] {
@@ -167,7 +184,8 @@ impl<'a> Occurrences<'a> {
                 proximity.join_spans(&self.find_spans(&operands[0]), &self.find_spans(&operands[1]))
             }
         };
-        spans.sort_unstable();
+        // The stable sort merges ascending runs in linear time.
+        spans.sort();
         spans.dedup();
         spans
     }
@@ -211,6 +229,16 @@ fn concatenate_spans(first: &[Span], mut second: &[Span]) -> Vec<Span> {
     spans
 }
 
+/// Like `partition_point`, but takes constant time if the result is at or just after `hint`.
+fn find_partition_point(spans: &[Span], hint: usize, predicate: impl Fn(&Span) -> bool) -> usize {
+    const MAX_LINEAR_STEPS: usize = 32;
+    let offset = spans[hint..].iter().take(MAX_LINEAR_STEPS).position(|span| !predicate(span));
+    match offset {
+        Some(offset) if spans[..hint].last().is_none_or(&predicate) => hint + offset,
+        _ => spans.partition_point(predicate),
+    }
+}
+
 struct Proximity {
     distance: u64,
     is_ordered: bool,
@@ -226,9 +254,14 @@ impl Proximity {
         for (spans, partners, is_swapped) in [(left, right, false), (right, left, true)] {
             let mut by_end = partners.to_vec();
             by_end.sort_unstable_by_key(|partner| partner.end);
+            let [mut start_index, mut end_index] = [0; 2];
             for &span in spans {
-                let end_index = partners.partition_point(|next| self.reaches_span(span, *next));
-                let start_index = by_end.partition_point(|next| !self.reaches_span(*next, span));
+                end_index = find_partition_point(partners, end_index, |next| {
+                    self.reaches_span(span, *next)
+                });
+                start_index = find_partition_point(&by_end, start_index, |next| {
+                    !self.reaches_span(*next, span)
+                });
                 let farthest = [partners[..end_index].last(), by_end.get(start_index)];
                 joined.extend(farthest.into_iter().flatten().filter_map(|&partner| {
                     if is_swapped {

@@ -1,8 +1,6 @@
 //! Why a query is refused.
 
-use crate::limits::{
-    MAX_PREFIX_EXPANSIONS, MAX_PROXIMITY_DEPTH, MAX_QUERY_BYTES, MAX_QUERY_DEPTH, MAX_QUERY_WORDS,
-};
+use crate::limits::{MAX_PROXIMITY_DEPTH, MAX_QUERY_BYTES, MAX_QUERY_DEPTH, MAX_QUERY_WORDS};
 
 const MAX_EXCERPT_CHARACTERS: usize = 60;
 
@@ -27,15 +25,11 @@ pub enum QueryError {
          `{as_words}` for the words in any position"
     )]
     AmbiguousPhrase { as_phrase: String, as_words: String },
-    /// The query's prefixes stand for too many words, and `prefix` passed the limit.
+    /// The prefixes in phrases and proximity are too short for the number of documents, and `prefix`
+    /// is the shortest.
     #[error(
-        "with `{prefix}*`, the query's prefixes stand for more than {MAX_PREFIX_EXPANSIONS} words; \
-         write a longer prefix"
-    )]
-    TooManyExpansions { prefix: String },
-    /// The query's prefixes are too short for the number of documents, and `prefix` is the shortest.
-    #[error(
-        "`{prefix}*` is too short for a collection of this size; write a longer prefix, or fewer short ones"
+        "`{prefix}*` is too short for a phrase or proximity in a collection of this size; \
+         write a longer prefix, or fewer short ones"
     )]
     ShortPrefix { prefix: String },
 }

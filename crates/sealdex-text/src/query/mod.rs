@@ -22,12 +22,13 @@ mod tree;
 mod word_operators;
 
 pub use arguments::{check_query_argument, join_arguments};
-pub use check::{Check, DocumentText};
+pub use check::{Check, Condition, DocumentText, PART_DISTANCE, Span};
 pub use error::{QueryError, SyntaxProblem};
 pub use highlight::find_matches;
 pub use hints::{QueryHint, list_hints};
 pub use legacy::parse_legacy_query;
 pub use parser::{list_required_operands, parse_query};
+pub use pattern::Pattern;
 pub use rule::{RuleError, parse_denied_keyword, parse_required_keyword};
 pub use tree::Query;
 

@@ -10,7 +10,8 @@ pub(super) const MIN_JOINED_CHARACTERS: usize = 3;
 
 /// Matches spans of a document's tokens.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Pattern {
+#[allow(missing_docs, reason = "the other names are those of the query syntax")]
+pub enum Pattern {
     Word(Term),
     Prefix(Term),
     /// An unspaced character in one word with its predecessor. `pair` is the term of both.
@@ -30,7 +31,7 @@ pub(super) enum Pattern {
 
 impl Pattern {
     /// Returns the phrase of the tokens of `text` and their number, or `None` if it has none.
-    pub fn from_text(field: Field, text: &str) -> Option<(Self, usize)> {
+    pub(super) fn from_text(field: Field, text: &str) -> Option<(Self, usize)> {
         let folded = fold_words(text);
         let mut elements = Vec::new();
         let mut token_count = 0;
@@ -59,6 +60,7 @@ impl Pattern {
         Some((pattern, token_count))
     }
 
+    /// Returns the patterns that this one combines.
     pub fn get_parts(&self) -> &[Self] {
         match self {
             Self::Sequence(parts) | Self::Any(parts) => parts,
@@ -67,28 +69,16 @@ impl Pattern {
         }
     }
 
-    pub fn list_required_pairs(&self) -> Vec<[&str; 2]> {
+    /// Returns the word or prefix of a pattern without parts.
+    pub fn get_term(&self) -> Option<&Term> {
         match self {
-            Self::Sequence(parts) => {
-                let pairs = parts.windows(2);
-                pairs.filter_map(|pair| Some([pair[0].get_word()?, pair[1].get_word()?])).collect()
-            }
-            Self::Near { operands, .. } => {
-                operands.iter().flat_map(Self::list_required_pairs).collect()
-            }
-            _ => Vec::new(),
-        }
-    }
-
-    fn get_word(&self) -> Option<&str> {
-        match self {
-            Self::Word(word) | Self::Attached { word, .. } => Some(word),
+            Self::Word(term) | Self::Prefix(term) | Self::Attached { word: term, .. } => Some(term),
             _ => None,
         }
     }
 
     /// Returns the most proximity operators on one path from the root.
-    pub fn get_proximity_depth(&self) -> usize {
+    pub(super) fn get_proximity_depth(&self) -> usize {
         let nested_depth = self.get_parts().iter().map(Self::get_proximity_depth).max();
         usize::from(matches!(self, Self::Near { .. })) + nested_depth.unwrap_or(0)
     }

@@ -60,6 +60,13 @@ impl Query {
     }
 }
 
+impl Pattern {
+    /// Returns the conjunction that stands beside the check of this pattern, and that it implies.
+    pub fn build_candidate_query(&self) -> Query {
+        Query::all([select_candidates(self), Query::from_term(HAS_TEXT)])
+    }
+}
+
 /// Returns the query for the documents that match `label` or whose text matches `pattern`.
 pub(super) fn lower_label_or_pattern(label: Query, pattern: &Pattern) -> Query {
     match (&label, get_deciding_term(pattern)) {
@@ -70,18 +77,17 @@ pub(super) fn lower_label_or_pattern(label: Query, pattern: &Pattern) -> Query {
 
 /// Returns the query for the documents whose text matches `pattern`. No label satisfies it.
 pub(super) fn lower_pattern(pattern: &Pattern) -> Query {
-    let has_text = Query::from_term(HAS_TEXT);
     match (pattern, get_deciding_term(pattern)) {
         (_, Some(term)) if is_internal(term.as_bytes()) => Query::Term(term.clone()),
         (_, Some(word)) => {
             let label_only = Query::Term(build_label_only_term(word));
-            Query::all([Query::Term(word.clone()), has_text, !label_only])
+            Query::all([Query::Term(word.clone()), Query::from_term(HAS_TEXT), !label_only])
         }
         (Pattern::Prefix(prefix), _) => Query::Prefix(prefix.clone()),
         (Pattern::Any(parts), _) => Query::any(parts.iter().map(lower_pattern)),
         _ => {
             let check = Query::Check(Box::new(Check(Condition::Pattern(pattern.clone()))));
-            Query::all([select_candidates(pattern), has_text, check])
+            Query::all([pattern.build_candidate_query(), check])
         }
     }
 }

@@ -11,11 +11,11 @@ use crate::term::{Term, is_extracted};
 pub enum Query {
     /// The document has this index term.
     Term(Term),
-    /// It has a word that starts so. [`Query::expand_prefixes`] turns this into terms.
+    /// It has a word that starts so.
     Prefix(Term),
     /// The day of its first date is in this range.
     Date(RangeInclusive<i32>),
-    /// A condition that only its record decides. The terms beside it select the candidates.
+    /// A condition on positions or dates. Where records decide it, the terms beside it select those.
     Check(Box<Check>),
     /// Every part holds. Without parts, it is true.
     All(Vec<Query>),
@@ -76,31 +76,11 @@ impl Query {
         }
     }
 
-    /// Returns each check, and whether it is negated.
-    pub fn list_checks(&self) -> Vec<(&Check, bool)> {
-        match self {
-            Self::All(parts) | Self::Any(parts) => {
-                parts.iter().flat_map(Self::list_checks).collect()
-            }
-            Self::Not(part) => {
-                let checks = part.list_checks().into_iter();
-                checks.map(|(check, is_negated)| (check, !is_negated)).collect()
-            }
-            Self::Check(check) => vec![(check, false)],
-            _ => Vec::new(),
-        }
-    }
-
     /// Whether `predicate` holds for any leaf.
     pub fn has_leaf(&self, predicate: impl Fn(&Self) -> bool) -> bool {
         let mut is_found = false;
         self.visit_leaves(&mut |leaf| is_found |= predicate(leaf));
         is_found
-    }
-
-    /// Whether the tree needs [`Query::expand_prefixes`] before a segment can evaluate it.
-    pub fn has_prefix(&self) -> bool {
-        self.has_leaf(|leaf| matches!(leaf, Self::Prefix(_)))
     }
 
     /// Whether a match needs some term or date, so that exclusions alone select nothing.

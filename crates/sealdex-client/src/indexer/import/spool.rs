@@ -55,7 +55,7 @@ impl Spool {
             let content_bytes = record.get_oversized_content().map_or(0, |content| content.len());
             let size = &mut self.bucket_sizes[bucket];
             size.document_count += 1;
-            size.weight += policy::get_weight(1, header.keyword_count.into());
+            size.weight += policy::get_weight(1, record.count_weighted_pairs());
             size.record_bytes += (record.0.len() - content_bytes) as u64;
             size.content_bytes += content_bytes as u64;
             buckets[bucket].push(HashedRecord { hash, record });

@@ -44,6 +44,7 @@ pub(super) fn choose_dimensions(
     index: &InvertedIndex,
     list_lengths: &[u32],
     resident_bytes: usize,
+    text_block_count: usize,
 ) -> Dimensions {
     let pair_count = pad_count(index.postings.values.len(), 256);
 
@@ -79,6 +80,11 @@ pub(super) fn choose_dimensions(
         has_resident_columns,
         table: TableShape::new(stored_pair_count as u32),
         resident_bytes: resident_bytes.next_multiple_of(step.max(4096)) as u32,
+        text_block_count: if text_block_count == 0 {
+            0
+        } else {
+            pad_count(text_block_count, 64) as u32
+        },
     }
 }
 

@@ -10,6 +10,7 @@ mod lists;
 mod mapped_array;
 mod partition;
 mod source;
+mod text;
 mod vocabulary;
 
 use rayon::prelude::*;
@@ -18,10 +19,11 @@ use sealdex_segment::format::layout::Layout;
 
 use self::cross_tag_table::write_cross_tags;
 use self::inverted_index::InvertedIndex;
-pub use self::source::{MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource};
+pub use self::source::{MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, SourceText};
 use super::attachment::encrypt_parts;
 use super::ciphers::SegmentCiphers;
 use super::summary::Summary;
+use super::text::dictionary::TextCiphers;
 use crate::keys::Keys;
 
 /// Settings of [`build_segment`]. A reader needs none of them.
@@ -29,11 +31,13 @@ use crate::keys::Keys;
 pub struct BuildOptions {
     /// The number of commonest keywords whose lists clients hold, and servers never search.
     pub resident_keyword_count: usize,
+    /// A phrase with this many occurrences has text lists for the words that extend it.
+    pub min_common_phrase_count: u32,
 }
 
 impl Default for BuildOptions {
     fn default() -> Self {
-        Self { resident_keyword_count: 4096 }
+        Self { resident_keyword_count: 4096, min_common_phrase_count: 1 << 15 }
     }
 }
 
@@ -52,10 +56,20 @@ pub fn build_segment(
     let document_count = source.document_count();
     assert!(document_count <= MAX_DOCUMENT_COUNT, "{document_count} documents exceed a segment");
     let ciphers = &SegmentCiphers::new(keys, &segment_id);
+    let text_ciphers = &TextCiphers::new(keys, &segment_id);
+    let (text_directory, text_lists) =
+        text::build_text_lists(text_ciphers, source, options.min_common_phrase_count);
     let mut index = InvertedIndex::new(keys, source, options.resident_keyword_count);
     let mut resident = index.encode_resident_index();
+    let text_directory_start = resident.len();
+    resident.extend(text_directory);
     let list_lengths = dimensions::pad_list_lengths(ciphers, &index);
-    let dimensions = dimensions::choose_dimensions(&index, &list_lengths, resident.len());
+    let dimensions = dimensions::choose_dimensions(
+        &index,
+        &list_lengths,
+        resident.len(),
+        text_lists.count_blocks(),
+    );
     let classes = index.take_classes(dimensions.has_resident_columns);
     let header = dimensions.create_header(segment_id);
     let layout = Layout::new(&header);
@@ -63,6 +77,7 @@ pub fn build_segment(
     // The pages of `file` take memory only once written. The regions that need the most temporary
     // memory come first, which keeps the peak near the size of the file.
     let mut file = vec![0; layout.get_file_length()];
+    text_lists.write_blocks(text_ciphers, &mut file[layout.text_blocks.clone()]);
     resident.resize(dimensions.resident_bytes as usize, 0);
     encrypt_parts(keys, &segment_id, &resident, &mut file[layout.attachment.clone()]);
     drop(resident);
@@ -71,7 +86,7 @@ pub fn build_segment(
     let salts =
         write_cross_tags(ciphers, index, dimensions.table, &mut file[layout.cross_tags.cells]);
 
-    let summary = Summary { document_count, dimensions, salts };
+    let summary = Summary { document_count, dimensions, salts, text_directory_start };
     file[..layout.summary.start].copy_from_slice(&header.encode());
     file[layout.summary].copy_from_slice(&summary.encrypt(keys, &segment_id));
     convert_to_blocks(&mut file);

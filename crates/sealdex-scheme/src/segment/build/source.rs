@@ -11,4 +11,21 @@ pub trait SegmentSource: Sync {
     fn document_count(&self) -> u32;
     /// Returns a document's keywords, of which there may be none.
     fn get_keywords(&self, ordinal: u32) -> impl Iterator<Item = &[u8]>;
+    /// Returns `None` for a document that has only keywords.
+    fn get_text(&self, _ordinal: u32) -> Option<SourceText<'_>> {
+        None
+    }
+}
+
+/// What the text lists hold of a document.
+#[derive(Default)]
+pub struct SourceText<'a> {
+    /// The first this many keywords are the words, as `stream` numbers them.
+    pub word_count: u32,
+    /// The token stream.
+    pub stream: &'a [u8],
+    /// The days of [`DateKind::Own`](crate::segment::DateKind::Own).
+    pub own_days: Vec<i32>,
+    /// The days of [`DateKind::File`](crate::segment::DateKind::File).
+    pub file_days: Vec<i32>,
 }

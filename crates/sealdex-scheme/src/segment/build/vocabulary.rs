@@ -75,7 +75,7 @@ impl<'a> LocalVocabulary<'a> {
 /// Encodes a keyword of at most 15 bytes as a distinct integer. Comparing such a key follows no
 /// pointer, which saves a cache miss for each pair.
 #[inline]
-fn pack_short_keyword(keyword: &[u8]) -> Option<u128> {
+pub(super) fn pack_short_keyword(keyword: &[u8]) -> Option<u128> {
     let length = keyword.len();
     // The two reads overlap, with equal bytes.
     let bytes = match length {
@@ -93,16 +93,20 @@ fn pack_short_keyword(keyword: &[u8]) -> Option<u128> {
     Some(bytes | (length as u128) << 120)
 }
 
+/// Returns the ordinals of each task that numbers keywords.
+pub(super) fn divide_documents(source: &impl SegmentSource) -> Vec<Range<usize>> {
+    let document_count = source.document_count() as usize;
+    let max_tasks = rayon::current_num_threads().min(MAX_TASKS);
+    divide_range(document_count, (document_count / MIN_TASK_DOCUMENTS).clamp(1, max_tasks))
+}
+
 /// Returns the keywords by descending count, which defines the ranks, and the
 /// ascending ranks of each document's keywords.
 pub(super) fn rank_keywords<'a>(
     keys: &Keys,
     source: &'a impl SegmentSource,
 ) -> (Vec<RankedKeyword<'a>>, Rows<u32>) {
-    let document_count = source.document_count() as usize;
-    let max_tasks = rayon::current_num_threads().min(MAX_TASKS);
-    let task_count = (document_count / MIN_TASK_DOCUMENTS).clamp(1, max_tasks);
-    let locals: Vec<_> = divide_range(document_count, task_count)
+    let locals: Vec<_> = divide_documents(source)
         .into_par_iter()
         .map(|ordinals| LocalVocabulary::new(keys, source, ordinals))
         .collect();

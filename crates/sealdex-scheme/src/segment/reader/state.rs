@@ -8,6 +8,7 @@ use crate::segment::attachment::{PART_BYTES, decrypt_part, locate_part};
 use crate::segment::ciphers::SegmentCiphers;
 use crate::segment::error::SchemeError;
 use crate::segment::summary::Summary;
+use crate::segment::text::TextIndex;
 
 /// The keys and the summary of one segment.
 pub struct SegmentReader {
@@ -33,6 +34,11 @@ impl SegmentReader {
         let summary = Summary::decrypt(keys, &segment_id, take_bytes(&mut summary_reply, length)?)?;
         let layout = Layout::new(&summary.dimensions.create_header(segment_id));
         Ok(Self { ciphers: SegmentCiphers::new(keys, &segment_id), summary, layout, segment_id })
+    }
+
+    /// Opens the text lists, given all of the `resident` index.
+    pub fn open_text_index(&self, keys: &Keys, resident: &[u8]) -> TextIndex {
+        TextIndex::open(keys, &self.segment_id, &resident[self.summary.text_directory_start..])
     }
 
     /// Returns the size of the segment's resident index, padding included.

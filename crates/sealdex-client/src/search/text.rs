@@ -1,0 +1,174 @@
+//! Completes the search of prefixes and patterns, in rounds that no other search waits for.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use futures::future::{Either, try_join, try_join_all};
+use sealdex_scheme::search::{FetchedLists, RunSearch};
+use sealdex_scheme::segment::TextSearch;
+use sealdex_transport::Lane;
+
+use super::execute::{Executor, RunGroup};
+use super::plan::SearchPlan;
+use super::round::{Reply, Round};
+use super::scope::Scope;
+use super::text_plan::MAX_INTERACTIVE_BYTES;
+use crate::Result;
+use crate::snapshot::{CatalogView, run_on_large_runtime};
+
+/// A round of one group takes no further run once it reads this much, nor more from one run.
+const MAX_ROUND_BYTES: usize = 2 << 20;
+/// Checking more bytes of records would delay small searches.
+const MAX_FOREGROUND_RECORD_BYTES: usize = 256 << 10;
+
+/// A run index, and the search of that run.
+type RunText = (usize, Box<TextSearch>);
+
+/// Returns the step of `plan` that follows `previous`, and its lane. There is no step until the
+/// lists of all runs are found.
+pub(super) fn select_step(
+    plan: &SearchPlan,
+    catalog: &CatalogView,
+    fetched: &[FetchedLists],
+    previous: Option<Scope>,
+) -> (Option<Scope>, Lane) {
+    let mut scope_bytes = 0;
+    let mut match_count = 0;
+    for (run, fetched) in catalog.runs.iter().zip(fetched) {
+        let Some(search) = &fetched.text else { continue };
+        if run.run.has_segment() && !search.has_found_lists() {
+            return (None, Lane::Large);
+        }
+        scope_bytes += plan.scope.scale_shard_count(run.run.shard, search.estimate_bytes() as u64);
+        let matches = (0..plan.text.queries.len()).map(|index| search.get_matches(index));
+        match_count += matches.map(|set| set.count_ordinals() as u64).sum::<u64>();
+    }
+    let total_bytes = plan.scope.extrapolate_count(scope_bytes);
+    let step = match previous {
+        Some(previous) => plan.scope.select_next_step(previous, match_count),
+        None => plan.scope.select_first_step(total_bytes),
+    };
+    let is_small = step.scale_count(total_bytes) <= MAX_INTERACTIVE_BYTES;
+    (Some(step), if is_small { Lane::Interactive } else { Lane::Large })
+}
+
+/// Searches the documents in `step` of the runs at `run_indexes` for the text of the one plan of
+/// `executor`. Without a step, it only finds their lists. `fetched` is by run index.
+pub(super) async fn search_text(
+    executor: &Arc<Executor>,
+    catalog: &Arc<CatalogView>,
+    run_indexes: Vec<usize>,
+    step: Option<Scope>,
+    fetched: &mut [FetchedLists],
+) -> Result<()> {
+    let plan = &executor.plans[0];
+    let mut searches = HashMap::from_iter(run_indexes.iter().map(|&index| {
+        let search = fetched[index].text.take();
+        (index, search.unwrap_or_else(|| plan.text.create_search(&catalog.runs[index])))
+    }));
+    let groups =
+        Vec::from_iter(executor.partition_runs(catalog, run_indexes).into_iter().map(|group| {
+            let runs = group.run_indexes.iter().filter_map(|index| searches.remove_entry(index));
+            let runs = runs.collect();
+            let search = search_segments(executor.clone(), catalog.clone(), group, step, runs);
+            match executor.lane {
+                Lane::Interactive => Either::Left(search),
+                _ => Either::Right(run_on_large_runtime(search)),
+            }
+        }));
+    let others =
+        Vec::from_iter(searches.into_iter().map(|run| search_records(plan, catalog, step, run)));
+    let (groups, others) = try_join(try_join_all(groups), try_join_all(others)).await?;
+    for (run_index, search) in groups.into_iter().flatten().chain(others) {
+        fetched[run_index].text = Some(search);
+    }
+    Ok(())
+}
+
+async fn search_segments(
+    executor: Arc<Executor>,
+    catalog: Arc<CatalogView>,
+    group: RunGroup,
+    step: Option<Scope>,
+    mut searches: Vec<RunText>,
+) -> Result<Vec<RunText>> {
+    let queries = &executor.plans[0].text.queries;
+    let route = executor.create_route(&group);
+    let mut round_number = 0_u8;
+    loop {
+        round_number = round_number.saturating_add(1);
+        let mut round = Round::new(&route, round_number);
+        let mut reply_bytes = 0;
+        for (search_index, (run_index, search)) in searches.iter_mut().enumerate() {
+            let run = &catalog.runs[*run_index];
+            let index = run.get_text_index().expect("a group has only runs with a segment");
+            match step {
+                Some(step) => {
+                    search.search_documents(index, queries, step.locate_documents(run.get_table()))
+                }
+                None => search.find_lists(index, queries),
+            };
+            if let Some(request) = search.take_request(MAX_ROUND_BYTES) {
+                reply_bytes += request.count_reply_bytes();
+                round.add_read(search_index, run, request);
+            }
+            if reply_bytes >= MAX_ROUND_BYTES {
+                break;
+            } else if executor.lane != Lane::Interactive {
+                // An abandoned search stops here, and other searches get their turn.
+                tokio::task::yield_now().await;
+            }
+        }
+        if round.is_empty() {
+            return Ok(searches);
+        }
+        let sent = round.send_requests(|search_index, reply| match reply {
+            Reply::Blocks(blocks) => searches[search_index].1.add_blocks(blocks),
+            Reply::Postings(_) | Reply::Declined => unreachable!("the round has only reads"),
+        });
+        sent.await?;
+    }
+}
+
+/// Searches a run without a segment, whose records are in memory.
+async fn search_records(
+    plan: &Arc<SearchPlan>,
+    catalog: &Arc<CatalogView>,
+    step: Option<Scope>,
+    (run_index, mut search): RunText,
+) -> Result<RunText> {
+    let Some(step) = step else { return Ok((run_index, search)) };
+    let run = &catalog.runs[run_index];
+    let ordinals = search.claim_documents(step.locate_documents(run.get_table()));
+    let no_lists = FetchedLists::default();
+    let create_search =
+        |plan| RunSearch { plan, index: &run.get_index().resident, fetched: &no_lists };
+    let survivors = create_search(&plan.formula).list_survivors();
+    let candidates = Vec::from_iter(plan.text.record_checks.iter().map(|check| {
+        let mut set = create_search(&check.candidates).list_matches(|_, _| {});
+        survivors.iter().for_each(|survivors| set.intersect_with(survivors));
+        Vec::from_iter(set.iter_from(ordinals.start).take_while(|&ordinal| ordinal < ordinals.end))
+    }));
+    let records =
+        candidates.iter().flatten().map(|&ordinal| &run.get_resident_records()[ordinal as usize]);
+    let record_bytes: usize = records.map(|record| record.0.len()).sum();
+    let plan = plan.clone();
+    let catalog = catalog.clone();
+    let check_records = async move {
+        let records = catalog.runs[run_index].get_resident_records();
+        for (query_index, ordinals) in candidates.into_iter().enumerate() {
+            let leaf = &plan.text.record_checks[query_index].leaf;
+            let mut matches = Vec::new();
+            for ordinal in ordinals {
+                tokio::task::coop::consume_budget().await;
+                matches.extend(records[ordinal as usize].matches(leaf).then_some(ordinal));
+            }
+            search.add_matches(query_index, &matches);
+        }
+        Ok((run_index, search))
+    };
+    match record_bytes <= MAX_FOREGROUND_RECORD_BYTES {
+        true => check_records.await,
+        false => run_on_large_runtime(check_records).await,
+    }
+}

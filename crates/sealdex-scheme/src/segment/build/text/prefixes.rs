@@ -1,0 +1,92 @@
+//! Lists the documents of each short prefix and each longer word, and the words of each stem.
+
+use foldhash::HashMap;
+use sealdex_text::term::can_match_prefix;
+
+use super::encoder::{ListEncoder, PostingBuffer};
+use super::tokens::DocumentWords;
+use crate::segment::text::dictionary::{
+    ListKind, MAX_PREFIX_CHARACTERS, STEM_LENGTHS, TextCiphers, WORD_END, digest_name, get_prefix,
+};
+use crate::segment::text::directory::TextDirectory;
+
+/// A prefix or a long word, in a trie.
+struct Node<'a> {
+    kind: ListKind,
+    text: &'a str,
+    parent: Option<u32>,
+    documents: PostingBuffer,
+}
+
+pub(super) fn encode_prefixes(
+    ciphers: &TextCiphers,
+    directory: &TextDirectory,
+    words: &[&str],
+    (ordinals, rows): DocumentWords,
+) -> ListEncoder {
+    let (mut nodes, leaves) = build_trie(words);
+    for (row, ordinal) in ordinals.into_iter().enumerate() {
+        for &word in rows.get_row(row) {
+            let mut next = leaves[word as usize];
+            while let Some(node) = next.map(|index| &mut nodes[index as usize])
+                && node.documents.add_document(ordinal)
+            {
+                next = node.parent;
+            }
+        }
+    }
+    let mut encoder = ListEncoder::default();
+    for node in nodes {
+        let digest = digest_name(&ciphers.keys, node.kind, &[node.text]);
+        encoder.add_postings(ciphers, digest, &node.documents, directory.document_count, 0);
+    }
+    encoder
+}
+
+/// Returns the nodes, and the index of the deepest one of each of `words`.
+fn build_trie<'a>(words: &[&'a str]) -> (Vec<Node<'a>>, Vec<Option<u32>>) {
+    let mut nodes = Vec::new();
+    let mut indexes = HashMap::default();
+    let leaves = words.iter().map(|&word| {
+        let prefixes = (1..=MAX_PREFIX_CHARACTERS).map_while(|length| get_prefix(word, length));
+        let long_word =
+            get_prefix(word, MAX_PREFIX_CHARACTERS + 1).map(|_| (ListKind::Documents, word));
+        let path = prefixes.map(|prefix| (ListKind::PrefixDocuments, prefix)).chain(long_word);
+        let mut parent = None;
+        for (kind, text) in can_match_prefix(word.as_bytes()).then_some(path)? {
+            parent = Some(*indexes.entry(text).or_insert_with(|| {
+                nodes.push(Node { kind, text, parent, documents: PostingBuffer::default() });
+                nodes.len() as u32 - 1
+            }));
+        }
+        parent
+    });
+    let leaves = leaves.collect();
+    (nodes, leaves)
+}
+
+pub(super) fn encode_expansions(
+    ciphers: &TextCiphers,
+    words: &[&str],
+    has_positions: &[bool],
+) -> ListEncoder {
+    let mut lists = HashMap::<&str, Vec<u8>>::default();
+    for (word, &has_positions) in words.iter().zip(has_positions) {
+        if has_positions || can_match_prefix(word.as_bytes()) {
+            for stem in STEM_LENGTHS.iter().filter_map(|&length| get_prefix(word, length)) {
+                let list = lists.entry(stem).or_default();
+                list.extend_from_slice(&word.as_bytes()[stem.len()..]);
+                list.push(WORD_END);
+            }
+        }
+    }
+    let mut encoder = ListEncoder::default();
+    for (stem, list) in lists {
+        encoder.add_bytes(
+            ciphers,
+            digest_name(&ciphers.keys, ListKind::Expansions, &[stem]),
+            &list,
+        );
+    }
+    encoder
+}

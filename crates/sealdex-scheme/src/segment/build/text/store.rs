@@ -1,0 +1,118 @@
+//! Lays out the dictionary and the padded lists, and encrypts them.
+
+use rayon::prelude::*;
+use sealdex_segment::format::layout::TEXT_BLOCK_BYTES;
+
+use super::encoder::{EncodedList, ListEncoder};
+use crate::segment::build::partition::split_slice;
+use crate::segment::text::blocks::PLAINTEXT_BYTES;
+use crate::segment::text::dictionary::{EntryValue, Extent, MAX_INLINE_BYTES, TextCiphers};
+use crate::segment::text::directory::TextDirectory;
+use crate::segment::text::list::{OFFSET_BYTES, get_offset, set_offset};
+use crate::segment::text::partition::ListFormat;
+
+/// The text lists of a segment, before their padding and encryption.
+pub(in crate::segment::build) struct TextStore {
+    dictionary: Vec<u8>,
+    /// The lists that are not inline, in the pseudorandom order of their keys.
+    heap: Vec<EncodedList>,
+    heap_bytes: usize,
+    /// The bytes of each encoder.
+    buffers: Vec<Vec<u8>>,
+}
+
+impl EncodedList {
+    /// Maps an offset in the list to one in the padded list. Each partition gets its share of the
+    /// padding, so that reads of some partitions do not show where the postings end.
+    fn pad_offset(&self, offset: usize) -> usize {
+        offset + (offset as f64 * f64::from(self.padding_factor - 1.0)) as usize
+    }
+
+    fn count_padded_bytes(&self) -> usize {
+        self.pad_offset(self.length as usize)
+    }
+
+    fn get_bytes<'a>(&self, buffers: &'a [Vec<u8>]) -> &'a [u8] {
+        &buffers[usize::from(self.encoder_index)][self.start..][..self.length as usize]
+    }
+
+    fn write_padded(&self, bytes: &[u8], output: &mut [u8]) {
+        if self.partition_bits == ListFormat::MAX_PARTITION_BITS {
+            return output[..bytes.len()].copy_from_slice(bytes);
+        }
+        let partition_count = get_offset(bytes, 0) / OFFSET_BYTES - 1;
+        for index in 0..partition_count {
+            let partition = get_offset(bytes, index)..get_offset(bytes, index + 1);
+            let start = self.pad_offset(partition.start);
+            set_offset(output, index, start);
+            output[start..][..partition.len()].copy_from_slice(&bytes[partition]);
+        }
+        set_offset(output, partition_count, output.len());
+    }
+}
+
+impl TextStore {
+    /// Adds the bounds of the dictionary's blocks and the common phrases to `directory`.
+    pub(super) fn new(encoders: Vec<ListEncoder>, directory: &mut TextDirectory) -> Self {
+        let mut lists =
+            Vec::with_capacity(encoders.iter().map(|encoder| encoder.lists.len()).sum());
+        let mut buffers = Vec::new();
+        for (encoder_index, encoder) in (0..).zip(encoders) {
+            lists.extend(encoder.lists.iter().map(|&list| EncodedList { encoder_index, ..list }));
+            directory.common_phrases.extend(encoder.common_phrases);
+            buffers.push(encoder.bytes);
+        }
+        directory.common_phrases.sort_unstable();
+        directory.common_phrases.dedup();
+        lists.par_sort_unstable_by_key(|list| list.key);
+        lists.dedup_by_key(|list| list.key);
+
+        let mut dictionary = Vec::new();
+        let mut heap_bytes = 0;
+        let mut entry = Vec::new();
+        let mut previous_hash = 0;
+        lists.retain(|list| {
+            let EncodedList { key, partition_bits, .. } = *list;
+            let length = list.count_padded_bytes();
+            let value = match length <= MAX_INLINE_BYTES {
+                true => EntryValue::Inline(list.get_bytes(&buffers)),
+                false => EntryValue::Stored(Extent { offset: heap_bytes, length, partition_bits }),
+            };
+            value.append_entry(key, &mut entry);
+            let block_end = (directory.hash_bounds.len() + 1) * PLAINTEXT_BYTES;
+            if dictionary.len() + entry.len() > block_end {
+                dictionary.resize(block_end, 0);
+                directory.hash_bounds.push(key.hash.saturating_sub(1).max(previous_hash));
+            }
+            dictionary.append(&mut entry);
+            previous_hash = key.hash;
+            let is_stored = matches!(value, EntryValue::Stored(_));
+            heap_bytes += usize::from(is_stored) * length;
+            is_stored
+        });
+        lists.shrink_to_fit();
+        directory.hash_bounds.extend((!dictionary.is_empty()).then_some(u32::MAX));
+        dictionary.resize(directory.hash_bounds.len() * PLAINTEXT_BYTES, 0);
+        Self { dictionary, heap: lists, heap_bytes, buffers }
+    }
+
+    pub fn count_blocks(&self) -> usize {
+        (self.dictionary.len() + self.heap_bytes).div_ceil(PLAINTEXT_BYTES)
+    }
+
+    /// Fills the zeroed `region`, which has at least [`Self::count_blocks`] blocks.
+    pub fn write_blocks(self, ciphers: &TextCiphers, region: &mut [u8]) {
+        let (dictionary, heap) = region.split_at_mut(self.dictionary.len());
+        dictionary.copy_from_slice(&self.dictionary);
+        let outputs = split_slice(heap, self.heap.iter().map(EncodedList::count_padded_bytes));
+        let lists = self.heap.par_iter().zip(outputs);
+        lists.for_each(|(list, output)| list.write_padded(list.get_bytes(&self.buffers), output));
+        drop(self);
+        for index in (0..region.len() / TEXT_BLOCK_BYTES).rev() {
+            let start = index * PLAINTEXT_BYTES;
+            region.copy_within(start..start + PLAINTEXT_BYTES, index * TEXT_BLOCK_BYTES);
+        }
+        let blocks = region.par_chunks_mut(TEXT_BLOCK_BYTES).enumerate().with_min_len(1024);
+        blocks.for_each(|(index, block)| ciphers.block.encrypt_in_place(index as u64, &[], block));
+    }
+}

@@ -1,0 +1,135 @@
+//! Reads some partitions of one text list.
+//!
+//! A list with several partitions starts with the `u32` offset of each, and of its own end.
+
+use std::ops::Range;
+
+use super::blocks::BlockCache;
+use super::directory::count_leading;
+use super::partition::{ListFormat, Posting};
+
+pub const OFFSET_BYTES: usize = size_of::<u32>();
+
+/// Ascending, disjoint ranges of values, none of which is empty.
+pub(super) type Ranges = [Range<u32>];
+
+pub(super) struct List {
+    pub format: ListFormat,
+    /// All decisions about reads use this size, because it is the one that servers may learn.
+    pub padded_bytes: usize,
+    pub source: ListSource,
+}
+
+pub(super) enum ListSource {
+    Loaded(Vec<u8>),
+    /// The offset of the list in the plaintext of all blocks.
+    Remote(usize),
+}
+
+impl List {
+    /// Returns the whole list, or requests it.
+    pub fn request_all(&mut self, cache: &mut BlockCache) -> Option<&[u8]> {
+        if let ListSource::Remote(offset) = self.source
+            && cache.request_range(offset..offset + self.padded_bytes)
+        {
+            let mut bytes = Vec::new();
+            cache.copy_range(offset..offset + self.padded_bytes, &mut bytes);
+            self.source = ListSource::Loaded(bytes);
+        }
+        if let ListSource::Loaded(bytes) = &self.source { Some(bytes) } else { None }
+    }
+
+    /// Returns whether the postings in `ranges` can be visited. Otherwise it requests the offsets
+    /// of their partitions, or else those partitions.
+    pub fn request_postings(&mut self, cache: &mut BlockCache, ranges: &Ranges) -> bool {
+        let ListSource::Remote(offset) = self.source else { return true };
+        let groups = self.select_partitions(ranges);
+        // Reading the whole list saves the round for the offsets.
+        if 2 * groups.iter().map(Range::len).sum::<usize>() > self.format.count_partitions() {
+            return self.request_all(cache).is_some();
+        }
+        let mut is_complete = true;
+        let mut buffer = Vec::new();
+        for group in groups {
+            let table = locate_offsets(&group);
+            is_complete &= cache.request_range(offset + table.start..offset + table.end) && {
+                let table = self.read_range(cache, table, &mut buffer);
+                let [start, end] = [0, group.len()].map(|index| offset + get_offset(table, index));
+                cache.request_range(start..end)
+            };
+        }
+        is_complete
+    }
+
+    /// Calls `visit` with the ascending postings in `ranges`, which must have been requested.
+    #[inline]
+    pub fn visit_postings(
+        &self,
+        cache: &BlockCache,
+        mut ranges: &Ranges,
+        mut visit: impl FnMut(Posting),
+    ) {
+        let [mut table_buffer, mut buffer] = [Vec::new(), Vec::new()];
+        for index in self.select_partitions(ranges).into_iter().flatten() {
+            let bytes = match &self.source {
+                ListSource::Loaded(bytes) if self.format.count_partitions() == 1 => bytes,
+                _ => {
+                    let table = locate_offsets(&(index..index + 1));
+                    let table = self.read_range(cache, table, &mut table_buffer);
+                    self.read_range(cache, get_offset(table, 0)..get_offset(table, 1), &mut buffer)
+                }
+            };
+            self.format.decode_partition(index, bytes, |posting| {
+                ranges = &ranges[count_leading(ranges, |range| range.end <= posting.value)..];
+                if ranges.first().is_some_and(|range| range.start <= posting.value) {
+                    visit(posting);
+                }
+            });
+        }
+    }
+
+    /// Returns the groups of adjacent partitions that cover `ranges`.
+    fn select_partitions(&self, mut ranges: &Ranges) -> Vec<Range<usize>> {
+        let get_partition = |value: u32| (value >> self.format.partition_bits) as usize;
+        let mut groups = Vec::<Range<usize>>::new();
+        while let Some(range) = ranges.first() {
+            let group = get_partition(range.start)..get_partition(range.end - 1) + 1;
+            let is_covered = |range: &Range<u32>| get_partition(range.end - 1) < group.end;
+            ranges = &ranges[count_leading(ranges, is_covered)..];
+            match groups.last_mut() {
+                Some(last) if last.end >= group.start => last.end = group.end,
+                _ => groups.push(group),
+            }
+        }
+        groups
+    }
+
+    fn read_range<'a>(
+        &'a self,
+        cache: &BlockCache,
+        range: Range<usize>,
+        buffer: &'a mut Vec<u8>,
+    ) -> &'a [u8] {
+        match &self.source {
+            ListSource::Loaded(bytes) => &bytes[range],
+            ListSource::Remote(offset) => {
+                cache.copy_range(offset + range.start..offset + range.end, buffer);
+                buffer
+            }
+        }
+    }
+}
+
+/// Returns the bytes of a list that hold the starts and ends of `partitions`.
+pub fn locate_offsets(partitions: &Range<usize>) -> Range<usize> {
+    partitions.start * OFFSET_BYTES..(partitions.end + 1) * OFFSET_BYTES
+}
+
+pub fn get_offset(table: &[u8], index: usize) -> usize {
+    u32::from_le_bytes(table.as_chunks().0[index]) as usize
+}
+
+pub fn set_offset(table: &mut [u8], index: usize, offset: usize) {
+    table.as_chunks_mut().0[index] =
+        u32::try_from(offset).expect("a text list is shorter than 4 GiB").to_le_bytes();
+}

@@ -1,0 +1,21 @@
+//! The text lists of a segment, which decide phrases, proximity and prefixes.
+//!
+//! A [`TextSearch`] names the blocks that it needs, and evaluates [`TextQuery`]s on them.
+//! `docs/internals/text-lists.md` describes the format and the leakage.
+
+pub(super) mod blocks;
+pub(super) mod dictionary;
+pub(super) mod directory;
+mod index;
+pub(super) mod list;
+mod operands;
+pub(super) mod partition;
+mod query;
+mod search;
+mod step;
+
+pub use self::blocks::{BlockRequest, Blocks};
+pub use self::directory::DateKind;
+pub use self::index::TextIndex;
+pub use self::query::TextQuery;
+pub use self::search::TextSearch;

@@ -1,0 +1,194 @@
+//! Chooses the lists that decide a query in one segment.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+use std::task::{Poll, ready};
+
+use sealdex_text::query::Pattern;
+use sealdex_text::term::Term;
+
+use super::blocks::BlockCache;
+use super::dictionary::{ListKind, MAX_PHRASE_WORDS, MAX_PREFIX_CHARACTERS};
+use super::index::TextIndex;
+use super::list::List;
+use super::query::{Form, Selection, TextQuery};
+use crate::segment::ciphers::Keyword;
+
+/// A list that a query reads.
+pub(super) struct Operand {
+    pub kind: ListKind,
+    pub words: Vec<Term>,
+    pub digest: Keyword,
+    pub list: List,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Role {
+    /// Each of the list's documents is a match.
+    Deciding,
+    /// Every other match has a posting in such a list.
+    Selecting,
+    /// The list is needed only in the parts that those postings are in.
+    Confirming,
+}
+
+/// Returns the total size of those `operands` that have `role`.
+pub(super) fn count_bytes(operands: &[Operand], role: Role) -> usize {
+    let selected = operands.iter().filter(|operand| operand.role == role);
+    selected.map(|operand| operand.list.padded_bytes).sum()
+}
+
+/// Each method returns no operand if nothing matches. It is pending until `cache` has the
+/// dictionary blocks, and requests all those that it can name.
+pub(super) struct OperandFinder<'a> {
+    pub index: &'a TextIndex,
+    pub cache: &'a mut BlockCache,
+}
+
+impl OperandFinder<'_> {
+    pub fn find_operands(&mut self, query: &TextQuery) -> Poll<Vec<Operand>> {
+        let mut operands = ready!(match &query.0 {
+            Form::Prefix(prefix) => {
+                let words = std::slice::from_ref(prefix);
+                match prefix.chars().count() <= MAX_PREFIX_CHARACTERS {
+                    true => self.find_lists(ListKind::PrefixDocuments, words, None, Role::Deciding),
+                    false => self.find_lists(ListKind::Documents, words, Some(0), Role::Deciding),
+                }
+            }
+            Form::Pattern(_, selection) => self.find_selection(selection, true),
+        });
+        operands.sort_unstable_by_key(|operand| (operand.digest.0, operand.role));
+        operands.dedup_by_key(|operand| (operand.digest.0, operand.role == Role::Deciding));
+        Poll::Ready(operands)
+    }
+
+    /// If `is_sufficient`, a document that has `selection` is a match.
+    fn find_selection(&mut self, selection: &Selection, is_sufficient: bool) -> Poll<Vec<Operand>> {
+        match selection {
+            Selection::Phrase(leaves) => self.find_phrase(leaves, is_sufficient),
+            Selection::All(parts) => {
+                join_polls(parts.iter().map(|part| self.find_selection(part, false)))
+                    .map(require_all)
+            }
+            Selection::Any(parts) => {
+                join_polls(parts.iter().map(|part| self.find_selection(part, is_sufficient)))
+                    .map(|parts| parts.into_iter().flatten().collect())
+            }
+        }
+    }
+
+    fn find_phrase(&mut self, leaves: &[Pattern], is_sufficient: bool) -> Poll<Vec<Operand>> {
+        let words = Vec::from_iter(leaves.iter().filter_map(Pattern::get_term).cloned());
+        let ranges = self.divide_phrase(leaves, &words);
+        let is_deciding = is_sufficient
+            && ranges.len() == 1
+            && !leaves.iter().any(|leaf| matches!(leaf, Pattern::Attached { .. }));
+        let role = if is_deciding { Role::Deciding } else { Role::Selecting };
+        let parts = ready!(join_polls(ranges.iter().map(|range| {
+            let words = &words[range.clone()];
+            let prefix_index = leaves[range.clone()].iter().position(is_prefix);
+            let kind = match is_deciding && prefix_index.is_none() {
+                true if self.index.is_common_phrase(words) => ListKind::Documents,
+                _ => ListKind::Positions,
+            };
+            self.find_lists(kind, words, prefix_index, role)
+        })));
+        if is_deciding || parts.iter().any(Vec::is_empty) {
+            return Poll::Ready(require_all(parts));
+        }
+
+        // From the largest, a list is dropped if the others cover its words.
+        let mut parts = Vec::from_iter(ranges.into_iter().zip(parts));
+        parts.sort_by_cached_key(|(_, operands)| Reverse(count_bytes(operands, role)));
+        let mut cover_counts = vec![0; words.len()];
+        parts
+            .iter()
+            .flat_map(|(range, _)| range.clone())
+            .for_each(|index| cover_counts[index] += 1);
+        parts.retain(|(range, _)| {
+            let counts = &mut cover_counts[range.clone()];
+            let is_needed = counts.contains(&1);
+            counts.iter_mut().for_each(|count| *count -= u32::from(!is_needed));
+            is_needed
+        });
+        Poll::Ready(require_all(parts.into_iter().map(|(_, operands)| operands).collect()))
+    }
+
+    /// Returns the longest ranges of `leaves` that have a list if they occur at all. A word or a
+    /// common phrase has one for each word that extends it on either side.
+    fn divide_phrase(&self, leaves: &[Pattern], words: &[Term]) -> Vec<Range<usize>> {
+        let count_prefixes = |range: &Range<usize>| {
+            leaves[range.clone()].iter().filter(|leaf| is_prefix(leaf)).count()
+        };
+        let mut longest = Vec::new();
+        let mut ranges = Vec::from_iter((0..words.len()).map(|index| index..index + 1));
+        for length in 1..MAX_PHRASE_WORDS {
+            let extensible = ranges.iter().filter(|&range| {
+                length == 1
+                    || count_prefixes(range) == 0
+                        && self.index.is_common_phrase(&words[range.clone()])
+            });
+            let starts = extensible.flat_map(|range| range.start.saturating_sub(1)..=range.start);
+            let mut extended = Vec::from_iter(starts.map(|start| start..start + length + 1));
+            extended.retain(|range| range.end <= words.len() && count_prefixes(range) <= 1);
+            extended.dedup();
+            longest.extend(ranges.into_iter().filter(|range| {
+                let next = extended.get(extended.partition_point(|other| other.end < range.end));
+                next.is_none_or(|next| next.start > range.start)
+            }));
+            ranges = extended;
+        }
+        longest.append(&mut ranges);
+        longest
+    }
+
+    /// Finds the list of `words`, or one for each expansion of the word at `prefix_index`.
+    fn find_lists(
+        &mut self,
+        kind: ListKind,
+        words: &[Term],
+        prefix_index: Option<usize>,
+        role: Role,
+    ) -> Poll<Vec<Operand>> {
+        let expansions = match prefix_index {
+            Some(index) => ready!(self.index.expand_prefix(self.cache, &words[index])),
+            None => words[..1].to_vec(),
+        };
+        let operands = join_polls(expansions.into_iter().map(|expansion| {
+            let mut words = words.to_vec();
+            words[prefix_index.unwrap_or(0)] = expansion;
+            let digest = self.index.digest_name(kind, &words);
+            let list = ready!(self.index.find_list(self.cache, kind, words.len(), digest));
+            Poll::Ready(list.map(|list| Operand { kind, words, digest, list, role }))
+        }));
+        operands.map(|operands| operands.into_iter().flatten().collect())
+    }
+}
+
+fn is_prefix(leaf: &Pattern) -> bool {
+    matches!(leaf, Pattern::Prefix(_))
+}
+
+/// Returns the operands of a conjunction of `parts`, of which the smallest selects.
+fn require_all(mut parts: Vec<Vec<Operand>>) -> Vec<Operand> {
+    if parts.iter().any(Vec::is_empty) {
+        return Vec::new();
+    }
+    parts.sort_by_cached_key(|operands| count_bytes(operands, Role::Selecting));
+    parts.iter_mut().skip(1).flatten().for_each(|operand| operand.role = Role::Confirming);
+    parts.into_iter().flatten().collect()
+}
+
+/// Consumes all of `polls`, so that each requests its blocks in the same round.
+fn join_polls<T>(polls: impl Iterator<Item = Poll<T>>) -> Poll<Vec<T>> {
+    let mut values = Vec::new();
+    let mut is_pending = false;
+    for poll in polls {
+        match poll {
+            Poll::Ready(value) => values.push(value),
+            Poll::Pending => is_pending = true,
+        }
+    }
+    if is_pending { Poll::Pending } else { Poll::Ready(values) }
+}

@@ -1,0 +1,152 @@
+//! Encodes the postings of a list that are in one range of values.
+//!
+//! ```text
+//! partition = varint(2 * count + has_shapes) [varint(length) shapes] Rice-coded differences
+//! shapes    = for each posting whose shape is not plain: varint(skipped postings) varint[words]
+//! ```
+
+use sealdex_segment::format::bits::read_word;
+use sealdex_segment::format::wire::{take_varint, write_varint};
+
+use super::dictionary::{MAX_PHRASE_WORDS, WELL_FORMED};
+
+/// An ordinal, or the position at which a phrase starts.
+#[derive(Clone, Copy, Default)]
+pub struct Posting {
+    pub value: u32,
+    /// Of each word of the phrase.
+    pub shapes: [WordShape; MAX_PHRASE_WORDS],
+}
+
+/// How a word occurs. The default is plain: it is one token, and follows no gap.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct WordShape(pub u32);
+
+impl WordShape {
+    pub fn new(token_count: u32, follows_gap: bool) -> Self {
+        Self((token_count - 1) << 1 | u32::from(follows_gap))
+    }
+
+    pub fn count_tokens(self) -> u32 {
+        (self.0 >> 1) + 1
+    }
+
+    pub fn follows_gap(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+impl Posting {
+    pub fn from_value(value: u32) -> Self {
+        Self { value, ..Self::default() }
+    }
+
+    #[inline]
+    pub fn is_plain(&self) -> bool {
+        self.shapes == [WordShape::default(); MAX_PHRASE_WORDS]
+    }
+
+    pub fn write_shapes(&self, word_count: usize, output: &mut Vec<u8>) {
+        self.shapes[..word_count].iter().for_each(|shape| write_varint(shape.0, output));
+    }
+
+    pub fn read_shapes(&mut self, word_count: usize, input: &mut &[u8]) {
+        self.shapes[..word_count].fill_with(|| WordShape(take_varint(input).expect(WELL_FORMED)));
+    }
+}
+
+/// What the builder and the reader of a list agree on.
+#[derive(Clone, Copy)]
+pub struct ListFormat {
+    /// Exceeds every value.
+    pub value_bound: u32,
+    /// Each partition covers `2^partition_bits` values.
+    pub partition_bits: u8,
+    pub word_count: usize,
+}
+
+impl ListFormat {
+    /// Every value is below 2 to this power, so a list with it has one partition.
+    pub const MAX_PARTITION_BITS: u8 = 31;
+
+    pub fn count_partitions(self) -> usize {
+        self.value_bound.div_ceil(1 << self.partition_bits) as usize
+    }
+
+    /// Appends the partition of the ascending `postings`.
+    pub fn encode_partition(self, postings: &[Posting], output: &mut Vec<u8>) {
+        let mut shapes = Vec::new();
+        let mut next_index = 0;
+        for (index, posting) in (0..).zip(postings).filter(|(_, posting)| !posting.is_plain()) {
+            write_varint(index - std::mem::replace(&mut next_index, index + 1), &mut shapes);
+            posting.write_shapes(self.word_count, &mut shapes);
+        }
+        write_varint((postings.len() as u32) << 1 | u32::from(!shapes.is_empty()), output);
+        if !shapes.is_empty() {
+            write_varint(shapes.len() as u32, output);
+            output.extend(shapes);
+        }
+        let Some(first) = postings.first() else { return };
+        let low_bits = self.count_low_bits(postings.len() as u32);
+        let low_mask = (1 << low_bits) - 1;
+        let mut previous = first.value >> self.partition_bits << self.partition_bits;
+        let mut pending = 0_u64;
+        let mut pending_bits = 0;
+        for posting in postings {
+            let difference = posting.value - std::mem::replace(&mut previous, posting.value);
+            pending_bits += difference >> low_bits;
+            while pending_bits >= u32::BITS {
+                output.extend_from_slice(&(pending as u32).to_le_bytes());
+                pending >>= u32::BITS;
+                pending_bits -= u32::BITS;
+            }
+            pending |= (u64::from(difference & low_mask) << 1 | 1) << pending_bits;
+            pending_bits += low_bits + 1;
+        }
+        output.extend_from_slice(&pending.to_le_bytes()[..pending_bits.div_ceil(8) as usize]);
+    }
+
+    /// Calls `visit` with each posting of the partition at `partition_index`, which may be padded.
+    #[inline]
+    pub fn decode_partition(
+        self,
+        partition_index: usize,
+        mut bytes: &[u8],
+        mut visit: impl FnMut(Posting),
+    ) {
+        let header = take_varint(&mut bytes).expect(WELL_FORMED);
+        let shape_bytes = match header & 1 {
+            0 => 0,
+            _ => take_varint(&mut bytes).expect(WELL_FORMED),
+        };
+        let (mut shapes, bytes) = bytes.split_at(shape_bytes as usize);
+        let mut shaped_index = take_varint(&mut shapes).ok();
+        let low_bits = self.count_low_bits(header >> 1);
+        let mut value = (partition_index as u32) << self.partition_bits;
+        let low_mask = (1 << low_bits) - 1;
+        let read_bits = |offset: usize| (read_word(bytes, offset / 8) >> (offset % 8)) as u32;
+        let mut bit_offset = 0;
+        for index in 0..header >> 1 {
+            let start = bit_offset;
+            while read_bits(bit_offset) == 0 {
+                bit_offset += u32::BITS as usize;
+                assert!(bit_offset < 8 * bytes.len(), "{WELL_FORMED}");
+            }
+            bit_offset += read_bits(bit_offset).trailing_zeros() as usize;
+            value +=
+                ((bit_offset - start) as u32) << low_bits | read_bits(bit_offset + 1) & low_mask;
+            bit_offset += 1 + low_bits as usize;
+            let mut posting = Posting::from_value(value);
+            if shaped_index == Some(index) {
+                posting.read_shapes(self.word_count, &mut shapes);
+                shaped_index = take_varint(&mut shapes).ok().map(|skipped| index + 1 + skipped);
+            }
+            visit(posting);
+        }
+    }
+
+    /// Returns the Rice parameter. With it, the unary codes have under 3 bits a posting in all.
+    fn count_low_bits(self, posting_count: u32) -> u32 {
+        (self.value_bound.min(1 << self.partition_bits) / posting_count.max(1)).max(1).ilog2()
+    }
+}

@@ -1,0 +1,195 @@
+//! The state of one search's text queries in one run.
+//!
+//! No block that it requests depends on the outcome of a probe, on deletions or on walls.
+
+use std::ops::Range;
+use std::task::Poll;
+
+use sealdex_segment::format::layout::TEXT_BLOCK_BYTES;
+
+use super::blocks::{BlockCache, BlockRequest, Blocks};
+use super::index::TextIndex;
+use super::operands::{Operand, OperandFinder, Role, count_bytes};
+use super::query::TextQuery;
+use super::step::{CONFIRMING_BYTES_PER_BYTE, Progress, Step};
+use crate::ordinals::OrdinalSet;
+
+/// Documents are searched in steps that read about this much, which bounds a search's memory.
+const MAX_STEP_BYTES: usize = 1 << 20;
+/// The partition of a list that covers one candidate, with the rest of its blocks.
+const BYTES_PER_CANDIDATE: usize = 640;
+/// Denser candidates leave no partition unread.
+const MIN_DOCUMENTS_PER_CANDIDATE: usize = 8;
+
+/// Evaluates some queries on ascending ranges of a run's documents.
+///
+/// A method that returns `false` needs blocks. The caller sends [`Self::take_request`], passes the
+/// reply to [`Self::add_blocks`], and calls the method again with the same `index` and `queries`.
+pub struct TextSearch {
+    cache: BlockCache,
+    queries: Vec<QueryState>,
+    document_count: u32,
+    /// The matches are exact only for these documents. `None` stands for all.
+    candidates: Option<OrdinalSet>,
+    /// The first document that was neither searched nor skipped.
+    next_ordinal: u32,
+    step: Option<StepState>,
+}
+
+#[derive(Default)]
+struct QueryState {
+    operands: Option<Vec<Operand>>,
+    progress: Progress,
+    matches: OrdinalSet,
+}
+
+struct StepState {
+    ordinals: Range<u32>,
+    positions: Vec<Range<u32>>,
+}
+
+impl QueryState {
+    fn add_matches(&mut self, ordinals: &[u32], document_count: u32) {
+        let added = OrdinalSet::from_ordinals(ordinals, document_count);
+        self.matches = OrdinalSet::from_union([&self.matches, &added], document_count);
+    }
+}
+
+impl TextSearch {
+    /// Starts a search for `query_count` queries in a run of `document_count` documents.
+    pub fn new(query_count: usize, document_count: u32) -> Self {
+        Self {
+            cache: BlockCache::default(),
+            queries: (0..query_count).map(|_| QueryState::default()).collect(),
+            document_count,
+            candidates: None,
+            next_ordinal: 0,
+            step: None,
+        }
+    }
+
+    /// Lets the search skip the documents outside `candidates`, which servers may roughly learn.
+    pub fn set_candidates(&mut self, candidates: OrdinalSet) {
+        let max_count = self.document_count as usize / MIN_DOCUMENTS_PER_CANDIDATE;
+        self.candidates = (candidates.count_ordinals() <= max_count).then_some(candidates);
+    }
+
+    /// Returns a request for up to `max_bytes` of the missing blocks.
+    pub fn take_request(&mut self, max_bytes: usize) -> Option<BlockRequest> {
+        self.cache.take_request(max_bytes / TEXT_BLOCK_BYTES)
+    }
+
+    /// Adds the reply to a request.
+    pub fn add_blocks(&mut self, blocks: Blocks) {
+        self.cache.add_blocks(blocks);
+    }
+
+    /// Whether [`Self::find_lists`] is complete.
+    pub fn has_found_lists(&self) -> bool {
+        self.queries.iter().all(|state| state.operands.is_some())
+    }
+
+    /// Looks up the lists of `queries`, and returns whether that is complete.
+    pub fn find_lists(&mut self, index: &TextIndex, queries: &[TextQuery]) -> bool {
+        let mut finder = OperandFinder { index, cache: &mut self.cache };
+        for (state, query) in self.queries.iter_mut().zip(queries) {
+            if state.operands.is_none()
+                && let Poll::Ready(operands) = finder.find_operands(query)
+            {
+                state.operands = Some(operands);
+            }
+        }
+        self.has_found_lists()
+    }
+
+    /// Estimates from the lists that were found what a search of the whole run reads.
+    pub fn estimate_bytes(&self) -> usize {
+        let candidates = self.candidates.as_ref();
+        let max_bytes =
+            candidates.map_or(usize::MAX, |set| set.count_ordinals() * BYTES_PER_CANDIDATE);
+        let mut total_bytes = 0;
+        for operands in self.queries.iter().flat_map(|state| &state.operands) {
+            let selected_bytes = count_bytes(operands, Role::Selecting) * CONFIRMING_BYTES_PER_BYTE;
+            for Operand { list, role, .. } in operands {
+                let bytes = list.padded_bytes.min(max_bytes);
+                total_bytes +=
+                    if *role == Role::Confirming { bytes.min(selected_bytes) } else { bytes };
+            }
+        }
+        total_bytes
+    }
+
+    /// Searches those of `ordinals` that follow the ranges of earlier calls, and returns whether
+    /// that is complete.
+    pub fn search_documents(
+        &mut self,
+        index: &TextIndex,
+        queries: &[TextQuery],
+        ordinals: Range<u32>,
+    ) -> bool {
+        if !self.find_lists(index, queries) {
+            return false;
+        }
+        loop {
+            if let Some(StepState { ordinals, positions }) = &self.step {
+                let mut step = Step { index, cache: &mut self.cache, ordinals, positions };
+                for (state, query) in self.queries.iter_mut().zip(queries) {
+                    let operands = state.operands.as_mut().expect("the lists were found");
+                    if let Some(matches) = step.advance_query(query, operands, &mut state.progress)
+                    {
+                        state.add_matches(&matches, self.document_count);
+                    }
+                }
+                if !self.queries.iter().all(|state| matches!(state.progress, Progress::Complete)) {
+                    return false;
+                }
+                self.cache = BlockCache::default();
+            }
+            self.step = self.begin_step(index, ordinals.clone());
+            if self.step.is_none() {
+                return true;
+            }
+        }
+    }
+
+    /// Returns those of `ordinals` that follow the ranges of earlier calls. The caller searches them.
+    pub fn claim_documents(&mut self, ordinals: Range<u32>) -> Range<u32> {
+        let start = self.next_ordinal.max(ordinals.start);
+        self.next_ordinal = start.max(ordinals.end);
+        start..self.next_ordinal
+    }
+
+    /// Adds matches of the query at `query_index` that the caller has found.
+    pub fn add_matches(&mut self, query_index: usize, ordinals: &[u32]) {
+        self.queries[query_index].add_matches(ordinals, self.document_count);
+    }
+
+    /// Returns the matches so far of the query at `query_index`.
+    pub fn get_matches(&self, query_index: usize) -> &OrdinalSet {
+        &self.queries[query_index].matches
+    }
+
+    fn begin_step(&mut self, index: &TextIndex, ordinals: Range<u32>) -> Option<StepState> {
+        let step_count = self.estimate_bytes() / MAX_STEP_BYTES + 1;
+        let start = self.next_ordinal.max(ordinals.start);
+        let end = ordinals.end.min(start + self.document_count.div_ceil(step_count as u32));
+        let ordinals = (start < end).then(|| self.claim_documents(start..end))?;
+        let locate_documents = |ordinals| index.directory.locate_documents(ordinals);
+        let mut positions = match &self.candidates {
+            // Only a list of several partitions can be read in part.
+            Some(candidates) if candidates.is_empty() || self.has_long_list() => {
+                let candidates = candidates.iter_from(start).take_while(|&ordinal| ordinal < end);
+                candidates.map(|ordinal| locate_documents(ordinal..ordinal + 1)).collect()
+            }
+            _ => vec![locate_documents(ordinals.clone())],
+        };
+        positions.retain(|range| !range.is_empty());
+        self.queries.iter_mut().for_each(|state| state.progress = Progress::default());
+        Some(StepState { ordinals, positions })
+    }
+
+    fn has_long_list(&self) -> bool {
+        let mut operands = self.queries.iter().flat_map(|state| &state.operands).flatten();
+        operands.any(|operand| operand.list.format.count_partitions() > 1)
+    }
+}

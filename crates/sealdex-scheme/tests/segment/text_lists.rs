@@ -1,0 +1,314 @@
+//! Text lists give the answers of the documents' token streams, and no false block passes.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_scheme::segment::{
+    BlockRequest, BuildOptions, SegmentSource, SourceText, TextQuery, TextSearch, build_segment,
+};
+use sealdex_segment::format::layout::TEXT_BLOCK_BYTES;
+use sealdex_text::Analyzer;
+use sealdex_text::query::{Condition, DocumentText, Query, parse_query};
+use sealdex_text::term::{Field, can_match_prefix};
+
+use crate::corpus::{Searcher, create_keys, draw_keyword};
+
+/// From the commonest. Many are several tokens that also read as one word.
+const WORDS: [&str; 22] = [
+    "the",
+    "of",
+    "court",
+    "court's",
+    "courts",
+    "U.S.C.",
+    "U. S. C.",
+    "usc",
+    "u",
+    "$1,500",
+    "500",
+    "合同",
+    "合",
+    "同意",
+    "indemnify",
+    "indemnity",
+    "indemnification",
+    "non-compete",
+    "s",
+    "5%",
+    "café",
+    "o'neil's",
+];
+
+struct Texts(Vec<Option<Analyzer>>);
+
+impl SegmentSource for Texts {
+    fn document_count(&self) -> u32 {
+        self.0.len() as u32
+    }
+
+    fn get_keywords(&self, ordinal: u32) -> impl Iterator<Item = &[u8]> {
+        let words = self.0[ordinal as usize].iter().flat_map(Analyzer::iter_words);
+        words.chain(["indemnlabel"]).map(str::as_bytes)
+    }
+
+    fn get_text(&self, ordinal: u32) -> Option<SourceText<'_>> {
+        let analyzer = self.0[ordinal as usize].as_ref()?;
+        let word_count = analyzer.iter_words().len() as u32;
+        Some(SourceText { word_count, stream: analyzer.get_stream(), ..SourceText::default() })
+    }
+}
+
+impl Texts {
+    fn new(texts: impl IntoIterator<Item = String>) -> Self {
+        let analyze_text = |text: String| {
+            let mut analyzer = Analyzer::default();
+            analyzer.add_text(Field::Text, &text);
+            Some(analyzer)
+        };
+        Self(texts.into_iter().map(analyze_text).collect())
+    }
+
+    fn generate(rng: &mut StdRng, document_count: usize) -> Self {
+        let documents = (0..document_count).map(|_| {
+            let mut analyzer =
+                Analyzer::with_limits([30, usize::MAX][rng.random_range(0..2)], usize::MAX);
+            for _ in 0..rng.random_range(0..4) {
+                let word_count = rng.random_range(0..400);
+                analyzer.add_text(Field::Text, &generate_words(rng, word_count, 0.0));
+            }
+            analyzer.add_file_fields(&generate_words(rng, 3, 0.0), &[], &[]);
+            analyzer.add_unordered_word(&format!("indemnify{}", rng.random_range(0..100)));
+            rng.random_ratio(9, 10).then_some(analyzer)
+        });
+        Self(documents.collect())
+    }
+
+    fn open_searcher(&self, segment_number: u8, min_common_phrase_count: u32) -> Searcher {
+        let options = BuildOptions { min_common_phrase_count, ..BuildOptions::default() };
+        let file = build_segment(&create_keys(), [segment_number; 16], self, &options);
+        Searcher::open(&create_keys(), file).unwrap()
+    }
+
+    fn matches_leaf(&self, ordinal: u32, leaf: &Query) -> bool {
+        let Some(analyzer) = &self.0[ordinal as usize] else { return false };
+        let words = &Vec::from_iter(analyzer.iter_words().map(str::as_bytes));
+        let stream = analyzer.get_stream();
+        match leaf {
+            Query::Check(check) => {
+                check.matches(DocumentText { words, stream, dates: &[], file_dates: &[] })
+            }
+            Query::Prefix(prefix) => words
+                .iter()
+                .any(|word| word.starts_with(prefix.as_bytes()) && can_match_prefix(word)),
+            _ => unreachable!("text lists decide only checks and prefixes"),
+        }
+    }
+}
+
+fn generate_words(rng: &mut StdRng, count: usize, prefix_probability: f64) -> String {
+    let words = (0..count).map(|_| {
+        let number = draw_keyword(rng, 400) as usize;
+        let word = WORDS.get(number).map_or_else(|| format!("indemn{number}"), |&word| word.into());
+        match word.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && rng.random_bool(prefix_probability)
+        {
+            true => format!("{}*", &word[..rng.random_range(1..=word.len())]),
+            false => word,
+        }
+    });
+    Vec::from_iter(words).join(" ")
+}
+
+fn generate_query(rng: &mut StdRng, depth: u32) -> String {
+    if depth == 0 || rng.random() {
+        let word_count = *[1, 1, 1, 2, 2, 2, 3, 3, 4, 5].choose(rng).unwrap();
+        return format!("\"{}\"", generate_words(rng, word_count, 0.2));
+    }
+    let operator = ["w/1", "w/7", "pre/3", "w/1000", "OR"].choose(rng).unwrap();
+    format!("({} {operator} {})", generate_query(rng, depth - 1), generate_query(rng, depth - 1))
+}
+
+/// Returns the prefixes and checks of `query`, its last check last.
+fn list_text_leaves(query: &str) -> Vec<(Query, TextQuery)> {
+    let mut leaves = Vec::new();
+    parse_query(query).unwrap().visit_leaves(&mut |leaf| match leaf {
+        Query::Prefix(prefix) => leaves.push((leaf.clone(), TextQuery::from_prefix(prefix))),
+        Query::Check(check) if let Condition::Pattern(pattern) = &check.0 => {
+            leaves.push((leaf.clone(), TextQuery::from_pattern(pattern)));
+        }
+        _ => {}
+    });
+    leaves
+}
+
+fn evaluate_request(searcher: &Searcher, request: &BlockRequest) -> Vec<u8> {
+    let [mut message, mut reply] = [Vec::new(), Vec::new()];
+    request.write_request(&mut message);
+    searcher.segment.evaluate(&message, &mut reply).unwrap();
+    reply
+}
+
+/// Searches `ordinals`, and returns the request of each round.
+fn run_rounds(
+    searcher: &Searcher,
+    search: &mut TextSearch,
+    queries: &[TextQuery],
+    ordinals: Range<u32>,
+    max_round_bytes: usize,
+) -> Vec<BlockRequest> {
+    let mut requests = Vec::new();
+    while !search.search_documents(&searcher.text, queries, ordinals.clone()) {
+        let request = search.take_request(max_round_bytes).unwrap();
+        let reply = evaluate_request(searcher, &request);
+        search.add_blocks(searcher.text.read_blocks(&request, &mut &reply[..]).unwrap());
+        requests.push(request);
+    }
+    requests
+}
+
+/// Returns the number of matches of `query`, and the request of each round.
+fn count_matches(searcher: &Searcher, query: &str) -> (usize, Vec<BlockRequest>) {
+    let document_count = searcher.index.document_count();
+    let queries = [list_text_leaves(query).pop().unwrap().1];
+    let search = &mut TextSearch::new(1, document_count);
+    let requests = run_rounds(searcher, search, &queries, 0..document_count, usize::MAX);
+    (search.get_matches(0).count_ordinals(), requests)
+}
+
+fn count_bytes(requests: &[BlockRequest]) -> usize {
+    requests.iter().map(BlockRequest::count_reply_bytes).sum()
+}
+
+#[test]
+fn random_queries_equal_the_check_of_each_document() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut selective_count = 0;
+    for (document_count, min_common_phrase_count) in [(1, 1), (30, 2), (600, 40), (600, u32::MAX)] {
+        let texts = Texts::generate(rng, document_count as usize);
+        let searcher = &texts.open_searcher(1, min_common_phrase_count);
+        let fixed = [
+            "name:\"the court\"",
+            "name:cour*",
+            "indemnify1*",
+            "\"court's court's court's court's\"",
+        ];
+        for query in
+            Vec::from_iter((0..300).map(|_| generate_query(rng, 2)).chain(fixed.map(String::from)))
+        {
+            let (leaves, queries): (Vec<_>, Vec<_>) = list_text_leaves(&query).into_iter().unzip();
+            let search = &mut TextSearch::new(queries.len(), document_count);
+            let start = [0, rng.random_range(0..document_count)][rng.random_range(0..2)];
+            let spacing = *[1, 1, 9, 200].choose(rng).unwrap();
+            let candidates = Vec::from_iter((start..document_count).step_by(spacing));
+            search.set_candidates(OrdinalSet::from_ordinals(&candidates, document_count));
+            for end in [rng.random_range(start..=document_count), document_count] {
+                run_rounds(
+                    searcher,
+                    search,
+                    &queries,
+                    start..end,
+                    *[4096, usize::MAX].choose(rng).unwrap(),
+                );
+            }
+            for (index, leaf) in leaves.iter().enumerate() {
+                let outcomes = candidates.iter().map(|&ordinal| {
+                    let expected = texts.matches_leaf(ordinal, leaf);
+                    assert_eq!(
+                        search.get_matches(index).contains(ordinal),
+                        expected,
+                        "{query}: {leaf:?}"
+                    );
+                    expected
+                });
+                selective_count += usize::from(BTreeSet::from_iter(outcomes).len() == 2);
+            }
+        }
+    }
+    assert!(selective_count > 500, "selective_count = {selective_count}");
+}
+
+/// Has 2,000 documents with 100 times `of the court`. Every 500th ends with `of the rare`.
+fn open_repetitive_searcher(segment_number: u8) -> Searcher {
+    let get_ending = |number| if number % 500 == 0 { "of the rare" } else { "" };
+    let texts = (0..2000).map(|number| "of the court ".repeat(100) + get_ending(number));
+    Texts::new(texts).open_searcher(segment_number, 1000)
+}
+
+#[test]
+fn long_lists_are_read_only_where_a_short_one_selects() {
+    let searcher = &open_repetitive_searcher(1);
+    assert!(count_bytes(&count_matches(searcher, "of w/2 the").1) > 100_000);
+    for (query, expected_count, max_round_count, max_bytes) in [
+        ("\"of the\"", 2000, 2, 2000),
+        ("\"of the court of\"", 2000, 2, 2000),
+        ("\"of the rare\"", 4, 1, 256),
+        ("\"rare of the\"", 0, 1, 256),
+        ("cou*", 2000, 2, 2000),
+        ("rare w/2 of", 4, 3, 12_000),
+        ("absent w/2 of", 0, 1, 512),
+    ] {
+        let (count, requests) = count_matches(searcher, query);
+        assert_eq!(count, expected_count, "{query}");
+        assert!(requests.len() <= max_round_count, "{query}: {} rounds", requests.len());
+        assert!(count_bytes(&requests) <= max_bytes, "{query}: {} bytes", count_bytes(&requests));
+    }
+}
+
+#[test]
+fn false_blocks_of_the_dictionary_the_offsets_and_the_postings_are_rejected() {
+    let [searcher, other] = &[1, 2].map(open_repetitive_searcher);
+    let requests = count_matches(searcher, "rare w/2 of").1;
+    assert_eq!(requests.len(), 3);
+    for (index, request) in requests.iter().enumerate() {
+        let reply = evaluate_request(searcher, request);
+        let flipped = (0..reply.len()).map(|offset| {
+            let mut bytes = reply.clone();
+            bytes[offset] ^= 1 << (offset % 8);
+            bytes
+        });
+        let misplaced = evaluate_request(searcher, &requests[(index + 1) % requests.len()]);
+        let misplaced = [&misplaced[..TEXT_BLOCK_BYTES], &reply[TEXT_BLOCK_BYTES..]].concat();
+        let truncated = reply[..reply.len() - TEXT_BLOCK_BYTES].to_vec();
+        for lie in flipped.chain([misplaced, truncated, evaluate_request(other, request)]) {
+            assert!(searcher.text.read_blocks(request, &mut &lie[..]).is_err());
+        }
+    }
+}
+
+#[test]
+fn padding_depends_on_the_phrase_and_addresses_depend_on_the_segment() {
+    let text = String::from_iter((0..=200).map(|number| format!("w{number} ")));
+    let texts = Texts::new(vec![text; 2000]);
+    let searchers = [1, 2].map(|number| texts.open_searcher(number, u32::MAX));
+    let mut sizes = BTreeSet::new();
+    let mut repeated_count = 0;
+    for number in 0..200 {
+        let query = format!("\"w{number} w{}\"", number + 1);
+        let rounds = searchers.each_ref().map(|searcher| count_matches(searcher, &query).1);
+        let [first, second] = rounds.each_ref().map(|requests| count_bytes(requests));
+        assert!(first.abs_diff(second) <= TEXT_BLOCK_BYTES, "{query}: {first}, {second}");
+        sizes.insert(first);
+        for (first, second) in rounds[0].iter().zip(&rounds[1]) {
+            let mut messages = [Vec::new(), Vec::new()];
+            first.write_request(&mut messages[0]);
+            second.write_request(&mut messages[1]);
+            repeated_count += usize::from(messages[0] == messages[1]);
+        }
+    }
+    assert!(2 * sizes.last().unwrap() > 3 * sizes.first().unwrap(), "sizes = {sizes:?}");
+    assert!(repeated_count < 20, "repeated_count = {repeated_count}");
+}
+
+#[test]
+fn segment_without_text_has_no_blocks_and_is_not_asked() {
+    let searcher = &Texts(vec![None, None]).open_searcher(1, 1);
+    assert_eq!(searcher.segment.header().text_block_count, 0);
+    for query in ["\"a b\"", "indemn*", "indemnl*", "a* w/2 b"] {
+        let (count, requests) = count_matches(searcher, query);
+        assert_eq!((count, requests.len()), (0, 0), "{query}");
+    }
+}
