@@ -12,6 +12,7 @@ mod audit;
 mod backup_format;
 mod config;
 mod connection;
+mod content_encoding;
 mod context;
 mod drives;
 mod endpoint;

@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::extraction::extract_bytes;
 use super::import_guard::{ImportGuard, LinesWithoutContent};
 use super::updates::{apply_operations, build_document};
+use crate::content_encoding::decode_body;
 use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
@@ -38,6 +39,7 @@ const CHECKED_BATCH_BYTES: usize = 4 << 20;
 #[utoipa::path(post, path = "/v1/import",
     params(("atomic" = Option<bool>, Query, description = "Apply the lines as one batch"),
         ("replace" = Option<bool>, Query, description = "Let a line without content erase content"),
+        ("Content-Encoding" = Option<String>, Header, description = "`zstd` for a compressed body"),
         ("Idempotency-Key" = Option<String>, Header)),
     request_body(content = DocumentLine, content_type = "application/x-ndjson"),
     responses((status = 200, description = "All are durable and searchable", body = ImportResponse)))]
@@ -47,7 +49,7 @@ pub(crate) async fn import_documents(
 ) -> HandlerResult {
     let [is_atomic, may_erase] = read_boolean_parameters(&request, ["atomic", "replace"])?;
     let guard = (!may_erase).then(|| Arc::new(ImportGuard::new(context)));
-    let reader = LineBlockReader::new(request.into_body(), BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
+    let reader = LineBlockReader::new(decode_body(request)?, BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
     // A user who runs the command again sends a new key.
     context.attempt.iter_mut().for_each(Attempt::enable_repeat_detection);
     let imported = if is_atomic {

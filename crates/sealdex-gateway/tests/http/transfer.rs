@@ -226,3 +226,18 @@ async fn replayed_restore_and_restricted_import_change_nothing() {
     assert_eq!(api.search_ids("all").await.len(), 2498);
     clerk.request("GET /v1/export").expect_error(401, "").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compressed_import_needs_complete_frames() {
+    let (_system, api) = start_single_server().await;
+    let lines = ["a", "b"].map(|id| format!("{}\n", json!({"id": id, "keywords": ["all"]})));
+    let body = lines.map(|line| zstd::bulk::compress(line.as_bytes(), 1).unwrap()).concat();
+    let import = |encoding, body: &[u8]| {
+        api.request("POST /v1/import").header("content-encoding", encoding).body(body.to_vec())
+    };
+    import("zstd", &body[..body.len() - 1]).expect_error(400, "incomplete").await;
+    import("gzip", &body).expect_error(400, "Content-Encoding").await;
+    assert!(api.search_ids("all").await.is_empty());
+    import("zstd", &body).expect_json().await;
+    assert_eq!(api.search_ids("all").await, ["a", "b"]);
+}

@@ -80,6 +80,11 @@ impl GatewayClient {
         Self { retry_timeout, ..self }
     }
 
+    /// A gateway serves plain HTTP only on its own machine.
+    pub(super) fn may_be_remote(&self) -> bool {
+        self.urls.iter().any(|url| !url.starts_with("http:"))
+    }
+
     pub(super) fn gateway_count(&self) -> usize {
         self.urls.len()
     }

@@ -1,14 +1,13 @@
 //! `sealdex import`: sends batches of lines, each to all gateways at once.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use futures::{StreamExt, stream};
-use indicatif::ProgressBar;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use reqwest::{Body, Method, RequestBuilder, Response, header};
 use sealdex_api::ImportResponse;
 use tokio::sync::mpsc;
@@ -18,15 +17,14 @@ use tokio_util::task::AbortOnDropHandle;
 use super::ConnectionArguments;
 use super::download::cancel_on_interrupt;
 use super::error::RequestError;
-use super::gateway::GatewayClient;
-use super::import_batch::{BLOCK_BYTES, BatchReader, Input};
-use super::import_partition::PartitionedBatch;
+use super::import_batch::{BLOCK_BYTES, BatchReader, BlockReader};
+use super::import_partition::{FileBatch, Partitioner};
+use super::import_spool::SpooledBatch;
 use super::output::{format_count, start_progress, write_output};
 use super::transfer::inspect_input;
 
 /// Below what a gateway spools before it builds.
-const DEFAULT_FILE_BATCH_MIB: u16 = 48 << 10;
-const DEFAULT_STREAM_BATCH_MIB: u16 = 256;
+const DEFAULT_BATCH_MIB: u16 = 48 << 10;
 /// A file up to this size is applied as one batch, which builds no segment. It has
 /// fewer lines than a batch may have operations.
 const MAX_ATOMIC_FILE_BYTES: u64 = 96 << 10;
@@ -38,9 +36,9 @@ pub struct ImportArguments {
     /// Skip the lines before this one, to resume an interrupted import
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     start_line: u64,
-    /// MiB of input in one request [default: 49152 from a file, 256 from a pipe]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-    batch_mib: Option<u16>,
+    /// MiB of input in one request
+    #[arg(long, default_value_t = DEFAULT_BATCH_MIB, value_parser = clap::value_parser!(u16).range(1..))]
+    batch_mib: u16,
     /// Let a line without text or file overwrite a document that has content
     #[arg(long)]
     replace: bool,
@@ -48,45 +46,55 @@ pub struct ImportArguments {
     connection: ConnectionArguments,
 }
 
+enum Input {
+    /// A regular file of UTF-8.
+    File(PathBuf),
+    Stream(Box<dyn BufRead + Send>),
+}
+
+/// Lines that each attempt of a request can read from their start.
+enum Batch {
+    File(FileBatch),
+    Spooled(Arc<SpooledBatch>),
+}
+
 struct Import {
-    gateway: Arc<GatewayClient>,
-    partition_count: usize,
+    partitioner: Arc<Partitioner>,
     path: String,
-    progress: ProgressBar,
     document_count: u64,
     /// Every earlier line is durable.
     next_line: u64,
 }
 
 pub(super) async fn import_documents(arguments: ImportArguments) -> Result<()> {
-    let gateway = Arc::new(arguments.connection.connect()?);
+    let gateway = arguments.connection.connect()?;
     let (input, length) = open_input(&arguments.file)?;
     let is_atomic = matches!(length, Some(..=MAX_ATOMIC_FILE_BYTES));
     let partition_count = if is_atomic { 1 } else { gateway.gateway_count() };
     let path = format!("/v1/import?atomic={is_atomic}&replace={}", arguments.replace);
-    let batch_mib = arguments.batch_mib.unwrap_or(match input {
-        Input::File(_) => DEFAULT_FILE_BATCH_MIB,
-        Input::Stream(_) => DEFAULT_STREAM_BATCH_MIB,
-    });
-    let batch_bytes = (u64::from(batch_mib) << 20) * partition_count as u64;
-    let reader = BatchReader { input, batch_bytes, offset: 0 };
-    let mut import = Import {
+    let batch_bytes = (u64::from(arguments.batch_mib) << 20) * partition_count as u64;
+    let is_compressed = gateway.may_be_remote();
+    let progress = start_progress(length);
+    let partitioner = Arc::new(Partitioner {
         gateway,
         partition_count,
-        path,
-        progress: start_progress(length),
-        document_count: 0,
-        next_line: arguments.start_line,
-    };
+        is_compressed,
+        progress: progress.clone(),
+    });
+    let mut import =
+        Import { partitioner, path, document_count: 0, next_line: arguments.start_line };
 
-    let result = cancel_on_interrupt(import.send_batches(reader)).await;
-    import.progress.finish_and_clear();
+    let result = match input {
+        Input::File(path) => cancel_on_interrupt(import.send_file(path, batch_bytes)).await,
+        Input::Stream(stream) => cancel_on_interrupt(import.send_stream(stream, batch_bytes)).await,
+    };
+    progress.finish_and_clear();
     if result.is_err() && import.next_line > arguments.start_line {
         eprintln!("To resume, run the command again with --start-line {}.", import.next_line);
     }
     result.with_context(|| format!("cannot import {}", arguments.file.display()))?;
     let documents = format_count(import.document_count, "document");
-    write_output(format!("Imported {documents} in {:.1?}.\n", import.progress.elapsed()))
+    write_output(format!("Imported {documents} in {:.1?}.\n", progress.elapsed()))
 }
 
 /// Opens `path` as UTF-8, and returns its length if that is known.
@@ -116,58 +124,85 @@ fn is_utf16(path: &Path) -> io::Result<bool> {
 }
 
 impl Import {
-    /// A batch starts after the previous one is durable, so the last line with an ID wins.
-    async fn send_batches(&mut self, mut reader: BatchReader) -> Result<()> {
+    async fn send_file(&mut self, path: PathBuf, batch_bytes: u64) -> Result<()> {
         let start_line = self.next_line;
-        let reader = spawn_blocking(move || reader.skip_to_line(start_line).map(|()| reader));
-        let start_read = |mut reader: BatchReader| {
-            spawn_blocking(move || {
-                io::Result::Ok(reader.read_batch()?.map(|batch| (batch, reader)))
-            })
-        };
-        let mut pending_read = start_read(reader.await??);
-        while let Some((mut batch, reader)) = pending_read.await?? {
-            pending_read = start_read(reader);
-            batch.first_line = self.next_line;
-            let end_offset = batch.range.end;
-            let batch =
-                Arc::new(PartitionedBatch::new(self.gateway.clone(), batch, self.partition_count));
-            let requests =
-                (0..self.partition_count).map(|index| self.send_partition(&batch, index));
-            // All requests are awaited even if one fails, so that none outlives the command.
-            let results = futures::future::join_all(requests).await;
-            for (reply, end_line) in results.into_iter().collect::<Result<Vec<_>>>()? {
-                self.document_count += reply.imported;
-                self.next_line = end_line;
-            }
-            self.report_checkpoint(end_offset);
+        let mut reader =
+            spawn_blocking(move || BatchReader::open(path, batch_bytes, start_line)).await??;
+        while let Some(lines) = reader.read_batch(self.next_line)? {
+            let partitioner = self.partitioner.clone();
+            partitioner.progress.set_position(lines.range.start);
+            self.send_batch(Batch::File(FileBatch { partitioner, lines, buckets: Arc::default() }))
+                .await?;
         }
         Ok(())
     }
 
-    fn report_checkpoint(&self, offset: u64) {
+    async fn send_stream(
+        &mut self,
+        input: Box<dyn BufRead + Send>,
+        batch_bytes: u64,
+    ) -> Result<()> {
+        let start_line = self.next_line;
+        let reader =
+            spawn_blocking(move || BlockReader::open(input, batch_bytes, start_line)).await??;
+        let partitions = 0..self.partitioner.partition_count;
+        let mut blocks = self.partitioner.clone().partition_blocks(reader, partitions, None);
+        while let Some(first_block) = blocks.try_next().await? {
+            let batch = Arc::new(SpooledBatch::default());
+            let fill = batch.fill_batch(first_block, &mut blocks, batch_bytes);
+            tokio::try_join!(fill, self.send_batch(Batch::Spooled(batch.clone())))?;
+        }
+        Ok(())
+    }
+
+    /// Returns once `batch` is durable, so that the last line with an ID wins.
+    async fn send_batch(&mut self, batch: Batch) -> Result<()> {
+        let batch = Arc::new(batch);
+        let end_input = |_: &_| {
+            if let Batch::Spooled(spooled) = &*batch {
+                spooled.end_early.cancel();
+            }
+        };
+        let partitions = 0..self.partitioner.partition_count;
+        let requests =
+            partitions.map(|index| self.send_partition(&batch, index).inspect_err(end_input));
+        // All requests are awaited even if one fails, so that none outlives the command.
+        let results = futures::future::join_all(requests).await;
+        for (reply, end_line) in results.into_iter().collect::<Result<Vec<_>>>()? {
+            self.document_count += reply.imported;
+            self.next_line = end_line;
+        }
         let documents = format_count(self.document_count, "document");
         let message = format!("{documents} saved; next line: {}", self.next_line);
-        if self.progress.is_hidden() {
-            eprintln!("{:.1?}: {message}", self.progress.elapsed());
+        let progress = &self.partitioner.progress;
+        if progress.is_hidden() {
+            eprintln!("{:.1?}: {message}", progress.elapsed());
         }
-        self.progress.set_position(offset);
-        self.progress.set_message(message);
+        progress.set_message(message);
+        Ok(())
     }
 
     /// Returns the reply, and the number of the line after the batch.
     async fn send_partition(
         &self,
-        batch: &Arc<PartitionedBatch>,
+        batch: &Arc<Batch>,
         index: usize,
     ) -> Result<(ImportResponse, u64)> {
         let (outcome_sender, mut outcomes) = mpsc::unbounded_channel();
-        let attach_body = |request: RequestBuilder| {
+        let attach_body = |mut request: RequestBuilder| {
+            if self.partitioner.is_compressed {
+                request = request.header(header::CONTENT_ENCODING, "zstd");
+            }
             let body = self.stream_partition(batch.clone(), index, outcome_sender.clone());
             request.header(header::CONTENT_TYPE, "application/x-ndjson").body(body)
         };
-        let reply =
-            self.gateway.send_request(index, Method::POST, &self.path, attach_body, Response::json);
+        let reply = self.partitioner.gateway.send_request(
+            index,
+            Method::POST,
+            &self.path,
+            attach_body,
+            Response::json,
+        );
         let mut reply = std::pin::pin!(reply);
         let mut end_line = None;
         loop {
@@ -183,21 +218,21 @@ impl Import {
         }
     }
 
-    /// Before the body ends, `outcomes` gets the result of [`PartitionedBatch::send_lines`].
+    /// Before the body ends, `outcomes` gets the number of the line after the batch.
     fn stream_partition(
         &self,
-        batch: Arc<PartitionedBatch>,
+        batch: Arc<Batch>,
         index: usize,
         outcomes: mpsc::UnboundedSender<Result<u64>>,
     ) -> Body {
         let (sender, mut chunks) = mpsc::channel(2);
-        let producer =
-            AbortOnDropHandle::new(tokio::spawn(
-                async move { batch.send_lines(index, sender).await },
-            ));
-        let progress = self.progress.clone();
-        let chunks = stream::poll_fn(move |context| chunks.poll_recv(context));
-        let chunks = chunks.inspect(move |chunk| progress.inc(chunk.len() as u64)).map(Ok);
+        let producer = AbortOnDropHandle::new(tokio::spawn(async move {
+            match &*batch {
+                Batch::File(batch) => batch.send_lines(index, sender).await,
+                Batch::Spooled(batch) => batch.send_lines(index, sender).await,
+            }
+        }));
+        let chunks = stream::poll_fn(move |context| chunks.poll_recv(context)).map(Ok);
         let end = stream::once(async move {
             let outcome = producer.await?;
             let is_complete = outcome.is_ok();

@@ -1,41 +1,27 @@
-//! Cuts JSON Lines into batches that can be read repeatedly, and each batch into blocks.
+//! Cuts a file of JSON Lines into batches that can be read repeatedly, and any input into blocks.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::PathBuf;
-
-use bytes::Bytes;
 
 /// The gateway's limit: the largest content in base64, and its keywords.
 const MAX_LINE_BYTES: u64 = sealdex_gateway::limits::MAX_DOCUMENT_JSON_BYTES as u64;
 pub(super) const BLOCK_BYTES: usize = 4 << 20;
 const MAX_BLOCK_LINES: usize = 1 << 15;
 
-pub(super) enum Input {
-    /// A regular file of UTF-8, whose batches are byte ranges.
-    File(PathBuf),
-    /// Anything else, whose batches are held in memory.
-    Stream(Box<dyn BufRead + Send>),
-}
-
-/// Consecutive lines of the input.
+/// Consecutive lines of a file.
 pub(super) struct LineBatch {
-    pub first_line: u64,
-    /// Its bytes in the input.
+    path: PathBuf,
+    first_line: u64,
     pub range: Range<u64>,
-    source: BatchSource,
 }
 
-enum BatchSource {
-    File(PathBuf),
-    Memory(Bytes),
-}
-
+/// Reads a regular file of UTF-8.
 pub(super) struct BatchReader {
-    pub input: Input,
-    pub batch_bytes: u64,
-    pub offset: u64,
+    path: PathBuf,
+    batch_bytes: u64,
+    offset: u64,
 }
 
 /// Consecutive lines of a batch.
@@ -48,67 +34,49 @@ pub(super) struct Block {
 
 pub(super) struct BlockReader {
     input: Box<dyn BufRead + Send>,
-    pub next_line: u64,
+    block_bytes: usize,
+    next_line: u64,
 }
 
 impl BatchReader {
-    /// Call this before the first batch.
-    pub fn skip_to_line(&mut self, line_number: u64) -> io::Result<()> {
-        let input: &mut dyn BufRead = match &mut self.input {
-            Input::File(path) => &mut open_range(path, 0..u64::MAX)?,
-            Input::Stream(stream) => stream,
-        };
-        for _ in 1..line_number {
-            let length = input.skip_until(b'\n')?;
-            if length == 0 {
-                return Err(io::Error::other(format!("the input ends before line {line_number}")));
-            }
-            self.offset += length as u64;
-        }
-        Ok(())
+    pub fn open(path: PathBuf, batch_bytes: u64, start_line: u64) -> io::Result<Self> {
+        let offset = skip_to_line(&mut open_range(&path, 0..u64::MAX)?, start_line)?;
+        Ok(Self { path, batch_bytes, offset })
     }
 
-    /// Returns `batch_bytes` of the input and the rest of their last line. The caller sets
-    /// `first_line`.
-    pub fn read_batch(&mut self) -> io::Result<Option<LineBatch>> {
+    /// Returns `batch_bytes` of the file and the rest of their last line.
+    pub fn read_batch(&mut self, first_line: u64) -> io::Result<Option<LineBatch>> {
         let start = self.offset;
-        let source = match &mut self.input {
-            Input::File(path) => {
-                let end = std::fs::metadata(&path)?.len().min(start + self.batch_bytes);
-                self.offset = end + open_range(path, end..u64::MAX)?.skip_until(b'\n')? as u64;
-                BatchSource::File(path.clone())
-            }
-            Input::Stream(stream) => {
-                let mut bytes = Vec::new();
-                stream.take(self.batch_bytes).read_to_end(&mut bytes)?;
-                stream.take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut bytes)?;
-                self.offset += bytes.len() as u64;
-                BatchSource::Memory(bytes.into())
-            }
-        };
-        Ok((self.offset > start).then_some(LineBatch {
-            first_line: 0,
-            range: start..self.offset,
-            source,
-        }))
+        let end = std::fs::metadata(&self.path)?.len().min(start + self.batch_bytes);
+        self.offset = end + open_range(&self.path, end..u64::MAX)?.skip_until(b'\n')? as u64;
+        let batch = LineBatch { path: self.path.clone(), first_line, range: start..self.offset };
+        Ok((self.offset > start).then_some(batch))
     }
 }
 
 impl LineBatch {
     pub fn open_reader(&self) -> io::Result<BlockReader> {
-        let input: Box<dyn BufRead + Send> = match &self.source {
-            BatchSource::File(path) => Box::new(open_range(path, self.range.clone())?),
-            BatchSource::Memory(bytes) => Box::new(Cursor::new(bytes.clone())),
-        };
-        Ok(BlockReader { input, next_line: self.first_line })
+        let input = Box::new(open_range(&self.path, self.range.clone())?);
+        Ok(BlockReader { input, block_bytes: BLOCK_BYTES, next_line: self.first_line })
     }
 }
 
 impl BlockReader {
+    /// Reads `input` from `start_line`, in blocks that are no larger than a batch.
+    pub fn open(
+        mut input: Box<dyn BufRead + Send>,
+        batch_bytes: u64,
+        start_line: u64,
+    ) -> io::Result<Self> {
+        skip_to_line(&mut input, start_line)?;
+        let block_bytes = batch_bytes.min(BLOCK_BYTES as u64) as usize;
+        Ok(Self { input, block_bytes, next_line: start_line })
+    }
+
     pub fn read_block(&mut self) -> io::Result<Option<Block>> {
         let bytes = Vec::with_capacity(BLOCK_BYTES + BLOCK_BYTES / 8);
         let mut block = Block { first_line: self.next_line, bytes, offsets: vec![0] };
-        while block.bytes.len() < BLOCK_BYTES && block.offsets.len() <= MAX_BLOCK_LINES {
+        while block.bytes.len() < self.block_bytes && block.offsets.len() <= MAX_BLOCK_LINES {
             let mut line = self.input.by_ref().take(MAX_LINE_BYTES + 1);
             match line.read_until(b'\n', &mut block.bytes)? as u64 {
                 0 => break,
@@ -132,6 +100,15 @@ impl Block {
     }
 }
 
+/// Returns the number of skipped bytes.
+fn skip_to_line(input: &mut impl BufRead, line_number: u64) -> io::Result<u64> {
+    let skip_line = |_| match input.skip_until(b'\n')? {
+        0 => Err(io::Error::other(format!("the input ends before line {line_number}"))),
+        length => Ok(length as u64),
+    };
+    (1..line_number).map(skip_line).sum()
+}
+
 fn open_range(path: &PathBuf, range: Range<u64>) -> io::Result<impl BufRead + use<>> {
     let mut file = File::open(path)?;
     file.seek(SeekFrom::Start(range.start))?;
@@ -147,20 +124,21 @@ mod tests {
         let text = Vec::from_iter((1..=200).map(|number| number.to_string())).join("\n");
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, &text).unwrap();
-        for input in [Input::File(file.path().into()), Input::Stream(Box::new(Cursor::new(text)))] {
-            let mut reader = BatchReader { input, batch_bytes: 100, offset: 0 };
-            reader.skip_to_line(11).unwrap();
-            let mut first_line = 11;
-            while let Some(batch) = reader.read_batch().unwrap() {
-                let mut blocks = LineBatch { first_line, ..batch }.open_reader().unwrap();
-                while let Some(block) = blocks.read_block().unwrap() {
-                    for (number, line) in (block.first_line..).zip(block.iter_lines()) {
-                        assert_eq!(line.trim_ascii(), number.to_string().as_bytes());
-                    }
+        let check_blocks = |mut blocks: BlockReader| {
+            while let Some(block) = blocks.read_block().unwrap() {
+                for (number, line) in (block.first_line..).zip(block.iter_lines()) {
+                    assert_eq!(line.trim_ascii(), number.to_string().as_bytes());
                 }
-                first_line = blocks.next_line;
             }
-            assert_eq!(first_line, 201);
+            blocks.next_line
+        };
+        let mut reader = BatchReader::open(file.path().into(), 100, 11).unwrap();
+        let mut first_line = 11;
+        while let Some(batch) = reader.read_batch(first_line).unwrap() {
+            first_line = check_blocks(batch.open_reader().unwrap());
         }
+        assert_eq!(first_line, 201);
+        let stream = Box::new(io::Cursor::new(text));
+        assert_eq!(check_blocks(BlockReader::open(stream, 100, 11).unwrap()), 201);
     }
 }

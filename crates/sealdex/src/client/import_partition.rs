@@ -2,64 +2,144 @@
 //! all documents of a shard and builds it once.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use indicatif::ProgressBar;
 use reqwest::Method;
 use sealdex_api::{BucketsBody, BucketsResponse};
 use sealdex_protocol::limits::MAX_ID_BYTES;
 use serde::Deserialize;
-use tokio::sync::{OnceCell, mpsc};
+use tokio::sync::{OnceCell, Semaphore, mpsc};
 use tokio::task::spawn_blocking;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::gateway::GatewayClient;
-use super::import_batch::{Block, LineBatch};
+use super::import_batch::{BLOCK_BYTES, Block, BlockReader, LineBatch};
 
-/// One batch, which every attempt for a partition reads again.
-pub(super) struct PartitionedBatch {
-    gateway: Arc<GatewayClient>,
-    batch: LineBatch,
-    partition_count: usize,
-    /// For the first line of each block, the bucket of each of its lines.
-    buckets: Mutex<HashMap<u64, Arc<OnceCell<Vec<u8>>>>>,
+/// The blocks that are divided and compressed at once.
+const MAX_CONCURRENT_BLOCKS: usize = 16;
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// For the first line of each block, the bucket of each of its lines.
+type BucketCache = Mutex<HashMap<u64, Arc<OnceCell<Vec<u8>>>>>;
+
+pub(super) struct Partitioner {
+    pub gateway: GatewayClient,
+    pub partition_count: usize,
+    /// Whether each part is a Zstandard frame.
+    pub is_compressed: bool,
+    pub progress: ProgressBar,
 }
 
-impl PartitionedBatch {
-    pub fn new(gateway: Arc<GatewayClient>, batch: LineBatch, partition_count: usize) -> Self {
-        Self { gateway, batch, partition_count, buckets: Mutex::default() }
-    }
+pub(super) struct PartitionedBlock {
+    /// The next bytes of the request body, for each of the selected partitions.
+    pub parts: Vec<Bytes>,
+    /// The block's size in the input.
+    pub byte_count: u64,
+    /// The number of the line after the block.
+    pub end_line: u64,
+}
 
+/// One batch of a file, which every attempt for a partition reads again.
+pub(super) struct FileBatch {
+    pub partitioner: Arc<Partitioner>,
+    pub lines: LineBatch,
+    pub buckets: Arc<BucketCache>,
+}
+
+impl FileBatch {
     /// Sends the lines of `partition` to `output`, and returns the number of the line after the batch.
     pub async fn send_lines(&self, partition: usize, output: mpsc::Sender<Bytes>) -> Result<u64> {
-        let mut reader = self.batch.open_reader()?;
-        loop {
-            let block;
-            (block, reader) = spawn_blocking(move || (reader.read_block(), reader)).await?;
-            let Some(block) = block? else { return Ok(reader.next_line) };
-            let lines = match self.partition_count {
-                1 => block.bytes,
-                _ => self.select_lines(&block, partition).await?,
-            };
-            output.send(lines.into()).await?;
+        let reader = self.lines.open_reader()?;
+        let cache = Some(self.buckets.clone());
+        let mut blocks =
+            self.partitioner.clone().partition_blocks(reader, partition..partition + 1, cache);
+        let mut end_line = None;
+        while let Some(mut block) = blocks.try_next().await? {
+            output.send(block.parts.remove(0)).await?;
+            end_line = Some(block.end_line);
         }
+        end_line.context("the input was truncated during the import")
+    }
+}
+
+impl Partitioner {
+    /// Returns the parts of `partitions` for each block of `reader`, in order.
+    pub fn partition_blocks(
+        self: Arc<Self>,
+        reader: BlockReader,
+        partitions: Range<usize>,
+        cache: Option<Arc<BucketCache>>,
+    ) -> BoxStream<'static, Result<PartitionedBlock>> {
+        // Permits count bytes, so that very long lines are in memory one at a time.
+        let concurrency = (MAX_CONCURRENT_BLOCKS * partitions.len() / self.partition_count).max(3);
+        let window = Arc::new(Semaphore::new(concurrency));
+        let blocks = stream::try_unfold((reader, window), move |(mut reader, window)| async move {
+            drop(window.acquire().await?);
+            let (block, reader) = spawn_blocking(move || (reader.read_block(), reader)).await?;
+            let Some(block) = block? else { return anyhow::Ok(None) };
+            let permit_count = (block.bytes.len() / BLOCK_BYTES).clamp(1, concurrency);
+            let permit = window.clone().acquire_many_owned(permit_count as u32).await?;
+            Ok(Some(((block, permit), (reader, window))))
+        });
+        let tasks = blocks.map_ok(move |(block, permit)| {
+            let buckets = cache.as_ref().map_or_else(Arc::default, |cache| {
+                cache.lock().expect("no holder panics").entry(block.first_line).or_default().clone()
+            });
+            let task =
+                tokio::spawn(self.clone().partition_block(block, buckets, partitions.clone()));
+            async move {
+                let _permit = permit;
+                AbortOnDropHandle::new(task).await?
+            }
+        });
+        tasks.try_buffered(concurrency).fuse().boxed()
+    }
+
+    async fn partition_block(
+        self: Arc<Self>,
+        block: Block,
+        buckets: Arc<OnceCell<Vec<u8>>>,
+        partitions: Range<usize>,
+    ) -> Result<PartitionedBlock> {
+        let line_count = block.iter_lines().len();
+        if self.partition_count > 1 {
+            let buckets = buckets.get_or_try_init(|| self.fetch_buckets(&block)).await?;
+            ensure!(buckets.len() == line_count, "the input changed during the import");
+        }
+        let byte_count = block.bytes.len() as u64;
+        let end_line = block.first_line + line_count as u64;
+        self.progress.inc(byte_count * partitions.len() as u64 / self.partition_count as u64);
+        let encode_part = move |partition| self.encode_part(&block, buckets.get(), partition);
+        let parts = spawn_blocking(|| partitions.map(encode_part).collect::<Result<_>>()).await??;
+        Ok(PartitionedBlock { parts, byte_count, end_line })
     }
 
     /// Each line of another partition becomes an empty one, so that a gateway's line numbers are
     /// those of the batch.
-    async fn select_lines(&self, block: &Block, partition: usize) -> Result<Vec<u8>> {
-        let cell = {
-            let mut cells = self.buckets.lock().expect("no holder panics");
-            cells.entry(block.first_line).or_default().clone()
-        };
-        let buckets = cell.get_or_try_init(|| self.fetch_buckets(block)).await?;
-        ensure!(buckets.len() == block.iter_lines().len(), "the input changed during the import");
-        let mut selected = Vec::with_capacity(2 * block.bytes.len() / self.partition_count);
-        for (line, &bucket) in block.iter_lines().zip(buckets) {
+    fn encode_part(
+        &self,
+        block: &Block,
+        buckets: Option<&Vec<u8>>,
+        partition: usize,
+    ) -> Result<Bytes> {
+        let mut part =
+            Vec::with_capacity(block.bytes.len().min(2 * block.bytes.len() / self.partition_count));
+        for (index, line) in block.iter_lines().enumerate() {
+            let bucket = buckets.map_or(0, |buckets| buckets[index]);
             let is_selected = choose_partition(bucket, self.partition_count) == partition;
-            selected.extend_from_slice(if is_selected { line } else { b"\n" });
+            part.extend_from_slice(if is_selected { line } else { b"\n" });
         }
-        Ok(selected)
+        if self.is_compressed {
+            part = zstd::bulk::compress(&part, COMPRESSION_LEVEL)?;
+        }
+        part.shrink_to_fit();
+        Ok(part.into())
     }
 
     async fn fetch_buckets(&self, block: &Block) -> Result<Vec<u8>> {

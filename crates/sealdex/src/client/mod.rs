@@ -13,6 +13,7 @@ mod holds;
 mod import;
 mod import_batch;
 mod import_partition;
+mod import_spool;
 mod label_table;
 mod labels;
 mod output;

@@ -20,10 +20,14 @@ fn generate_lines(keyword: &str) -> String {
 fn last_line_of_an_id_wins_across_batches_and_gateways() {
     let cluster = Cluster::start(2);
     cluster.write_file("a.jsonl", ["first", "second", "last"].map(generate_lines).concat());
-    let output = cluster.run_command("import a.jsonl --batch-mib 1").assert_success();
-    assert!(output.starts_with("Imported 3,000 documents"), "{output}");
-    assert_eq!(cluster.search_ids("last").len(), 1000);
-    assert!(cluster.search_ids("first|second").is_empty());
+    for input in ["a.jsonl", "-"] {
+        let output = cluster
+            .run_with_input(&format!("import {input} --batch-mib 1"), "a.jsonl")
+            .assert_success();
+        assert!(output.starts_with("Imported 3,000 documents"), "{output}");
+        assert_eq!(cluster.search_ids("last").len(), 1000);
+        assert!(cluster.search_ids("first|second").is_empty());
+    }
 
     cluster.kill_gateway(0);
     cluster.write_file("b.jsonl", generate_lines("failover"));
@@ -34,12 +38,18 @@ fn last_line_of_an_id_wins_across_batches_and_gateways() {
 #[test]
 fn interrupted_batch_fails_over_and_its_first_attempt_cannot_apply_later() {
     let cluster = Cluster::start(1);
-    for (keyword, has_exited) in [("surviving", false), ("exited", true)] {
+    for (keyword, has_exited, input) in
+        [("surviving", false, "a.jsonl"), ("exited", true, "a.jsonl"), ("piped", false, "-")]
+    {
         // IDs are divided among the gateways at random, so some of these go to the proxy.
         cluster.write_file("a.jsonl", generate_lines(keyword));
         let (proxy, options) = cluster.bind_proxy();
-        let mut import =
-            cluster.build_command(&format!("import a.jsonl {options}")).spawn().unwrap();
+        let file = std::fs::File::open(cluster.get_path("a.jsonl")).unwrap();
+        let mut import = cluster
+            .build_command(&format!("import {input} {options}"))
+            .stdin(file)
+            .spawn()
+            .unwrap();
         let (connection, first_attempt) =
             proxy.incoming().find_map(|connection| read_import(connection.unwrap())).unwrap();
         if has_exited {
@@ -71,7 +81,7 @@ fn read_import(connection: TcpStream) -> Option<(TcpStream, String)> {
     if !request.starts_with("POST /v1/import") || request.contains("/buckets") {
         return None;
     }
-    assert!(!request.contains("atomic"), "{request}");
+    assert!(!request.contains("atomic=true"), "{request}");
     while !request.ends_with("\r\n0\r\n\r\n") {
         assert_ne!(reader.read_line(&mut request).unwrap(), 0);
     }

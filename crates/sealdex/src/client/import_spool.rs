@@ -1,0 +1,171 @@
+//! Keeps a batch of a pipe while it is being sent, so that a retry can read it again.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
+use sealdex_scheme::keys::{Keys, MasterKey, Purpose};
+use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::import_partition::PartitionedBlock;
+
+/// Later parts go to a temporary file.
+const MAX_MEMORY_BYTES: usize = if cfg!(test) { 100 } else { 256 << 20 };
+/// A batch ends when its input stalls for this long, well before a gateway's timeout.
+const INPUT_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct SpooledBatch {
+    state: watch::Sender<SpoolState>,
+    /// Ends the batch before its size limit.
+    pub end_early: CancellationToken,
+}
+
+#[derive(Default)]
+struct SpoolState {
+    /// For each block, the part of each partition.
+    blocks: Vec<Vec<Part>>,
+    /// The number of the line after the batch, once it is complete.
+    end_line: Option<u64>,
+}
+
+#[derive(Clone)]
+enum Part {
+    Memory(Bytes),
+    Disk { file: Arc<SpoolFile>, offset: u64, length: usize },
+}
+
+/// It has no name, and its key exists only in this process.
+struct SpoolFile {
+    file: File,
+    keys: Keys,
+}
+
+impl SpooledBatch {
+    /// Appends `block` and its successors, up to `max_bytes` of input or half of the free disk.
+    pub async fn fill_batch(
+        &self,
+        mut block: PartitionedBlock,
+        successors: &mut (impl Stream<Item = Result<PartitionedBlock>> + Unpin),
+        max_bytes: u64,
+    ) -> Result<()> {
+        let keys = Keys::new(&MasterKey::generate(), [0; 16]);
+        let file = tempfile::tempfile().ok().map(|file| Arc::new(SpoolFile { file, keys }));
+        let mut input_bytes = 0;
+        let mut stored_bytes = 0;
+        loop {
+            let PartitionedBlock { parts: encoded, byte_count, end_line } = block;
+            input_bytes += byte_count;
+            stored_bytes += encoded.iter().map(Bytes::len).sum::<usize>();
+            let mut parts = Vec::from_iter(encoded.iter().cloned().map(Part::Memory));
+            if stored_bytes > MAX_MEMORY_BYTES {
+                let file = file.clone();
+                match spawn_blocking(move || file?.append_parts(&encoded).ok()).await? {
+                    Some(written) => parts = written,
+                    None => self.end_early.cancel(),
+                }
+            }
+            self.state.send_modify(|state| state.blocks.push(parts));
+            let next = timeout(INPUT_IDLE_TIMEOUT, successors.try_next());
+            if input_bytes < max_bytes
+                && let Some(Ok(next)) = self.end_early.run_until_cancelled(next).await
+                && let Some(next) = next?
+            {
+                block = next;
+            } else {
+                self.state.send_modify(|state| state.end_line = Some(end_line));
+                return Ok(());
+            }
+        }
+    }
+
+    /// Sends the lines of `partition` to `output`, and returns the number of the line after the batch.
+    pub async fn send_lines(&self, partition: usize, output: mpsc::Sender<Bytes>) -> Result<u64> {
+        let mut receiver = self.state.subscribe();
+        let mut index = 0;
+        loop {
+            let is_ready =
+                |state: &SpoolState| index < state.blocks.len() || state.end_line.is_some();
+            let part = match &*receiver.wait_for(is_ready).await? {
+                SpoolState { blocks, end_line: Some(end_line) } if index == blocks.len() => {
+                    return Ok(*end_line);
+                }
+                state => state.blocks[index][partition].clone(),
+            };
+            output.send(spawn_blocking(move || part.read_bytes()).await??).await?;
+            index += 1;
+        }
+    }
+}
+
+impl SpoolFile {
+    fn append_parts(self: Arc<Self>, parts: &[Bytes]) -> io::Result<Vec<Part>> {
+        let mut file_length = self.file.metadata()?.len();
+        if file_length >= fs4::available_space(std::env::temp_dir())? {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let append_part = |part: &Bytes| {
+            let offset = file_length;
+            let ciphertext =
+                encrypt_message(&self.keys, Purpose::Backup, &offset.to_le_bytes(), part);
+            self.file.write_all_at(&ciphertext, offset)?;
+            file_length += ciphertext.len() as u64;
+            Ok(Part::Disk { file: self.clone(), offset, length: ciphertext.len() })
+        };
+        parts.iter().map(append_part).collect()
+    }
+}
+
+impl Part {
+    fn read_bytes(self) -> Result<Bytes> {
+        match self {
+            Self::Memory(bytes) => Ok(bytes),
+            Self::Disk { file, offset, length } => {
+                let SpoolFile { file, keys } = &*file;
+                let mut ciphertext = vec![0; length];
+                file.read_exact_at(&mut ciphertext, offset)
+                    .context("cannot read the spool file")?;
+                Ok(decrypt_message(keys, Purpose::Backup, &offset.to_le_bytes(), &ciphertext)?
+                    .into())
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn every_attempt_reads_its_partition_from_memory_and_disk() {
+        let format_part =
+            |line: u64, partition: usize| Bytes::from(format!("{line} {partition}\n"));
+        let create_block = |line| {
+            let parts = vec![format_part(line, 0), format_part(line, 1)];
+            PartitionedBlock { parts, byte_count: 1, end_line: line + 1 }
+        };
+        let mut successors = futures::stream::iter((2..).map(create_block).map(Ok));
+        let batch = SpooledBatch::default();
+        let check_partition = async |partition| {
+            let (sender, mut receiver) = mpsc::channel(100);
+            assert_eq!(batch.send_lines(partition, sender).await.unwrap(), 51);
+            let mut parts = Vec::new();
+            receiver.recv_many(&mut parts, 100).await;
+            assert_eq!(parts, Vec::from_iter((1..=50).map(|line| format_part(line, partition))));
+        };
+        let fill = batch.fill_batch(create_block(1), &mut successors, 50);
+        tokio::join!(check_partition(0), check_partition(1), fill).2.unwrap();
+        check_partition(1).await;
+        assert!(matches!(batch.state.borrow().blocks[49][0], Part::Disk { .. }));
+        assert_eq!(successors.try_next().await.unwrap().unwrap().end_line, 52);
+    }
+}
