@@ -4,6 +4,8 @@ use std::ops::RangeInclusive;
 
 use foldhash::HashSet;
 use sealdex_scheme::keys::Keys;
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::{Formula, Terms};
 use sealdex_scheme::segment::DateKind;
 use sealdex_text::query::{self, Pattern, Query};
@@ -69,6 +71,40 @@ pub(crate) fn convert_query(keys: &Keys, query: &Query) -> Formula<Condition> {
 impl Condition {
     fn from_text(leaf: &Query) -> Self {
         Self::Text { leaf: leaf.clone().into(), query_index: 0 }
+    }
+}
+
+/// Keeps the `ordinals` for which `formula` may have `value`, as far as `index` can tell.
+pub(crate) fn retain_possible(
+    formula: &Formula<Condition>,
+    index: &ResidentIndex,
+    ordinals: &mut OrdinalSet,
+    value: bool,
+) {
+    match (formula, value) {
+        _ if ordinals.is_empty() => {}
+        (Formula::Terms(terms), false) if terms.is_testable(index) => {
+            terms.remove_matches(index, ordinals)
+        }
+        (Formula::Terms(terms), true) if terms.is_testable(index) => {
+            let mut others = ordinals.clone();
+            terms.remove_matches(index, &mut others);
+            ordinals.remove_set(&others);
+        }
+        (Formula::Terms(_) | Formula::Condition(_), _) => {}
+        (Formula::Not(part), _) => retain_possible(part, index, ordinals, !value),
+        (Formula::All(parts), true) | (Formula::Any(parts), false) => {
+            parts.iter().for_each(|part| retain_possible(part, index, ordinals, value));
+        }
+        (Formula::All(parts), false) | (Formula::Any(parts), true) => {
+            let mut impossible = ordinals.clone();
+            for part in parts {
+                let mut possible = impossible.clone();
+                retain_possible(part, index, &mut possible, value);
+                impossible.remove_set(&possible);
+            }
+            ordinals.remove_set(&impossible);
+        }
     }
 }
 

@@ -19,9 +19,8 @@ use crate::cluster::{
     Cluster, Layouts, SessionGuard, retry_operation, run_blocking, run_concurrently,
 };
 use crate::document::validate_id;
-use crate::holds::HoldTable;
 use crate::record::{ContentLocation, Record};
-use crate::snapshot::{CatalogView, Resolution};
+use crate::snapshot::CatalogView;
 use crate::{BodyKind, Client, Restriction, Result, SettingsSnapshot};
 
 const CONTENT_CHUNK_BYTES: u64 = 4 << 20;
@@ -118,17 +117,9 @@ impl std::fmt::Debug for StoredDocument {
     }
 }
 
-/// The records of some documents at `index`.
-pub(crate) struct CurrentRecords {
-    pub index: u64,
-    pub records: Vec<Record>,
-    /// Omits the documents in the tail, whose versions in runs are already hidden.
-    pub resolution: Resolution,
-}
-
 /// What the tail at `index` knows about some documents.
 pub(crate) struct TailLookup {
-    index: u64,
+    pub index: u64,
     pub catalog: Arc<CatalogView>,
     pub records: Vec<(DocumentHash, Record)>,
     /// The documents that it does not mention.
@@ -158,9 +149,8 @@ impl Client {
                 extents.iter_objects().find(|object| !document.layouts.contains_key(object));
             missing.map_or(Ok(document), |object| Err(Rejection::ObjectMissing(object).into()))
         };
-        let read_documents = || async {
-            self.read_records(&hashes).await?.records.into_iter().map(decode_record).collect()
-        };
+        let read_documents =
+            || async { self.read_records(&hashes).await?.into_iter().map(decode_record).collect() };
         self.0.snapshots.retry_read(read_documents).await
     }
 
@@ -283,40 +273,24 @@ impl Client {
     }
 
     /// Returns the records that `hashes` have in a new snapshot.
-    pub(crate) async fn read_records(&self, hashes: &[DocumentHash]) -> Result<CurrentRecords> {
-        self.read_held_records(hashes, None).await
-    }
-
-    /// Like [`Self::read_records`], but may omit the records that none of `holds` covers.
-    pub(crate) async fn read_held_records(
-        &self,
-        hashes: &[DocumentHash],
-        holds: Option<&HoldTable>,
-    ) -> Result<CurrentRecords> {
+    async fn read_records(&self, hashes: &[DocumentHash]) -> Result<Vec<Record>> {
         let cluster = &self.0.cluster;
-        let TailLookup { index, catalog, records, sealed } = self.search_tail(hashes).await?;
+        let TailLookup { catalog, records, sealed, .. } = self.search_tail(hashes).await?;
         let mut records = Vec::from_iter(records.into_iter().map(|(_, record)| record));
-        let mut live = catalog.find_live_documents(cluster, sealed).await?;
-        let resolution = Resolution::new(&catalog, &live);
-        if holds.is_some_and(HoldTable::is_empty) {
-            live.clear();
-        } else if let Some(holds) = holds {
-            let coverage = self
-                .0
-                .indexer
-                .hold_coverage
-                .load_coverage(&self.0.snapshots, holds, &catalog)
-                .await;
-            live.retain(|_, (run, ordinal)| coverage.may_cover(run.run.id, *ordinal));
-        }
+        let live = catalog.find_live_documents(cluster, sealed).await?;
         let reads =
             live.into_values().map(|(run, ordinal)| run.read_record(cluster, ordinal, Lane::Bulk));
         records.extend(run_concurrently(64, reads.collect()).await?);
-        Ok(CurrentRecords { index, records, resolution })
+        Ok(records)
     }
 
     pub(crate) async fn search_tail(&self, hashes: &[DocumentHash]) -> Result<TailLookup> {
         self.0.cluster.run_read_barrier().await?;
+        self.search_cached_tail(hashes).await
+    }
+
+    /// Like [`Self::search_tail`], as of the last read barrier.
+    pub(crate) async fn search_cached_tail(&self, hashes: &[DocumentHash]) -> Result<TailLookup> {
         let snapshot = self.0.snapshots.lock_snapshot().await?;
         let (mut records, mut sealed) = (Vec::new(), Vec::new());
         for &hash in hashes {

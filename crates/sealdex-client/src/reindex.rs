@@ -56,6 +56,7 @@ impl Client {
             restriction: &Restriction::default(),
             streamed: &[],
             dependency: Dependency::Analysis,
+            cache: &Default::default(),
         };
         let decide_operations = move |records: &Records| {
             let operations = Vec::from_iter(records.iter().filter_map(|(hash, record)| {

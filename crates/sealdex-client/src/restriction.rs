@@ -6,12 +6,15 @@ use std::sync::{Arc, OnceLock};
 use foldhash::{HashMap, HashSet};
 use parking_lot::RwLock;
 use sealdex_scheme::keys::Keys;
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_scheme::resident::ResidentIndex;
+use sealdex_scheme::search::{Formula, Terms};
 use sealdex_text::list_implied_labels;
 use sealdex_text::query::{Query, parse_denied_keyword};
 use serde::{Deserialize, Serialize};
 
 use crate::document::validate_keywords;
-use crate::formula::Wall;
+use crate::formula::{Condition, Wall, convert_query, retain_possible};
 use crate::record::Record;
 use crate::{Error, Result};
 
@@ -78,12 +81,20 @@ impl PartialEq for KeywordSet {
 
 /// The labels that walls deny, each with its number of occurrences. Clones share one table.
 #[derive(Clone, Debug, Default)]
-pub struct WallLabels(Arc<RwLock<HashMap<String, usize>>>);
+pub struct WallLabels(Arc<RwLock<LabelCounts>>);
+
+#[derive(Debug, Default)]
+struct LabelCounts {
+    counts: HashMap<String, usize>,
+    /// The labels of each field.
+    terms: OnceLock<Vec<Terms>>,
+}
 
 impl WallLabels {
     /// Replaces the keywords of one wall atomically. `None` stands for an absent wall.
     pub fn replace_wall(&self, old: Option<&KeywordSet>, new: Option<&KeywordSet>) {
-        let mut counts = self.0.write();
+        let LabelCounts { counts, terms } = &mut *self.0.write();
+        terms.take();
         for (set, increment) in [(new, 1), (old, -1)] {
             for query in set.into_iter().flat_map(KeywordSet::get_queries) {
                 query.visit_leaves(&mut |leaf| {
@@ -98,15 +109,45 @@ impl WallLabels {
         }
     }
 
+    /// Whether `index` shows that the documents in `old` have none of the labels that `new` lacks.
+    fn are_certainly_kept(
+        &self,
+        keys: &Keys,
+        index: &ResidentIndex,
+        old: &OrdinalSet,
+        new: &Record,
+    ) -> bool {
+        let LabelCounts { counts, terms } = &*self.0.read();
+        let convert_label = |label: &String| Terms::from_keyword(keys, label.as_bytes());
+        let terms = terms.get_or_init(|| Terms::group_by_field(counts.keys().map(convert_label)));
+        let kept = iter_label_meanings(new).filter(|label| counts.contains_key(&**label));
+        let kept = Vec::from_iter(kept.map(|label| keys.digest_keyword(label.as_bytes())));
+        terms.iter().all(|terms| {
+            is_certain(&Formula::Terms(terms.exclude_keywords(&kept)), index, old, false)
+        })
+    }
+
     fn find_removed_label(&self, old: &Record, new: &Record) -> Option<String> {
         let mut labels = Vec::from_iter(iter_label_meanings(old));
-        labels.retain(|label| self.0.read().contains_key(&**label));
+        labels.retain(|label| self.0.read().counts.contains_key(&**label));
         if labels.is_empty() {
             return None;
         }
         let kept = HashSet::from_iter(iter_label_meanings(new));
         labels.into_iter().find(|label| !kept.contains(label)).map(Cow::into_owned)
     }
+}
+
+/// Whether `index` shows that `formula` has `value` for all `ordinals`.
+fn is_certain(
+    formula: &Formula<Condition>,
+    index: &ResidentIndex,
+    ordinals: &OrdinalSet,
+    value: bool,
+) -> bool {
+    let mut exceptions = ordinals.clone();
+    retain_possible(formula, index, &mut exceptions, !value);
+    exceptions.is_empty()
 }
 
 fn iter_label_meanings(record: &Record) -> impl Iterator<Item = Cow<'_, str>> {
@@ -132,6 +173,8 @@ struct Rule {
     protected_labels: Option<WallLabels>,
     /// All denied sets, merged on first use.
     walls: OnceLock<Box<[Wall]>>,
+    /// What `required` and `granted` demand.
+    requirement: OnceLock<Formula<Condition>>,
 }
 
 impl Rule {
@@ -173,6 +216,7 @@ impl Restriction {
     fn get_rule_mut(&mut self) -> &mut Rule {
         let rule = Arc::make_mut(self.0.get_or_insert_default());
         rule.walls.take();
+        rule.requirement.take();
         rule
     }
 
@@ -206,7 +250,7 @@ impl Restriction {
 
     /// Forbids removing any of `labels` from a document, unless `labels` is empty now.
     pub fn protect_labels(&mut self, labels: &WallLabels) {
-        if !labels.0.read().is_empty() {
+        if !labels.0.read().counts.is_empty() {
             self.get_rule_mut().protected_labels = Some(labels.clone());
         }
     }
@@ -216,7 +260,7 @@ impl Restriction {
     }
 
     pub(crate) fn protects_label(&self, label: &str) -> bool {
-        self.get_protected_labels().is_some_and(|labels| labels.0.read().contains_key(label))
+        self.get_protected_labels().is_some_and(|labels| labels.0.read().counts.contains_key(label))
     }
 
     /// Whether every document is allowed.
@@ -277,6 +321,28 @@ impl Restriction {
             return Err(Error::ProtectedLabel { id: old.get_id(), label });
         }
         Ok(())
+    }
+
+    /// Whether `index` shows that [`Self::check_replacement`] has the same result without the record of
+    /// the document in `old`.
+    pub(crate) fn certainly_allows(
+        &self,
+        keys: &Keys,
+        index: Option<&ResidentIndex>,
+        old: &OrdinalSet,
+        new: Option<&Record>,
+    ) -> bool {
+        let Some(rule) = &self.0 else { return true };
+        let Some(index) = index else { return false };
+        let requirement =
+            rule.requirement.get_or_init(|| convert_query(keys, &Query::all(self.iter_required())));
+        is_certain(requirement, index, old, true)
+            && self.get_walls(keys).iter().all(|wall| is_certain(&wall.formula, index, old, false))
+            && rule
+                .protected_labels
+                .as_ref()
+                .zip(new)
+                .is_none_or(|(labels, new)| labels.are_certainly_kept(keys, index, old, new))
     }
 
     /// Fails with [`Error::Forbidden`] unless all `records` are allowed.

@@ -4,68 +4,138 @@
 //! record is deleted (`journal/holds.md`).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
 use sealdex_protocol::RunId;
 use sealdex_protocol::limits::HOLD_COVERAGE_TIMEOUT;
+use sealdex_scheme::ordinals::{OrdinalSet, OrdinalUnion};
+use sealdex_text::query::Query;
 use sealdex_transport::runtimes::get_large_runtime;
-use tokio::sync::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::table::HoldTable;
+use crate::formula::retain_possible;
 use crate::search::SearchContext;
-use crate::snapshot::{CatalogView, OrdinalSet, Snapshots};
+use crate::snapshot::{CatalogView, RunView, Snapshots};
 
-/// Every ordinal of an unknown run may be covered.
+/// A search that failed is repeated after this long.
+const RETRY_INTERVAL: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
-pub(crate) struct Coverage {
+pub(crate) struct CoverageCache(Mutex<Searches>);
+
+#[derive(Default)]
+struct Searches {
     holds_version: u64,
-    runs: HashMap<RunId, Arc<OrdinalSet>>,
+    by_run: HashMap<RunId, Search>,
 }
 
-#[derive(Default)]
-pub(crate) struct CoverageCache(Arc<Mutex<Arc<Coverage>>>);
+type Candidates = Arc<HashMap<RunId, OrdinalSet>>;
 
-impl Coverage {
-    pub fn may_cover(&self, run: RunId, ordinal: u32) -> bool {
-        self.runs.get(&run).is_none_or(|ordinals| ordinals.contains(ordinal))
-    }
+/// One search for the holds in several runs.
+#[derive(Clone)]
+struct Search {
+    start_time: Instant,
+    /// `None` after a failure.
+    result: Shared<BoxFuture<'static, Option<Candidates>>>,
 }
 
 impl CoverageCache {
-    /// Searches all new runs of `catalog`, whichever the caller needs. If that fails, every run is
-    /// unknown, because an update must not need the segments.
-    pub async fn load_coverage(
+    /// Removes from `ordinals` those of `run` that certainly no hold covers. It removes fewer if a
+    /// search fails or is slow, because an update must not need the segments.
+    pub async fn retain_covered(
+        &self,
+        snapshots: &Arc<Snapshots>,
+        holds: &HoldTable,
+        (catalog, run): (&Arc<CatalogView>, &RunView),
+        ordinals: &mut OrdinalSet,
+    ) {
+        if holds.is_empty() {
+            *ordinals = OrdinalSet::default();
+        } else if let Some(index) =
+            run.get_resident_index().filter(|_| !run.descriptor.format.has_outdated_records())
+        {
+            retain_possible(holds.get_formula(&snapshots.cluster.keys), index, ordinals, true);
+        }
+        // The records of a run without a segment are in memory.
+        if ordinals.is_empty() || !run.run.has_segment() {
+            return;
+        }
+        let Some(search) = self.start_search(snapshots, holds, catalog, run.run.id) else { return };
+        let deadline = search.start_time + HOLD_COVERAGE_TIMEOUT;
+        if let Ok(Some(candidates)) = timeout_at(deadline, search.result).await {
+            ordinals.intersect_with(&candidates[&run.run.id]);
+        }
+    }
+
+    /// Returns the search of `run`, unless `holds` is out of date. A new search includes every run
+    /// that has none, so that servers do not learn which one the caller needs.
+    fn start_search(
         &self,
         snapshots: &Arc<Snapshots>,
         holds: &HoldTable,
         catalog: &Arc<CatalogView>,
-    ) -> Arc<Coverage> {
-        let load = async {
-            let mut cached = self.0.clone().lock_owned().await;
-            let holds_version = holds.version;
-            let find_run =
-                |id| cached.runs.get(&id).filter(|_| cached.holds_version == holds_version);
-            let ids = catalog.runs.iter().map(|run| run.run.id);
-            let missing = ids.clone().enumerate().filter(|&(_, id)| find_run(id).is_none());
-            let (run_indexes, run_ids): (Vec<_>, Vec<_>) = missing.unzip();
-            if run_indexes.is_empty() {
-                return Some(cached.clone());
-            }
-            let mut runs =
-                HashMap::from_iter(ids.filter_map(|id| Some((id, find_run(id)?.clone()))));
-            let query = holds.union.include_outdated_documents();
-            let context = Arc::new(SearchContext::new(snapshots.clone()));
-            let catalog = catalog.clone();
-            // The task outlives a timeout, so that later updates get its result.
-            let task = get_large_runtime().spawn(async move {
-                let sets = context.find_candidates(query, catalog, run_indexes).await.ok()?;
-                runs.extend(run_ids.into_iter().zip(sets.into_iter().map(Arc::new)));
-                *cached = Arc::new(Coverage { holds_version, runs });
-                Some(cached.clone())
-            });
-            task.await.ok()?
-        };
-        timeout(HOLD_COVERAGE_TIMEOUT, load).await.ok().flatten().unwrap_or_default()
+        run: RunId,
+    ) -> Option<Search> {
+        let searches = &mut *self.0.lock();
+        if holds.version < searches.holds_version {
+            return None;
+        } else if holds.version > searches.holds_version {
+            *searches = Searches { holds_version: holds.version, by_run: HashMap::default() };
+        }
+        if let Some(search) = searches.by_run.get(&run).filter(|search| !search.needs_retry()) {
+            return Some(search.clone());
+        }
+        searches
+            .by_run
+            .retain(|&id, search| catalog.get_run(id).is_some() && !search.needs_retry());
+        let run_indexes = Vec::from_iter((0..catalog.runs.len()).filter(|&index| {
+            let run = &catalog.runs[index].run;
+            run.has_segment() && !searches.by_run.contains_key(&run.id)
+        }));
+        let queries = holds.list_coverage_queries();
+        let task =
+            find_candidates(snapshots.clone(), queries, catalog.clone(), run_indexes.clone());
+        let task = AbortOnDropHandle::new(get_large_runtime().spawn(task));
+        let result = task.map(|result| result.ok().flatten()).boxed().shared();
+        let search = Search { start_time: Instant::now(), result };
+        let ids = run_indexes.into_iter().map(|index| catalog.runs[index].run.id);
+        searches.by_run.extend(ids.map(|id| (id, search.clone())));
+        Some(search)
     }
+}
+
+impl Search {
+    fn needs_retry(&self) -> bool {
+        matches!(self.result.peek(), Some(None)) && self.start_time.elapsed() > RETRY_INTERVAL
+    }
+}
+
+async fn find_candidates(
+    snapshots: Arc<Snapshots>,
+    queries: Vec<Query>,
+    catalog: Arc<CatalogView>,
+    run_indexes: Vec<usize>,
+) -> Option<Candidates> {
+    let context = Arc::new(SearchContext::new(snapshots));
+    let mut unions = Vec::from_iter(run_indexes.iter().map(|&index| {
+        let run = &catalog.runs[index];
+        (run.run.id, OrdinalUnion::new(run.descriptor.document_count))
+    }));
+    let has_outdated = run_indexes
+        .iter()
+        .any(|&index| catalog.runs[index].descriptor.format.has_outdated_records());
+    for mut query in queries {
+        if has_outdated {
+            query = query.include_outdated_documents();
+        }
+        let sets = context.find_candidates(query, catalog.clone(), run_indexes.clone()).await;
+        unions.iter_mut().zip(sets.ok()?).for_each(|((_, union), set)| union.add_set(&set));
+    }
+    Some(Arc::new(unions.into_iter().map(|(id, union)| (id, union.into_set())).collect()))
 }

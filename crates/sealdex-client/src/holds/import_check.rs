@@ -8,6 +8,7 @@ use foldhash::HashSet;
 use futures::{StreamExt, TryStreamExt};
 use sealdex_protocol::RunId;
 use sealdex_protocol::proposal::SettingVersion;
+use sealdex_scheme::ordinals::OrdinalSet;
 
 use super::coverage::CoverageCache;
 use super::table::HoldCache;
@@ -40,7 +41,6 @@ impl ImportHoldCheck {
         if holds.is_empty() {
             return Ok(holds.get_required_setting());
         }
-        let coverage = coverage.load_coverage(snapshots, holds, catalog).await;
         for (run_id, ordinals) in deletions {
             if self.checked_runs.contains(&(*run_id, holds.version)) {
                 continue;
@@ -52,9 +52,9 @@ impl ImportHoldCheck {
                 let index = records.binary_search_by_key(&hash, |new| new.hash);
                 holds.check_replacement(&old, index.ok().map(|index| &records[index].record))
             };
-            let mut ordinals = ordinals.clone();
-            ordinals.retain(|&ordinal| coverage.may_cover(*run_id, ordinal));
-            let checks = futures::stream::iter(ordinals).map(Ok);
+            let mut ordinals = OrdinalSet::from_ordinals(ordinals, run.descriptor.document_count);
+            coverage.retain_covered(snapshots, holds, (catalog, run), &mut ordinals).await;
+            let checks = futures::stream::iter(Vec::from_iter(ordinals.iter_from(0))).map(Ok);
             checks.try_for_each_concurrent(MAX_CONCURRENT_READS, check_ordinal).await?;
             self.checked_runs.insert((*run_id, holds.version));
         }

@@ -1,15 +1,18 @@
 //! The holds of a cluster at one version of their setting, and what they forbid.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use sealdex_protocol::codec;
 use sealdex_protocol::proposal::SettingVersion;
+use sealdex_scheme::keys::Keys;
+use sealdex_scheme::search::Formula;
 use sealdex_text::query::{Query, parse_legacy_query, parse_query};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
 use crate::error::{Error, Result};
+use crate::formula::{Condition, convert_query};
 use crate::record::Record;
 use crate::settings::{Setting, get_setting};
 use crate::tombstones::Tombstone;
@@ -49,6 +52,7 @@ pub(crate) struct HoldTable {
     queries: Vec<Query>,
     /// The disjunction of `queries`.
     pub(super) union: Query,
+    formula: OnceLock<Formula<Condition>>,
 }
 
 /// The last table that was parsed.
@@ -76,7 +80,13 @@ impl HoldTable {
             None => (0, Vec::new()),
         };
         let queries: Vec<_> = holds.iter().map(Hold::parse_query).collect::<Result<_>>()?;
-        Ok(Self { version, holds, union: Query::any(queries.clone()), queries })
+        Ok(Self {
+            version,
+            holds,
+            union: Query::any(queries.clone()),
+            queries,
+            formula: OnceLock::new(),
+        })
     }
 
     pub(super) fn encode_holds(holds: &[Hold]) -> Vec<u8> {
@@ -90,6 +100,20 @@ impl HoldTable {
     /// Returns the condition under which the servers accept a command that this table allows.
     pub fn get_required_setting(&self) -> SettingVersion {
         SettingVersion { name: HOLDS_SETTING.into(), version: self.version }
+    }
+
+    /// Returns a formula that every covered document matches, unless it is outdated.
+    pub(super) fn get_formula(&self, keys: &Keys) -> &Formula<Condition> {
+        self.formula.get_or_init(|| convert_query(keys, &remove_prefixes(&self.union)))
+    }
+
+    /// Returns queries whose candidates include every covered document that is not outdated. A prefix
+    /// stands for many words, so only a hold that needs it keeps it, and is searched by itself.
+    pub(super) fn list_coverage_queries(&self) -> Vec<Query> {
+        let (bounded, with_prefixes): (Vec<_>, Vec<_>) =
+            self.queries.iter().partition(|query| remove_prefixes(query).is_bounded());
+        let union = Query::any(bounded.into_iter().map(remove_prefixes));
+        with_prefixes.into_iter().cloned().chain([union]).collect()
     }
 
     /// Whether a hold covers `record`.
@@ -113,6 +137,10 @@ impl HoldTable {
             Err(Error::OnHold { id: old.get_id(), hold: Some(self.holds[index].name.clone()) })
         })
     }
+}
+
+fn remove_prefixes(query: &Query) -> Query {
+    query.remove_leaves(|leaf| matches!(leaf, Query::Prefix(_)))
 }
 
 fn decode_holds(bytes: &[u8]) -> Result<Vec<Hold>> {

@@ -8,6 +8,7 @@ use sealdex_protocol::catalog::Run;
 use sealdex_protocol::{RunId, Shard, codec};
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
+use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::segment::{SegmentReader, TextIndex};
 use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
@@ -169,6 +170,11 @@ impl RunView {
 
     pub fn is_outdated(&self) -> bool {
         !matches!(self.descriptor.format, RunFormat::Segment7(_))
+    }
+
+    /// Returns `None` until the index is loaded.
+    pub fn get_resident_index(&self) -> Option<&ResidentIndex> {
+        Some(&self.index.get()?.resident)
     }
 
     pub(super) fn is_loaded(&self) -> bool {

@@ -3,6 +3,7 @@
 use futures::future::join_all;
 use sealdex_protocol::command::{Command, Task};
 
+use super::preconditions::list_reads;
 use super::*;
 
 fn create_hold(query: &str) -> Hold {
@@ -170,17 +171,13 @@ async fn hold_binds_an_import_that_began_before_it() {
 async fn update_reads_only_the_sealed_records_that_a_hold_may_cover() {
     let (_servers, client) = start_cluster(1).await;
     import_documents(&client, create_corpus(60)).await;
-    let keys = &client.0.cluster.keys;
-    let hashes = Vec::from_iter((0..60).map(|n| keys.hash_document_id(format!("d{n}").as_bytes())));
     for (query, held_id, expected_count) in
         [("third0", "d3", 20), ("half1 -third0", "d1", 20), ("half0", "d2", 30)]
     {
         client.add_hold(create_hold(query), &client.begin_attempt(None, None)).await.unwrap();
         assert!(matches!(client.delete_document(held_id).await, Err(Error::OnHold { .. })));
-        let holds = client.0.holds.load_table(&client.0.cluster).unwrap();
         wait_until(async || {
-            client.read_held_records(&hashes, Some(&holds)).await.unwrap().records.len()
-                == expected_count
+            list_reads(&client, &Restriction::default(), None).await.len() == expected_count
         })
         .await;
         client.remove_hold("hold", &client.begin_attempt(None, None)).await.unwrap();

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use sealdex_protocol::codec;
 use sealdex_protocol::limits::{
     CONTENTION_TIMEOUT, MAX_MATCH_BATCH_BYTES, MAX_MATCH_BATCH_DOCUMENTS,
@@ -11,11 +12,16 @@ use sealdex_text::query::Query;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use super::conditional::{Dependency, Records, UpdateRequest, check_operations};
+use super::conditional::check_operations;
 use super::labels::LabelChange;
-use crate::cluster::POLL_INTERVAL;
+use super::request::{Dependency, RecordCache, Records, UpdateRequest};
+use crate::cluster::{POLL_INTERVAL, run_blocking};
 use crate::snapshot::LoggedOperation;
 use crate::{Attempt, Client, Error, RequestDigest, Restriction, Result};
+
+/// A batch that readers refuse is divided into this many, which apply concurrently.
+const DIVISION_FACTOR: usize = 16;
+const MAX_CONCURRENT_BATCHES: usize = 64;
 
 /// What happens to each match of a query.
 #[derive(Clone, Debug, Serialize)]
@@ -98,8 +104,10 @@ impl QueryUpdate {
         self.check_holds(&batches).await?;
         for hashes in &batches {
             check_access()?;
-            let Some(count) = self.apply_batch(hashes).await? else { return Ok(()) };
-            self.changed_count += count;
+            match self.apply_and_divide(hashes).await {
+                Err(_) if self.is_finished().await? => return Ok(()),
+                result => result?,
+            }
         }
         self.client.record_completion(&self.attempt, self.digest).await?;
         Ok(())
@@ -135,54 +143,91 @@ impl QueryUpdate {
             return Ok(());
         }
         for hashes in batches.iter().skip(1) {
+            // The holds allow any change of a document that may be deleted, so it is not read.
+            let create_operation = |&hash| LoggedOperation::new(hash, None);
+            let deletes = Vec::from_iter(hashes.iter().map(create_operation));
+            let cache = RecordCache::default();
+            let mut update = self.create_request(hashes, &cache);
+            if !self.selection.removes_protected_label() {
+                update.dependency = Dependency::Request(&deletes);
+            }
+            let snapshots = &self.client.0.snapshots;
+            let versions = snapshots.retry_read(|| self.client.read_versions(&update)).await?;
             let selection = self.selection.clone();
-            let holds = holds.clone();
-            let check_only = move |records: &Records| {
-                let operations = selection.list_operations(records)?;
-                check_operations(&operations, records, &selection.restriction, Some(&holds))?;
-                Ok(Vec::new())
-            };
-            self.modify_batch(hashes, check_only).await?;
+            run_blocking(usize::MAX, move || {
+                let operations = selection.list_operations(&versions.records)?;
+                check_operations(
+                    &operations,
+                    &versions.records,
+                    &selection.restriction,
+                    Some(&versions.holds),
+                )
+            })
+            .await??;
         }
         Ok(())
     }
 
-    /// Waits while the tail is full. Returns `None` if another attempt has finished.
-    async fn apply_batch(&self, hashes: &[DocumentHash]) -> Result<Option<u64>> {
+    /// A concurrent write to one document makes readers refuse its whole batch, so that is divided
+    /// until only the contended documents have to be repeated.
+    async fn apply_and_divide(&mut self, hashes: &[DocumentHash]) -> Result<()> {
+        let cache = RecordCache::default();
+        let mut pending = vec![hashes];
+        while !pending.is_empty() {
+            let batches = pending.split_off(pending.len().saturating_sub(MAX_CONCURRENT_BATCHES));
+            let updates =
+                Vec::from_iter(batches.iter().map(|batch| self.apply_batch(batch, &cache)));
+            let mut outcome = Ok(());
+            for (batch, result) in batches.iter().zip(join_all(updates).await) {
+                match result {
+                    Ok(Some(count)) => self.changed_count += count,
+                    Ok(None) => pending.extend(batch.chunks(batch.len().div_ceil(DIVISION_FACTOR))),
+                    Err(error @ Error::OutcomeUnknown { .. }) => outcome = Err(error),
+                    Err(error) => outcome = outcome.and(Err(error)),
+                }
+            }
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// Waits while the tail is full. Returns the number of changes, or `None` if readers refused them.
+    async fn apply_batch(
+        &self,
+        hashes: &[DocumentHash],
+        cache: &RecordCache,
+    ) -> Result<Option<u64>> {
         let deadline = Instant::now() + CONTENTION_TIMEOUT;
-        while !self.is_finished().await? {
+        loop {
             let selection = self.selection.clone();
-            match self.modify_batch(hashes, move |records| selection.list_operations(records)).await
-            {
+            let decide = move |records: &Records| {
+                let operations = selection.list_operations(records)?;
+                let count = operations.len() as u64;
+                Ok((operations, count))
+            };
+            match self.client.modify_records(self.create_request(hashes, cache), decide).await {
                 Err(Error::Overloaded { .. }) if Instant::now() < deadline => {
                     sleep(5 * POLL_INTERVAL).await
                 }
-                Err(_) if self.is_finished().await? => break,
-                result => return result.map(Some),
+                result => return result,
             }
         }
-        Ok(None)
     }
 
-    async fn modify_batch(
-        &self,
-        hashes: &[DocumentHash],
-        decide: impl Fn(&Records) -> Result<Vec<LoggedOperation>> + Send + Sync + 'static,
-    ) -> Result<u64> {
-        let update = UpdateRequest {
+    fn create_request<'a>(
+        &'a self,
+        hashes: &'a [DocumentHash],
+        cache: &'a RecordCache,
+    ) -> UpdateRequest<'a> {
+        UpdateRequest {
             hashes,
             attempt: &self.step,
             digest: self.digest,
             restriction: &self.selection.restriction,
             streamed: &[],
             dependency: Dependency::Records,
-        };
-        let decide_and_count = move |records: &Records| {
-            let operations = decide(records)?;
-            let count = operations.len() as u64;
-            Ok((operations, count))
-        };
-        Ok(self.client.modify_records(update, decide_and_count).await?.unwrap_or(0))
+            cache,
+        }
     }
 }
 

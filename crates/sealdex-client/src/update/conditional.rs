@@ -7,45 +7,17 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::limits::CONTENTION_TIMEOUT;
-use sealdex_scheme::keys::DocumentHash;
 use tokio::time::{Instant, sleep};
 
 use super::commit::Commit;
-use super::uploader::Uploaded;
+use super::request::{Dependency, Records, UpdateRequest};
+use super::versions::Versions;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking};
 use crate::holds::HoldTable;
-use crate::record::Record;
 use crate::snapshot::LoggedOperation;
-use crate::{Attempt, Client, Error, RequestDigest, Restriction, Result};
-
-/// The current records of the documents that exist.
-pub(crate) type Records = HashMap<DocumentHash, Record>;
-
-pub(crate) struct UpdateRequest<'a> {
-    /// The documents to read. The operations may write only these.
-    pub hashes: &'a [DocumentHash],
-    pub attempt: &'a Attempt,
-    pub digest: RequestDigest,
-    /// Must allow the old and the new version of each written document.
-    pub restriction: &'a Restriction,
-    /// The contents that were uploaded for the operations.
-    pub streamed: &'a [Uploaded],
-    pub dependency: Dependency,
-}
-
-/// What the operations are derived from.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Dependency {
-    /// Only the request. A stored record is read only if the restriction or a hold needs it.
-    None,
-    /// The stored records.
-    Records,
-    /// The stored records, whose labels and contents stay. No hold forbids that.
-    Analysis,
-}
+use crate::{Attempt, Client, Error, Restriction, Result};
 
 /// The result of one round.
 struct Round<T> {
@@ -57,7 +29,8 @@ struct Round<T> {
 
 impl Client {
     /// Applies the operations that `decide` derives from the current records, atomically with the
-    /// read. Returns `None` if an earlier attempt applied and `decide` now fails.
+    /// read. Returns `None` if an earlier attempt applied and `decide` now fails. A step of several
+    /// documents also returns `None` if readers refuse it, so that its caller can divide it.
     pub(crate) async fn modify_records<T: Send + 'static>(
         &self,
         update: UpdateRequest<'_>,
@@ -67,7 +40,7 @@ impl Client {
         let start_time = Instant::now();
         let mut round = update.attempt.clone();
         loop {
-            let run_round = || self.run_round(&update, &round, decide.clone());
+            let run_round = || Box::pin(self.run_round(&update, &round, decide.clone()));
             let result = retry_operation(|| self.run_between_imports(start_time, run_round)).await;
             let Round { guarded_index, output } = match result {
                 Ok(round) => round,
@@ -84,7 +57,9 @@ impl Client {
                 Some(index) if self.is_update_refused(index).await? => {}
                 _ => return Ok(output),
             }
-            if start_time.elapsed() > CONTENTION_TIMEOUT {
+            if round.is_step() && update.hashes.len() > 1 {
+                return Ok(None);
+            } else if start_time.elapsed() > CONTENTION_TIMEOUT {
                 return Err(Error::Overloaded {
                     reason: "other updates keep changing the documents".into(),
                 });
@@ -129,49 +104,44 @@ impl Client {
         round: &Attempt,
         decide: Arc<impl Fn(&Records) -> Result<(Vec<LoggedOperation>, T)> + Send + Sync + 'static>,
     ) -> Result<Round<T>> {
-        let cluster = &self.0.cluster;
         let &UpdateRequest { digest, streamed, dependency, .. } = update;
-        let is_blind = dependency == Dependency::None && !update.restriction.needs_records();
-        let holds = self.0.holds.load_table(cluster)?;
-        if is_blind && holds.is_empty() && !round.detects_repeats() {
-            let (operations, output) = decide(&Records::default())?;
-            let holds = Some(&*holds);
+        let commit = |operations, holds: Arc<HoldTable>, read| async move {
             self.commit_update(Commit {
                 operations,
                 streamed,
                 attempt: round,
                 digest,
-                holds,
-                read: None,
+                holds: Some(&holds),
+                read,
             })
-            .await?;
+            .await
+        };
+        let holds = self.0.holds.load_table(&self.0.cluster)?;
+        if matches!(dependency, Dependency::Request(_))
+            && !update.restriction.needs_records()
+            && holds.is_empty()
+            && !round.detects_repeats()
+        {
+            let (operations, output) = decide(&Records::default())?;
+            commit(operations, holds, None).await?;
             return Ok(Round { guarded_index: None, output: Some(output) });
         }
         round.synchronize().await?;
-        let (current, holds) = loop {
-            let holds = self.0.holds.load_table(cluster)?;
-            let filter = is_blind.then_some(&*holds);
-            let current = self
-                .0
-                .snapshots
-                .retry_read(|| self.read_held_records(update.hashes, filter))
-                .await?;
-            // The read's barrier may have placed or released a hold.
-            if Arc::ptr_eq(&holds, &self.0.holds.load_table(cluster)?) {
-                break (current, holds);
+        let read_versions = || async {
+            let result = self.read_versions(update).await;
+            if result.is_err() {
+                // A merge may have replaced the run.
+                self.synchronize().await?;
             }
+            result
         };
-        let byte_count: usize = current.records.iter().map(|record| record.0.len()).sum();
+        let Versions { index, records, resolution, holds } =
+            self.0.snapshots.retry_read(read_versions).await?;
+        let byte_count: usize = records.values().map(|record| record.0.len()).sum();
         let (operations, output) = run_blocking(8 * byte_count + 256 * update.hashes.len(), {
-            let cluster = cluster.clone();
             let restriction = update.restriction.clone();
-            let holds = (dependency != Dependency::Analysis).then(|| holds.clone());
+            let holds = (!matches!(dependency, Dependency::Analysis)).then(|| holds.clone());
             move || {
-                let records = current.records.into_iter();
-                let records =
-                    Records::from_iter(records.map(|record| {
-                        (cluster.keys.hash_document_id(record.get_header().id), record)
-                    }));
                 let (operations, output) = decide(&records)?;
                 check_operations(&operations, &records, &restriction, holds.as_deref())?;
                 Ok::<_, Error>((operations, output))
@@ -184,19 +154,7 @@ impl Client {
         } else if self.adopt_repeat(update, round).await? {
             None
         } else {
-            let holds = Some(&*holds);
-            let read = Some((current.index, current.resolution));
-            Some(
-                self.commit_update(Commit {
-                    operations,
-                    streamed,
-                    attempt: round,
-                    digest,
-                    holds,
-                    read,
-                })
-                .await?,
-            )
+            Some(commit(operations, holds, Some((index, resolution))).await?)
         };
         Ok(Round { guarded_index, output: Some(output) })
     }
@@ -221,7 +179,7 @@ impl Client {
             }
             drop(snapshot);
             return match update.dependency {
-                Dependency::None => round.adopt_repeat(index).await.map(|()| true),
+                Dependency::Request(_) => round.adopt_repeat(index).await.map(|()| true),
                 Dependency::Records | Dependency::Analysis => Err(Error::Superseded),
             };
         }

@@ -7,14 +7,16 @@ mod conditional;
 mod content;
 mod labels;
 mod prepare;
+mod request;
 mod uploader;
+mod versions;
 
 pub use by_query::{MatchChange, QueryUpdate};
 pub use condition::{Condition, VersionSet};
-pub(crate) use conditional::{Dependency, Records, UpdateRequest};
 pub use labels::LabelChange;
 use prepare::PreparedBatch;
 pub(crate) use prepare::hash_document;
+pub(crate) use request::{Dependency, Records, UpdateRequest};
 use sealdex_protocol::codec;
 pub(crate) use uploader::{Uploaded, Uploader};
 
@@ -77,7 +79,7 @@ impl Client {
             return Ok(());
         }
         let batch = PreparedBatch::encode(&self.0.cluster, operations, attempt).await?;
-        self.commit_batch(batch, restriction, Dependency::None, |_| Ok(())).await
+        self.commit_batch(batch, restriction, None).await
     }
 
     /// Like [`Client::apply_attempt`], but fails with [`Error::PreconditionFailed`] unless
@@ -92,10 +94,8 @@ impl Client {
         let id = operation.get_id().to_owned();
         let batch = PreparedBatch::encode(&self.0.cluster, vec![operation], attempt).await?;
         let version = batch.operations[0].record.as_ref().map(Record::compute_version);
-        let is_conditional = condition != Condition::default();
-        let dependency = if is_conditional { Dependency::Records } else { Dependency::None };
-        let check = create_check(id, condition, restriction.clone());
-        self.commit_batch(batch, restriction, dependency, check).await?;
+        let condition = (condition != Condition::default()).then_some((id, condition));
+        self.commit_batch(batch, restriction, condition).await?;
         Ok(version)
     }
 
@@ -133,6 +133,7 @@ impl Client {
             restriction,
             streamed: &[],
             dependency: Dependency::Records,
+            cache: &Default::default(),
         };
         self.modify_records(update, relabel).await
     }
@@ -141,9 +142,15 @@ impl Client {
         &self,
         batch: PreparedBatch,
         restriction: &Restriction,
-        dependency: Dependency,
-        check: impl Fn(&Records) -> Result<()> + Send + Sync + 'static,
+        condition: Option<(String, Condition)>,
     ) -> Result<()> {
+        let check =
+            condition.map(|(id, condition)| create_check(id, condition, restriction.clone()));
+        let dependency = if check.is_some() {
+            Dependency::Records
+        } else {
+            Dependency::Request(&batch.operations)
+        };
         let update = UpdateRequest {
             hashes: &Vec::from_iter(batch.operations.iter().map(LoggedOperation::get_hash)),
             attempt: &batch.attempt,
@@ -151,9 +158,13 @@ impl Client {
             restriction,
             streamed: &batch.streamed,
             dependency,
+            cache: &Default::default(),
         };
-        let decide =
-            move |records: &Records| check(records).map(|()| (batch.operations.clone(), ()));
+        let operations = batch.operations.clone();
+        let decide = move |records: &Records| {
+            check.iter().try_for_each(|check| check(records))?;
+            Ok((operations.clone(), ()))
+        };
         self.modify_records(update, decide).await.map(drop)
     }
 }

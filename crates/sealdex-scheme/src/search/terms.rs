@@ -45,6 +45,13 @@ impl Terms {
         groups
     }
 
+    /// Returns these terms without the keywords that have `digests`.
+    pub fn exclude_keywords(&self, digests: &[KeywordDigest]) -> Self {
+        let mut terms = self.clone();
+        terms.digests.retain(|digest| !digests.contains(digest));
+        terms
+    }
+
     /// Returns a value that identifies the keywords. Digests are secret and pseudorandom, so no
     /// caller can find two sets with the same sum.
     pub fn compute_key(&self) -> u128 {

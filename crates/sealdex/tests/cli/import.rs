@@ -1,7 +1,8 @@
 //! `import` through several gateways.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
 
 use serde_json::json;
 
@@ -41,7 +42,6 @@ fn interrupted_batch_fails_over_and_its_first_attempt_cannot_apply_later() {
     for (keyword, has_exited, input) in
         [("surviving", false, "a.jsonl"), ("exited", true, "a.jsonl"), ("piped", false, "-")]
     {
-        // IDs are divided among the gateways at random, so some of these go to the proxy.
         cluster.write_file("a.jsonl", generate_lines(keyword));
         let (proxy, options) = cluster.bind_proxy();
         let file = std::fs::File::open(cluster.get_path("a.jsonl")).unwrap();
@@ -50,8 +50,7 @@ fn interrupted_batch_fails_over_and_its_first_attempt_cannot_apply_later() {
             .stdin(file)
             .spawn()
             .unwrap();
-        let (connection, first_attempt) =
-            proxy.incoming().find_map(|connection| read_import(connection.unwrap())).unwrap();
+        let (connection, first_attempt) = accept_import(&proxy);
         if has_exited {
             drop(proxy);
         } else {
@@ -73,12 +72,34 @@ fn interrupted_batch_fails_over_and_its_first_attempt_cannot_apply_later() {
     }
 }
 
-/// Returns `connection` with its whole request, if that is a bulk import.
+/// Serves the connections concurrently, because the import's body waits for a request for buckets.
+fn accept_import(proxy: &TcpListener) -> (TcpStream, String) {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    proxy.set_nonblocking(true).unwrap();
+    let accept_connections = |_| {
+        while let Ok((connection, _)) = proxy.accept() {
+            let sender = sender.clone();
+            std::thread::spawn(move || read_import(connection).map(|import| sender.send(import)));
+        }
+        receiver.recv_timeout(Duration::from_millis(10)).ok()
+    };
+    let import = (0..6000).find_map(accept_connections).expect("the proxy received no import");
+    proxy.set_nonblocking(false).unwrap();
+    import
+}
+
+/// Returns `connection` with its whole request, if that is a bulk import. Assigns all documents to
+/// the first gateway, which is the proxy.
 fn read_import(connection: TcpStream) -> Option<(TcpStream, String)> {
     let mut reader = BufReader::new(connection);
     let mut request = String::new();
     reader.read_line(&mut request).unwrap();
-    if !request.starts_with("POST /v1/import") || request.contains("/buckets") {
+    if request.contains("/buckets") {
+        reader.skip_until(b'}').unwrap();
+        let body = json!({"buckets": vec![0; 1000]});
+        write!(reader.get_mut(), "HTTP/1.0 200 OK\r\n\r\n{body}").unwrap();
+        return None;
+    } else if !request.starts_with("POST /v1/import") {
         return None;
     }
     assert!(!request.contains("atomic=true"), "{request}");

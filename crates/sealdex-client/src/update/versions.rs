@@ -1,0 +1,96 @@
+//! Finds the versions that an update replaces, and reads only the records that it depends on.
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use sealdex_scheme::keys::DocumentHash;
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_transport::Lane;
+
+use super::request::{Dependency, Records, UpdateRequest};
+use crate::cluster::run_concurrently;
+use crate::holds::HoldTable;
+use crate::read::TailLookup;
+use crate::snapshot::{CatalogView, LoggedOperation, Resolution, RunView};
+use crate::{Client, Restriction, Result};
+
+const MAX_CONCURRENT_READS: usize = 64;
+
+/// The documents of an update at `index`.
+pub(crate) struct Versions {
+    pub index: u64,
+    pub records: Records,
+    /// Omits the documents in the tail, whose versions in runs are already hidden.
+    pub resolution: Resolution,
+    pub holds: Arc<HoldTable>,
+}
+
+type LiveVersions<'a> = HashMap<DocumentHash, (&'a RunView, u32)>;
+
+impl Client {
+    /// Returns the versions in the replica, without a barrier. If records had to be read, it looks
+    /// again, so that writes during the reads do not make readers refuse the update.
+    pub(crate) async fn read_versions(&self, update: &UpdateRequest<'_>) -> Result<Versions> {
+        let cluster = &self.0.cluster;
+        let mut is_last_lookup = false;
+        loop {
+            let TailLookup { index, catalog, records, sealed } =
+                self.search_cached_tail(update.hashes).await?;
+            let holds = self.0.holds.load_table(cluster)?;
+            let mut live = catalog.find_live_documents(cluster, sealed).await?;
+            let resolution = Resolution::new(&catalog, &live);
+            if let Dependency::Request(operations) = update.dependency {
+                self.retain_undecided(&mut live, &catalog, operations, update.restriction, &holds)
+                    .await;
+            }
+            let mut records = Records::from_iter(records);
+            let mut reads = Vec::new();
+            for (hash, (run, ordinal)) in live {
+                let location = (run.run.id, ordinal);
+                match update.cache.lock().get(&location) {
+                    Some(record) => _ = records.insert(hash, record.clone()),
+                    None => reads.push(async move {
+                        let record = run.read_record(cluster, ordinal, Lane::Bulk).await?;
+                        update.cache.lock().insert(location, record.clone());
+                        Ok((hash, record))
+                    }),
+                }
+            }
+            let is_complete = reads.is_empty() || is_last_lookup;
+            records.extend(run_concurrently(MAX_CONCURRENT_READS, reads).await?);
+            if is_complete {
+                return Ok(Versions { index, records, resolution, holds });
+            }
+            is_last_lookup = true;
+        }
+    }
+
+    /// Removes the `versions` whose replacement by `operations` neither a rule nor a hold can forbid.
+    async fn retain_undecided(
+        &self,
+        versions: &mut LiveVersions<'_>,
+        catalog: &Arc<CatalogView>,
+        operations: &[LoggedOperation],
+        restriction: &Restriction,
+        holds: &HoldTable,
+    ) {
+        let mut undecided = HashSet::default();
+        for operation in operations {
+            let Some(&(run, ordinal)) = versions.get(&operation.get_hash()) else { continue };
+            let keys = &self.0.cluster.keys;
+            let mut ordinals = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
+            let new = operation.record.as_ref();
+            if restriction.certainly_allows(keys, run.get_resident_index(), &ordinals, new) {
+                let coverage = &self.0.indexer.hold_coverage;
+                coverage
+                    .retain_covered(&self.0.snapshots, holds, (catalog, run), &mut ordinals)
+                    .await;
+            }
+            if !ordinals.is_empty() {
+                undecided.insert(operation.get_hash());
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        versions.retain(|hash, _| undecided.contains(hash));
+    }
+}
