@@ -2,7 +2,6 @@
 
 import argparse
 import gc
-import json
 import pickle
 from pathlib import Path
 
@@ -21,32 +20,21 @@ def record_searches(
     arguments: argparse.Namespace, workload: Workload, searches: Integers
 ) -> tuple[Scheme, list[list[Evaluation]]]:
     """Runs each of `searches` as the command line does, and checks its answer."""
-    # Without merges, each import stays a segment of its own.
-    settings = {"enabled": False, "min_segment_pairs": 0}
     resident_count = arguments.resident_keywords if arguments.segment_format >= 7 else 0
-    if arguments.segment_format >= 7:
-        settings["resident_keyword_count"] = resident_count
+    settings = {"resident_keyword_count": resident_count} if arguments.segment_format >= 7 else {}
     transcript = []
     with start_cluster(arguments.binary, settings) as cluster:
-        lines = [
-            json.dumps({"id": str(number), "keywords": sorted(words)})
-            for number, words in enumerate(workload.indexed_passages)
-        ]
-        order = np.random.default_rng(arguments.seed).permutation(len(lines))
-        for numbers in np.array_split(order, arguments.segments):
-            cluster.send_request("/v1/import", "\n".join(lines[number] for number in numbers))
-        cluster.wait_until_ready()
-        segment_count = cluster.send_request("/v1/status")[0]["segment_count"]
+        documents = [{"keywords": sorted(words)} for words in workload.indexed_passages]
+        cluster.import_segments(documents, arguments.segments)
         lists = np.ascontiguousarray(workload.indexed.T, bool)
         for search in searches:
             query = " ".join(f'"{workload.keywords[number]}"' for number in search)
-            body = json.dumps({"query": query, "explain": not arguments.no_explain})
-            response, calls = cluster.send_request("/v1/search", body)
-            expected = np.flatnonzero(lists[search].all(axis=0)).tolist()
-            if sorted(map(int, response["ids"])) != expected:
-                raise RuntimeError(f"wrong answer for {body}")
+            body = {"query": query, "explain": not arguments.no_explain}
+            calls = cluster.check_search(body, np.flatnonzero(lists[search].all(axis=0)).tolist())
             transcript.append(list(dict.fromkeys(list_evaluations(calls))))
-    scheme = Scheme(arguments.segment_format, resident_count, segment_count, len(workload.indexed))
+    scheme = Scheme(
+        arguments.segment_format, resident_count, arguments.segments, len(workload.indexed)
+    )
     return scheme, transcript
 
 

@@ -6,6 +6,7 @@ One server holds everything, so its view is that of all servers of a larger clus
 import contextlib
 import http.client
 import json
+import random
 import socket
 import ssl
 import struct
@@ -100,6 +101,22 @@ class RecordedCluster:
             raise ConnectionError(f"{path} returned status {response.status}: {text!r}")
         return json.loads(text), list(self.calls)
 
+    def import_segments(self, documents: list[dict[str, Any]], segment_count: int) -> None:
+        """Divides `documents` among segments at random. A document's ID is its index."""
+        lines = [json.dumps({"id": str(index)} | fields) for index, fields in enumerate(documents)]
+        random.Random(0).shuffle(lines)
+        for index in range(segment_count):
+            self.send_request("/v1/import", "\n".join(lines[index::segment_count]))
+        self.wait_until_ready()
+        if (actual := self.send_request("/v1/status")[0]["segment_count"]) != segment_count:
+            raise RuntimeError(f"the cluster has {actual} segments, expected {segment_count}")
+
+    def check_search(self, body: dict[str, Any], expected: list[int]) -> list[Call]:
+        response, calls = self.send_request("/v1/search", json.dumps(body))
+        if sorted(map(int, response["ids"])) != expected:
+            raise RuntimeError(f"wrong answer for {body}")
+        return calls
+
     def wait_until_ready(self) -> None:
         deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
         while True:
@@ -131,7 +148,9 @@ def start_cluster(binary: Path, indexer_settings: dict[str, int]) -> Iterator[Re
         ]
         subprocess.run([binary, "init", directory, *addresses], check=True, capture_output=True)
         settings_path = directory / "gateway-1/gateway.json"
-        settings = json.loads(settings_path.read_text()) | {"indexer": indexer_settings}
+        # Without merges, each import stays a segment of its own.
+        indexer = {"enabled": False, "min_segment_pairs": 0} | indexer_settings
+        settings = json.loads(settings_path.read_text()) | {"indexer": indexer}
         settings_path.write_text(json.dumps(settings))
         cluster = RecordedCluster(directory, server_port, gateway_port)
 

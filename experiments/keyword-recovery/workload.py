@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 
 Floats = NDArray[np.floating[Any]]
 Integers = NDArray[np.int64]
+# The words of each passage.
+Document = list[list[str]]
 
 PASSAGE_WORDS = 250
 STOP_WORD_COUNT = 100
@@ -36,10 +38,18 @@ class Workload:
     auxiliary_starts: Integers
 
 
-def split_passages(text: str) -> list[set[str]]:
+def split_passages(text: str) -> Document:
     words = re.findall(r"[a-z]{2,30}", text.lower())
     starts = range(0, len(words), PASSAGE_WORDS)
-    return [set(words[start : start + PASSAGE_WORDS]) for start in starts]
+    return [words[start : start + PASSAGE_WORDS] for start in starts]
+
+
+def split_corpus(path: Path, rng: np.random.Generator) -> list[list[Document]]:
+    """Returns two random halves of the documents, which so share no text."""
+    with path.open(encoding="utf-8") as lines:
+        documents = [split_passages(json.loads(line)["text"]) for line in lines]
+    halves = np.array_split(rng.permutation(len(documents)), 2)
+    return [[documents[number] for number in numbers] for numbers in halves]
 
 
 def build_incidence(passages: list[set[str]], keywords: list[str]) -> Floats:
@@ -57,12 +67,9 @@ def count_words(passages: list[set[str]]) -> dict[str, int]:
 
 
 def create_workload(corpus_path: Path, empty_fraction: float, rng: np.random.Generator) -> Workload:
-    """Assigns all passages of a document to the same half, so the halves share no text."""
-    with corpus_path.open(encoding="utf-8") as lines:
-        documents = [split_passages(json.loads(line)["text"]) for line in lines]
-    halves = np.array_split(rng.permutation(len(documents)), 2)
+    halves = split_corpus(corpus_path, rng)
     indexed, auxiliary = (
-        [passage for number in numbers for passage in documents[number]] for numbers in halves
+        [set(words) for document in half for words in document] for half in halves
     )
     keywords = list(count_words(indexed + auxiliary))[STOP_WORD_COUNT:][:KEYWORD_COUNT]
     return Workload(
@@ -73,7 +80,7 @@ def create_workload(corpus_path: Path, empty_fraction: float, rng: np.random.Gen
         auxiliary_passages=auxiliary,
         indexed=build_incidence(indexed, keywords),
         auxiliary=build_incidence(auxiliary, keywords),
-        auxiliary_starts=np.cumsum([0, *(len(documents[number]) for number in halves[1][:-1])]),
+        auxiliary_starts=np.cumsum([0, *map(len, halves[1][:-1])]),
     )
 
 
