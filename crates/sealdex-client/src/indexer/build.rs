@@ -188,12 +188,13 @@ impl Indexer {
         weighted_pair_count: u64,
     ) -> Result<SegmentLayout> {
         let weight = policy::get_weight(records.0.len() as u64, weighted_pair_count);
-        let _memory = self.workers.reserve_memory(weight).await?;
+
         let (id, keys) = (SegmentId::generate(), self.cluster.keys.derive_run_keys(run.0));
         let options = BuildOptions {
             resident_keyword_count: self.config.resident_keyword_count,
             ..BuildOptions::default()
         };
+        let _memory = self.workers.reserve_memory(weight * options.get_size_factor()).await?;
         let build = move || build_segment(&keys, id.0, &records, &options);
         let bytes =
             self.workers.run_build(weight, self.snapshots.has_recent_search(), build).await?;

@@ -19,6 +19,11 @@ const COLUMNS_PER_KEYWORD: usize = 4;
 const MIN_COLUMNS_PER_KEYWORD: usize = 2;
 /// The column count keeps the heap and the cross-tags within this many bytes for each pair.
 const MAX_BYTES_PER_PAIR: usize = 49;
+/// The budget holds for this many resident keywords, which is the default.
+pub(super) const DEFAULT_RESIDENT_COUNT: usize = 4096;
+/// With fewer, each pair that is stored instead adds this to the budget. Otherwise the columns would
+/// pass most postings, and their probes reveal which lists overlap.
+const BYTES_PER_DEMOTED_PAIR: usize = 100;
 /// The size of the cross-tag table for each pair that it holds.
 const CROSS_TAG_BYTES: usize = 17;
 
@@ -54,7 +59,13 @@ pub(super) fn choose_dimensions(
         let sizes = list_lengths.iter().map(|&length| count_list_bytes(length, column_count));
         sizes.sum::<usize>().max(1).next_multiple_of(2 * pair_count)
     };
-    let max_heap_bytes = MAX_BYTES_PER_PAIR * pair_count - CROSS_TAG_BYTES * stored_pair_count;
+    let default_resident_pairs =
+        index.postings.offsets[DEFAULT_RESIDENT_COUNT.min(index.keywords.len())];
+    let demoted_pair_count =
+        (default_resident_pairs as usize).saturating_sub(index.get_stored_pairs().start);
+    let max_heap_bytes = MAX_BYTES_PER_PAIR * pair_count
+        + BYTES_PER_DEMOTED_PAIR * demoted_pair_count.next_multiple_of(step)
+        - CROSS_TAG_BYTES * stored_pair_count;
     let column_counts = Vec::from_iter(
         (1..=MAX_COLUMN_COUNT / COLUMN_COUNT_STEP).map(|step| step * COLUMN_COUNT_STEP),
     );

@@ -37,7 +37,17 @@ pub struct BuildOptions {
 
 impl Default for BuildOptions {
     fn default() -> Self {
-        Self { resident_keyword_count: 4096, min_common_phrase_count: 1 << 15 }
+        Self {
+            resident_keyword_count: dimensions::DEFAULT_RESIDENT_COUNT,
+            min_common_phrase_count: 1 << 15,
+        }
+    }
+}
+
+impl BuildOptions {
+    /// Bounds the size of a segment, as a multiple of its size with the default options.
+    pub fn get_size_factor(&self) -> u64 {
+        if self.resident_keyword_count < dimensions::DEFAULT_RESIDENT_COUNT { 3 } else { 1 }
     }
 }
 
