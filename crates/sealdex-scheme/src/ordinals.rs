@@ -2,7 +2,7 @@
 
 use fixedbitset::{Block, FixedBitSet};
 use rayon::iter::Either;
-use sealdex_segment::format::loops::compact_values;
+
 use smallvec::SmallVec;
 
 /// From one document in this many, filling a bitmap takes less time than sorting the ordinals.
@@ -63,6 +63,12 @@ impl OrdinalSet {
         }
     }
 
+    /// Whether the set is sparse, with fewer than `count` ordinals.
+    #[inline]
+    pub fn is_smaller_than(&self, count: usize) -> bool {
+        matches!(self, Self::Sparse(ordinals) if ordinals.len() < count)
+    }
+
     pub fn is_empty(&self) -> bool {
         match self {
             Self::Sparse(ordinals) => ordinals.is_empty(),
@@ -115,7 +121,22 @@ impl OrdinalSet {
     pub fn retain_ordinals(&mut self, mut is_kept: impl FnMut(u32) -> bool) {
         match self {
             Self::Sparse(ordinals) => {
-                let kept_count = compact_values(ordinals, is_kept);
+                let values = &mut ordinals[..];
+                let mut kept_count = 0;
+                for start in (0..values.len()).step_by(u64::BITS as usize) {
+                    let end = values.len().min(start + u64::BITS as usize);
+                    // A store whose address depends on a test would keep the next test's cache miss from
+                    // overlapping with it (`journal/resident-lists.md`).
+                    let mut kept = 0;
+                    for (bit, &ordinal) in values[start..end].iter().enumerate() {
+                        kept |= u64::from(is_kept(ordinal)) << bit;
+                    }
+                    while kept != 0 {
+                        values[kept_count] = values[start + kept.trailing_zeros() as usize];
+                        kept_count += 1;
+                        kept &= kept - 1;
+                    }
+                }
                 ordinals.truncate(kept_count);
             }
             Self::Dense(bits) => {
@@ -148,6 +169,7 @@ impl OrdinalSet {
     /// Removes the ordinals that are in `other`.
     pub fn remove_set(&mut self, other: &Self) {
         match (self, other) {
+            (_, Self::Sparse(ordinals)) if ordinals.is_empty() => {}
             (set, Self::Dense(bits)) => set.remove_bits(bits),
             (Self::Dense(bits), Self::Sparse(ordinals)) => {
                 ordinals.iter().for_each(|&ordinal| bits.remove(ordinal as usize));

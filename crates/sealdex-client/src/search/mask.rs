@@ -101,6 +101,7 @@ pub(super) async fn mask_matches(
     for wall in walls {
         denied_sets.append(&mut cache.load_sets(context, catalog, wall).await?);
     }
+    let other_labels = smallvec::SmallVec::<[_; 8]>::from_iter(walls.iter().map(|wall| matches!(&wall.formula, Formula::Terms(terms) if plan.formula.requires_other_label(terms))));
     let tail = tail.iter().filter(|hashed| scope.ends_after_prefix(get_hash_prefix(hashed.hash)));
     let tail = tail.cloned().collect();
     let mut runs = smallvec::SmallVec::new();
@@ -121,8 +122,14 @@ pub(super) async fn mask_matches(
             possible
                 .retain_ordinals(|ordinal| scope.ends_after_prefix(table.get_hash_prefix(ordinal)));
         }
-        for terms in walls.iter().filter_map(|wall| get_testable_terms(wall, run)) {
-            terms.remove_matches(&run.get_index().resident, &mut possible);
+        for (wall, &requires_other_label) in walls.iter().zip(&other_labels) {
+            match get_testable_terms(wall, run) {
+                Some(terms) if requires_other_label => {
+                    terms.remove_further_labels(&run.get_index().resident, &mut possible)
+                }
+                Some(terms) => terms.remove_matches(&run.get_index().resident, &mut possible),
+                None => {}
+            }
         }
         for (_, denied) in denied_sets.iter().filter(|(index, _)| *index == run_index) {
             possible.remove_set(denied);

@@ -25,6 +25,7 @@ mod plan;
 mod request;
 mod results;
 mod round;
+mod samples;
 mod scope;
 mod searcher;
 mod tail;

@@ -85,7 +85,7 @@ async fn walls_on_labels_send_nothing_and_hide_documents_with_several_clients() 
     import_documents(&client, (0..2100).map(create).collect()).await;
     client.search(create_search("all")).await.unwrap();
     let restriction = Restriction::new(&[], &["client:3".into(), "client:50".into()]).unwrap();
-    let search = SearchRequest { restriction, ..create_search("all") };
+    let search = SearchRequest { restriction: restriction.clone(), ..create_search("all") };
     let sent_bytes = Arc::new(AtomicUsize::new(0));
     let shared_bytes = sent_bytes.clone();
     let interceptor: Interceptor = Arc::new(move |request| {
@@ -100,6 +100,13 @@ async fn walls_on_labels_send_nothing_and_hide_documents_with_several_clients() 
     (0..3).for_each(|index| servers.set_interceptor(index, Some(interceptor.clone())));
     let numbers = (0..2100).filter(|n| ![3, 50].contains(&(n % 70)) && n % 30 != 3);
     assert_eq!(collect_matches(&client, search).await, numbers.map(|n| format!("d{n}")).collect());
+    for (label, expected) in [("client:69", true), ("client:50", false), ("client:99", false)] {
+        assert_eq!(
+            client.has_sampled_match(&Query::from_keyword(label), &restriction).await,
+            expected,
+            "{label}"
+        );
+    }
     assert_eq!(sent_bytes.load(Ordering::Relaxed), 0);
 }
 
@@ -205,4 +212,24 @@ async fn words_behind_a_wall_do_not_make_a_prefix_too_broad() {
     let restriction = Restriction::new(&[], &["matter:secret".into()]).unwrap();
     let ids = collect_matches(&client, SearchRequest { restriction, ..request }).await;
     assert_eq!(Vec::from_iter(ids), ["visible"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn search_of_one_client_omits_its_documents_that_a_denied_client_shares() {
+    let (_servers, client) = start_cluster(3).await;
+    let create = |n| {
+        create_document(
+            &format!("d{n}"),
+            ["client:a client:b", "client:a client:c", "client:b"]
+                .into_iter()
+                .nth(n)
+                .unwrap_or("client:a"),
+        )
+    };
+    import_documents(&client, (0..100).map(create).collect()).await;
+    let restriction = Restriction::new(&[], &["client:b".into()]).unwrap();
+    for (label, expected_count) in [("client:a", 98), ("client:b", 0), ("client:c", 1)] {
+        let search = SearchRequest { restriction: restriction.clone(), ..create_search(label) };
+        assert_eq!(collect_matches(&client, search).await.len(), expected_count, "{label}");
+    }
 }

@@ -36,6 +36,14 @@ impl RequiredTerms {
         if search.exclude.is_empty() && queries == search.query.as_slice() {
             return Ok(texts);
         }
+        // A scan of a term by itself would link its token to the probes of the search before it.
+        let mut open_terms = Vec::new();
+        for (text, query) in texts.into_iter().zip(queries) {
+            if !client.has_sampled_match(&query, &search.restriction).await {
+                open_terms.push((text, query));
+            }
+        }
+        let (texts, queries): (Vec<_>, Vec<_>) = open_terms.into_iter().unzip();
         let mut results = client.search_many(queries.into_iter().map(|query| SearchRequest {
             query: Some(query),
             restriction: search.restriction.clone(),

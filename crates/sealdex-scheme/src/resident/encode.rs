@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::field::{KeywordList, LabelField, get_field_name};
 use super::list::ResidentList;
-use super::sketch::CountSketch;
+use super::samples::KeywordSamples;
 
 /// The label fields of a run take at most this many bytes for each document, plus the constant.
 const FIELD_BYTES_PER_DOCUMENT: usize = 16;
@@ -21,8 +21,8 @@ pub(super) struct Directory<'a> {
     pub document_count: u32,
     /// The digest, length and offset of each resident list.
     pub lists: Vec<([u8; 16], u32, u32)>,
-    /// The range of the sketch, which is empty if every keyword is resident.
-    pub sketch: [u32; 2],
+    /// The range of the samples, which is empty if every keyword is resident.
+    pub samples: [u32; 2],
     /// Names, each with the ranges of its sections if the field has an array.
     #[serde(borrow)]
     pub fields: Vec<(&'a [u8], Option<FieldSections>)>,
@@ -50,9 +50,7 @@ pub fn encode_resident_index<'a>(
         data.extend_from_slice(&section);
         [data.len() - section.len(), data.len()].map(|offset| offset as u32)
     };
-    let counts =
-        lists.clone().skip(resident_count).map(|list| (list.digest, list.ordinals.len() as u32));
-    let sketch = append_section(CountSketch::encode(counts));
+    let samples = append_section(KeywordSamples::encode(lists.clone().skip(resident_count)));
 
     let labels_by_field = group_labels(lists);
     let mut free_bytes = FIELD_BYTES_PER_RUN + FIELD_BYTES_PER_DOCUMENT * document_count as usize;
@@ -67,7 +65,7 @@ pub fn encode_resident_index<'a>(
 
     let has_all_field_names = fields.len() == labels_by_field.len();
     let directory =
-        Directory { document_count, lists: resident_lists, sketch, fields, has_all_field_names };
+        Directory { document_count, lists: resident_lists, samples, fields, has_all_field_names };
     let mut bytes = postcard::to_stdvec(&directory).expect("a directory is serializable");
     bytes.append(&mut data);
     bytes

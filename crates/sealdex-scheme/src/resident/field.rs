@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use sealdex_segment::format::bits::read_word;
+use sealdex_segment::format::bits::decode_integer;
 use smallvec::SmallVec;
 
 use crate::keys::KeywordDigest;
@@ -121,8 +121,7 @@ impl LabelField {
         is_labeled: bool,
     ) {
         let slots = self.slots.as_chunks().0;
-        if matches!(set, OrdinalSet::Sparse(ordinals) if ordinals.len() <= MAX_DIRECT_TESTS_PER_LABEL * labels.len())
-        {
+        if set.is_smaller_than(MAX_DIRECT_TESTS_PER_LABEL * labels.len()) {
             return self.retain_by_entry(set, is_labeled, |entry| {
                 entry.checked_sub(FIRST_SLOT_ENTRY).is_some_and(|slot| {
                     let stored = KeywordDigest(slots[slot]).to_integer();
@@ -134,11 +133,15 @@ impl LabelField {
         let mut entries = found.map(|slot| slot + FIRST_SLOT_ENTRY);
         if labels.len() == 1 {
             let only_entry = entries.next();
-            return self.retain_by_entry(set, is_labeled, |entry| Some(entry) == only_entry);
+            return self.retain_by_entry(set, is_labeled, move |entry| Some(entry) == only_entry);
         }
         let mut selected = FixedBitSet::with_capacity(slots.len() + FIRST_SLOT_ENTRY);
         selected.extend(entries);
-        self.retain_by_entry(set, is_labeled, |entry| selected.contains(entry));
+        let words = selected.as_slice();
+        const WORD_BITS: usize = usize::BITS as usize;
+        self.retain_by_entry(set, is_labeled, move |entry| {
+            words[entry / WORD_BITS] >> (entry % WORD_BITS) & 1 == 1
+        });
     }
 
     #[inline(always)]
@@ -146,28 +149,54 @@ impl LabelField {
         &self,
         set: &mut OrdinalSet,
         is_labeled: bool,
-        is_selected: impl Fn(usize) -> bool,
+        is_selected: impl Fn(usize) -> bool + Copy,
     ) {
-        let entries = &self.entries[..];
-        let entry_bytes = self.entry_bytes;
-        let entry_mask = (1 << (8 * entry_bytes)) - 1;
+        match self.entry_bytes {
+            1 => self.retain_by_width::<1>(set, is_labeled, is_selected),
+            2 => self.retain_by_width::<2>(set, is_labeled, is_selected),
+            3 => self.retain_by_width::<3>(set, is_labeled, is_selected),
+            _ => self.retain_by_width::<4>(set, is_labeled, is_selected),
+        }
+    }
+
+    /// A function of its own keeps the state of the loop in registers.
+    #[inline(never)]
+    fn retain_by_width<const ENTRY_BYTES: usize>(
+        &self,
+        set: &mut OrdinalSet,
+        is_labeled: bool,
+        is_selected: impl Fn(usize) -> bool + Copy,
+    ) {
+        let entries = self.entries.as_chunks::<ENTRY_BYTES>().0;
         set.retain_ordinals(
             #[inline(always)]
-            |ordinal| {
+            move |ordinal| {
                 is_labeled
-                    == match read_word(entries, ordinal as usize * entry_bytes) as usize
-                        & entry_mask
-                    {
-                        SEVERAL_LABELS => self.has_side_entry(ordinal, &is_selected),
+                    == match decode_integer(entries[ordinal as usize]) as usize {
+                        SEVERAL_LABELS => self.has_side_entry(ordinal, is_selected),
                         entry => is_selected(entry),
                     }
             },
         );
     }
 
-    #[inline(never)]
+    pub fn count_side_entries(&self) -> usize {
+        self.get_side_pairs().len()
+    }
+
+    /// Returns the documents that have several labels.
+    pub fn list_side_ordinals(&self) -> OrdinalSet {
+        let documents = self.get_side_pairs().chunk_by(|[left, _], [right, _]| left == right);
+        OrdinalSet::Sparse(documents.map(|pairs| u32::from_le_bytes(pairs[0][0])).collect())
+    }
+
+    fn get_side_pairs(&self) -> &[[[u8; 4]; 2]] {
+        self.side_list.as_chunks().0.as_chunks().0
+    }
+
+    #[cold]
     fn has_side_entry(&self, ordinal: u32, is_selected: impl Fn(usize) -> bool) -> bool {
-        let pairs: &[[[u8; 4]; 2]] = self.side_list.as_chunks().0.as_chunks().0;
+        let pairs = self.get_side_pairs();
         let start = pairs.partition_point(|&[other, _]| u32::from_le_bytes(other) < ordinal);
         let mut own_pairs =
             pairs[start..].iter().take_while(|[other, _]| *other == ordinal.to_le_bytes());

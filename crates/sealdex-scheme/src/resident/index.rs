@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use super::encode::Directory;
 use super::field::{FieldName, LabelField};
 use super::list::ResidentList;
-use super::sketch::CountSketch;
+use super::samples::{KeywordSamples, Sample};
 use crate::keys::KeywordDigest;
 
 /// The resident lists, the label fields and the estimated counts of one run.
@@ -15,7 +15,7 @@ pub struct ResidentIndex {
     /// The length and the offset in `data` of each list, by digest.
     lists: HashMap<u128, (u32, u32)>,
     /// `None` if every keyword is resident.
-    sketch: Option<CountSketch>,
+    samples: Option<KeywordSamples>,
     /// The commonest come first.
     fields: Vec<(FieldName, Option<LabelField>)>,
     has_all_field_names: bool,
@@ -45,7 +45,7 @@ impl ResidentIndex {
         Self {
             document_count: directory.document_count,
             lists: lists.collect(),
-            sketch: CountSketch::open(get_section(directory.sketch)),
+            samples: KeywordSamples::open(get_section(directory.samples)),
             fields: fields.collect(),
             has_all_field_names: directory.has_all_field_names,
             data,
@@ -58,20 +58,28 @@ impl ResidentIndex {
         self.document_count
     }
 
-    /// Returns an upper bound on the number of documents with `keyword`. It is exact for a
-    /// resident one.
+    /// Estimates the number of documents with `keyword`. It is exact for a resident one.
     #[inline]
     pub fn estimate_count(&self, keyword: KeywordDigest) -> u32 {
         match self.lists.get(&keyword.to_integer()) {
             Some(&(length, _)) => length,
-            None => self.sketch.as_ref().map_or(0, |sketch| sketch.estimate_count(keyword)),
+            None => self.find_sample(keyword).map_or(0, |sample| sample.count),
         }
+    }
+
+    /// Returns one document that almost certainly has `keyword`, unless that is resident or absent.
+    pub fn find_sample_ordinal(&self, keyword: KeywordDigest) -> Option<u32> {
+        self.find_sample(keyword).map(|sample| sample.ordinal)
+    }
+
+    fn find_sample(&self, keyword: KeywordDigest) -> Option<Sample> {
+        self.samples.as_ref()?.find_sample(keyword)
     }
 
     /// Whether the index has every document with `keyword`.
     #[inline]
     pub fn is_resident(&self, keyword: KeywordDigest) -> bool {
-        self.sketch.is_none() || self.lists.contains_key(&keyword.to_integer())
+        self.samples.is_none() || self.lists.contains_key(&keyword.to_integer())
     }
 
     /// Returns the list of `keyword`, if it is resident and not empty.

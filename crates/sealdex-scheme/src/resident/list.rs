@@ -163,8 +163,10 @@ impl Blocks<'_> {
                 let [low, high] = group_ends.map(|ends| ends.simd_lt(lanes).to_bitmask());
                 let group = &groups[(low | high << 4).trailing_ones() as usize % groups.len()];
                 let hits = group.iter().fold(i32x4::ZERO, |hits, part| hits | part.simd_eq(lanes));
-                ordinals[kept_count] = ordinal;
-                kept_count += usize::from(hits.any());
+                if hits.any() {
+                    ordinals[kept_count] = ordinal;
+                    kept_count += 1;
+                }
                 tested_count += 1;
             }
         }

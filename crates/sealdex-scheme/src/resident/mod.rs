@@ -1,5 +1,5 @@
 //! The part of a run's index that clients hold: the lists of its commonest keywords, its label
-//! fields, and estimates of the other keywords' counts.
+//! fields, and a sample of each other keyword.
 //!
 //! The encoded form is also the form in memory, so it can be a mapped file.
 
@@ -7,7 +7,7 @@ mod encode;
 mod field;
 mod index;
 mod list;
-mod sketch;
+mod samples;
 
 pub use self::encode::encode_resident_index;
 pub use self::field::KeywordList;

@@ -107,6 +107,17 @@ impl<C> Plan<C> {
         Self { root, is_bounded: cost != Cost::Unbounded, max_match_count }
     }
 
+    /// Whether every match has a label of the field of `labels` that is none of them.
+    pub fn requires_other_label(&self, labels: &Terms) -> bool {
+        let parts = match &self.root {
+            Node::All { parts, .. } => parts,
+            root => std::slice::from_ref(root),
+        };
+        parts
+            .iter()
+            .any(|part| matches!(part, Node::Terms { terms, .. } if terms.are_other_labels(labels)))
+    }
+
     /// Estimates the documents that an evaluation visits. `None` stands for all.
     pub fn estimate_candidates(&self) -> Option<u64> {
         self.max_match_count

@@ -9,6 +9,9 @@ use crate::resident::{FieldCoverage, FieldName, ResidentIndex, get_field_name};
 /// More labels of one field are listed from its array, which costs less than a scan of each.
 const MAX_SCANNED_LABELS: usize = 32;
 
+/// Fewer ordinals are tested for a resident label in its array, which costs less than a block each.
+const MIN_LIST_TESTS: usize = 32;
+
 /// Matches a document that has any of some keywords: labels of one field, or keywords of none.
 #[derive(Clone, Debug)]
 pub struct Terms {
@@ -70,6 +73,30 @@ impl Terms {
         self.retain_ordinals(index, &[], set, false);
     }
 
+    /// Like [`Self::remove_matches`], if each document of `set` has another label of the same field.
+    /// Then only the documents with several labels can match.
+    pub fn remove_further_labels(&self, index: &ResidentIndex, set: &mut OrdinalSet) {
+        if let Some(FieldCoverage::Array(field)) = self.get_field(index)
+            && !set.is_smaller_than(field.count_side_entries())
+        {
+            let mut matches = field.list_side_ordinals();
+            field.retain_ordinals(&mut matches, &self.digests, true);
+            return set.remove_set(&matches);
+        }
+        self.remove_matches(index, set);
+    }
+
+    /// Whether both are labels of one field, and have none in common.
+    pub(super) fn are_other_labels(&self, other: &Self) -> bool {
+        let is_shared = |digest: &KeywordDigest| {
+            other
+                .digests
+                .binary_search_by_key(&digest.to_integer(), |label| label.to_integer())
+                .is_ok()
+        };
+        self.field.is_some() && self.field == other.field && !self.digests.iter().any(is_shared)
+    }
+
     /// Whether the matches are listed without a scan.
     #[inline]
     pub(super) fn is_listable(&self, index: &ResidentIndex) -> bool {
@@ -117,7 +144,9 @@ impl Terms {
     ) {
         if let (&[digest], true) = (&self.digests[..], is_match)
             && let Some(list) = index.get_list(digest)
-            && (list.is_bitmap() || self.get_field(index).is_none())
+            && (list.is_bitmap()
+                || !set.is_smaller_than(MIN_LIST_TESTS)
+                || self.get_field(index).is_none())
         {
             return list.retain_members(set);
         }
