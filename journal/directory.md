@@ -25,7 +25,7 @@ The gateway keeps the request's JSON and runs the read again under the new rule 
 
 ## Sign-on
 
-The settings are a directory entry, not part of a bundle, so all gateways agree and a backup has them. The token is a MAC of the person, groups
+The settings are a directory entry, not part of a bundle, so all gateways agree and a backup has them. The token (since changed, see `people.md`) is a MAC of the person, groups
 and expiry, and is sent as a bearer token: no cookie authorizes a request, so there is no cross-site forgery to defend against.
 
 A first sketch took the highest scope and the union of the grants of a person's groups. That lets someone who reads everything

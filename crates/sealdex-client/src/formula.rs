@@ -138,6 +138,16 @@ impl Wall {
         merged.into()
     }
 
+    /// Returns this wall without the terms of `others`, unless it has no other term.
+    pub fn subtract_walls(&self, others: &[Self]) -> Option<Self> {
+        let Formula::Terms(terms) = &self.formula else { return Some(self.clone()) };
+        let rest = others.iter().try_fold(terms.clone(), |rest, other| match &other.formula {
+            Formula::Terms(other) => rest.subtract_terms(other),
+            _ => Some(rest),
+        });
+        rest.map(Self::from_terms)
+    }
+
     fn from_terms(terms: Terms) -> Self {
         Self { key: terms.compute_key(), formula: Formula::Terms(terms) }
     }

@@ -78,7 +78,7 @@ pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation};
 pub use read::StoredDocument;
 pub use record::build_source_query;
 pub use reindex::Reindexing;
-pub use restriction::{KeywordSet, Restriction, WallLabels};
+pub use restriction::{KeywordSet, Restriction, SharedSets, WallLabels};
 pub use sealdex_scheme::keys::MasterKey;
 pub use search::{IdBatch, SearchRequest, SearchResults, SortOrder, TraceMessage};
 pub use settings::{Setting, SettingsSnapshot};

@@ -66,10 +66,7 @@ impl KeywordSet {
     }
 
     fn get_walls(&self, keys: &Keys) -> &[Wall] {
-        self.0.walls.get_or_init(|| {
-            let walls = Vec::from_iter(self.0.queries.iter().map(|query| Wall::new(keys, query)));
-            Wall::merge_walls(walls.iter())
-        })
+        self.0.walls.get_or_init(|| build_walls(keys, self.0.queries.iter()))
     }
 }
 
@@ -77,6 +74,52 @@ impl PartialEq for KeywordSet {
     fn eq(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0) || self.0.keywords == other.0.keywords
     }
+}
+
+/// Denied sets that apply to nearly every caller, so their terms are merged only once.
+#[derive(Debug, Default)]
+pub struct SharedSets {
+    sets: Vec<KeywordSet>,
+    /// The number of occurrences of each query that is one term.
+    term_counts: HashMap<Query, usize>,
+    /// The other queries, each with the index of its set.
+    compound_queries: Vec<(usize, Query)>,
+    term_walls: OnceLock<Box<[Wall]>>,
+}
+
+impl SharedSets {
+    /// Indexes the queries of `sets`.
+    pub fn new(sets: Vec<KeywordSet>) -> Self {
+        let mut shared = Self { sets, ..Self::default() };
+        for (index, set) in shared.sets.iter().enumerate() {
+            for query in set.get_queries().iter().cloned() {
+                match query {
+                    Query::Term(_) => *shared.term_counts.entry(query).or_default() += 1,
+                    _ => shared.compound_queries.push((index, query)),
+                }
+            }
+        }
+        shared
+    }
+
+    /// Returns the argument of [`Self::new`].
+    pub fn get_sets(&self) -> &[KeywordSet] {
+        &self.sets
+    }
+
+    /// Returns the terms that only the sets at `indexes` have.
+    fn iter_exclusive_terms(&self, indexes: &[usize]) -> impl Iterator<Item = &Query> {
+        let mut counts = HashMap::<_, usize>::default();
+        for query in indexes.iter().flat_map(|&index| self.sets[index].get_queries()) {
+            *counts.entry(query).or_default() += 1;
+        }
+        counts.retain(|&query, count| self.term_counts.get(query) == Some(count));
+        counts.into_keys()
+    }
+}
+
+fn build_walls<'a>(keys: &Keys, queries: impl Iterator<Item = &'a Query>) -> Box<[Wall]> {
+    Wall::merge_walls(Vec::from_iter(queries.map(|query| Wall::new(keys, query))).iter())
 }
 
 /// The labels that walls deny, each with its number of occurrences. Clones share one table.
@@ -167,22 +210,43 @@ struct Rule {
     granted: Vec<KeywordSet>,
     denied: Vec<KeywordSet>,
     /// Further denied sets, in a list that all callers share.
-    shared_denied: Arc<[KeywordSet]>,
+    shared_denied: Arc<SharedSets>,
     /// The ascending indexes of the sets in `shared_denied` that do not apply.
     exempt_indexes: Vec<usize>,
     protected_labels: Option<WallLabels>,
-    /// All denied sets, merged on first use.
-    walls: OnceLock<Box<[Wall]>>,
     /// What `required` and `granted` demand.
     requirement: OnceLock<Formula<Condition>>,
+    walls: OnceLock<RuleWalls>,
+}
+
+/// How the walls of a rule differ from the `term_walls` of its [`SharedSets`].
+#[derive(Clone, Debug)]
+struct RuleWalls {
+    added: Box<[Wall]>,
+    exempt: Box<[Wall]>,
 }
 
 impl Rule {
+    fn compute_walls(&self, keys: &Keys) -> RuleWalls {
+        let compound = self.shared_denied.compound_queries.iter();
+        let compound =
+            compound.filter(|(index, _)| self.exempt_indexes.binary_search(index).is_err());
+        let compound = build_walls(keys, compound.map(|(_, query)| query));
+        let own = self.denied.iter().flat_map(|set| set.get_walls(keys));
+        RuleWalls {
+            added: Wall::merge_walls(own.chain(&compound)),
+            exempt: build_walls(
+                keys,
+                self.shared_denied.iter_exclusive_terms(&self.exempt_indexes),
+            ),
+        }
+    }
+
     fn iter_shared_denied(&self) -> impl Iterator<Item = &KeywordSet> + Clone {
         let exempt_indexes = self.exempt_indexes.iter().copied();
         let starts = [0].into_iter().chain(exempt_indexes.clone().map(|index| index + 1));
-        let ends = exempt_indexes.chain([self.shared_denied.len()]);
-        starts.zip(ends).flat_map(|(start, end)| &self.shared_denied[start..end])
+        let ends = exempt_indexes.chain([self.shared_denied.sets.len()]);
+        starts.zip(ends).flat_map(|(start, end)| &self.shared_denied.sets[start..end])
     }
 }
 
@@ -221,10 +285,17 @@ impl Restriction {
     }
 
     /// Returns what the rule denies. `keys` must be equal in all calls.
-    pub(crate) fn get_walls(&self, keys: &Keys) -> &[Wall] {
-        let merge_sets =
-            || Wall::merge_walls(self.iter_denied_sets().flat_map(|set| set.get_walls(keys)));
-        self.0.as_ref().map_or(&[], |rule| rule.walls.get_or_init(merge_sets))
+    pub(crate) fn get_walls(&self, keys: &Keys) -> Cow<'_, [Wall]> {
+        let Some(rule) = &self.0 else { return Cow::Borrowed(&[]) };
+        let RuleWalls { added, exempt } = rule.walls.get_or_init(|| rule.compute_walls(keys));
+        let SharedSets { term_counts, term_walls, .. } = &*rule.shared_denied;
+        let mut walls = Cow::Borrowed(&**added);
+        // A copy for each search costs less than one that each caller keeps
+        // (`journal/shared-rules.md`).
+        for wall in term_walls.get_or_init(|| build_walls(keys, term_counts.keys())) {
+            walls.to_mut().extend(wall.subtract_walls(exempt));
+        }
+        walls
     }
 
     /// Adds a granted set. Once there is one, a document needs a keyword of any of them.
@@ -240,8 +311,8 @@ impl Restriction {
     }
 
     /// Denies all `sets` but those at the strictly ascending `exempt_indexes`, without a copy.
-    pub fn set_shared_denied(&mut self, sets: &Arc<[KeywordSet]>, exempt_indexes: Vec<usize>) {
-        if exempt_indexes.len() < sets.len() {
+    pub fn set_shared_denied(&mut self, sets: &Arc<SharedSets>, exempt_indexes: Vec<usize>) {
+        if exempt_indexes.len() < sets.get_sets().len() {
             let rule = self.get_rule_mut();
             rule.shared_denied = sets.clone();
             rule.exempt_indexes = exempt_indexes;

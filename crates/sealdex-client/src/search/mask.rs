@@ -98,7 +98,7 @@ pub(super) async fn mask_matches(
     let SnapshotView { catalog, hidden, tail, fetched } = snapshot;
     let walls = search.restriction.get_walls(&context.snapshots.cluster.keys);
     let mut denied_sets = Vec::new();
-    for wall in walls {
+    for wall in walls.iter() {
         denied_sets.append(&mut cache.load_sets(context, catalog, wall).await?);
     }
     let other_labels = smallvec::SmallVec::<[_; 8]>::from_iter(walls.iter().map(|wall| matches!(&wall.formula, Formula::Terms(terms) if plan.formula.requires_other_label(terms))));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use sealdex_api::access::Wall;
-use sealdex_client::{KeywordSet, Restriction, WallLabels};
+use sealdex_client::{KeywordSet, Restriction, SharedSets, WallLabels};
 
 /// Maps a name to the names or IDs of the entries that have it.
 #[derive(Default)]
@@ -56,7 +56,7 @@ pub(super) struct WallIndex {
     by_exception: NameIndex,
     /// The ascending names of the walls for everyone, and their sets in the same order.
     shared_names: Vec<String>,
-    shared_sets: Arc<[KeywordSet]>,
+    shared_sets: Arc<SharedSets>,
     is_shared_outdated: bool,
 }
 
@@ -91,10 +91,11 @@ impl WallIndex {
     /// Must follow a series of calls of [`Self::replace_wall`].
     pub fn update_shared_sets(&mut self) {
         if std::mem::take(&mut self.is_shared_outdated) {
-            let sets = self.shared_names.iter().map(|name| self.sets[name].clone()).collect();
+            let sets: Vec<_> =
+                self.shared_names.iter().map(|name| self.sets[name].clone()).collect();
             // Callers whose rule is unchanged keep the former list, so an equal one is not replaced.
-            if sets != self.shared_sets {
-                self.shared_sets = sets;
+            if sets != self.shared_sets.get_sets() {
+                self.shared_sets = SharedSets::new(sets).into();
             }
         }
     }

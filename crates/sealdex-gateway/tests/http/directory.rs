@@ -63,19 +63,28 @@ async fn wall_that_names_nobody_known_is_reported() {
 async fn random_wall_edits_agree_with_a_model() {
     use rand::{Rng, SeedableRng};
     const NAMES: [&str; 4] = ["a", "b", "c", "d"];
+    // Two labels of one field, a word, and a word that is several terms.
+    let get_keyword = |name| match name {
+        "c" => "merger".to_owned(),
+        "d" => "müller".to_owned(),
+        _ => format!("matter:{name}"),
+    };
     let (_system, admin) = start_single_server().await;
     let mut users = Vec::new();
     for name in NAMES {
-        admin.put_document(name, json!({ "keywords": ["lease", format!("matter:{name}")] })).await;
+        admin.put_document(name, json!({ "keywords": ["lease", get_keyword(name)] })).await;
         users.push((name, admin.create_key(json!({ "name": name, "scope": "read" })).await));
     }
     let mut rng = rand::rngs::StdRng::seed_from_u64(1);
     let mut walls = std::collections::BTreeMap::new();
-    for _ in 0..100 {
+    for round in 0..200 {
+        if round == 100 {
+            admin.request("POST /v1/compact").expect_json().await;
+        }
         let [name, matter, person, exception] = [(); 4].map(|()| NAMES[rng.random_range(0..4)]);
         let is_for_everyone = rng.random_bool(0.6);
         if person != exception {
-            let wall = json!({ "deny": [format!("matter:{matter}")], "people": [person],
+            let wall = json!({ "deny": [get_keyword(matter)], "people": [person],
                 "everyone": is_for_everyone, "except": [exception] });
             admin.request(&format!("PUT /v1/walls/{name}")).json(&wall).expect_json().await;
             walls.insert(name, (matter, person, is_for_everyone, exception));

@@ -50,9 +50,22 @@ impl Terms {
 
     /// Returns these terms without the keywords that have `digests`.
     pub fn exclude_keywords(&self, digests: &[KeywordDigest]) -> Self {
-        let mut terms = self.clone();
-        terms.digests.retain(|digest| !digests.contains(digest));
-        terms
+        self.clone().remove_digests(digests)
+    }
+
+    /// Removes the keywords of `other`, and returns `None` if none remains.
+    pub fn subtract_terms(self, other: &Self) -> Option<Self> {
+        Some(self.remove_digests(&other.digests)).filter(|rest| !rest.digests.is_empty())
+    }
+
+    fn remove_digests(mut self, digests: &[KeywordDigest]) -> Self {
+        for digest in digests {
+            let key = digest.to_integer();
+            if let Ok(index) = self.digests.binary_search_by_key(&key, |own| own.to_integer()) {
+                self.digests.remove(index);
+            }
+        }
+        self
     }
 
     /// Returns a value that identifies the keywords. Digests are secret and pseudorandom, so no
