@@ -8,8 +8,8 @@ use std::num::NonZeroUsize;
 
 pub const MAX_SERVER_THREADS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 pub const MAX_GATEWAY_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
-/// For each process of a local cluster, which shares its cores with the others.
-pub const MAX_LOCAL_THREADS: NonZeroUsize = NonZeroUsize::new(2).unwrap();
+/// For each server of a local cluster, which shares its cores with the others.
+pub const MAX_LOCAL_SERVER_THREADS: NonZeroUsize = NonZeroUsize::new(2).unwrap();
 /// For a command that manages a cluster, such as `local` or `node`.
 pub const MAX_MANAGEMENT_THREADS: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 

@@ -25,11 +25,26 @@ const MIN_INPUTS_WHILE_BUSY: usize = 48;
 const FIRST_PURGE_DELAY: Duration = Duration::from_secs(60);
 const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 
+/// With several, the transfers of one overlap the build of another. Memory may allow fewer.
+const MAX_LARGE_REBUILDS: usize = 3;
+/// After the start of a large rebuild, idle gateways have this long to claim the other lost segments.
+const LARGE_REBUILD_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Searches fail until these end, so they do not share the permits of merges.
+struct LargeRebuilds {
+    permits: Arc<Semaphore>,
+    next_start_time: Instant,
+}
+
 impl Indexer {
     pub(super) async fn schedule_tasks(self: Arc<Self>) {
         let (seal_permit, purge_permit) =
             (Arc::new(Semaphore::new(1)), Arc::new(Semaphore::new(1)));
         let mut scrub_permits = HashMap::default();
+        let mut rebuilds = LargeRebuilds {
+            permits: Arc::new(Semaphore::new(MAX_LARGE_REBUILDS)),
+            next_start_time: Instant::now(),
+        };
         let purge_interval = Duration::from_secs(self.config.purge_deadline_seconds) / 8;
         let mut next_purge = Instant::now() + purge_interval.min(FIRST_PURGE_DELAY);
         // The index of the oldest update in the tail, and when it was first seen there.
@@ -59,7 +74,7 @@ impl Indexer {
                     indexer.purge_servers().await.map(|()| true)
                 });
             }
-            self.start_rebuilds_and_merges();
+            self.start_rebuilds_and_merges(&mut rebuilds);
             self.start_scrubs(&mut scrub_permits);
         }
     }
@@ -86,7 +101,7 @@ impl Indexer {
     }
 
     /// Tries the tasks in random order, so that clients seldom compete for the same one.
-    fn start_rebuilds_and_merges(self: &Arc<Self>) {
+    fn start_rebuilds_and_merges(self: &Arc<Self>, rebuilds: &mut LargeRebuilds) {
         let catalog = self.snapshots.get_cached_catalog();
         let mut lost = Vec::from_iter(catalog.runs.iter().filter(|run| self.is_segment_lost(run)));
         let is_rebuilding = !lost.is_empty();
@@ -112,7 +127,16 @@ impl Indexer {
         lost.shuffle(&mut rand::rng());
         plans.shuffle(&mut rand::rng());
         for run in lost {
-            let (id, permits) = (run.run.id, self.get_merge_permits(run.descriptor.pair_count));
+            let id = run.run.id;
+            let mut permits = self.get_merge_permits(0);
+            if run.descriptor.pair_count > MAX_SMALL_WEIGHT {
+                permits = &rebuilds.permits;
+                let is_idle = permits.available_permits() == MAX_LARGE_REBUILDS;
+                if !is_idle && Instant::now() < rebuilds.next_start_time {
+                    continue;
+                }
+                rebuilds.next_start_time = Instant::now() + LARGE_REBUILD_INTERVAL;
+            }
             self.start_task("rebuild", permits, move |indexer| async move {
                 indexer.rebuild_segment(id).await
             });

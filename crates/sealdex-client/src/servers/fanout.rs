@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use itertools::Itertools;
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::membership::Member;
 use sealdex_protocol::message::{Request, Response, SegmentRequest, ServerError, Witness};
@@ -123,13 +124,27 @@ impl<'a> Fanout<'a> {
                     self.assign_replicas(indexes, &mut assignment);
                 }
                 () = &mut hedge_timer => {
-                    self.assign_replicas(0..self.items.len(), &mut assignment);
+                    self.assign_hedges(&mut assignment);
                     hedge_delay *= 4;
                     hedge_timer.as_mut().reset(Instant::now() + hedge_delay);
                 }
             }
         }
         Ok(checked.into_iter().map(|value| value.expect("all are answered")).collect())
+    }
+
+    /// Assigns the items of each late server to other replicas, as far as the budget allows.
+    fn assign_hedges(&mut self, assignment: &mut Assignment) {
+        let late = self
+            .items
+            .iter()
+            .positions(|item| !item.is_answered && item.tried.len() < item.segment.replicas.len());
+        let by_server = late.into_group_map_by(|&index| self.items[index].tried.last().copied());
+        for indexes in by_server.into_values() {
+            if self.cluster.servers.health.try_hedge(self.lane) {
+                self.assign_replicas(indexes, assignment);
+            }
+        }
     }
 
     /// Gives each unanswered item among `indexes` an untried replica, if it has one.

@@ -20,6 +20,12 @@ const HEDGED_FRACTION: f32 = 0.02;
 /// The relative step by which one call moves the estimate of that quantile.
 const QUANTILE_STEP: f32 = 0.04;
 
+/// The hedges that each answered call pays for. On full links every call is late, and more hedges
+/// would only add traffic.
+const HEDGES_PER_CALL: f32 = 0.1;
+/// The hedges that can be saved up for a failure, on the interactive lane and on the others.
+const MAX_HEDGE_BUDGETS: [f32; 2] = [128.0, 16.0];
+
 #[derive(Default)]
 pub(crate) struct ServerHealth {
     measurements: Mutex<Measurements>,
@@ -31,13 +37,18 @@ struct Measurements {
     servers: HashMap<u16, ServerLoad>,
     /// Estimates of the hedged quantile of latency on the interactive lane, and on the others.
     hedge_delays: [Duration; 2],
+    hedge_budgets: [f32; 2],
 }
 
 const MIN_HEDGE_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(20)];
 
 impl Default for Measurements {
     fn default() -> Self {
-        Self { servers: HashMap::default(), hedge_delays: MIN_HEDGE_DELAYS.map(|delay| 5 * delay) }
+        Self {
+            servers: HashMap::default(),
+            hedge_delays: MIN_HEDGE_DELAYS.map(|delay| 5 * delay),
+            hedge_budgets: MAX_HEDGE_BUDGETS,
+        }
     }
 }
 
@@ -47,6 +58,7 @@ struct ServerLoad {
     /// A moving average of the latency on the interactive lane.
     mean_seconds: f32,
     last_call: Instant,
+    last_reply: Instant,
     avoided_until: Instant,
 }
 
@@ -104,7 +116,13 @@ impl ServerHealth {
 
     /// Returns how long to wait for a reply before asking another server.
     pub fn get_hedge_delay(&self, lane: Lane) -> Duration {
-        self.measurements.lock().hedge_delays[usize::from(lane != Lane::Interactive)]
+        self.measurements.lock().hedge_delays[get_lane_index(lane)]
+    }
+
+    /// Returns whether the budget allows another hedged call, and charges it.
+    pub fn try_hedge(&self, lane: Lane) -> bool {
+        let budget = &mut self.measurements.lock().hedge_budgets[get_lane_index(lane)];
+        (*budget >= 1.0).then(|| *budget -= 1.0).is_some()
     }
 
     pub fn begin_call(&self, number: u16, lane: Lane) -> PendingCall<'_> {
@@ -113,6 +131,7 @@ impl ServerHealth {
             pending_calls: 0,
             mean_seconds: 0.0,
             last_call: started,
+            last_reply: started,
             avoided_until: started,
         };
         let mut measurements = self.measurements.lock();
@@ -125,12 +144,21 @@ impl ServerHealth {
 impl Drop for PendingCall<'_> {
     fn drop(&mut self) {
         let now = Instant::now();
-        let (latency, lane_index) =
-            (now - self.started, usize::from(self.lane != Lane::Interactive));
-        let Measurements { servers, hedge_delays } = &mut *self.health.measurements.lock();
+        let latency = now - self.started;
+        let lane_index = get_lane_index(self.lane);
+        let Measurements { servers, hedge_delays, hedge_budgets } =
+            &mut *self.health.measurements.lock();
         let load = servers.get_mut(&self.number).expect("the call has begun");
         load.pending_calls = load.pending_calls.saturating_sub(1);
         let is_late = latency > hedge_delays[lane_index];
+        if self.succeeded == Some(true) {
+            load.last_reply = now;
+            hedge_budgets[lane_index] =
+                (hedge_budgets[lane_index] + HEDGES_PER_CALL).min(MAX_HEDGE_BUDGETS[lane_index]);
+        } else if is_late && self.lane != Lane::Interactive && load.last_reply <= self.started {
+            // These lanes do not rank by latency, so a paused server would use up the budget.
+            load.avoided_until = now + AVOIDANCE_PERIOD;
+        }
         let estimated_latency = match self.succeeded {
             Some(false) => return load.avoided_until = now + AVOIDANCE_PERIOD,
             Some(true) => latency,
@@ -144,5 +172,27 @@ impl Drop for PendingCall<'_> {
         hedge_delays[lane_index] = hedge_delays[lane_index]
             .mul_f32(factor)
             .clamp(MIN_HEDGE_DELAYS[lane_index], 50 * MIN_HEDGE_DELAYS[lane_index]);
+    }
+}
+
+fn get_lane_index(lane: Lane) -> usize {
+    usize::from(lane != Lane::Interactive)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hedges_stay_a_tenth_of_the_calls_when_every_call_is_late() {
+        let health = ServerHealth::default();
+        let mut hedge_count = 0;
+        for _ in 0..1000 {
+            let mut call = health.begin_call(1, Lane::Large);
+            hedge_count += usize::from(health.try_hedge(Lane::Large));
+            call.succeeded = Some(true);
+        }
+        assert!((100..=116).contains(&hedge_count), "hedge_count = {hedge_count}");
+        assert!(health.try_hedge(Lane::Interactive));
     }
 }

@@ -24,6 +24,8 @@ pub enum Fault {
     Stall,
     /// Cannot reach other servers.
     Isolate,
+    /// Alters the chunks that other servers fetch from it.
+    Forge,
 }
 
 #[derive(Default)]
@@ -128,7 +130,11 @@ impl MockHandler {
                         data.to_vec()
                     }
                     ChunkSource::Peer(number) => {
-                        servers[usize::from(number) - 1].files[&file.key][range.clone()].to_vec()
+                        let peer = &servers[usize::from(number) - 1];
+                        match peer.fault {
+                            Some(Fault::Forge) => vec![0; range.len()],
+                            _ => peer.files[&file.key][range.clone()].to_vec(),
+                        }
                     }
                 };
                 let content = servers[self.index].files.entry(file.key).or_default();

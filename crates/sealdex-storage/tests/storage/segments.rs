@@ -39,6 +39,13 @@ async fn replicas_that_cannot_reach_each_other_get_their_chunks_from_the_writer(
 }
 
 #[tokio::test]
+async fn replica_that_receives_a_false_trailer_gets_every_chunk_from_the_writer() {
+    let cluster = MockCluster::start(3).await;
+    cluster.set_fault(&[1, 2, 3], Fault::Forge);
+    assert_eq!(write_and_check(&cluster, LARGE_LENGTH).await.unwrap().len(), 3);
+}
+
+#[tokio::test]
 async fn failed_and_stalled_servers_are_substituted() {
     for (fault, length) in
         [(Fault::Refuse, LARGE_LENGTH), (Fault::Stall, 1000), (Fault::Stall, LARGE_LENGTH)]

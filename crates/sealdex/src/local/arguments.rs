@@ -34,7 +34,7 @@ pub struct ClusterArguments {
     /// Threads that handle requests in each server [default: 2]
     #[arg(long, value_name = "COUNT")]
     pub server_threads: Option<NonZeroUsize>,
-    /// Threads that handle requests in each gateway [default: 2]
+    /// Threads that handle requests in each gateway [default: one for each core, up to 8]
     #[arg(long, value_name = "COUNT")]
     pub gateway_threads: Option<NonZeroUsize>,
     #[command(flatten)]

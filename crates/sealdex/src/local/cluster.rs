@@ -12,7 +12,9 @@ use sealdex_process::files::{
     create_private_directory, open_for_append, remove_file_if_present, write_json_file,
 };
 use sealdex_process::supervisor_lock::{acquire_lock, wait_for_processes};
-use sealdex_process::threads::{MAX_LOCAL_THREADS, choose_thread_count};
+use sealdex_process::threads::{
+    MAX_GATEWAY_THREADS, MAX_LOCAL_SERVER_THREADS, choose_thread_count,
+};
 use sealdex_process::watch_termination_signals;
 use sealdex_protocol::ServerAddress;
 use serde::Serialize;
@@ -89,7 +91,8 @@ impl LocalCluster {
 
         let api_key_file = directory.join(API_KEY_FILE);
         let manifest = Manifest { api_key_file, gateways: Vec::new(), servers: Vec::new() };
-        let server_threads = choose_thread_count(arguments.server_threads, MAX_LOCAL_THREADS);
+        let server_threads =
+            choose_thread_count(arguments.server_threads, MAX_LOCAL_SERVER_THREADS);
         let shutdown = watch_termination_signals()?;
         let mut cluster =
             Self { directory, manifest, shutdown, server_threads, lock, _ports: ports };
@@ -99,7 +102,7 @@ impl LocalCluster {
                 subcommand: "gateway",
                 bundle: get_gateway_bundle(&cluster.directory, number),
                 address: address.clone(),
-                threads: choose_thread_count(arguments.gateway_threads, MAX_LOCAL_THREADS),
+                threads: choose_thread_count(arguments.gateway_threads, MAX_GATEWAY_THREADS),
                 supervisor_lock: &lock_path,
                 passphrase: passphrase.as_ref(),
             })?;

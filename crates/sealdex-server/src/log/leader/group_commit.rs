@@ -10,15 +10,17 @@ use sealdex_protocol::message::ServerError;
 use sealdex_protocol::proposal::Proposal;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::schedule::wait_for_leadership;
 use crate::log::replica::Replica;
-use crate::log::types::EntryData;
+use crate::log::types::{EntryData, WriteCounts};
 
 /// Rounds are this far apart for each follower while proposals are concurrent, because each round
 /// costs every follower two calls and an fsync. A single sequential writer does not wait.
-const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(250);
+const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(500);
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
 /// Bytes that one round sends to all followers together, unless a single proposal is larger.
 const MAX_ROUND_BYTES: usize = 8 << 20;
+const EVIDENCE_INTERVAL: Duration = Duration::from_millis(250);
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Commits and applies `proposal` if this server is the leader, and returns its index.
@@ -41,18 +43,36 @@ pub(super) async fn commit_command(replica: &Replica, command: Command) {
 }
 
 pub(super) async fn run_rounds(replica: Arc<Replica>) {
+    let mut replicated_counts = WriteCounts::new();
+    let mut evidence_time = Instant::now();
     loop {
         let node_count = replica.get_configuration().nodes().count().max(1);
         let queued = replica.proposals.pop_proposals(MAX_ROUND_BYTES / node_count);
-        if queued.is_empty() {
-            replica.proposals.has_proposals.notified().await;
+        let start_time = Instant::now();
+        let mut write_counts = WriteCounts::new();
+        if start_time >= evidence_time {
+            evidence_time = start_time + EVIDENCE_INTERVAL;
+            write_counts = collect_new_evidence(&replica, &replicated_counts).unwrap_or_default();
+        }
+        if queued.is_empty() && write_counts.is_empty() {
+            let wait_for_evidence = async {
+                wait_for_leadership(&replica).await;
+                sleep_until(evidence_time).await
+            };
+            tokio::select! {
+                () = replica.proposals.has_proposals.notified() => {}
+                () = wait_for_evidence => {}
+            }
             continue;
         }
-        let (start_time, proposal_count) = (Instant::now(), queued.len());
+        let proposal_count = queued.len();
         let (proposals, replies): (Vec<_>, Vec<_>) =
             queued.into_iter().map(|queued| (queued.proposal, queued.reply)).unzip();
-        let data = EntryData { proposals: proposals.into(), ..EntryData::default() };
+        let data = EntryData { proposals: proposals.into(), write_counts: write_counts.clone() };
         let results = commit_entry(&replica, data).await;
+        if results.is_ok() && !write_counts.is_empty() {
+            replicated_counts = write_counts;
+        }
         for (index, reply) in replies.into_iter().enumerate() {
             _ = reply.send(match &results {
                 Ok(results) => results[index].clone().map_err(ServerError::Rejected),
@@ -64,6 +84,16 @@ pub(super) async fn run_rounds(replica: Arc<Replica>) {
             sleep_until(start_time + interval.max(MIN_ROUND_INTERVAL)).await;
         }
     }
+}
+
+/// Returns the leader's evidence if it exceeds `replicated`. In an entry it outlives this process.
+fn collect_new_evidence(replica: &Replica, replicated: &WriteCounts) -> Option<WriteCounts> {
+    replica.get_leader_term()?;
+    let mut write_counts = replica.machine.evidence.get_counts();
+    write_counts.insert(replica.node, replica.store.get_write_count());
+    // The entry itself adds one write on each server, which must not cause another entry.
+    let is_new = |(node, &count): (_, &u64)| count > replicated.get(node).map_or(0, |old| old + 1);
+    write_counts.iter().any(is_new).then_some(write_counts)
 }
 
 async fn commit_entry(

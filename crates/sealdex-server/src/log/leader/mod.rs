@@ -7,7 +7,6 @@ mod timeouts;
 mod transfer;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 
@@ -16,9 +15,6 @@ pub(super) use self::transfer::measure_latency;
 use super::network::Network;
 use super::replica::Replica;
 use super::rpc::Message;
-use super::types::{EntryData, WriteCounts};
-
-const EVIDENCE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) fn spawn_duties(replica: &Arc<Replica>) {
     replica.spawn_task(group_commit::run_rounds(replica.clone()));
@@ -26,7 +22,6 @@ pub(super) fn spawn_duties(replica: &Arc<Replica>) {
     replica.spawn_task(timeouts::run_timeouts(replica.clone()));
     replica.spawn_task(transfer::run_quorum_checks(replica.clone()));
     replica.spawn_task(transfer::run_health_checks(replica.clone()));
-    replica.spawn_task(replicate_evidence(replica.clone()));
     replica.spawn_task(announce_leadership(replica.clone()));
 }
 
@@ -46,28 +41,5 @@ async fn announce_leadership(replica: Arc<Replica>) {
             configuration.nodes().filter(|(node, _)| !replica.network.is_reachable(**node));
         join_all(silent.map(|(_, peer)| message.send_to::<()>(connections, peer, *call_timeout)))
             .await;
-    }
-}
-
-/// Writes the leader's evidence to the log, so that it outlives this process.
-async fn replicate_evidence(replica: Arc<Replica>) {
-    let mut replicated = WriteCounts::new();
-    loop {
-        schedule::wait_for_leadership(&replica).await;
-        tokio::time::sleep(EVIDENCE_INTERVAL).await;
-        if replica.get_leader_term().is_none() {
-            continue;
-        }
-        let mut write_counts = replica.machine.evidence.get_counts();
-        write_counts.insert(replica.node, replica.store.get_write_count());
-        // The entry itself adds one write on each server, which must not cause another entry.
-        let is_new =
-            |(node, &count): (_, &u64)| count > replicated.get(node).map_or(0, |old| old + 1);
-        if write_counts.iter().any(is_new) {
-            let data = EntryData { write_counts: write_counts.clone(), ..EntryData::default() };
-            if replica.raft.client_write(data).await.is_ok() {
-                replicated = write_counts;
-            }
-        }
     }
 }

@@ -16,6 +16,9 @@ use crate::log::types::to_node_id;
 /// A longer sleep means that the process was paused or that its clock jumped.
 const MAX_SLEEP: Duration = Duration::from_secs(2);
 
+/// While a segment has no replica that answers, searches fail, so its rebuild starts this much sooner.
+const OUTAGE_TIMEOUT_DIVISOR: u32 = 5;
+
 pub(super) async fn run_timeouts(replica: Arc<Replica>) {
     // Timeouts count only the time during which this server was the leader and was running.
     let mut start_time = Instant::now();
@@ -48,11 +51,22 @@ fn expire_sessions(replica: &Replica, start_time: Instant) -> Vec<Command> {
 
 fn update_liveness(replica: &Replica, start_time: Instant) -> Option<Command> {
     let timeout = Duration::from_millis(replica.options.liveness_timeout_milliseconds);
-    let is_down = |member: &&Member| match replica.network.get_reply_time(to_node_id(member.id)) {
-        Some(reply_time) if reply_time >= start_time => reply_time.elapsed() > timeout,
-        _ => member.is_down || start_time.elapsed() > timeout,
-    };
+    let is_silent =
+        |member: &Member, timeout| match replica.network.get_reply_time(to_node_id(member.id)) {
+            Some(reply_time) if reply_time >= start_time => reply_time.elapsed() > timeout,
+            _ => member.is_down || start_time.elapsed() > timeout,
+        };
     let membership = replica.get_membership();
+    let catalog = replica.machine.applied.read().state.catalog.clone();
+    let outage_timeout =
+        (timeout / OUTAGE_TIMEOUT_DIVISOR).max(replica.network.call_timeout).min(timeout);
+    let is_outage = catalog.iter_segment_runs().any(|run| {
+        let mut replicas = run.segment.replicas.iter().filter_map(|&id| membership.get_member(id));
+        replicas.all(|member| is_silent(member, outage_timeout))
+    });
+    let is_down = |member: &&Member| {
+        is_silent(member, if is_outage || member.is_down { outage_timeout } else { timeout })
+    };
     let down: Vec<_> = membership.members.iter().filter(is_down).map(|member| member.id).collect();
     if membership.members.iter().all(|member| member.is_down == down.contains(&member.id)) {
         return None;
