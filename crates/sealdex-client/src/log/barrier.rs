@@ -6,23 +6,23 @@ use std::time::Duration;
 use sealdex_protocol::ServerId;
 use sealdex_protocol::message::Witness;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 
-use super::barrier_calls::{BarrierOptions, Freshness};
+use super::barrier_calls::BarrierOptions;
+use super::barrier_queue::Freshness;
 use crate::Result;
 use crate::cluster::Cluster;
 
 /// A barrier calls most servers, so its start follows the previous one's by this long for each
 /// server beyond five. Searches that come more often leave no need for any other barrier.
 const INTERVAL_PER_SERVER: Duration = Duration::from_micros(250);
-/// In a cluster of any size, a barrier waits up to this long for the end of the previous one, plus
-/// a quarter of the age of the oldest running barrier. That bounds their number during an outage.
+/// In a cluster of any size, a barrier waits up to this long for the end of the previous one.
 const OVERLAP_DELAY: Duration = Duration::from_millis(1);
 
 impl Cluster {
     /// Applies every command that was committed before the call.
     pub async fn run_barrier(&self) -> Result<()> {
-        self.run_until_shutdown(self.log.barriers.add_waiter(None)).await??
+        self.run_until_shutdown(self.log.barriers.add_waiter(Freshness::Committed)).await??
     }
 
     /// Like [`Self::run_barrier`], but also returns once the replica has reached `index`.
@@ -32,7 +32,7 @@ impl Cluster {
             if replica.index >= index {
                 return Ok(());
             }
-            self.log.barriers.add_waiter(Some(index))
+            self.log.barriers.add_waiter(Freshness::Index(index))
         };
         receiver.await?
     }
@@ -45,34 +45,23 @@ impl Cluster {
         contacted: &'a [u16],
     ) -> (mpsc::Sender<Witness>, impl Future<Output = Result<()>> + use<'a>) {
         let (sender, replies) = mpsc::channel(2 * contacted.len() + 1);
-        let running = self.log.barriers.begin_barrier();
-        let options = BarrierOptions {
-            contacted,
-            replies,
-            awaited_index: None,
-            freshness: Freshness::Acknowledged,
-        };
+        let queue = &self.log.barriers;
+        let started =
+            (!queue.is_backing_off()).then(|| queue.begin_barrier(Freshness::Acknowledged));
         let barrier = async move {
-            if self.retry_barrier(options).await? == Freshness::Committed {
-                running.publish_result(&Ok(()));
-            }
-            Ok(())
+            let Some((running, result)) = started else { return self.run_read_barrier().await };
+            self.drive_barrier(
+                BarrierOptions { running, contacted, replies, awaited_index: None },
+                result,
+            )
+            .await
         };
         (sender, barrier)
     }
 
     /// Like [`Self::begin_read_barrier`], for a read that brings no witnesses.
     pub async fn run_read_barrier(&self) -> Result<()> {
-        let mut shared = self.log.barriers.add_waiter(None);
-        if let Ok(result) =
-            timeout(self.get_barrier_interval() + self.get_retry_delay(), &mut shared).await
-        {
-            return result?;
-        }
-        tokio::select! {
-            result = shared => result?,
-            result = Box::pin(self.begin_read_barrier(&[]).1) => result,
-        }
+        self.run_until_shutdown(self.log.barriers.add_waiter(Freshness::Acknowledged)).await??
     }
 
     /// Returns the voters that confirmed the last barrier: two sets during a change.
@@ -88,34 +77,21 @@ impl Cluster {
     /// Starts barriers for the waiters that no search's barrier serves.
     pub async fn run_shared_barriers(self: Arc<Self>) {
         loop {
-            let Some(demand) = self.log.barriers.find_demand() else {
-                self.log.barriers.requested.notified().await;
-                continue;
+            let interval = INTERVAL_PER_SERVER * (self.count_scaling_servers() - 5);
+            let awaited_index = match self.log.barriers.wait_for_demand(interval).await {
+                Freshness::Index(index) => Some(index),
+                Freshness::Acknowledged | Freshness::Committed => None,
             };
-            let due_time = demand.last_start_time.map(|time| time + self.get_barrier_interval());
-            if let Some(due_time) = due_time.filter(|&time| Instant::now() < time) {
-                sleep_until(due_time).await;
-                continue;
-            }
-            self.log.barriers.mark_served();
             let (end_sender, end) = oneshot::channel::<()>();
             let cluster = self.clone();
             self.spawn_task(async move {
-                let running = cluster.log.barriers.begin_barrier();
-                let options = BarrierOptions {
-                    contacted: &[],
-                    replies: mpsc::channel(1).1,
-                    awaited_index: demand.index,
-                    freshness: Freshness::Committed,
-                };
-                running.publish_result(&cluster.retry_barrier(options).await.map(drop));
+                let (running, result) = cluster.log.barriers.begin_barrier(Freshness::Committed);
+                let replies = mpsc::channel(1).1;
+                let options = BarrierOptions { running, contacted: &[], replies, awaited_index };
+                _ = cluster.drive_barrier(options, result).await;
                 drop(end_sender);
             });
-            _ = timeout(OVERLAP_DELAY + demand.running_time / 4, end).await;
+            _ = timeout(OVERLAP_DELAY, end).await;
         }
-    }
-
-    fn get_barrier_interval(&self) -> Duration {
-        INTERVAL_PER_SERVER * (self.count_scaling_servers() - 5)
     }
 }

@@ -1,5 +1,6 @@
 //! Sends the requests of one barrier, and follows the steps that its [`BarrierState`] chooses.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -12,6 +13,7 @@ use sealdex_transport::Lane;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use super::barrier_queue::{BarrierReceiver, RunningBarrier};
 use super::barrier_state::{BarrierState, Step};
 use super::head_reports::REPORT_INTERVAL;
 use super::verified_sync::VerifiedSync;
@@ -22,29 +24,19 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A barrier that takes longer requests an audit of the leader.
 const AUDIT_DELAY: Duration = Duration::from_millis(400);
 
-/// Which commands the replica includes, of those that preceded a barrier.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Freshness {
-    /// Those that any gateway had applied. This needs no leader.
-    Acknowledged,
-    /// All that a leader had committed.
-    Committed,
-}
-
 pub(super) struct BarrierOptions<'a> {
     /// The servers whose witnesses arrive through `replies`.
     pub contacted: &'a [u16],
     pub replies: mpsc::Receiver<Witness>,
     /// The witnesses wait for the commit of this index, which saves a second round trip.
     pub awaited_index: Option<u64>,
-    /// What suffices if the leader does not answer.
-    pub freshness: Freshness,
+    pub running: RunningBarrier<'a>,
 }
 
 enum Reply {
     Leader(Result<VerifiedSync>),
     Follower(Option<VerifiedSync>),
-    Witness(Option<Witness>),
+    Witness(u16, Option<Witness>),
     Digest(Option<DigestReply>),
 }
 
@@ -55,6 +47,10 @@ struct BarrierCalls<'a> {
     deadline: Instant,
     calls: FuturesUnordered<BoxFuture<'a, Reply>>,
     is_syncing: bool,
+    /// The servers whose witness has been requested and has not arrived.
+    probed_servers: Vec<u16>,
+    /// Whether the waiters that need no leader are still waiting.
+    serves_readers: bool,
     /// Whether a sync may be repeated before the next timeout.
     may_repeat_sync: bool,
     /// The servers that were asked for a digest. From then on, the sync is not replaced.
@@ -65,12 +61,28 @@ struct BarrierCalls<'a> {
 }
 
 impl Cluster {
-    pub(super) async fn retry_barrier(&self, mut options: BarrierOptions<'_>) -> Result<Freshness> {
+    /// Runs a barrier until `result` arrives from it or from a later one.
+    pub(super) async fn drive_barrier(
+        &self,
+        mut options: BarrierOptions<'_>,
+        result: BarrierReceiver,
+    ) -> Result<()> {
+        tokio::select! {
+            biased;
+            result = result => result?,
+            result = self.retry_barrier(&mut options) => {
+                options.running.publish_result(&result);
+                result
+            }
+        }
+    }
+
+    async fn retry_barrier(&self, options: &mut BarrierOptions<'_>) -> Result<()> {
         let start_time = Instant::now();
         loop {
-            match BarrierCalls::new(self, start_time).run_attempt(&mut options, start_time).await {
-                Ok(Some(freshness)) => return Ok(freshness),
-                Ok(None) => {}
+            match BarrierCalls::new(self, start_time).run_attempt(options, start_time).await {
+                Ok(ControlFlow::Break(())) => return Ok(()),
+                Ok(ControlFlow::Continue(())) => {}
                 Err(error @ Error::WrongMasterKey) => return Err(error),
                 Err(error) if start_time.elapsed() >= OPERATION_TIMEOUT => return Err(error),
                 Err(_) => {
@@ -84,11 +96,6 @@ impl Cluster {
             }
             options.contacted = &[];
         }
-    }
-
-    /// Returns how long a barrier waits for its first replies.
-    pub(super) fn get_retry_delay(&self) -> Duration {
-        2 * self.servers.health.get_hedge_delay(Lane::Interactive)
     }
 }
 
@@ -106,6 +113,8 @@ impl<'a> BarrierCalls<'a> {
             deadline: (start_time + OPERATION_TIMEOUT).max(Instant::now() + AUDIT_DELAY),
             calls: FuturesUnordered::new(),
             is_syncing: false,
+            probed_servers: Vec::new(),
+            serves_readers: true,
             may_repeat_sync: true,
             digest_servers: Vec::new(),
             pending_digest_count: 0,
@@ -113,17 +122,17 @@ impl<'a> BarrierCalls<'a> {
         }
     }
 
-    /// Returns `None` after it has applied a whole state, which proves nothing about freshness.
+    /// Continues after it has applied a whole state, which proves nothing about freshness.
     async fn run_attempt(
         &mut self,
         options: &mut BarrierOptions<'_>,
         start_time: Instant,
-    ) -> Result<Option<Freshness>> {
+    ) -> Result<ControlFlow<()>> {
         let cluster = self.cluster;
         let log = &cluster.log;
-        let mut retry_delay = cluster.get_retry_delay();
+        let mut retry_delay = 2 * cluster.servers.health.get_hedge_delay(Lane::Interactive);
         let mut retry_timer = std::pin::pin!(sleep(retry_delay));
-        let mut is_leader_optional = false;
+        let mut has_timed_out = false;
         self.request_sync();
         let leader_number = cluster.get_leader_number();
         let is_asked =
@@ -135,12 +144,14 @@ impl<'a> BarrierCalls<'a> {
             let step = self.state.choose_step(&log.replica.read(), &log.peers.heads.lock());
             match step {
                 Step::Wait => {
-                    if is_leader_optional
+                    if has_timed_out
+                        && self.serves_readers
                         && self
                             .state
                             .is_current_without_leader(&log.replica.read(), &log.peers.heads.lock())
                     {
-                        return Ok(Some(Freshness::Acknowledged));
+                        options.running.release_readers();
+                        self.serves_readers = false;
                     }
                 }
                 Step::RepeatSync => {
@@ -154,14 +165,14 @@ impl<'a> BarrierCalls<'a> {
                     let has_whole_state = sync.has_whole_state();
                     cluster.apply_leader_sync(sync, entry)?;
                     if has_whole_state {
-                        return Ok(None);
+                        return Ok(ControlFlow::Continue(()));
                     }
                     continue;
                 }
                 Step::Finish => {
                     let sync = self.state.sync.take().expect("a sync was confirmed");
                     *log.voter_sets.lock() = sync.voter_sets;
-                    return Ok(Some(Freshness::Committed));
+                    return Ok(ControlFlow::Break(()));
                 }
                 Step::Diverge { seen_index, server_index } => {
                     return Err(Error::LogDiverged { seen_index, server_index });
@@ -172,8 +183,8 @@ impl<'a> BarrierCalls<'a> {
                 Some(witness) = options.replies.recv() => self.state.add_witness(witness),
                 Some(reply) = self.calls.next() => self.record_reply(reply)?,
                 () = &mut retry_timer => {
-                    is_leader_optional = options.freshness == Freshness::Acknowledged;
-                    self.repeat_requests(start_time.elapsed(), is_leader_optional)?;
+                    has_timed_out = true;
+                    self.repeat_requests(start_time.elapsed())?;
                     retry_delay = (retry_delay * 2).min(POLL_INTERVAL);
                     retry_timer.as_mut().reset(Instant::now() + retry_delay);
                 }
@@ -197,8 +208,11 @@ impl<'a> BarrierCalls<'a> {
                 // A refusal is not the follower's fault, as a majority has the same commands.
                 _ = entry.map(|entry| self.cluster.apply_sync(&mut sync, entry));
             }
-            Reply::Witness(Some(witness)) => self.state.add_witness(witness),
-            Reply::Follower(None) | Reply::Witness(None) => {}
+            Reply::Follower(None) => {}
+            Reply::Witness(number, witness) => {
+                self.probed_servers.retain(|&other| other != number);
+                witness.into_iter().for_each(|witness| self.state.add_witness(witness));
+            }
             Reply::Digest(reply) => {
                 self.pending_digest_count -= 1;
                 self.needs_more_digests |= !reply.is_some_and(|reply| self.state.add_digest(reply));
@@ -208,7 +222,7 @@ impl<'a> BarrierCalls<'a> {
     }
 
     /// Handles a timeout, at which the barrier has run for `elapsed`.
-    fn repeat_requests(&mut self, elapsed: Duration, is_leader_optional: bool) -> Result<()> {
+    fn repeat_requests(&mut self, elapsed: Duration) -> Result<()> {
         let cluster = self.cluster;
         if !self.digest_servers.is_empty() {
             self.needs_more_digests = true;
@@ -229,14 +243,14 @@ impl<'a> BarrierCalls<'a> {
         }
         self.may_repeat_sync = true;
         for member in &self.state.membership.clone().members {
-            if self.state.needs_witness(member.id.number) {
+            if self.state.needs_witness(member.id.number, elapsed >= AUDIT_DELAY) {
                 self.request_witness(member.clone(), None);
             }
         }
-        if is_leader_optional && self.state.sync.is_none() {
-            let ahead = self.state.list_servers_ahead(&cluster.log.replica.read());
-            if let Some(&number) = ahead.choose(&mut rand::rng()) {
-                self.calls.push(cluster.fetch_from_follower(number).map(Reply::Follower).boxed());
+        if self.serves_readers && self.state.sync.is_none() {
+            let ahead = self.state.list_witnesses_ahead(&cluster.log.replica.read());
+            if let Some(&witness) = ahead.choose(&mut rand::rng()) {
+                self.calls.push(cluster.fetch_from_follower(witness).map(Reply::Follower).boxed());
             }
         }
         Ok(())
@@ -248,6 +262,11 @@ impl<'a> BarrierCalls<'a> {
     }
 
     fn request_witness(&mut self, member: Member, awaited_index: Option<u64>) {
+        let number = member.id.number;
+        if self.probed_servers.contains(&number) {
+            return;
+        }
+        self.probed_servers.push(number);
         let cluster = self.cluster;
         let call = async move {
             if let Some(index) = awaited_index {
@@ -259,7 +278,7 @@ impl<'a> BarrierCalls<'a> {
                 .ok()?
                 .0
         };
-        self.calls.push(call.map(Reply::Witness).boxed());
+        self.calls.push(call.map(move |witness| Reply::Witness(number, witness)).boxed());
     }
 
     /// Asks a few servers for their digest at `index`, then all. Fails when all have answered.

@@ -5,15 +5,20 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::Result;
+
+/// A shorter delay would save few calls.
+const MIN_BACKOFF: Duration = Duration::from_millis(5);
+/// Bounds what the backoff adds to a read while a leader is being replaced.
+const MAX_BACKOFF: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(super) struct BarrierQueue {
     state: Mutex<QueueState>,
     /// Notified when a waiter may be left without a running barrier.
-    pub requested: Notify,
+    requested: Notify,
 }
 
 #[derive(Default)]
@@ -29,22 +34,24 @@ struct QueueState {
     waiters: Vec<Waiter>,
 }
 
+/// What the replica must include, of the commands that preceded a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Freshness {
+    /// Those that any gateway had applied. This needs no leader.
+    Acknowledged,
+    /// All that a leader had committed.
+    Committed,
+    /// The same, or those up to this index.
+    Index(u64),
+}
+
+pub(super) type BarrierReceiver = oneshot::Receiver<Result<()>>;
+
 struct Waiter {
     /// The first barrier that began after the caller arrived.
     first_sequence: u64,
-    /// A replica with this index ends the wait too.
-    index: Option<u64>,
+    freshness: Freshness,
     sender: oneshot::Sender<Result<()>>,
-}
-
-/// What the waiters without a running barrier need.
-pub(super) struct Demand {
-    /// The highest index that a writer waits for.
-    pub index: Option<u64>,
-    /// The age of the oldest barrier in progress.
-    pub running_time: Duration,
-    /// `None` if a waiter has already waited for a barrier in vain.
-    pub last_start_time: Option<Instant>,
 }
 
 /// A barrier in progress. If it is dropped without a result, its waiters get another.
@@ -53,56 +60,89 @@ pub(super) struct RunningBarrier<'a> {
     sequence: u64,
 }
 
-impl BarrierQueue {
-    /// Returns the result of a barrier that begins after this call, or success once the replica has
-    /// reached `index`. Call it under the replica's lock if there is an `index`.
-    pub fn add_waiter(&self, index: Option<u64>) -> oneshot::Receiver<Result<()>> {
+impl QueueState {
+    fn add_waiter(&mut self, freshness: Freshness) -> BarrierReceiver {
         let (sender, receiver) = oneshot::channel();
-        let mut state = self.state.lock();
-        let first_sequence = state.next_sequence;
-        state.waiters.push(Waiter { first_sequence, index, sender });
+        self.waiters.push(Waiter { first_sequence: self.next_sequence, freshness, sender });
+        receiver
+    }
+
+    /// Returns the time for which the next barrier must wait, if any. Slow barriers lengthen `interval`:
+    /// each further one would fetch the same commands and call the same servers again.
+    fn find_start_time(&self, interval: Duration) -> Option<Instant> {
+        let now = Instant::now();
+        let backoff = self.running.values().next().map(|&oldest| (now - oldest) / 4);
+        let backoff = backoff.filter(|&backoff| backoff >= MIN_BACKOFF).unwrap_or_default();
+        Some(self.last_start_time? + interval.max(backoff.min(MAX_BACKOFF)))
+            .filter(|&time| now < time)
+    }
+}
+
+impl BarrierQueue {
+    /// Returns the result of a barrier that begins after this call. For [`Freshness::Index`], call it
+    /// under the replica's lock.
+    pub fn add_waiter(&self, freshness: Freshness) -> BarrierReceiver {
+        let receiver = self.state.lock().add_waiter(freshness);
         self.requested.notify_one();
         receiver
     }
 
-    pub fn find_demand(&self) -> Option<Demand> {
-        let state = self.state.lock();
+    /// Waits until some waiters need a barrier of their own, at least `interval` after the last start.
+    /// The caller must begin one, and publish its result. Returns their highest freshness.
+    pub async fn wait_for_demand(&self, interval: Duration) -> Freshness {
+        loop {
+            match self.take_demand(interval) {
+                Ok(freshness) => return freshness,
+                Err(Some(start_time)) => sleep_until(start_time).await,
+                Err(None) => self.requested.notified().await,
+            }
+        }
+    }
+
+    /// Fails with the time of the next check, or with `None` if every waiter is served.
+    fn take_demand(&self, interval: Duration) -> Result<Freshness, Option<Instant>> {
+        let mut state = self.state.lock();
         let last_running = state.running.keys().next_back();
         let is_abandoned = |waiter: &Waiter| waiter.first_sequence < state.abandoned_sequence;
         let mut unserved = state.waiters.iter().filter(|waiter| {
             waiter.first_sequence >= state.served_sequence
                 && (last_running < Some(&waiter.first_sequence) || is_abandoned(waiter))
         });
-        Some(Demand {
-            index: unserved.clone().map(|waiter| waiter.index).max()?,
-            running_time: state.running.values().next().map_or(Duration::ZERO, Instant::elapsed),
-            last_start_time: state.last_start_time.filter(|_| !unserved.any(is_abandoned)),
-        })
-    }
-
-    /// Records that a barrier with a result will begin for the current waiters.
-    pub fn mark_served(&self) {
-        let mut state = self.state.lock();
+        let freshness = unserved.clone().map(|waiter| waiter.freshness).max().ok_or(None)?;
+        if !unserved.any(is_abandoned)
+            && let Some(start_time) = state.find_start_time(interval)
+        {
+            return Err(Some(start_time));
+        }
         state.next_sequence += 1;
         state.served_sequence = state.next_sequence;
+        Ok(freshness)
     }
 
-    /// Call this before any request of the barrier is sent.
-    pub fn begin_barrier(&self) -> RunningBarrier<'_> {
+    /// Whether a search should wait for a later barrier instead of beginning one.
+    pub fn is_backing_off(&self) -> bool {
+        self.state.lock().find_start_time(Duration::ZERO).is_some()
+    }
+
+    /// Call this before any request of the barrier is sent. The receiver gets a result once this
+    /// barrier or a later one has reached `freshness`.
+    pub fn begin_barrier(&self, freshness: Freshness) -> (RunningBarrier<'_>, BarrierReceiver) {
         let mut state = self.state.lock();
+        let receiver = state.add_waiter(freshness);
         let sequence = state.next_sequence;
         state.next_sequence += 1;
         let now = Instant::now();
         state.running.insert(sequence, now);
         state.last_start_time = Some(now);
-        RunningBarrier { queue: self, sequence }
+        (RunningBarrier { queue: self, sequence }, receiver)
     }
 
     /// Call this after the replica has reached `index`.
     pub fn record_index(&self, index: u64) {
-        self.release_waiters(&Ok(()), |waiter| {
-            waiter.index.is_some_and(|awaited| awaited <= index)
-        });
+        self.release_waiters(
+            &Ok(()),
+            |waiter| matches!(waiter.freshness, Freshness::Index(awaited) if awaited <= index),
+        );
     }
 
     fn release_waiters(&self, result: &Result<()>, predicate: impl Fn(&Waiter) -> bool) {
@@ -113,8 +153,15 @@ impl BarrierQueue {
 }
 
 impl RunningBarrier<'_> {
-    pub fn publish_result(self, result: &Result<()>) {
+    pub fn publish_result(&self, result: &Result<()>) {
         self.queue.release_waiters(result, |waiter| waiter.first_sequence <= self.sequence);
+    }
+
+    /// Releases the waiters for [`Freshness::Acknowledged`].
+    pub fn release_readers(&self) {
+        self.queue.release_waiters(&Ok(()), |waiter| {
+            waiter.first_sequence <= self.sequence && waiter.freshness == Freshness::Acknowledged
+        });
     }
 }
 
@@ -122,6 +169,7 @@ impl Drop for RunningBarrier<'_> {
     fn drop(&mut self) {
         let mut state = self.queue.state.lock();
         state.running.remove(&self.sequence);
+        state.waiters.retain(|waiter| !waiter.sender.is_closed());
         if state.waiters.first().is_some_and(|waiter| waiter.first_sequence <= self.sequence) {
             state.abandoned_sequence = state.abandoned_sequence.max(self.sequence + 1);
             self.queue.requested.notify_one();
@@ -131,27 +179,49 @@ impl Drop for RunningBarrier<'_> {
 
 #[cfg(test)]
 mod tests {
+    use Freshness::{Acknowledged, Committed, Index};
+
     use super::*;
 
-    #[test]
-    fn barrier_serves_only_the_callers_that_arrived_before_it_began() {
+    #[tokio::test(start_paused = true)]
+    async fn barrier_serves_only_the_callers_that_arrived_before_it_began() {
         let queue = BarrierQueue::default();
-        let mut early = queue.add_waiter(None);
-        let barrier = queue.begin_barrier();
-        assert!(queue.find_demand().is_none());
-        let mut late = queue.add_waiter(None);
-        let mut writer = queue.add_waiter(Some(7));
+        let mut early = queue.add_waiter(Committed);
+        let (barrier, mut reader) = queue.begin_barrier(Acknowledged);
+        assert_eq!(queue.take_demand(Duration::ZERO), Err(None));
+        let mut late =
+            [Acknowledged, Committed, Index(7)].map(|freshness| queue.add_waiter(freshness));
+        barrier.release_readers();
+        assert!(reader.try_recv().is_ok() && early.try_recv().is_err());
         barrier.publish_result(&Ok(()));
         queue.record_index(6);
-        assert!(early.try_recv().is_ok() && writer.try_recv().is_err());
-        assert_eq!(queue.find_demand().unwrap().index, Some(7));
+        assert!(early.try_recv().is_ok());
+        assert!(late.iter_mut().all(|receiver| receiver.try_recv().is_err()));
+        assert_eq!(queue.take_demand(Duration::ZERO), Ok(Index(7)));
         queue.record_index(7);
-        assert!(writer.try_recv().is_ok());
+        assert_eq!(late.map(|mut receiver| receiver.try_recv().is_ok()), [false, false, true]);
+    }
 
-        drop(queue.begin_barrier());
-        let _next_search = queue.begin_barrier();
-        assert!(late.try_recv().is_err() && queue.find_demand().is_some());
-        queue.mark_served();
-        assert!(queue.find_demand().is_none());
+    #[tokio::test(start_paused = true)]
+    async fn waiter_of_a_cancelled_search_does_not_wait_for_the_next_search() {
+        let queue = BarrierQueue::default();
+        let _waiter = queue.add_waiter(Committed);
+        drop(queue.begin_barrier(Acknowledged));
+        let _next_search = queue.begin_barrier(Acknowledged);
+        assert_eq!(queue.take_demand(Duration::from_secs(1)), Ok(Committed));
+        assert_eq!(queue.take_demand(Duration::from_secs(1)), Err(None));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stall_of_a_second_begins_few_barriers() {
+        let queue = BarrierQueue::default();
+        let mut barriers = Vec::new();
+        for _ in 0..1000 {
+            if !queue.is_backing_off() {
+                barriers.push(queue.begin_barrier(Acknowledged));
+            }
+            tokio::time::advance(Duration::from_millis(1)).await;
+        }
+        assert!((40..70).contains(&barriers.len()), "{} barriers", barriers.len());
     }
 }

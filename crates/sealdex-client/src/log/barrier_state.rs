@@ -86,12 +86,14 @@ impl BarrierState {
         is_confirming
     }
 
-    /// Whether a new witness of server `number` could help.
-    pub fn needs_witness(&self, number: u16) -> bool {
-        match self.sync {
-            Some(_) => !self.is_supporter(number),
-            None => self.witnesses.get_witness(number).is_none(),
-        }
+    /// Whether a new witness of server `number` could help. One that is ahead of the leader's reply
+    /// calls for a new sync instead, until the barrier `is_overdue`.
+    pub fn needs_witness(&self, number: u16, is_overdue: bool) -> bool {
+        let Some(witness) = self.witnesses.get_witness(number) else { return true };
+        self.sync.as_ref().is_some_and(|sync| {
+            !supports_leader(witness, &sync.leader)
+                && (is_overdue || witness.head.index <= sync.leader.head.index)
+        })
     }
 
     pub fn has_confirmation(&self, number: u16) -> bool {
@@ -148,7 +150,7 @@ impl BarrierState {
         // During a change the voters can be replaced without a further command.
         self.sync.is_none()
             && !membership.is_changing()
-            && self.list_servers_ahead(replica).is_empty()
+            && self.list_witnesses_ahead(replica).is_empty()
             && has_majority(membership, |number| {
                 self.witnesses.get_witness(number).is_some_and(is_covered)
             })
@@ -156,10 +158,13 @@ impl BarrierState {
             && peer_heads.find_fork(replica).is_none()
     }
 
-    /// Returns the numbers of the witnesses that have more commands than `replica`.
-    pub fn list_servers_ahead(&self, replica: &LogState) -> Vec<u16> {
-        let ahead = self.witnesses.iter().filter(|witness| witness.head.index > replica.index);
-        ahead.map(|witness| witness.server.number).collect()
+    /// Returns the witnesses that have more commands than `replica`.
+    pub fn list_witnesses_ahead(&self, replica: &LogState) -> Vec<Witness> {
+        self.witnesses
+            .iter()
+            .filter(|witness| witness.head.index > replica.index)
+            .copied()
+            .collect()
     }
 
     /// Like [`Step::Apply`], for the commands that a follower has sent.

@@ -46,6 +46,8 @@ pub(crate) struct Log {
     has_refused_adoption: AtomicBool,
     /// Held during a sync for the first state, so that large replies do not compete.
     first_download: tokio::sync::Mutex<()>,
+    /// Held while commands are fetched from a follower, so that concurrent barriers do not repeat it.
+    follower_download: tokio::sync::Mutex<()>,
     audit: leader_state::LeaderAudit,
     barriers: barrier_queue::BarrierQueue,
     pub peers: peers::Peers,
@@ -65,6 +67,7 @@ impl Log {
             key: log_key::LogKey::new(keys, head_file.get_head().author),
             has_refused_adoption: AtomicBool::new(false),
             first_download: Default::default(),
+            follower_download: Default::default(),
             audit: Default::default(),
             barriers: Default::default(),
             peers: Default::default(),

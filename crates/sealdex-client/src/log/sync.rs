@@ -2,17 +2,20 @@
 
 use sealdex_protocol::EntryId;
 use sealdex_protocol::chain::LogState;
-use sealdex_protocol::message::{Changes, Request, Response, SyncReply};
+use sealdex_protocol::message::{Changes, Request, Response, SyncReply, Witness};
 use sealdex_transport::Lane;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 use tokio::time::Instant;
 
 use super::verified_sync::{Refusal, VerifiedSync, Violation};
-use crate::cluster::{Cluster, OPERATION_TIMEOUT, run_blocking};
+use crate::cluster::{Cluster, run_blocking};
 use crate::{Error, Result};
 
 /// More commands than this are hashed on a blocking thread.
 const MAX_INLINE_COMMANDS: usize = 1024;
+
+const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Cluster {
     /// Returns a verified reply of a server that considers itself the leader.
@@ -56,12 +59,14 @@ impl Cluster {
         }
     }
 
-    /// Returns the commands that server `number` has applied beyond the replica.
-    pub(super) async fn fetch_from_follower(&self, number: u16) -> Option<VerifiedSync> {
-        let after_index = self.get_index();
+    /// Returns the commands that the sender of `witness` has applied beyond the replica.
+    pub(super) async fn fetch_from_follower(&self, witness: Witness) -> Option<VerifiedSync> {
+        let _download = self.log.follower_download.lock().await;
+        let after_index = Some(self.get_index()).filter(|&index| index < witness.head.index)?;
+        let number = witness.server.number;
         let address = self.get_membership().get_member_by_number(number)?.address.clone();
         let request = Request::GetCommands { after_index };
-        let call = self.connections.call(&address, Lane::Interactive, &request, OPERATION_TIMEOUT);
+        let call = self.connections.call(&address, Lane::Interactive, &request, FOLLOWER_TIMEOUT);
         let Ok(Response::Synced(reply)) = call.await else { return None };
         self.verify_reply(number, Some(after_index), reply).await.ok()?.ok()
     }

@@ -34,6 +34,10 @@ impl Fixture {
     /// Starts a cluster that holds 4 runs, each with one segment and one object.
     pub async fn start(server_count: usize) -> Self {
         let options = LogOptions { liveness_timeout_milliseconds: 2000, ..LogOptions::default() };
+        Self::start_with_options(server_count, options).await
+    }
+
+    pub async fn start_with_options(server_count: usize, options: LogOptions) -> Self {
         let cluster = InProcessCluster::start_with_options(server_count, options).await;
         let connections = Connections::new(&cluster.gateway_identity()).unwrap();
         let mut fixture = Self { cluster, connections, objects: Vec::new() };

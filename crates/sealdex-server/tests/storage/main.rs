@@ -12,6 +12,7 @@ use sealdex_protocol::command::{Command, MembershipCommand, Task};
 use sealdex_protocol::message::{Request, Response, SegmentRequest, ServerError};
 use sealdex_protocol::storage_message::{ChunkSource, FileKey, NewFile, StorageRequest};
 use sealdex_segment::format::wire::opcode;
+use sealdex_testkit::LogOptions;
 use sealdex_transport::CallError;
 
 /// Flips a byte in the first block of a fragment, or in the summary of a segment.
@@ -55,6 +56,21 @@ async fn files_survive_the_replacement_of_every_disk_in_turn() {
     for index in 0..5 {
         assert_eq!(fixture.verify_server(index).await, [""; 0]);
     }
+}
+
+#[tokio::test]
+async fn all_replicas_of_a_segment_are_marked_down_before_the_liveness_timeout() {
+    // It exceeds the timeout of `wait_for_state`.
+    let options = LogOptions { liveness_timeout_milliseconds: 130_000, ..LogOptions::default() };
+    let mut fixture = Fixture::start_with_options(7, options).await;
+    for server in &fixture.get_state().await.catalog.runs[0].segment.replicas {
+        fixture.cluster.stop_server(usize::from(server.number) - 1).await;
+    }
+    fixture
+        .wait_for_state(|state| {
+            state.membership.members.iter().filter(|member| member.is_down).count() == 3
+        })
+        .await;
 }
 
 #[tokio::test]

@@ -10,7 +10,9 @@ use sealdex_protocol::ServerAddress;
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::{Request, Response, Role, ServerError};
 use sealdex_protocol::state::ClusterState;
-use sealdex_protocol::storage_message::{ChunkSource, FileKey, StorageRequest, StorageResponse};
+use sealdex_protocol::storage_message::{
+    CHUNK_BYTES, ChunkSource, FileKey, StorageRequest, StorageResponse,
+};
 use sealdex_transport::tls::CertificateAuthority;
 use sealdex_transport::{Connections, Handler, Lane, ReservedPort, serve};
 use tokio::net::TcpListener;
@@ -140,6 +142,14 @@ impl MockHandler {
                 let content = servers[self.index].files.entry(file.key).or_default();
                 content.resize(file.length as usize, 0);
                 content[range].copy_from_slice(&data);
+            }
+            (_, StorageRequest::FinishSegment(file)) => {
+                // A forger can adapt the hash only if it also supplies the last chunk.
+                let content = &servers[self.index].files[&file.key];
+                let is_forged = |chunk: &[u8]| chunk.ends_with(&[0; 64]);
+                if content.chunks(CHUNK_BYTES as usize).any(is_forged) && !is_forged(content) {
+                    return Err(ServerError::Corrupt { reason: "wrong hash".into() });
+                }
             }
             _ => {}
         }
