@@ -72,7 +72,7 @@ pub use content_check::ContentCheck;
 pub use document::{Body, BodyKind, Content, Document, Operation};
 pub use error::{Error, Result};
 pub use gateway_list::GatewaySummary;
-pub use holds::{Hold, LegacyHold};
+pub use holds::{Hold, LegacyHold, RESTORED_SUFFIX};
 pub use indexer::{EncodedDocuments, Importer, StalledTask};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation};
 pub use read::StoredDocument;

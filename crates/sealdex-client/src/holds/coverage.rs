@@ -12,14 +12,14 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use sealdex_protocol::RunId;
 use sealdex_protocol::limits::HOLD_COVERAGE_TIMEOUT;
-use sealdex_scheme::ordinals::{OrdinalSet, OrdinalUnion};
+use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_text::query::Query;
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::table::HoldTable;
-use crate::formula::retain_possible;
+use crate::formula::{get_pattern, retain_possible};
 use crate::search::SearchContext;
 use crate::snapshot::{CatalogView, RunView, Snapshots};
 
@@ -98,9 +98,8 @@ impl CoverageCache {
             let run = &catalog.runs[index].run;
             run.has_segment() && !searches.by_run.contains_key(&run.id)
         }));
-        let queries = holds.list_coverage_queries();
-        let task =
-            find_candidates(snapshots.clone(), queries, catalog.clone(), run_indexes.clone());
+        let query = holds.union.clone();
+        let task = find_candidates(snapshots.clone(), query, catalog.clone(), run_indexes.clone());
         let task = AbortOnDropHandle::new(get_large_runtime().spawn(task));
         let result = task.map(|result| result.ok().flatten()).boxed().shared();
         let search = Search { start_time: Instant::now(), result };
@@ -118,24 +117,19 @@ impl Search {
 
 async fn find_candidates(
     snapshots: Arc<Snapshots>,
-    queries: Vec<Query>,
+    mut query: Query,
     catalog: Arc<CatalogView>,
     run_indexes: Vec<usize>,
 ) -> Option<Candidates> {
-    let context = Arc::new(SearchContext::new(snapshots));
-    let mut unions = Vec::from_iter(run_indexes.iter().map(|&index| {
-        let run = &catalog.runs[index];
-        (run.run.id, OrdinalUnion::new(run.descriptor.document_count))
-    }));
-    let has_outdated = run_indexes
-        .iter()
-        .any(|&index| catalog.runs[index].descriptor.format.has_outdated_records());
-    for mut query in queries {
-        if has_outdated {
-            query = query.include_outdated_documents();
-        }
-        let sets = context.find_candidates(query, catalog.clone(), run_indexes.clone()).await;
-        unions.iter_mut().zip(sets.ok()?).for_each(|((_, union), set)| union.add_set(&set));
+    let runs = Vec::from_iter(run_indexes.iter().map(|&index| &catalog.runs[index]));
+    if runs.iter().any(|run| run.descriptor.format.has_outdated_records()) {
+        query = query.include_outdated_documents();
     }
-    Some(Arc::new(unions.into_iter().map(|(id, union)| (id, union.into_set())).collect()))
+    if query.check_prefix_lengths(catalog.stored_document_count).is_err() {
+        // The words and prefixes of each pattern remain.
+        query = query.remove_leaves(|leaf| get_pattern(leaf).is_some());
+    }
+    let context = Arc::new(SearchContext::new(snapshots));
+    let sets = context.find_candidates(query, catalog.clone(), run_indexes).await.ok()?;
+    Some(Arc::new(runs.iter().map(|run| run.run.id).zip(sets).collect()))
 }

@@ -10,8 +10,8 @@ mod table;
 pub(crate) use coverage::CoverageCache;
 pub(crate) use import_check::ImportHoldCheck;
 use sealdex_protocol::limits::{MAX_HOLD_NAME_BYTES, MAX_HOLD_TABLE_BYTES};
-use table::{HOLDS_SETTING, RESTORED_SUFFIX};
-pub use table::{Hold, LegacyHold};
+use table::HOLDS_SETTING;
+pub use table::{Hold, LegacyHold, RESTORED_SUFFIX};
 pub(crate) use table::{HoldCache, HoldTable};
 
 use crate::error::check_limit;

@@ -18,8 +18,8 @@ use crate::settings::{Setting, get_setting};
 use crate::tombstones::Tombstone;
 
 pub(super) const HOLDS_SETTING: &str = "holds";
-/// Ends the name of a restored hold, if another hold had its name.
-pub(super) const RESTORED_SUFFIX: &str = " (restored)";
+/// Ends the name of a restored hold or wall, if another one had its name.
+pub const RESTORED_SUFFIX: &str = " (restored)";
 const FORMAT_VERSION: u8 = 2;
 
 /// Protects every document that matches a query, now or later.
@@ -104,16 +104,7 @@ impl HoldTable {
 
     /// Returns a formula that every covered document matches, unless it is outdated.
     pub(super) fn get_formula(&self, keys: &Keys) -> &Formula<Condition> {
-        self.formula.get_or_init(|| convert_query(keys, &remove_prefixes(&self.union)))
-    }
-
-    /// Returns queries whose candidates include every covered document that is not outdated. A prefix
-    /// stands for many words, so only a hold that needs it keeps it, and is searched by itself.
-    pub(super) fn list_coverage_queries(&self) -> Vec<Query> {
-        let (bounded, with_prefixes): (Vec<_>, Vec<_>) =
-            self.queries.iter().partition(|query| remove_prefixes(query).is_bounded());
-        let union = Query::any(bounded.into_iter().map(remove_prefixes));
-        with_prefixes.into_iter().cloned().chain([union]).collect()
+        self.formula.get_or_init(|| convert_query(keys, &self.union))
     }
 
     /// Whether a hold covers `record`.
@@ -137,10 +128,6 @@ impl HoldTable {
             Err(Error::OnHold { id: old.get_id(), hold: Some(self.holds[index].name.clone()) })
         })
     }
-}
-
-fn remove_prefixes(query: &Query) -> Query {
-    query.remove_leaves(|leaf| matches!(leaf, Query::Prefix(_)))
 }
 
 fn decode_holds(bytes: &[u8]) -> Result<Vec<Hold>> {

@@ -91,9 +91,9 @@ async fn restricted_update_reads_only_the_records_that_may_forbid_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn holds_whose_prefixes_together_exceed_the_limit_of_a_search_are_still_searched() {
+async fn holds_with_broad_prefixes_still_limit_the_reads() {
     let (_servers, client) = start_firm().await;
-    for query in ["worda*", "wordb*", "wordc*", "wordd*", "client:4 word*"] {
+    for query in ["worda*", "wordb*", "wordc*", "wordd*", "client:4 word*", "\"a* b* c* d*\""] {
         let hold = Hold::from([query, query, "", ""].map(String::from));
         client.add_hold(hold, &client.begin_attempt(None, None)).await.unwrap();
     }

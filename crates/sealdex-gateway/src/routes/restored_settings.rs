@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 
-use sealdex_client::{Attempt, Hold, SetChange, Tombstone};
+use sealdex_api::access::Wall;
+use sealdex_client::{Attempt, Hold, RESTORED_SUFFIX, SetChange, Tombstone};
 use tempfile::SpooledTempFile;
 
 use crate::access::{DirectoryEntry, DirectoryEntryId};
@@ -120,13 +121,31 @@ impl RestoredSettings {
     async fn install_entries(&mut self, entries: Vec<DirectoryEntry>) -> Result<(), ApiError> {
         for entry in entries {
             let id = entry.get_id();
-            if self.state.access.directory.restore_entry(entry, &self.step).await?
+            if let DirectoryEntry::Wall(wall) = entry {
+                self.install_wall(wall).await?;
+            } else if self.state.access.directory.restore_entry(entry, &self.step).await?
                 && let DirectoryEntryId::ApiKey(name) = id
             {
                 self.added_key_names.push(name);
             }
         }
         Ok(())
+    }
+
+    /// Another wall of the same name does not protect the restored documents.
+    async fn install_wall(&self, mut wall: Wall) -> Result<(), ApiError> {
+        let directory = &self.state.access.directory;
+        loop {
+            let entry = DirectoryEntry::Wall(wall.clone());
+            if directory.restore_entry(entry.clone(), &self.step).await?
+                || directory.read_index(|index| {
+                    index.entries.get(&entry.get_id()).is_some_and(|stored| **stored == entry)
+                })?
+            {
+                return Ok(());
+            }
+            wall.name += RESTORED_SUFFIX;
+        }
     }
 
     async fn ignore_error_after_retry(&self, result: Result<(), ApiError>) -> Result<(), ApiError> {

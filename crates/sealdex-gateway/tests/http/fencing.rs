@@ -257,6 +257,18 @@ impl Breakpoint {
 /// Resumes the proposal when it is dropped, so that a failed test can stop its server.
 struct Pause(Arc<Breakpoint>);
 
+impl Pause {
+    fn start(system: &TestSystem, point: usize) -> Self {
+        let breakpoint = Arc::new(Breakpoint { point, ..Breakpoint::default() });
+        let pause = Self(breakpoint.clone());
+        system.cluster.set_interceptor(
+            0,
+            Some(Arc::new(move |request| breakpoint.clone().intercept_request(request))),
+        );
+        pause
+    }
+}
+
 impl Drop for Pause {
     fn drop(&mut self) {
         self.0.state.lock().is_resumed = true;
@@ -325,13 +337,8 @@ impl Scenario {
             })
         };
 
-        let breakpoint = Arc::new(Breakpoint { point, ..Breakpoint::default() });
-        let pause = Pause(breakpoint.clone());
-        let intercepted = breakpoint.clone();
-        system.cluster.set_interceptor(
-            0,
-            Some(Arc::new(move |request| intercepted.clone().intercept_request(request))),
-        );
+        let pause = Pause::start(&system, point);
+        let breakpoint = pause.0.clone();
         let first_attempt = tokio::spawn(build_attempt(&paused, &self.request).send());
         wait_until(async || first_attempt.is_finished() || breakpoint.state.lock().is_reached)
             .await;
@@ -400,4 +407,22 @@ async fn no_route_applies_after_its_retry() {
         }
     };
     futures::stream::iter(cases).for_each_concurrent(4, check_all_points).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn paused_backup_has_the_walls_of_its_documents() {
+    let (system, paused) = start_single_server().await;
+    let other = system.start_gateway("other").await;
+    let pause = Pause::start(&system, 0);
+    let backup = tokio::spawn(paused.request("GET /v1/backup").expect_bytes());
+    wait_until(async || pause.0.state.lock().is_reached).await;
+    let wall = json!({"deny": ["a:b"], "people": ["p"]});
+    other.request("PUT /v1/walls/w").json(&wall).expect_json().await;
+    other.put_document("d", json!({"keywords": ["a:b"]})).await;
+    drop(pause);
+
+    let (_copy_system, copy) = start_single_server().await;
+    copy.request("POST /v1/restore").body(backup.await.unwrap()).expect_json().await;
+    assert_eq!(copy.search_ids("a:b").await, ["d"]);
+    assert_eq!(copy.request("GET /v1/walls").expect_json().await["walls"][0]["name"], "w");
 }

@@ -31,6 +31,8 @@ async fn walls_and_holds_precede_the_first_restored_document() {
     let admin = system.start_gateway_with(config).await;
     let walled = admin.create_key(json!({"name": "k", "scope": "read", "person": "ann"})).await;
     place_hold(&admin, "h", "matter:other").await;
+    let other_wall = json!({"deny": ["matter:other"], "people": ["ann"]});
+    admin.request("PUT /v1/walls/w").json(&other_wall).expect_json().await;
     // The body never ends, so the restore stays between its last document and its completion.
     let chunks = futures::stream::iter([std::io::Result::Ok(backup)]);
     let body = reqwest::Body::wrap_stream(chunks.chain(futures::stream::pending()));
