@@ -66,9 +66,11 @@ impl Client {
         step.synchronize().await?;
         loop {
             let table = self.0.holds.load_table(&self.0.cluster)?;
-            let tombstones = step.list_tombstones()?;
             let mut merged = table.holds.clone();
-            for hold in holds.iter().filter(|hold| !tombstones.contains(&hold.get_tombstone())) {
+            for hold in holds {
+                if step.has_tombstone(hold.get_tombstone())? {
+                    continue;
+                }
                 let mut hold = hold.clone();
                 while merged
                     .iter()

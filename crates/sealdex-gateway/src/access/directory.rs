@@ -100,6 +100,13 @@ impl DirectoryStore {
         self.apply_change(&entry.get_id(), Change::Restore(entry.into()), step).await
     }
 
+    /// Whether exactly `entry` is stored, as of the last read barrier.
+    pub fn contains_entry(&self, entry: &DirectoryEntry) -> Result<bool, ApiError> {
+        self.read_index(|index| {
+            index.entries.get(&entry.get_id()).is_some_and(|stored| **stored == *entry)
+        })
+    }
+
     /// Adds or replaces `entry`.
     pub async fn put_entry(
         &self,
@@ -214,7 +221,7 @@ impl DirectoryStore {
             Change::Remove if get_tombstone(directory) != tombstone => Ok(None),
             Change::Restore(entry)
                 if let Some(tombstone) = entry.get_tombstone()
-                    && attempt.list_tombstones()?.contains(&tombstone) =>
+                    && attempt.has_tombstone(tombstone)? =>
             {
                 Ok(None)
             }

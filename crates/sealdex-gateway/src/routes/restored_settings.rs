@@ -138,9 +138,7 @@ impl RestoredSettings {
         loop {
             let entry = DirectoryEntry::Wall(wall.clone());
             if directory.restore_entry(entry.clone(), &self.step).await?
-                || directory.read_index(|index| {
-                    index.entries.get(&entry.get_id()).is_some_and(|stored| **stored == entry)
-                })?
+                || directory.contains_entry(&entry)?
             {
                 return Ok(());
             }
