@@ -198,3 +198,23 @@ Release builds of commit `e88d43a`. No run had a violation.
 
 The last had 17 partitions and 16 power losses that dropped unsynced writes, 10 of them on all machines at once.
 These campaigns sent no label changes, holds or walls; [model audits](promise-audit.md) covered those under faults.
+
+## Matters
+
+The campaigns had no labels, holds, walls, changes by query or restores. Adding those to the groups of 32 documents would have multiplied
+the checker's states, so matters have their own model of four documents. Each matter's backup comes from a new one-server cluster: a
+backup of the tested one would overwrite the other clients' documents. Holds alternate with periods without any, because one hold makes
+every update conditional. Development builds, on an overloaded machine:
+
+| Binary | Campaign | Faults | Successful operations | Violations |
+|---|---|--:|--:|---|
+| fab3d6f | 3 servers | 3 | 5,352 | 3 `ReadPastWall` |
+| fab3d6f | without the writer's reads during the first restore | 8 | 20,133 | 6 `ReadPastWall`, 3 `RevivedHold`, 1 `RevivedKey`, 1 `IgnoredHold` (a document before its hold) |
+| fab3d6f | without any reads during it, or later restores | 28 | 45,207 | 2 `LateWrite` |
+| 6e4afa2 | default settings, `--rate 200` | 28 | 42,880 | none |
+| 0550ed3 | segments, 1 MiB snapshots, `--rate 300` | 120 | 163,144 | none |
+| 0550ed3 | small `heavy` | 26 | 22,240 | none |
+| 0550ed3 | default settings and options | 112 | 396,995 | 1 `Liveness` |
+
+Only a matter's first violation is reported, so the second and third runs used a temporary patch to get past the commonest one. The last
+run's gateway could not receive for 17 s while a server was removed, and then served no update for three minutes.

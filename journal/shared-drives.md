@@ -53,3 +53,9 @@ Not covered: a vanished file outside the given directories, or hidden from the c
 Reading the record of each existing ID would make a repeated import of labels-only documents one read a line, and show servers which
 records it replaces. Instead each import searches every run once for the marker of content, and reads only those candidates. The check
 precedes the commit, so a file that is stored while the import runs can still be overwritten, as by any concurrent put.
+
+## After a model audit
+
+It found three more routes past a wall: a copy, a symbolic link into a directory with a rule, and a directory that was renamed after all
+its documents had been deleted. A link now gets its target's rules, and the other two are refused. A single file that is moved or edited
+after its document was deleted still loses the labels that no rule gives, because a deleted document leaves only its fingerprint.

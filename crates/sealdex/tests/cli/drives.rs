@@ -189,3 +189,29 @@ fn import_does_not_erase_content_and_a_table_adds_labels() {
     run_commands(&cluster, &["import large --replace", "import small"]);
     assert_eq!(cluster.search_ids("k:2 -lease"), ["a.txt"]);
 }
+
+#[test]
+fn walled_file_stays_walled_when_it_is_linked_copied_or_moved_after_its_deletion() {
+    let cluster = start_with_files(&["d/acme/a", "d/beta/b", "o/c"]);
+    run_commands(
+        &cluster,
+        &[
+            "add d/acme -k client:acme",
+            "add d/beta -k client:beta",
+            "wall set w --deny client:acme --person ann",
+        ],
+    );
+    std::os::unix::fs::symlink("../d/acme", cluster.get_path("o/link")).unwrap();
+    run_commands(&cluster, &["add o"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/acme/a", "o/link/a"]);
+
+    cluster.write_file("d/copy", "lease d/acme/a");
+    cluster.write_file("d/beta/form", "lease d/acme/a");
+    cluster.run_command("add --sync d").assert_failure(&["failed: d/copy", "identical file"]);
+    run_commands(&cluster, &["delete d/acme/a"]);
+    fs::rename(cluster.get_path("d/acme"), cluster.get_path("d/closed")).unwrap();
+    cluster
+        .run_command("add --sync d")
+        .assert_failure(&["failed: d/closed/a", "vanished directory"]);
+    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/beta/b", "d/beta/form", "o/c"]);
+}

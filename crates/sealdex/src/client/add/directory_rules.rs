@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use reqwest::Method;
 use sealdex_api::{
     DirectoryLabels, DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryQuery, DirectoryRule,
-    ErrorCode, get_source_directory,
+    DirectoryRuleList, ErrorCode,
 };
 
 use super::input::{Input, InputDirectory};
@@ -52,6 +52,28 @@ pub(super) async fn store_rules(
     Ok(())
 }
 
+/// Returns the rules of the missing directories under the input's, if the caller may list rules.
+pub(super) async fn list_vanished_rules(
+    gateway: &GatewayClient,
+    input: &Input,
+) -> Result<Vec<DirectoryRule>> {
+    if input.directories.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut rules = match gateway.get_json::<DirectoryRuleList>("/v1/directory-rules").await {
+        Err(error) if has_error_code(&error, ErrorCode::Forbidden) => Vec::new(),
+        result => result?.rules,
+    };
+    rules.retain(|rule| {
+        input.directories.iter().any(|root| {
+            rule.directory
+                .strip_prefix(&root.source)
+                .is_some_and(|path| !root.path.join(path).exists())
+        })
+    });
+    Ok(rules)
+}
+
 /// Call this before the first upload, which would change what the stored files have in common.
 pub(super) async fn find_directory_labels<'a>(
     gateway: &GatewayClient,
@@ -63,7 +85,9 @@ pub(super) async fn find_directory_labels<'a>(
     for file in &input.files {
         let is_stored = file.path.to_str().is_some_and(|id| stored_files.contains_key(id));
         let may_lack_labels = !(is_stored && options.keeps_labels());
-        *directories.entry(get_source_directory(&file.source)).or_default() |= may_lack_labels;
+        for directory in file.iter_directories() {
+            *directories.entry(directory).or_default() |= may_lack_labels;
+        }
     }
     let directories = Vec::from_iter(directories);
     let find_labels = async |chunk: &[(&'a str, bool)]| {

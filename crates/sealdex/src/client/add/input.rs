@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use aws_lc_rs::digest::{self, SHA256};
+use sealdex_api::get_source_directory;
 use tokio::sync::OnceCell;
 use walkdir::WalkDir;
 
@@ -14,11 +15,18 @@ pub(super) struct InputFile {
     pub path: PathBuf,
     /// `HOST:/absolute/path`.
     pub source: String,
+    /// The directory of the link's target, if `path` passes through a symbolic link.
+    target_directory: Option<String>,
     pub length: u64,
     sha256: OnceCell<String>,
 }
 
 impl InputFile {
+    /// Iterates over the directories whose rules and protected labels apply to the file.
+    pub fn iter_directories(&self) -> impl Iterator<Item = &str> {
+        [get_source_directory(&self.source)].into_iter().chain(self.target_directory.as_deref())
+    }
+
     /// Reads the file at the first call only.
     pub async fn compute_sha256(&self) -> Result<String> {
         let path = self.path.clone();
@@ -39,8 +47,12 @@ fn hash_file(path: &Path) -> Result<String> {
 
 /// Returns `HOST:/absolute/path/`.
 pub(in crate::client) fn build_directory_source(directory: &Path) -> Result<String> {
-    let absolute = Path::new(".").join(directory).canonicalize()?.join("");
-    Ok(format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), absolute.display()))
+    Ok(format_source(&Path::new(".").join(directory).canonicalize()?))
+}
+
+fn format_source(absolute_directory: &Path) -> String {
+    let system = rustix::system::uname();
+    format!("{}:{}", system.nodename().to_string_lossy(), absolute_directory.join("").display())
 }
 
 /// A directory on the command line.
@@ -79,7 +91,13 @@ impl Input {
                 Ok((metadata, _)) if metadata.is_dir() => {}
                 Ok((metadata, path)) if metadata.is_file() => {
                     let source = format!("{source}{}", path.strip_prefix(directory)?.display());
+                    let target = path
+                        .canonicalize()
+                        .ok()
+                        .and_then(|target| Some(format_source(target.parent()?)));
                     self.files.push(InputFile {
+                        target_directory: target
+                            .filter(|target| target != get_source_directory(&source)),
                         path,
                         source,
                         length: metadata.len(),

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use anyhow::{Context, Result, bail};
 use reqwest::Method;
 use sealdex_api::{
-    DirectoryLabels, DirectoryLabelsBody, DirectoryLabelsResponse, DocumentResponse,
+    DirectoryLabels, DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryRule, DocumentResponse,
     get_source_directory, is_label_replaced,
 };
 use tokio::sync::OnceCell;
 
-use super::directory_rules::LabelsByDirectory;
-use super::input::InputFile;
+use super::directory_rules::{LabelsByDirectory, find_directory_labels, list_vanished_rules};
+use super::input::{Input, InputFile};
 use super::options::AddOptions;
 use super::stored::{StoredFile, StoredFiles};
 use crate::client::GatewayClient;
@@ -29,7 +29,8 @@ pub(super) struct Labeler<'a> {
     sibling_labels: HashMap<&'a str, Vec<&'a String>>,
     /// The vanished files that have each protected label.
     vanished_files: HashMap<&'a String, VanishedFiles<'a>>,
-    /// Those of these files' labels that a wall denies or a hold selects.
+    vanished_rules: Vec<DirectoryRule>,
+    /// Those of these files' and rules' labels that a wall denies or a hold selects.
     protected_labels: HashSet<String>,
 }
 
@@ -37,6 +38,8 @@ pub(super) struct Labeler<'a> {
 #[derive(Default)]
 struct EqualFiles<'a> {
     files: Vec<&'a StoredFile<'a>>,
+    /// One ID for each of their sets of labels, if a new file has the same length.
+    ids_by_labels: BTreeMap<&'a [String], &'a str>,
     moved_labels: OnceCell<BTreeSet<Vec<String>>>,
 }
 
@@ -95,9 +98,18 @@ impl<'a> Labeler<'a> {
     pub async fn new(
         gateway: &GatewayClient,
         options: &'a AddOptions,
-        directories: LabelsByDirectory<'a>,
+        input: &'a Input,
         stored_files: &'a StoredFiles<'a>,
     ) -> Result<Self> {
+        let directories = find_directory_labels(gateway, input, stored_files, options).await?;
+        let vanished_rules = list_vanished_rules(gateway, input).await?;
+        let new_files = input
+            .files
+            .iter()
+            .filter(|file| !stored_files.contains_key(&*file.path.to_string_lossy()));
+        let new_lengths: HashSet<_> = new_files.map(|file| file.length).collect();
+        let mut labels: HashSet<_> =
+            vanished_rules.iter().flat_map(|rule| &rule.keywords).collect();
         let mut files_by_source = HashMap::<_, Vec<_>>::new();
         let mut files_by_sha256 = HashMap::<_, EqualFiles>::new();
         let mut sibling_labels = HashMap::<_, Vec<_>>::new();
@@ -113,14 +125,19 @@ impl<'a> Labeler<'a> {
             }
             files_by_source.entry(file.get_source()).or_default().push(file);
             if let Some(sha256) = sha256.as_deref().filter(|_| *content_length > 0) {
-                files_by_sha256.entry(sha256).or_default().files.push(file);
+                let equal_files = files_by_sha256.entry(sha256).or_default();
+                equal_files.files.push(file);
+                if new_lengths.contains(content_length) {
+                    equal_files.ids_by_labels.insert(keywords, &file.document.id);
+                    labels.extend(keywords);
+                }
             }
             for label in keywords.iter().filter(|_| file.has_vanished) {
                 vanished_files.entry(label).or_default().add_file(label, file);
             }
         }
-        let labels = sibling_labels.values().flatten().chain(vanished_files.keys());
-        let protected_labels = find_protected_labels(gateway, labels.copied().collect()).await?;
+        labels.extend(sibling_labels.values().flatten().chain(vanished_files.keys()).copied());
+        let protected_labels = find_protected_labels(gateway, labels).await?;
         vanished_files.retain(|label, _| protected_labels.contains(*label));
         Ok(Self {
             options,
@@ -129,6 +146,7 @@ impl<'a> Labeler<'a> {
             files_by_sha256,
             sibling_labels,
             vanished_files,
+            vanished_rules,
             protected_labels,
         })
     }
@@ -139,7 +157,9 @@ impl<'a> Labeler<'a> {
         file: &InputFile,
         stored: Option<&DocumentResponse>,
     ) -> Result<Vec<String>> {
-        let given = [&self.options.keywords[..], &self.get_directory(file)?.labels].concat();
+        let ruled =
+            self.list_directories(file)?.into_iter().flat_map(|directory| &directory.labels);
+        let given = Vec::from_iter(self.options.keywords.iter().chain(ruled).cloned());
         let mut labels = Vec::new();
         if self.options.keeps_labels() {
             labels.extend(stored.iter().flat_map(|stored| &stored.keywords));
@@ -178,23 +198,53 @@ impl<'a> Labeler<'a> {
         let directory = get_source_directory(&file.source);
         let siblings = self.sibling_labels.get(directory).into_iter().flatten().copied();
         let siblings = siblings.filter(|label| self.protected_labels.contains(*label));
-        let mut required = self.get_directory(file)?.required.iter().chain(siblings);
+        let mut required = self
+            .list_directories(file)?
+            .into_iter()
+            .flat_map(|directory| &directory.required)
+            .chain(siblings);
         if let Some(label) = required.find(|label| !labels.contains(label)) {
             return refuse_file(label, "every stored file of its nearest stored directory has");
         }
+        if !is_new {
+            return Ok(());
+        }
         let identity = [&file.compute_sha256().await?, get_file_name(&file.source)];
         for (label, files) in
-            self.vanished_files.iter().filter(|(label, _)| is_new && !labels.contains(label))
+            self.vanished_files.iter().filter(|(label, _)| !labels.contains(label))
         {
             if let Some(id) = files.find_former(label, identity, labels) {
                 return refuse_file(label, &format!("the vanished file {id:?} had"));
             }
         }
+        let copies = self.files_by_sha256.get(identity[0]).into_iter();
+        for (other_labels, id) in copies.flat_map(|files| &files.ids_by_labels) {
+            if let Some(label) = self.find_missing_label(other_labels, labels) {
+                return refuse_file(label, &format!("the identical file {id:?} has"));
+            }
+        }
+        for DirectoryRule { directory, keywords, .. } in &self.vanished_rules {
+            if let Some(label) = self.find_missing_label(keywords, labels) {
+                return refuse_file(
+                    label,
+                    &format!("the rule of the vanished directory {directory:?} gives"),
+                );
+            }
+        }
         Ok(())
     }
 
-    fn get_directory(&self, file: &InputFile) -> Result<&DirectoryLabels> {
-        self.directories[get_source_directory(&file.source)].as_ref().context(
+    /// Returns a protected one of `other_labels` that `labels` neither has nor replaces.
+    fn find_missing_label(&self, other_labels: &[String], labels: &[String]) -> Option<&String> {
+        let mut missing = other_labels.iter().filter(|label| {
+            !labels.contains(label) && !is_label_replaced(label, other_labels, labels)
+        });
+        missing.find_map(|label| self.protected_labels.get(label))
+    }
+
+    fn list_directories(&self, file: &InputFile) -> Result<Vec<&DirectoryLabels>> {
+        let directories = file.iter_directories().map(|source| self.directories[source].as_ref());
+        directories.collect::<Option<_>>().context(
             "the labels of its directory are outside the keywords that the caller may access; \
              add it with a key that may read that directory's files",
         )

@@ -21,7 +21,7 @@ use sealdex_api::{ErrorCode, FileFingerprint};
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 
 use self::added_files::FileSet;
-use self::directory_rules::{find_directory_labels, store_rules};
+use self::directory_rules::store_rules;
 use self::input::Input;
 pub(super) use self::input::build_directory_source;
 use self::labeler::Labeler;
@@ -59,8 +59,7 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let mut report = Report::new(options.dry_run);
     let input = Input::list_paths(&arguments.paths, &mut report);
     let stored_files = &list_stored_files(gateway, &input).await?;
-    let directories = find_directory_labels(gateway, &input, stored_files, options).await?;
-    let labeler = &Labeler::new(gateway, options, directories, stored_files).await?;
+    let labeler = &Labeler::new(gateway, options, &input, stored_files).await?;
     store_rules(gateway, &input, options).await?;
     let deleted_files = &match options.sync {
         true => find_deleted_files(gateway, &input, stored_files).await?,

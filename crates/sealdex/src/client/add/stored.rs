@@ -22,7 +22,7 @@ pub(super) struct StoredFile<'a> {
     pub input_file: Option<&'a InputFile>,
     /// False if the file may exist: it can be unreadable.
     pub has_vanished: bool,
-    directory: &'a InputDirectory,
+    pub directory: &'a InputDirectory,
 }
 
 impl StoredFile<'_> {

@@ -67,7 +67,13 @@ fn check_expected_count(
     let count = vanished.len();
     let [vanished_directories, remaining_directories]: [HashSet<_>; 2] =
         [vanished, remaining].map(|files| {
-            files.iter().flat_map(|file| iter_source_directories(file.get_source())).collect()
+            files
+                .iter()
+                .flat_map(|file| {
+                    iter_source_directories(file.get_source())
+                        .filter(|parent| parent.starts_with(&file.directory.source))
+                })
+                .collect()
         });
     let emptied = vanished_directories.difference(&remaining_directories).min();
     match (options.expected_count, emptied) {
