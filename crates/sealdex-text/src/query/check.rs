@@ -1,5 +1,6 @@
 //! Decides phrases, proximity and further dates from a document's record.
 
+use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
 
 use foldhash::HashMap;
@@ -42,7 +43,7 @@ impl Check {
     pub fn matches(&self, document: DocumentText) -> bool {
         match &self.0 {
             Condition::Pattern(pattern) => {
-                !Occurrences::collect(pattern, document).find_spans(pattern).is_empty()
+                !Occurrences::collect(pattern, document).find_parts(pattern).is_empty()
             }
             Condition::AnyDate(days) => {
                 document.dates.iter().any(|date| days.contains(&date.get_day()))
@@ -57,7 +58,7 @@ impl Check {
 
 /// Returns the tokens of each match of `pattern`, ascending, in a `document` of one part.
 pub(super) fn find_token_ranges(pattern: &Pattern, document: DocumentText) -> Vec<Range<usize>> {
-    let spans = Occurrences::collect(pattern, document).find_spans(pattern);
+    let spans = Occurrences::collect(pattern, document).find_spans(pattern).into_owned();
     spans.iter().map(|span| span.start as usize..span.end as usize).collect()
 }
 
@@ -73,10 +74,16 @@ pub struct Span {
     pub end: u64,
 }
 
+impl Span {
+    fn get_part_index(self) -> usize {
+        (self.start / PART_DISTANCE) as usize
+    }
+}
+
 impl Pattern {
-    /// Returns the ascending matches among some occurrences of `words`, which may repeat. `gaps`
-    /// are the positions among them that follow a [`Symbol::Gap`].
-    pub fn find_spans(&self, words: Vec<(&str, Vec<Span>)>, mut gaps: Vec<u64>) -> Vec<Span> {
+    /// Returns the ascending indexes of the parts with a match among some occurrences of `words`,
+    /// which may repeat. `gaps` are the positions among them that follow a [`Symbol::Gap`].
+    pub fn find_parts(&self, words: Vec<(&str, Vec<Span>)>, mut gaps: Vec<u64>) -> Vec<usize> {
         gaps.sort_unstable();
         let mut occurrences = Occurrences { gaps, ..Occurrences::default() };
         occurrences.register_pattern(self);
@@ -91,7 +98,7 @@ impl Pattern {
             spans.sort();
             spans.dedup();
         }
-        occurrences.find_spans(self)
+        occurrences.find_parts(self)
     }
 }
 
@@ -160,10 +167,30 @@ impl<'a> Occurrences<'a> {
         &self.spans[self.list_indexes[word.as_bytes()]]
     }
 
+    /// Returns the parts with a match of `pattern`, ascending. A proximity stops at its first in each.
+    fn find_parts(&self, pattern: &Pattern) -> Vec<usize> {
+        let is_same_part =
+            |left: &Span, right: &Span| left.get_part_index() == right.get_part_index();
+        let (Some(proximity), [left, right]) = (Proximity::new(pattern), pattern.get_parts())
+        else {
+            let spans = self.find_spans(pattern);
+            return spans.chunk_by(is_same_part).map(|spans| spans[0].get_part_index()).collect();
+        };
+        let [left, right] = [left, right].map(|operand| self.find_spans(operand));
+        let mut right_parts = right.chunk_by(is_same_part).peekable();
+        let parts = left.chunk_by(is_same_part).filter_map(|left| {
+            let part_index = left[0].get_part_index();
+            while right_parts.next_if(|right| right[0].get_part_index() < part_index).is_some() {}
+            let right = right_parts.next_if(|right| right[0].get_part_index() == part_index)?;
+            proximity.join_spans(left, right).next().map(|_| part_index)
+        });
+        parts.collect()
+    }
+
     /// Returns the distinct matches of `pattern`, ascending.
-    fn find_spans(&self, pattern: &Pattern) -> Vec<Span> {
+    fn find_spans(&self, pattern: &Pattern) -> Cow<'_, [Span]> {
         let mut spans: Vec<Span> = match pattern {
-            Pattern::Word(word) => return self.get_word_spans(word).to_vec(),
+            Pattern::Word(word) => return self.get_word_spans(word).into(),
             Pattern::Attached { word, .. } => {
                 let is_attached = |span: &Span| self.gaps.binary_search(&span.start).is_err();
                 self.get_word_spans(word).iter().copied().filter(is_attached).collect()
@@ -173,21 +200,20 @@ impl<'a> Occurrences<'a> {
                 let lists = lists.filter(|(word, _)| word.starts_with(prefix.as_bytes()));
                 lists.flat_map(|(_, &list_index)| &self.spans[list_index]).copied().collect()
             }
-            Pattern::Any(parts) => parts.iter().flat_map(|part| self.find_spans(part)).collect(),
+            Pattern::Any(parts) => {
+                parts.iter().flat_map(|part| self.find_spans(part).into_owned()).collect()
+            }
             Pattern::Sequence(parts) => self.find_sequence(parts),
-            Pattern::Near { operands, distance, is_ordered } => {
-                let proximity = Proximity {
-                    distance: u64::from(*distance),
-                    is_ordered: *is_ordered,
-                    allows_overlap: pattern.get_proximity_depth() > 1,
-                };
-                proximity.join_spans(&self.find_spans(&operands[0]), &self.find_spans(&operands[1]))
+            Pattern::Near { operands, .. } => {
+                let [left, right] = operands.each_ref().map(|operand| self.find_spans(operand));
+                let proximity = Proximity::new(pattern).expect("the pattern is a proximity");
+                proximity.join_spans(&left, &right).collect()
             }
         };
         // The stable sort merges ascending runs in linear time.
         spans.sort();
         spans.dedup();
-        spans
+        spans.into()
     }
 
     /// Joins chunks of `parts` of doubling length. Equal chunks are joined once, and unequal ones
@@ -204,13 +230,15 @@ impl<'a> Occurrences<'a> {
                 level.entry(chunk).or_insert_with(|| {
                     match chunk.split_at(half_length.min(chunk.len())) {
                         (only, []) => halves[only].clone(),
-                        (first, second) => concatenate_spans(&halves[first], &halves[second]),
+                        (first, second) => {
+                            concatenate_spans(&halves[first], &halves[second]).into()
+                        }
                     }
                 });
             }
             half_length *= 2;
         }
-        level.remove(parts).unwrap_or_default()
+        level.remove(parts).unwrap_or_default().into_owned()
     }
 }
 
@@ -247,15 +275,23 @@ struct Proximity {
 }
 
 impl Proximity {
+    fn new(pattern: &Pattern) -> Option<Self> {
+        let &Pattern::Near { distance, is_ordered, .. } = pattern else { return None };
+        let allows_overlap = pattern.get_proximity_depth() > 1;
+        Some(Self { distance: distance.into(), is_ordered, allows_overlap })
+    }
+
     /// Joins each span with its farthest partner on either side. Nearer partners give spans inside
     /// those, which no enclosing operator needs, so the result is linear in the operands.
-    fn join_spans(&self, left: &[Span], right: &[Span]) -> Vec<Span> {
-        let mut joined = Vec::new();
-        for (spans, partners, is_swapped) in [(left, right, false), (right, left, true)] {
-            let mut by_end = partners.to_vec();
-            by_end.sort_unstable_by_key(|partner| partner.end);
+    fn join_spans<'a>(&'a self, left: &'a [Span], right: &'a [Span]) -> impl Iterator<Item = Span> {
+        [false, true].into_iter().flat_map(move |is_swapped| {
+            let (spans, partners) = if is_swapped { (right, left) } else { (left, right) };
+            let mut by_end = Cow::from(partners);
+            if !by_end.is_sorted_by_key(|partner| partner.end) {
+                by_end.to_mut().sort_unstable_by_key(|partner| partner.end);
+            }
             let [mut start_index, mut end_index] = [0; 2];
-            for &span in spans {
+            spans.iter().flat_map(move |&span| {
                 end_index = find_partition_point(partners, end_index, |next| {
                     self.reaches_span(span, *next)
                 });
@@ -263,16 +299,17 @@ impl Proximity {
                     !self.reaches_span(*next, span)
                 });
                 let farthest = [partners[..end_index].last(), by_end.get(start_index)];
-                joined.extend(farthest.into_iter().flatten().filter_map(|&partner| {
-                    if is_swapped {
-                        self.join_pair(partner, span)
-                    } else {
-                        self.join_pair(span, partner)
-                    }
-                }));
-            }
-        }
-        joined
+                farthest.map(Option::<&Span>::copied).into_iter().flatten().filter_map(
+                    move |partner| {
+                        if is_swapped {
+                            self.join_pair(partner, span)
+                        } else {
+                            self.join_pair(span, partner)
+                        }
+                    },
+                )
+            })
+        })
     }
 
     fn reaches_span(&self, earlier: Span, later: Span) -> bool {

@@ -101,7 +101,11 @@ impl<'a> Step<'a> {
     fn select_parts(&self, operands: &[Operand], needs_padding: bool) -> Vec<Range<u32>> {
         let mut part_indexes = Vec::new();
         for operand in operands.iter().filter(|operand| operand.role == Role::Selecting) {
-            self.visit_positions(operand, self.positions, |_, index| part_indexes.push(index));
+            self.visit_positions(operand, self.positions, |_, index| {
+                if part_indexes.last() != Some(&index) {
+                    part_indexes.push(index);
+                }
+            });
             if needs_padding {
                 self.append_padding_parts(operand, &mut part_indexes);
             }
@@ -172,7 +176,7 @@ impl<'a> Step<'a> {
             });
         }
         let ordinals = &self.index.directory.part_ordinals;
-        let spans = pattern.find_spans(occurrences, gaps).into_iter();
-        matches.extend(spans.map(|span| ordinals[(span.start / PART_DISTANCE) as usize]));
+        matches
+            .extend(pattern.find_parts(occurrences, gaps).into_iter().map(|index| ordinals[index]));
     }
 }
