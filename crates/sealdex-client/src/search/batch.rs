@@ -79,7 +79,10 @@ impl SearchContext {
             executor.search_groups(&expected, groups, Some(witness_sender)).collect::<Vec<_>>();
         let take_snapshot = async {
             barrier.await?;
-            self.read_snapshot(searches.iter().map(|(search, _)| &**search).collect()).await
+            self.read_snapshot(
+                searches.iter().map(|(search, plan)| (&**search, plan.scope)).collect(),
+            )
+            .await
         };
         let (early, mut views) = tokio::try_join!(biased; early.map(Ok), take_snapshot)?;
 
@@ -118,7 +121,7 @@ impl SearchContext {
     ) -> Result<ExecutedSearch> {
         let context = self.clone();
         let shared_search = search.clone();
-        let reading = async move { context.read_snapshot(vec![&shared_search]).await };
+        let reading = async move { context.read_snapshot(vec![(&shared_search, scope)]).await };
         let mut views = self.snapshots.cluster.run_in_foreground(reading).await?;
         let catalog = views[0].catalog.clone();
         let keys = &self.snapshots.cluster.keys;
@@ -212,12 +215,15 @@ impl SearchContext {
         })
     }
 
-    async fn read_snapshot(&self, searches: Vec<&PreparedSearch>) -> Result<Vec<SnapshotView>> {
+    async fn read_snapshot(
+        &self,
+        searches: Vec<(&PreparedSearch, Scope)>,
+    ) -> Result<Vec<SnapshotView>> {
         let snapshot = self.snapshots.lock_snapshot().await?;
-        let views = searches.into_iter().map(|search| SnapshotView {
+        let views = searches.into_iter().map(|(search, scope)| SnapshotView {
             catalog: snapshot.catalog.clone(),
             hidden: snapshot.hidden.clone(),
-            tail: find_tail_candidates(&snapshot, search),
+            tail: find_tail_candidates(&snapshot, search, scope),
             fetched: Vec::new(),
         });
         Ok(views.collect())

@@ -8,19 +8,23 @@ use sealdex_transport::runtimes::get_large_runtime;
 use tokio::sync::oneshot;
 
 use super::request::PreparedSearch;
+use super::scope::Scope;
 use crate::Result;
 use crate::record::Record;
-use crate::snapshot::{HashedRecord, Snapshot};
+use crate::snapshot::{HashedRecord, Snapshot, get_hash_prefix};
 
 /// Runs under the snapshot's lock, so it leaves phrases and prefixes to [`check_tail_candidates`].
 pub(super) fn find_tail_candidates(
     snapshot: &Snapshot,
     search: &PreparedSearch,
+    scope: Scope,
 ) -> Vec<HashedRecord> {
     let relaxed = needs_tail_checks(search).then(|| search.query.remove_leaves(reads_text));
     let mut matches = Vec::new();
     snapshot.tail.visit_matches(relaxed.as_ref().unwrap_or(&search.query), |hash, record| {
-        matches.push(HashedRecord { hash, record: record.clone() });
+        if scope.ends_after_prefix(get_hash_prefix(hash)) {
+            matches.push(HashedRecord { hash, record: record.clone() });
+        }
     });
     let mut denied = search.restriction.iter_denied().peekable();
     if !matches.is_empty() && denied.peek().is_some() {
