@@ -38,6 +38,7 @@ pub struct IndexerConfig {
     pub min_segment_pairs: u64,
     /// Every client holds the lists of this many of a segment's commonest keywords, and servers see no
     /// search of them. Fewer need less memory, and make searches move more bytes and reveal more.
+    /// A segment of long documents has twice as many.
     pub resident_keyword_count: usize,
 }
 

@@ -10,6 +10,7 @@
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
+use sealdex_scheme::segment::MIN_LONG_DOCUMENT_KEYWORDS;
 use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, Member};
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,7 @@ pub(super) const RECORD_FORMAT: u8 = 2;
 /// Contents up to this size stay in the record when it is stored in an object.
 const MAX_INLINE_CONTENT_BYTES: usize = 256;
 /// A build needs as much memory for this many bytes of a token stream as for one index term.
-const STREAM_BYTES_PER_PAIR: u64 = 5;
+const STREAM_BYTES_PER_PAIR: u64 = 8;
 const WELL_FORMED: &str = "a record is well-formed: it was encoded here or authenticated";
 
 /// An encoded record.
@@ -138,10 +139,13 @@ impl Record {
         header.iter_keywords().skip(start as usize).take(count as usize).map(to_str).collect()
     }
 
-    /// Returns the number of index terms, or more if the text lists cost more than those.
+    /// Returns the number of index terms, or more if the text lists need more memory to build.
     pub fn count_weighted_pairs(&self) -> u64 {
         let stream_bytes = self.get_details().map_or(0, |details| details.stream.len() as u64);
-        u64::from(self.get_header().keyword_count).max(stream_bytes / STREAM_BYTES_PER_PAIR)
+        let pair_count = u64::from(self.get_header().keyword_count);
+        let is_long = pair_count >= MIN_LONG_DOCUMENT_KEYWORDS as u64;
+        let keyword_weight = if is_long { pair_count / 2 } else { pair_count };
+        pair_count.max(keyword_weight + stream_bytes / STREAM_BYTES_PER_PAIR)
     }
 
     /// Returns the date by which the document is sorted.

@@ -18,7 +18,8 @@ mod tags;
 mod text;
 
 pub use build::{
-    BuildOptions, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, SourceText, build_segment,
+    BuildOptions, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, MIN_LONG_DOCUMENT_KEYWORDS, SegmentSource,
+    SourceText, build_segment,
 };
 pub use error::{FailedCheck, SchemeError};
 pub use reader::{Operation, PendingOperation, Postings, SegmentReader};

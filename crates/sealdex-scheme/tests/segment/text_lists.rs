@@ -10,7 +10,7 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::segment::{
     BlockRequest, BuildOptions, SegmentSource, SourceText, TextQuery, TextSearch, build_segment,
 };
-use sealdex_segment::format::layout::TEXT_BLOCK_BYTES;
+use sealdex_segment::format::layout::{Layout, TEXT_BLOCK_BYTES};
 use sealdex_text::Analyzer;
 use sealdex_text::query::{Condition, DocumentText, Query, parse_query};
 use sealdex_text::term::{Field, can_match_prefix};
@@ -311,4 +311,19 @@ fn segment_without_text_has_no_blocks_and_is_not_asked() {
         let (count, requests) = count_matches(searcher, query);
         assert_eq!((count, requests.len()), (0, 0), "{query}");
     }
+}
+
+#[test]
+fn long_documents_have_twice_the_resident_keywords_and_half_the_space() {
+    let texts = Texts::new((0..200).map(|number| {
+        String::from_iter((0..1000).map(|index| format!("w{} ", (number * 100 + index) % 20_000)))
+    }));
+    let searcher = texts.open_searcher(1, u32::MAX);
+    let digests =
+        (0..20_000).map(|number| create_keys().digest_keyword(format!("w{number}").as_bytes()));
+    // One more is the label of every document.
+    assert_eq!(digests.filter(|&digest| searcher.index.is_resident(digest)).count(), 8191);
+    let layout = Layout::new(searcher.segment.header());
+    let bytes_per_pair = (layout.heap.len() + layout.cross_tags.cells.len()) / 200_000;
+    assert!(bytes_per_pair <= 35, "bytes_per_pair = {bytes_per_pair}");
 }

@@ -19,6 +19,7 @@ const COLUMNS_PER_KEYWORD: usize = 4;
 const MIN_COLUMNS_PER_KEYWORD: usize = 2;
 /// The column count keeps the heap and the cross-tags within this many bytes for each pair.
 const MAX_BYTES_PER_PAIR: usize = 49;
+const MAX_BYTES_PER_LONG_DOCUMENT_PAIR: usize = 26;
 /// The budget holds for this many resident keywords, which is the default.
 pub(super) const DEFAULT_RESIDENT_COUNT: usize = 4096;
 /// With fewer, each pair that is stored instead adds this to the budget. Otherwise the columns would
@@ -53,6 +54,11 @@ pub(super) fn choose_dimensions(
 ) -> Dimensions {
     let pair_count = pad_count(index.postings.values.len(), 256);
 
+    let max_pair_bytes = if index.has_long_documents() {
+        MAX_BYTES_PER_LONG_DOCUMENT_PAIR
+    } else {
+        MAX_BYTES_PER_PAIR
+    };
     let step = pair_count / 16;
     let stored_pair_count = index.get_stored_pairs().len().max(256).next_multiple_of(step);
     let count_heap_bytes = |column_count: u32| {
@@ -63,7 +69,7 @@ pub(super) fn choose_dimensions(
         index.postings.offsets[DEFAULT_RESIDENT_COUNT.min(index.keywords.len())];
     let demoted_pair_count =
         (default_resident_pairs as usize).saturating_sub(index.get_stored_pairs().start);
-    let max_heap_bytes = MAX_BYTES_PER_PAIR * pair_count
+    let max_heap_bytes = max_pair_bytes * pair_count
         + BYTES_PER_DEMOTED_PAIR * demoted_pair_count.next_multiple_of(step)
         - CROSS_TAG_BYTES * stored_pair_count;
     let column_counts = Vec::from_iter(

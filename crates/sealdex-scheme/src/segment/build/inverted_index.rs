@@ -5,7 +5,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 use super::partition::{Rows, split_slice};
-use super::source::SegmentSource;
+use super::source::{MIN_LONG_DOCUMENT_KEYWORDS, SegmentSource};
 use super::vocabulary::rank_keywords;
 use crate::keys::{Keys, KeywordDigest};
 use crate::resident::{KeywordList, encode_resident_index};
@@ -32,13 +32,17 @@ impl<'a> InvertedIndex<'a> {
         let (ranked, documents) = rank_keywords(keys, source);
         let postings = invert_documents(&documents, ranked.iter().map(|keyword| keyword.count));
         let (keywords, texts) = ranked.iter().map(|keyword| (keyword.digest, keyword.text)).unzip();
-        Self {
-            keywords,
-            texts,
-            postings,
-            documents,
-            resident_count: max_resident_count.min(ranked.len()),
-        }
+        let mut index = Self { keywords, texts, postings, documents, resident_count: 0 };
+        let factor = if index.has_long_documents() { 2 } else { 1 };
+        index.resident_count = max_resident_count.saturating_mul(factor).min(ranked.len());
+        index
+    }
+
+    pub fn has_long_documents(&self) -> bool {
+        let lengths = self.documents.iter_lengths();
+        let pair_count: usize =
+            lengths.filter(|&length| length >= MIN_LONG_DOCUMENT_KEYWORDS).sum();
+        2 * pair_count > self.postings.values.len()
     }
 
     pub fn count_documents(&self) -> u32 {

@@ -19,7 +19,9 @@ use sealdex_segment::format::layout::Layout;
 
 use self::cross_tag_table::write_cross_tags;
 use self::inverted_index::InvertedIndex;
-pub use self::source::{MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, SegmentSource, SourceText};
+pub use self::source::{
+    MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, MIN_LONG_DOCUMENT_KEYWORDS, SegmentSource, SourceText,
+};
 use super::attachment::encrypt_parts;
 use super::ciphers::SegmentCiphers;
 use super::summary::Summary;
