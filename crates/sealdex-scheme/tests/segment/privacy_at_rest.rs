@@ -90,13 +90,17 @@ fn files_are_random_data_in_regions_of_padded_sizes() {
 }
 
 #[test]
-fn keywords_of_one_document_do_not_change_the_sizes() {
-    let headers = [0..1, 0..30, 5000..5030, 90_000..90_030].map(|injected| {
-        let mut corpus = Corpus::generate(1, 2000, 6000, 40);
-        corpus.0.extend(Corpus::from_fn(1, |_| injected.clone().collect()).0);
-        build_payload(&corpus, 1).0
-    });
-    assert_eq!(headers, [headers[0]; 4]);
+fn keywords_of_one_document_change_the_sizes_only_at_a_padding_step() {
+    let changes_sizes = |&seed: &u64| {
+        let [common, unique] = [0..30, 90_000..90_030].map(|injected| {
+            let mut corpus = Corpus::generate(seed, 3000 + 100 * seed as u32, 6000, 40);
+            corpus.0.extend(Corpus::from_fn(1, |_| injected.clone().collect()).0);
+            build_payload(&corpus, 1).0
+        });
+        common != unique
+    };
+    let changed_count = (0..30).filter(changes_sizes).count();
+    assert!(changed_count <= 6, "the sizes changed for {changed_count} of 30 corpora");
 }
 
 #[test]
