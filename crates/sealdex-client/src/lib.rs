@@ -74,7 +74,7 @@ pub use error::{Error, Result};
 pub use gateway_list::GatewaySummary;
 pub use holds::{Hold, LegacyHold, RESTORED_SUFFIX};
 pub use indexer::{EncodedDocuments, Importer, StalledTask};
-pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation};
+pub use memory::{MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare};
 pub use read::StoredDocument;
 pub use record::build_source_query;
 pub use reindex::Reindexing;

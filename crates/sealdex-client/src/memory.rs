@@ -1,8 +1,7 @@
-//! One memory budget for a client's requests and background work.
+//! One memory budget for all of a gateway, in the shares of [`MemoryShare`].
 //!
-//! Half of it belongs to seals, merges and import builds, which requests may be waiting for. Users
-//! share the other half by a dynamic threshold: each may hold a multiple of what stays free, so a
-//! lone user gets most of it, and a newcomer still finds room (`journal/memory-budget.md`).
+//! Users divide the share of requests by a dynamic threshold: each may hold a multiple of what stays
+//! free, so a lone user gets most of it, and a newcomer still finds room (`journal/memory-budget.md`).
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -14,15 +13,42 @@ use tokio::sync::Notify;
 
 use crate::error::{Error, Result, check_limit};
 
-/// The rest is for the tail, the cached tables of runs, file parsers and the allocator's slack.
-const DEFAULT_BUDGET_PERCENT: u64 = 60;
+/// The rest is for the tail and the allocator's slack.
+const DEFAULT_BUDGET_PERCENT: u64 = 85;
 const MIN_BUDGET_BYTES: usize = 128 << 20;
 /// A user may hold this many times the bytes that remain free.
 const USER_TO_FREE_RATIO: usize = 3;
 
-/// The memory that a client's requests and background work may allocate. Clones share it.
+/// The parts of a [`MemoryBudget`]. Each value is a percentage.
+#[derive(Clone, Copy)]
+pub enum MemoryShare {
+    /// The tables and resident lists of runs.
+    Tables = 45,
+    /// Bodies, replies, parser processes and extracted text.
+    Requests = 25,
+    /// Seals, merges and import builds, which requests may be waiting for.
+    Background = 21,
+    /// tesseract processes.
+    Ocr = 6,
+    /// The cached walls of users.
+    Walls = 3,
+}
+
+const _: () = {
+    use MemoryShare::{Background, Ocr, Requests, Tables, Walls};
+    assert!(Tables as u8 + Requests as u8 + Background as u8 + Ocr as u8 + Walls as u8 == 100);
+};
+
+impl MemoryShare {
+    fn compute_bytes(self, total_bytes: usize) -> usize {
+        total_bytes.saturating_mul(self as usize) / 100
+    }
+}
+
+/// The memory that a client and its gateway may allocate. Clones share it.
 #[derive(Clone)]
 pub struct MemoryBudget {
+    total_bytes: usize,
     requests: Arc<Pool>,
     user_accounts: Arc<Mutex<HashMap<String, Weak<Account>>>>,
     background: MemoryAccount,
@@ -74,10 +100,12 @@ impl MemoryBudget {
 
     /// Creates a budget of `total_bytes`.
     pub fn new(total_bytes: usize) -> Self {
+        let create_pool = |share: MemoryShare| Pool::new(share.compute_bytes(total_bytes));
         Self {
-            requests: Pool::new(total_bytes / 2),
+            total_bytes,
+            requests: create_pool(MemoryShare::Requests),
             user_accounts: Arc::default(),
-            background: MemoryAccount::new(Pool::new(total_bytes / 2), false),
+            background: MemoryAccount::new(create_pool(MemoryShare::Background), false),
         }
     }
 
@@ -102,7 +130,12 @@ impl MemoryBudget {
 
     /// Returns the size of the budget.
     pub fn get_total_bytes(&self) -> usize {
-        self.requests.total_bytes + self.background.0.pool.total_bytes
+        self.total_bytes
+    }
+
+    /// Returns the size of `share`.
+    pub fn get_share_bytes(&self, share: MemoryShare) -> usize {
+        share.compute_bytes(self.total_bytes)
     }
 
     /// Returns the bytes that all accounts hold.
@@ -244,10 +277,10 @@ mod tests {
 
     #[test]
     fn each_user_leaves_room_for_the_next_and_none_takes_from_the_background() {
-        let budget = MemoryBudget::new(1280);
+        let budget = MemoryBudget::new(2560);
         let reservations = ["a", "a", "b", "c"].map(|user| reserve_all(&budget.get_account(user)));
         assert_eq!(reservations.each_ref().map(MemoryReservation::get_bytes), [480, 0, 120, 30]);
-        assert_eq!(reserve_all(&budget.get_background_account()).get_bytes(), 640);
+        assert_eq!(reserve_all(&budget.get_background_account()).get_bytes(), 537);
         assert!(matches!(budget.get_account("d").try_reserve(480), Err(Error::Overloaded { .. })));
         assert!(matches!(budget.get_account("d").try_reserve(481), Err(Error::TooLarge { .. })));
         drop(reservations);
@@ -256,14 +289,14 @@ mod tests {
 
     #[tokio::test]
     async fn oversized_waiter_is_clamped_and_not_overtaken() {
-        let account = MemoryBudget::new(200).get_background_account();
+        let account = MemoryBudget::new(500).get_background_account();
         let first = account.reserve(10).await;
         let mut oversized = account.reserve(1000).boxed();
         let mut small = account.reserve(1).boxed();
         assert!((&mut oversized).now_or_never().is_none());
         assert!((&mut small).now_or_never().is_none());
         drop(first);
-        assert_eq!(oversized.await.get_bytes(), 100);
+        assert_eq!(oversized.await.get_bytes(), 105);
         assert_eq!(small.await.get_bytes(), 1);
     }
 

@@ -7,13 +7,15 @@ use std::sync::Arc;
 
 use axum::extract::Request;
 use bytes::Bytes;
-use sealdex_client::{Attempt, Client, Importer};
+use sealdex_client::{Attempt, Client, Importer, SearchRequest};
 use sealdex_scheme::keys::MasterKey;
 use sealdex_text::ExtractOptions;
+use sealdex_text::query::Query;
+use sealdex_transport::priority::get_core_count;
 use serde::Serialize;
 
 use crate::access::{BuiltInKey, Caller, CallerAuthenticator};
-use crate::admission::{Admission, RequestPermit};
+use crate::admission::{Admission, RequestClass, RequestPermit, UserShare};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
 use crate::error::ApiError;
@@ -51,7 +53,7 @@ impl GatewayState {
         let built_in_key = BuiltInKey::register(&client, config).await?;
         Ok(Self {
             access: CallerAuthenticator::new(client.clone(), built_in_key),
-            admission: Admission::new(client.get_memory_budget().clone()),
+            admission: Admission::new(client.get_memory_budget().clone(), get_core_count()),
             client,
             health_barrier: SharedBarrier::default(),
             audit_log: AuditLog::start(audit_directory),
@@ -112,9 +114,19 @@ impl RequestContext {
         Ok(importer)
     }
 
-    /// Returns the value for [`sealdex_client::SearchRequest::caller_permits`].
-    pub fn get_search_permits(&self) -> Option<Arc<tokio::sync::Semaphore>> {
-        self.state.admission.get_large_search_permits(self.permit.as_ref()?)
+    /// Applies the user's limits to `search`, and waits for its turn if it has a phrase or a prefix.
+    pub async fn admit_search(&mut self, search: &mut SearchRequest) -> Result<(), ApiError> {
+        let permit = self.get_permit();
+        let is_text_leaf = |leaf: &Query| matches!(leaf, Query::Check(_) | Query::Prefix(_));
+        if search.query.as_ref().is_some_and(|query| query.has_leaf(is_text_leaf)) {
+            Box::pin(permit.reclassify_read(RequestClass::TextSearch)).await?;
+        }
+        search.caller_permits = Some(permit.user.get_large_search_permits());
+        Ok(())
+    }
+
+    pub fn get_user_share(&self) -> UserShare {
+        self.state.admission.get_user_share(&self.caller.name)
     }
 
     pub fn get_permit(&mut self) -> &mut RequestPermit {

@@ -21,6 +21,7 @@ mod head_exchange;
 pub mod limits;
 mod line_blocks;
 mod metrics;
+mod pending_read;
 mod public_url;
 mod reindexer;
 mod request;

@@ -25,6 +25,10 @@ pub const MEMORY_PER_FILE_BYTE: usize = 4;
 pub const MEMORY_PER_TEXT_BYTE: usize = 8;
 /// Further bytes for each quote, `[` and `{` of its JSON.
 pub const MEMORY_PER_JSON_DELIMITER: usize = 32;
+/// A parser process, besides [`MEMORY_PER_FILE_BYTE`] for its file.
+pub const MEMORY_PER_PARSER: usize = 32 << 20;
+/// A tesseract process with the image of one page.
+pub const MEMORY_PER_OCR_PROCESS: usize = 128 << 20;
 /// The chunks that a read of a large content has requested, queued or begun to send.
 pub const MAX_CONTENT_READ_MEMORY_BYTES: usize = 48 << 20;
 /// The objects that an upload of a large content is filling, encoding or sending.
@@ -43,10 +47,20 @@ pub const MAX_CONNECTIONS: usize = 32_768;
 pub const MAX_CONCURRENT_READS: usize = 8192;
 /// How many of those run. The others wait, so that they do not delay other users.
 pub const MAX_RUNNING_READS: usize = 512;
-/// How many run while they take longer than [`TARGET_RUN_DURATION`].
-pub const MIN_RUNNING_READS: usize = 16;
-/// The time until the response head above which a user's waiting requests are held back.
-pub const TARGET_RUN_DURATION: Duration = Duration::from_millis(500);
+/// How many run while their latency exceeds the target.
+pub const MIN_RUNNING_READS: usize = 8;
+/// The same for searches with phrases, proximity or prefixes, which have their own queue.
+pub const MIN_RUNNING_TEXT_SEARCHES: usize = 4;
+/// The least target for the time until a response head. The target is twice the unloaded latency.
+pub const MIN_TARGET_LATENCY: Duration = Duration::from_millis(50);
+/// The greatest such target.
+pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(500);
+/// The time from the head of a read to the head of its response, in all queues and retries.
+pub const READ_TIMEOUT: Duration = Duration::from_secs(150);
+/// How often a half-closed connection with a pending read is checked for a reset.
+pub const DISCONNECT_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The time in which the weight of a user's past requests falls by a factor of e.
+pub const USAGE_DECAY_PERIOD: Duration = Duration::from_secs(10);
 /// One user's puts, deletes and batches in progress.
 pub const MAX_CONCURRENT_UPDATES: usize = 4096;
 /// How many of those run.
@@ -68,6 +82,8 @@ pub const MAX_CONCURRENT_TRANSFERS: usize = 8;
 pub const MAX_CONCURRENT_ADMINISTRATION: usize = 64;
 /// One user's running expensive searches, while other users are active.
 pub const MAX_LARGE_SEARCHES_PER_USER: usize = 2;
+/// The same while no other is. It leaves half of the gateway's permits for a newcomer.
+pub const MAX_LARGE_SEARCHES_OF_LONE_USER: usize = 16;
 /// How long a user counts as active after a request.
 pub const USER_ACTIVITY_PERIOD: Duration = Duration::from_secs(1);
 /// How long a queue of requests may take to drain. It outlasts a change of leader.

@@ -10,15 +10,16 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use sealdex_client::{BodyKind, Reindexing, StoredDocument};
+use sealdex_text::ExtractedText;
 use sealdex_text::limits::{MAX_OVERFLOW_BYTES, MAX_TEXT_BYTES};
-use sealdex_text::{ExtractedText, extract_file};
 use sealdex_transport::priority::get_core_count;
 use sha2::{Digest, Sha256};
 use tokio::time::sleep;
 
+use crate::admission::RequestClass;
 use crate::context::GatewayState;
 use crate::limits::MEMORY_PER_TEXT_BYTE;
-use crate::routes::extraction::spool_content;
+use crate::routes::extraction::{estimate_parser_memory, extract_spooled_file, spool_content};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -38,7 +39,7 @@ enum ReindexError {
     #[error("cannot spool a content in the gateway's data directory: {0}")]
     Spool(#[from] std::io::Error),
     #[error("the extraction of a content failed: {0}")]
-    Extraction(#[from] tokio::task::JoinError),
+    Extraction(String),
 }
 
 pub(crate) async fn run_reindexer(state: Arc<GatewayState>) -> Infallible {
@@ -94,9 +95,9 @@ async fn reindex_batch(
 ) -> Result<(), ReindexError> {
     let content_bytes: u64 = documents.iter().map(|document| document.content_length).sum();
     let memory = state.client.get_memory_budget().get_background_account();
-    let _reservation = memory
-        .reserve(content_bytes.min(MAX_EXTRACTED_BYTES) as usize * MEMORY_PER_TEXT_BYTE)
-        .await;
+    let text_bytes = content_bytes.min(MAX_EXTRACTED_BYTES) as usize;
+    let parser_bytes = estimate_parser_memory(content_bytes as usize);
+    let _reservation = memory.reserve(parser_bytes + text_bytes * MEMORY_PER_TEXT_BYTE).await;
     let mut reindexings = Vec::new();
     let mut result = Ok(());
     for document in documents {
@@ -116,8 +117,11 @@ async fn read_document(
     let extracted = match document.kind.clone() {
         BodyKind::File { name, .. } => {
             let options = state.extract_options.clone();
-            let extract_text = move || extract_file(spool.path(), &name, &options);
-            tokio::task::spawn_blocking(extract_text).await?.into()
+            // No caller has an empty name.
+            let user = state.admission.get_user_share("");
+            let extraction =
+                extract_spooled_file(&user, RequestClass::Extraction, spool.path(), name, options);
+            extraction.await.map_err(|error| ReindexError::Extraction(error.message))?.into()
         }
         BodyKind::Text | BodyKind::Empty => {
             let text = tokio::fs::read_to_string(spool.path()).await?;

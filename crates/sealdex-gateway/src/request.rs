@@ -150,7 +150,7 @@ pub(crate) async fn read_json_with_limit<T: DeserializeOwned + Send + 'static>(
     if json.len() <= MAX_INLINE_PARSE_BYTES {
         return parse_json_object(&json);
     }
-    context.state.admission.run_blocking(move || parse_json_object(&json)).await?
+    context.get_user_share().run_blocking(move || parse_json_object(&json)).await?
 }
 
 /// Returns the peak memory of parsing, tokenizing and encoding this part of a JSON text.

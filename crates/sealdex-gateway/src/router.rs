@@ -1,6 +1,7 @@
 //! Routing, and the steps that every authenticated request takes around its handler.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -21,6 +22,7 @@ use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::{Endpoint, HandlerResult};
 use crate::error::{ApiError, ErrorCode};
 use crate::head_exchange::{HEAD_PATH, answer_head_message};
+use crate::pending_read::PendingRead;
 use crate::response::charge_body;
 use crate::routes::table::ENDPOINTS;
 use crate::routes::{cluster, conditions, openapi, sign_in, web};
@@ -43,6 +45,7 @@ impl Dispatcher {
         &self,
         peer: SocketAddr,
         arrival: Arrival,
+        read: &Arc<PendingRead>,
         mut request: Request,
     ) -> Response {
         let is_fixed_read = |endpoint: &&Endpoint| {
@@ -52,10 +55,11 @@ impl Dispatcher {
                 && MethodFilter::try_from(request.method().clone()).ok() == Some(endpoint.method)
         };
         if let Some(endpoint) = ENDPOINTS.iter().copied().find(is_fixed_read) {
-            return serve_request(self.state.clone(), endpoint, peer, request).await;
+            return serve_request(self.state.clone(), endpoint, peer, read, request).await;
         }
         request.extensions_mut().insert(peer);
         request.extensions_mut().insert(arrival);
+        request.extensions_mut().insert(read.clone());
         let Ok(response) = self.router.clone().call(request).await;
         response
     }
@@ -72,8 +76,9 @@ fn build_router(state: &Arc<GatewayState>) -> Router {
         .route("/openapi.json", get(openapi::get_openapi));
     for &endpoint in ENDPOINTS {
         let state = state.clone();
-        let handler = async move |Extension(peer), request| {
-            let response = serve_request(state, endpoint, peer, request);
+        let handler = async move |Extension(peer), read: Extension<Arc<PendingRead>>, request| {
+            let response =
+                async move { serve_request(state, endpoint, peer, &read, request).await };
             if endpoint.class == RequestClass::Read {
                 return Ok(response.await);
             }
@@ -97,11 +102,21 @@ async fn serve_request(
     state: Arc<GatewayState>,
     endpoint: &'static Endpoint,
     peer: SocketAddr,
+    read: &PendingRead,
     request: Request,
 ) -> Response {
     let start_time = Instant::now();
     let (result, context) = match authenticate_request(&state, endpoint, request.headers()).await {
-        Ok(mut context) => (run_handler(&mut context, endpoint, request).await, Some(context)),
+        Ok(mut context) => {
+            let result = {
+                let handler = pin!(run_handler(&mut context, endpoint, request));
+                match endpoint.class {
+                    RequestClass::Read => read.run_handler(start_time.into(), handler).await,
+                    _ => handler.await,
+                }
+            };
+            (result, Some(context))
+        }
         Err(error) => (Err(error), None),
     };
     let response = result.into_response();

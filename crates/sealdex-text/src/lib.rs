@@ -31,7 +31,8 @@ pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words};
 pub use date::DocumentDate;
 #[cfg(feature = "extract")]
 pub use extract::{
-    ExtractOptions, Extraction, WORKER_SUBCOMMAND, extract_file, run_extraction_worker,
+    AcquireOcrPermit, ExtractOptions, Extraction, WORKER_SUBCOMMAND, extract_file,
+    run_extraction_worker,
 };
 pub use extracted::{ExtractedText, FileDate, FileFields, Member};
 pub use label::{list_implied_labels, may_imply_labels};

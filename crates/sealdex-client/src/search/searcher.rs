@@ -39,7 +39,8 @@ pub(crate) struct Searcher {
 
 impl Searcher {
     pub fn start(snapshots: Arc<Snapshots>) -> Arc<Self> {
-        let walls = WallCache::new(snapshots.cluster.memory.get_total_bytes() / 20);
+        let walls =
+            WallCache::new(snapshots.cluster.memory.get_share_bytes(crate::MemoryShare::Walls));
         let context = Arc::new(SearchContext::new(snapshots));
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_CALLS);
         context.snapshots.cluster.spawn_task(dispatch_batches(context.clone(), receiver));

@@ -73,7 +73,7 @@ pub(crate) struct Snapshots {
 impl Snapshots {
     /// Tables beyond a third of the memory budget are kept in files in `table_directory`.
     pub fn new(cluster: Arc<Cluster>, table_directory: Option<PathBuf>) -> Self {
-        let max_table_bytes = cluster.memory.get_total_bytes() / 3;
+        let max_table_bytes = cluster.memory.get_share_bytes(crate::MemoryShare::Tables);
         Self {
             table_store: Arc::new(TableStore::new(table_directory, max_table_bytes)),
             cluster,

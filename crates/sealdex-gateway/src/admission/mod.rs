@@ -1,65 +1,157 @@
-//! Each user's share of the concurrent requests and of their memory.
+//! Each user's share of the concurrent work and of its memory.
 
 mod class;
+mod limit;
 mod queue;
+#[cfg(test)]
+mod tests;
 
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sealdex_client::{MemoryAccount, MemoryBudget};
-use sealdex_transport::priority::get_core_count;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use sealdex_client::{MemoryAccount, MemoryBudget, MemoryReservation, MemoryShare};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::class::RequestClass;
-use self::class::{CLASS_COUNT, CLASS_LIMITS, ClassLimits};
-use self::queue::{RunPermit, RunQueue};
+use self::class::list_class_limits;
+use self::queue::{Queues, Turn, UserResources};
 use crate::error::{ApiError, ErrorCode};
-use crate::limits::{self, MAX_UNRESERVED_BYTES};
+use crate::limits::{MAX_UNRESERVED_BYTES, USER_ACTIVITY_PERIOD};
 
 pub(crate) struct Admission {
-    request_slots: [Arc<Semaphore>; CLASS_COUNT],
-    users: Mutex<Users>,
-    memory_budget: MemoryBudget,
-    blocking_slots: Arc<Semaphore>,
+    queues: Arc<Mutex<Queues>>,
     pub core_count: usize,
 }
 
-#[derive(Default)]
-struct Users {
-    /// Those with a request in progress, by name.
-    shares: HashMap<String, Weak<UserShare>>,
-    latest_name: String,
-    /// When two consecutive requests last had different users.
-    latest_change_time: Option<Instant>,
+/// One user's handle to the queues and the memory budget.
+#[derive(Clone)]
+pub(crate) struct UserShare {
+    queues: Arc<Mutex<Queues>>,
+    resources: Arc<UserResources>,
 }
 
-struct UserShare {
-    admitted_counts: [AtomicUsize; CLASS_COUNT],
-    queues: [Arc<RunQueue>; CLASS_COUNT],
-    large_search_permits: Arc<Semaphore>,
-    memory: MemoryAccount,
+/// A position in a queue, and then a slot for running. It is released on drop.
+pub(crate) struct Slot {
+    user: UserShare,
+    class: RequestClass,
+    ticket: u64,
+    start_time: Option<Instant>,
 }
 
 /// The slot and the memory of one request, released on drop.
 pub(crate) struct RequestPermit {
-    user: Arc<UserShare>,
-    class: RequestClass,
-    reservation: sealdex_client::MemoryReservation,
-    _slot: OwnedSemaphorePermit,
-    run_permit: Option<RunPermit>,
+    pub user: UserShare,
+    reservation: MemoryReservation,
+    slot: Option<Slot>,
+}
+
+impl Admission {
+    pub fn new(memory_budget: MemoryBudget, core_count: usize) -> Self {
+        let limits = list_class_limits(core_count, memory_budget.get_share_bytes(MemoryShare::Ocr));
+        Self { queues: Arc::new(Mutex::new(Queues::new(limits, memory_budget))), core_count }
+    }
+
+    pub fn get_user_share(&self, name: &str) -> UserShare {
+        UserShare { queues: self.queues.clone(), resources: self.queues.lock().register_user(name) }
+    }
+
+    /// Waits until a request of `user_name` may run.
+    pub async fn admit_request(
+        &self,
+        user_name: &str,
+        class: RequestClass,
+    ) -> Result<RequestPermit, ApiError> {
+        let user = self.get_user_share(user_name);
+        let slot = Some(user.acquire_slot(class).await?);
+        Ok(RequestPermit { reservation: user.resources.memory.try_reserve(0)?, user, slot })
+    }
+}
+
+impl UserShare {
+    pub fn get_memory_account(&self) -> &MemoryAccount {
+        &self.resources.memory
+    }
+
+    /// Waits for a slot. Under overload, requests are shed, but not their later steps.
+    pub async fn acquire_slot(&self, class: RequestClass) -> Result<Slot, ApiError> {
+        let (ticket, turn) = self.queues.lock().insert_ticket(&self.resources.name, class)?;
+        let mut slot = Slot { user: self.clone(), class, ticket, start_time: None };
+        if let Some(Turn { receiver, shedding_time }) = turn {
+            if !matches!(
+                class,
+                RequestClass::Read | RequestClass::TextSearch | RequestClass::Update
+            ) {
+                _ = receiver.await;
+            } else if Box::pin(timeout_at(shedding_time, receiver)).await.is_err() {
+                let name = self.queues.lock().get_class_name(class);
+                let message = format!(
+                    "{name} arrive faster than the cluster completes them, and this user is above its share"
+                );
+                return Err(ApiError::new(ErrorCode::Overloaded, message));
+            }
+        }
+        slot.start_time = Some(Instant::now());
+        Ok(slot)
+    }
+
+    /// Runs `work` on a blocking thread, which holds a slot of `class`.
+    pub async fn run_in_slot<T: Send + 'static>(
+        &self,
+        class: RequestClass,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let slot = self.acquire_slot(class).await?;
+        Ok(tokio::task::spawn_blocking(move || (work(), slot).0).await?)
+    }
+
+    /// Runs CPU-bound `work` on a blocking thread.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        self.run_in_slot(RequestClass::Computation, work).await
+    }
+
+    /// Returns what bounds the user's expensive searches.
+    pub fn get_large_search_permits(&self) -> Arc<Semaphore> {
+        let change_time = self.queues.lock().user_change_time;
+        let has_others = change_time.is_some_and(|time| time.elapsed() < USER_ACTIVITY_PERIOD);
+        self.resources.large_search_permits[usize::from(has_others)].clone()
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        let latency = self.start_time.map(|start_time| start_time.elapsed());
+        self.user.queues.lock().remove_ticket(
+            &self.user.resources.name,
+            self.class,
+            self.ticket,
+            latency,
+        );
+    }
 }
 
 impl RequestPermit {
     pub fn get_memory_account(&self) -> &MemoryAccount {
-        &self.user.memory
+        self.user.get_memory_account()
     }
 
-    /// Lets the user's next request run, while this one's response is still being sent.
+    /// Lets the next read run while this one's response is sent. Its memory still bounds those.
     pub fn finish_running(&mut self) {
-        self.run_permit = None;
+        self.slot
+            .take_if(|slot| !matches!(slot.class, RequestClass::Transfer | RequestClass::Backup));
+    }
+
+    /// Moves a read whose body shows that it may be slow to the queue of `class`.
+    pub async fn reclassify_read(&mut self, class: RequestClass) -> Result<(), ApiError> {
+        if let Some(mut slot) = self.slot.take_if(|slot| slot.class == RequestClass::Read) {
+            slot.start_time = None;
+            drop(slot);
+            self.slot = Some(self.user.acquire_slot(class).await?);
+        }
+        Ok(())
     }
 
     /// Grows the request's reservation to `total_bytes`.
@@ -68,131 +160,5 @@ impl RequestPermit {
             self.reservation.try_resize(total_bytes)?;
         }
         Ok(())
-    }
-}
-
-impl Drop for RequestPermit {
-    fn drop(&mut self) {
-        self.user.admitted_counts[self.class as usize].fetch_sub(1, Relaxed);
-    }
-}
-
-impl Admission {
-    pub fn new(memory_budget: MemoryBudget) -> Self {
-        let core_count = get_core_count();
-        Self {
-            request_slots: CLASS_LIMITS
-                .map(|class| Arc::new(Semaphore::new(2 * class.max_admitted))),
-            users: Mutex::default(),
-            memory_budget,
-            blocking_slots: Arc::new(Semaphore::new(2 * core_count)),
-            core_count,
-        }
-    }
-
-    /// Admits a request while `user_name` holds fewer slots of `class` than remain free, and waits
-    /// until it may run.
-    pub async fn admit_request(
-        &self,
-        user_name: &str,
-        class: RequestClass,
-    ) -> Result<RequestPermit, ApiError> {
-        let user = self.get_user_share(user_name);
-        let ClassLimits { name, .. } = CLASS_LIMITS[class as usize];
-        let slots = &self.request_slots[class as usize];
-        let reservation = user.memory.try_reserve(0)?;
-        let admitted_count = &user.admitted_counts[class as usize];
-        let increment = |count| (count <= slots.available_permits()).then_some(count + 1);
-        let slot = slots.clone().try_acquire_owned().ok();
-        let Some(slot) =
-            slot.filter(|_| admitted_count.fetch_update(Relaxed, Relaxed, increment).is_ok())
-        else {
-            let count = admitted_count.load(Relaxed);
-            let message =
-                format!("this user is at its share of {count} concurrent {name} on this gateway");
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
-        };
-        let mut permit = RequestPermit { user, class, reservation, _slot: slot, run_permit: None };
-        permit.run_permit = permit.user.queues[class as usize].acquire_permit().await;
-        if permit.run_permit.is_none() {
-            let message = format!("this user sends {name} faster than the cluster completes them");
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
-        }
-        Ok(permit)
-    }
-
-    /// Returns what bounds the expensive searches of `permit`'s user, unless it is the only user.
-    pub fn get_large_search_permits(&self, permit: &RequestPermit) -> Option<Arc<Semaphore>> {
-        let change_time = self.users.lock().latest_change_time?;
-        (change_time.elapsed() < limits::USER_ACTIVITY_PERIOD)
-            .then(|| permit.user.large_search_permits.clone())
-    }
-
-    fn get_user_share(&self, name: &str) -> Arc<UserShare> {
-        let mut users = self.users.lock();
-        if users.latest_name != name {
-            users.latest_change_time = (!users.latest_name.is_empty()).then(Instant::now);
-            name.clone_into(&mut users.latest_name);
-        }
-        if let Some(share) = users.shares.get(name).and_then(Weak::upgrade) {
-            return share;
-        }
-        if users.shares.len() == users.shares.capacity() {
-            users.shares.retain(|_, share| share.strong_count() > 0);
-        }
-        let share = Arc::new(UserShare {
-            admitted_counts: Default::default(),
-            queues: CLASS_LIMITS.map(|class| RunQueue::new(class.min_running, class.max_running)),
-            large_search_permits: Arc::new(Semaphore::new(limits::MAX_LARGE_SEARCHES_PER_USER)),
-            memory: self.memory_budget.get_account(name),
-        });
-        users.shares.insert(name.to_owned(), Arc::downgrade(&share));
-        share
-    }
-
-    /// Runs CPU-bound `work` on a blocking thread, with at most two such threads for each core.
-    pub async fn run_blocking<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, ApiError> {
-        let slot = self.blocking_slots.clone().acquire_owned().await;
-        let task = tokio::task::spawn_blocking(move || {
-            let _slot = slot;
-            work()
-        });
-        Ok(task.await?)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn each_user_leaves_slots_for_other_users_and_classes() {
-        let admission = Admission::new(MemoryBudget::new(0));
-        let mut permits = Vec::new();
-        for (user_name, expected_count) in
-            [("a", limits::MAX_CONCURRENT_TRANSFERS), ("b", 4), ("c", 2)]
-        {
-            for _ in 0..expected_count {
-                permits.push(
-                    admission.admit_request(user_name, RequestClass::Transfer).await.unwrap(),
-                );
-            }
-            let refused = admission.admit_request(user_name, RequestClass::Transfer).await;
-            assert_eq!(refused.err().unwrap().code, ErrorCode::Overloaded);
-        }
-        assert!(admission.admit_request("a", RequestClass::Backup).await.is_ok());
-        permits.truncate(1);
-        assert!(admission.admit_request("a", RequestClass::Transfer).await.is_ok());
-    }
-
-    #[tokio::test]
-    async fn exhausted_memory_refuses_only_large_bodies() {
-        let admission = Admission::new(MemoryBudget::new(0));
-        let mut permit = admission.admit_request("a", RequestClass::Read).await.unwrap();
-        assert!(permit.reserve_memory(MAX_UNRESERVED_BYTES).is_ok());
-        assert!(permit.reserve_memory(MAX_UNRESERVED_BYTES + 1).is_err());
     }
 }

@@ -1,6 +1,7 @@
 //! One HTTP/1.1 connection, served by hyper.
 
 mod arrival;
+mod disconnect;
 mod shared_body;
 mod slots;
 
@@ -20,15 +21,18 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use sealdex_client::Arrival;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use self::arrival::ArrivalStream;
 pub(crate) use self::arrival::ArrivalTracker;
+use self::disconnect::MonitoredStream;
 use self::shared_body::SharedBody;
 use self::slots::ConnectionSlot;
 pub(crate) use self::slots::ConnectionSlots;
 use crate::limits::{LINGER_TIMEOUT, REQUEST_HEAD_TIMEOUT, TLS_HANDSHAKE_TIMEOUT};
+use crate::pending_read::PendingRead;
 use crate::router::Dispatcher;
 
 pub(crate) struct Connection {
@@ -50,26 +54,33 @@ impl Connection {
     ) -> io::Result<()> {
         stream.socket.set_nodelay(true)?;
         let arrival = stream.arrival.clone();
-        let Some(tls) = tls else { return self.serve_requests(stream, &arrival).await };
+        let Some(tls) = tls else {
+            return self.serve_requests(stream, |stream| &stream.socket, &arrival).await;
+        };
         // Boxing keeps the large TLS state out of the tasks of plain connections.
         let handshake = Box::pin(async { tls.accept(stream).await.map(Box::new) });
-        self.serve_requests(timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??, &arrival).await
+        let stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
+        self.serve_requests(stream, |stream| &stream.get_ref().0.socket, &arrival).await
     }
 
-    async fn serve_requests(
+    async fn serve_requests<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
-        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        mut stream: S,
+        get_socket: fn(&S) -> &TcpStream,
         arrival: &Mutex<Arrival>,
     ) -> io::Result<()> {
         {
-            let service = service_fn(|request| self.answer_request(request, *arrival.lock()));
+            let read = Arc::new(PendingRead::default());
+            let stream = MonitoredStream::new(&mut stream, get_socket, &read);
+            let service =
+                service_fn(|request| self.answer_request(request, *arrival.lock(), &read));
             let mut connection = pin!(
                 http1::Builder::new()
                     // Otherwise the end of the input drops a complete request, at times unstarted.
                     .half_close(true)
                     .timer(TokioTimer::new())
                     .header_read_timeout(REQUEST_HEAD_TIMEOUT)
-                    .serve_connection(TokioIo::new(&mut stream), service)
+                    .serve_connection(TokioIo::new(stream), service)
             );
             let result = match self.slot.closing.run_until_cancelled(connection.as_mut()).await {
                 Some(result) => result,
@@ -94,6 +105,7 @@ impl Connection {
         &self,
         request: Request<Incoming>,
         arrival: Arrival,
+        read: &Arc<PendingRead>,
     ) -> Result<Response, Infallible> {
         let request = request.map(SharedBody::new);
         let body = request.body().clone();
@@ -101,7 +113,7 @@ impl Connection {
         let may_read = !request.headers().contains_key(header::EXPECT);
         let mut response = self
             .dispatcher
-            .dispatch_request(self.peer, arrival, request.map(axum::body::Body::new))
+            .dispatch_request(self.peer, arrival, read, request.map(axum::body::Body::new))
             .await;
         if !(body.is_end_stream() || (may_read && body.discard_rest().await)) {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));

@@ -1,33 +1,59 @@
 //! Runs text extraction for uploads, imports, reindexing and reading.
 
-use std::sync::LazyLock;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use sealdex_client::StoredDocument;
-use sealdex_text::{ExtractedText, extract_file};
-use sealdex_transport::priority::get_core_count;
-
+use sealdex_text::{ExtractOptions, ExtractedText, Extraction, extract_file};
 use tempfile::NamedTempFile;
 use tokio::io::AsyncWriteExt;
-use tokio::sync::Semaphore;
+use tokio::runtime::Handle;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
+use crate::admission::{RequestClass, UserShare};
 use crate::context::GatewayState;
 use crate::error::ApiError;
+use crate::limits::{MEMORY_PER_FILE_BYTE, MEMORY_PER_PARSER, READING_OCR_TIMEOUT};
 
-/// Runs `work` on a blocking thread. OCR can take minutes, so extractions do not share the slots of
-/// `Admission::run_blocking`.
-pub(crate) async fn run_extraction<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, ApiError> {
-    static SLOTS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(2 * get_core_count()));
-    let slot = SLOTS.acquire().await;
-    Ok(tokio::task::spawn_blocking(move || (work(), slot).0).await?)
+/// The memory that a caller of [`extract_spooled_file`] reserves for a file of `file_bytes`.
+pub(crate) fn estimate_parser_memory(file_bytes: usize) -> usize {
+    MEMORY_PER_PARSER + MEMORY_PER_FILE_BYTE * file_bytes
+}
+
+/// Extracts the text of the file `name` in a slot of `class`. Each of its images waits for a slot
+/// for OCR, and none is started after this future is dropped.
+pub(crate) async fn extract_spooled_file(
+    user: &UserShare,
+    class: RequestClass,
+    path: &Path,
+    name: String,
+    mut options: ExtractOptions,
+) -> Result<Extraction, ApiError> {
+    let cancellation = CancellationToken::new();
+    let _guard = cancellation.clone().drop_guard();
+    let ocr_period =
+        if class == RequestClass::Display { READING_OCR_TIMEOUT } else { Duration::MAX };
+    let start_time = Instant::now();
+    let runtime = Handle::current();
+    let ocr_user = user.clone();
+    options.acquire_ocr_permit = Arc::new(move || {
+        let slot = cancellation.run_until_cancelled(ocr_user.acquire_slot(RequestClass::Ocr));
+        let remaining = ocr_period.checked_sub(start_time.elapsed())?;
+        let slot = runtime.block_on(async { tokio::time::timeout(remaining, slot).await });
+        Some(Box::new(slot.ok()??.ok()?))
+    });
+    let path = path.to_owned();
+    user.run_in_slot(class, move || extract_file(&path, &name, &options)).await
 }
 
 /// Extracts the text of the file `name` from its `bytes`.
 pub(super) async fn extract_bytes(
     state: &GatewayState,
+    user: &UserShare,
     name: String,
     bytes: Bytes,
 ) -> Result<ExtractedText, ApiError> {
@@ -35,7 +61,9 @@ pub(super) async fn extract_bytes(
         NamedTempFile::new_in(&state.spool_directory).map_err(ApiError::from_spool_error)?;
     tokio::fs::write(&spool, bytes).await.map_err(ApiError::from_spool_error)?;
     let options = state.extract_options.clone();
-    run_extraction(move || extract_file(spool.path(), &name, &options).into()).await
+    Ok(extract_spooled_file(user, RequestClass::Extraction, spool.path(), name, options)
+        .await?
+        .into())
 }
 
 /// Copies the content of `document` into a temporary file. `inspect_chunk` sees all of it.

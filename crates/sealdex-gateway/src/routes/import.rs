@@ -7,15 +7,14 @@ use axum::extract::Request;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use sealdex_api::{BucketsBody, BucketsResponse, DocumentLine, FileField, ImportResponse};
-use sealdex_client::{
-    Attempt, Body, Document, EncodedDocuments, MemoryAccount, MemoryReservation, Operation,
-};
+use sealdex_client::{Attempt, Body, Document, EncodedDocuments, MemoryReservation, Operation};
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::extraction::extract_bytes;
+use super::extraction::{estimate_parser_memory, extract_bytes};
 use super::import_guard::{ImportGuard, LinesWithoutContent};
 use super::updates::{apply_operations, build_document};
+use crate::admission::UserShare;
 use crate::content_encoding::decode_body;
 use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::HandlerResult;
@@ -77,7 +76,7 @@ pub(crate) async fn get_import_buckets(
         read_json_with_limit(context, request.into_body(), MAX_BUCKET_REQUEST_BYTES).await?;
     let client = context.state.client.clone();
     let hash_ids = move || ids.iter().map(|id| client.get_import_bucket(id)).collect();
-    let buckets = context.state.admission.run_blocking(hash_ids).await?;
+    let buckets = context.get_user_share().run_blocking(hash_ids).await?;
     Ok(respond_with_json(&BucketsResponse { buckets }))
 }
 
@@ -211,7 +210,7 @@ type ParsedBlock<T> = (T, MemoryReservation);
 /// Parses blocks on several threads, and returns a collection `T` for each, in input order.
 struct ParallelParser<T> {
     state: Arc<GatewayState>,
-    account: MemoryAccount,
+    user: UserShare,
     reader: LineBlockReader,
     guard: Option<Arc<ImportGuard>>,
     tasks: VecDeque<ParseTask<T>>,
@@ -228,29 +227,31 @@ impl<T: DocumentCollection> ParallelParser<T> {
         reader: LineBlockReader,
         guard: Option<Arc<ImportGuard>>,
     ) -> Self {
-        let account = context.get_permit().get_memory_account().clone();
-        Self { state: context.state.clone(), account, reader, guard, tasks: VecDeque::new() }
+        let user = context.get_user_share();
+        Self { state: context.state.clone(), user, reader, guard, tasks: VecDeque::new() }
     }
 
     async fn next_block(&mut self) -> Result<Option<ParsedBlock<T>>, ApiError> {
         // The window counts bytes, not blocks, so very long lines are in memory one at a time.
         let window_bytes = self.state.admission.core_count.min(MAX_PARALLEL_BLOCKS) * BLOCK_BYTES;
-        let window_bytes = window_bytes.min(self.account.get_max_bytes() / 128);
+        let account = self.user.get_memory_account();
+        let window_bytes = window_bytes.min(account.get_max_bytes() / 128);
         while self.tasks.iter().map(|task| task.input_bytes).sum::<usize>() < window_bytes
-            && let Some(mut block) = self.reader.read_block(&self.account).await?
+            && let Some(mut block) = self.reader.read_block(account).await?
         {
             let memory_bytes = T::estimate_memory(&block);
             resize_reservation(&mut block.reservation, memory_bytes).await?;
             let state = self.state.clone();
+            let user = self.user.clone();
             let guard = self.guard.clone();
             let input_bytes = block.byte_count();
             let output = AbortOnDropHandle::new(tokio::spawn(async move {
                 let (parsed, lines, deferred) =
-                    state.admission.run_blocking(move || parse_block(block)).await??;
+                    user.run_blocking(move || parse_block(block)).await??;
                 if let Some(guard) = guard {
                     guard.check_lines(lines).await?;
                 }
-                add_deferred_lines(&state, parsed, deferred, memory_bytes).await
+                add_deferred_lines(&state, &user, parsed, deferred, memory_bytes).await
             }));
             self.tasks.push_back(ParseTask { input_bytes, output });
         }
@@ -292,6 +293,7 @@ fn parse_block<T: DocumentCollection>(
 /// without its text. `memory_bytes` is the size of `reservation`.
 async fn add_deferred_lines<T: DocumentCollection>(
     state: &GatewayState,
+    user: &UserShare,
     (mut documents, mut reservation): ParsedBlock<T>,
     deferred: Vec<DeferredLine>,
     mut memory_bytes: usize,
@@ -300,13 +302,15 @@ async fn add_deferred_lines<T: DocumentCollection>(
         if let Body::File { name, content, extracted: extracted @ None, .. } = &mut document.body
             && let Some(bytes) = content.get_bytes()
         {
-            let file = extracted.insert(extract_bytes(state, name.clone(), bytes).await?);
+            let parser_bytes = estimate_parser_memory(bytes.len())
+                .min(user.get_memory_account().get_max_bytes() / 16);
+            resize_reservation(&mut reservation, memory_bytes + parser_bytes).await?;
+            let file = extracted.insert(extract_bytes(state, user, name.clone(), bytes).await?);
             memory_bytes += file.text.len() * MEMORY_PER_TEXT_BYTE;
             resize_reservation(&mut reservation, memory_bytes).await?;
         }
         let add_document = move || documents.add_document(document, line_bytes).map(|()| documents);
-        documents = state
-            .admission
+        documents = user
             .run_blocking(add_document)
             .await?
             .map_err(|error| locate_error(error, line_number))?;

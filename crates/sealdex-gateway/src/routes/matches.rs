@@ -17,7 +17,7 @@ pub(super) async fn find_matches(
 ) -> Result<(Query, Vec<String>), ApiError> {
     let body = SearchBody { query: Some(query_text.to_owned()), ..SearchBody::default() };
     let mut search = build_search_request(body, &context.caller)?;
-    search.caller_permits = context.get_search_permits();
+    context.admit_search(&mut search).await?;
     let query = parse_query(query_text).map_err(ApiError::invalid_input)?;
     let mut results = context.state.client.search(search).await?;
     let mut ids = Vec::new();

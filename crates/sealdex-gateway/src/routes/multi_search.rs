@@ -51,7 +51,7 @@ pub(crate) async fn search_many(context: &mut RequestContext, request: Request) 
         let search = prepare_search(search, &caller);
         let (mut search, options) =
             search.map_err(|error| error.with_location(format_args!("searches[{index}]")))?;
-        search.caller_permits = context.get_search_permits();
+        context.admit_search(&mut search).await?;
         searches.push((search, options));
     }
     let (searches, options): (Vec<_>, Vec<_>) = searches.into_iter().unzip();

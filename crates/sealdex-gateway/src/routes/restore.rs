@@ -16,6 +16,7 @@ use tokio_util::io::ReaderStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::restored_settings::RestoredSettings;
+use crate::admission::UserShare;
 use crate::backup_format::{BackupReader, Entry, EntryKind, FRAME_BYTES, build_error};
 use crate::context::{GatewayState, RequestContext};
 use crate::endpoint::HandlerResult;
@@ -36,6 +37,7 @@ type EncodingTask = AbortOnDropHandle<Result<EncodedDocuments, ApiError>>;
 
 struct Restore {
     state: Arc<GatewayState>,
+    user: UserShare,
     account: MemoryAccount,
     reader: BackupReader,
     importer: Importer,
@@ -68,6 +70,7 @@ pub(crate) async fn restore_backup(
     let importer = context.begin_import().await?;
     let mut restore = Restore {
         settings: RestoredSettings::new(state.clone(), importer.begin_step(reader.get_backup_id())),
+        user: context.get_user_share(),
         reader,
         importer,
         content: SpooledTempFile::new_in(MAX_BUFFERED_CONTENT_BYTES, &state.spool_directory),
@@ -137,7 +140,7 @@ impl Restore {
             included.iter_versions().for_each(|version| _ = missing.remove_version(version));
             (generation, missing)
         };
-        self.state.admission.run_blocking(subtract).await
+        self.user.run_blocking(subtract).await
     }
 
     async fn read_base_backup(
@@ -248,8 +251,8 @@ impl Restore {
             let mut encoded = EncodedDocuments::default();
             documents.into_iter().try_for_each(|document| encoded.push(document)).map(|()| encoded)
         };
-        let state = self.state.clone();
-        let task = tokio::spawn(async move { Ok(state.admission.run_blocking(encode).await??) });
+        let user = self.user.clone();
+        let task = tokio::spawn(async move { Ok(user.run_blocking(encode).await??) });
         self.encodings.push_back((AbortOnDropHandle::new(task), reservation));
         // The reader covers the entries of a large frame only until it reads the next one.
         if self.reader.get_reserved_bytes() > FRAME_MEMORY_BYTES {

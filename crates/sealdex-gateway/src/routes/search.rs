@@ -23,7 +23,7 @@ pub(crate) async fn search_documents(
     let body: SearchBody = read_json(context, body).await?;
     context.set_audit_target(&body);
     let (mut search, options) = prepare_search(body, &context.caller)?;
-    search.caller_permits = context.get_search_permits();
+    context.admit_search(&mut search).await?;
     let client = &context.state.client;
     let mut reply = SearchReply::new(client, client.search(search).await?, options).await?;
     if reply.count_ids() <= MAX_INLINE_IDS {

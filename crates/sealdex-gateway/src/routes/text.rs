@@ -2,18 +2,19 @@
 //!
 //! The index keeps only folded words, so the text is extracted again from the stored content.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::time::Duration;
 
 use axum::extract::Request;
 use sealdex_client::{BodyKind, StoredDocument};
 use sealdex_text::query::{Query, find_matches, parse_query};
-use sealdex_text::{ExtractOptions, PART_SEPARATOR, extract_file};
+use sealdex_text::{ExtractOptions, PART_SEPARATOR};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::documents::find_permitted_document;
-use super::extraction::{run_extraction, spool_content};
+use super::extraction::{estimate_parser_memory, extract_spooled_file, spool_content};
 use crate::admission::RequestClass;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -23,10 +24,15 @@ use crate::limits::{
     MEMORY_PER_TEXT_BYTE, READING_OCR_TIMEOUT,
 };
 use crate::request::read_json;
+use crate::reservation::resize_reservation;
 use crate::response::respond_with_json;
 
 const EXCERPT_BYTES: usize = 280;
 const EXCERPT_LEADING_BYTES: usize = 90;
+/// The indexed text is searched for an excerpt in windows of this size, plus the overlap.
+const WINDOW_BYTES: usize = 256 << 10;
+const WINDOW_OVERLAP_BYTES: usize = 16 << 10;
+const MAX_RANKED_TERMS: usize = 16;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -62,25 +68,43 @@ pub(crate) async fn get_text(context: &mut RequestContext, mut request: Request)
     let query = query.map_err(|error| ApiError::invalid_input(error).with_location("query"))?;
     let document = find_permitted_document(context, request).await?;
 
-    let state = context.state.clone();
     // Like an upload, this spools a file and runs a parser.
-    let mut permit =
-        state.admission.admit_request(&context.caller.name, RequestClass::Upload).await?;
+    context.get_permit().reclassify_read(RequestClass::Upload).await?;
+    let user = context.get_user_share();
     let restore_text = move || (document.get_extracted_text().unwrap_or_default(), document);
-    let (indexed, document) = state.admission.run_blocking(restore_text).await?;
-    let content_bytes = MAX_CONTENT_READ_MEMORY_BYTES.min(2 * document.content_length as usize);
-    permit.reserve_memory(content_bytes + indexed.text.len() * MEMORY_PER_TEXT_BYTE)?;
-    let (readable, warning) = extract_readable_text(context, &document, excerpt_only).await?;
+    let (indexed, document) = user.run_blocking(restore_text).await?;
+    let is_parsed = !excerpt_only
+        || document.content_length.max(indexed.text.len() as u64) <= MAX_EXCERPTED_FILE_BYTES;
+    let account = user.get_memory_account();
+    let marked_bytes = indexed.text.len().min(2 * MAX_DISPLAYED_TEXT_BYTES);
+    let mut memory_bytes = 2 * indexed.text.len() + marked_bytes * MEMORY_PER_TEXT_BYTE;
+    if is_parsed {
+        let file_bytes = document.content_length as usize;
+        memory_bytes += MAX_CONTENT_READ_MEMORY_BYTES.min(2 * file_bytes);
+        memory_bytes += estimate_parser_memory(file_bytes).min(account.get_max_bytes() / 16);
+    }
+    let mut reservation = account.try_reserve(indexed.text.len())?;
+    resize_reservation(&mut reservation, memory_bytes).await?;
+    let (readable, warning) = match is_parsed {
+        true => extract_readable_text(context, &document, excerpt_only).await?,
+        false => Default::default(),
+    };
     let may_be_incomplete = readable.is_empty() || warning != indexed.warning;
     let mark_matches = move || {
         let from_index = may_be_incomplete
             && readable.len() <= MAX_DISPLAYED_TEXT_BYTES
             && readable.len() * 2 < indexed.text.len();
         let text = if from_index { &indexed.text } else { &readable };
-        let matches = find_matches(&query, text);
-        let indexed_matches =
-            if matches.is_empty() { find_matches(&query, &indexed.text) } else { Vec::new() };
         let displayed_bytes = text.floor_char_boundary(MAX_DISPLAYED_TEXT_BYTES);
+        let matches = match excerpt_only && from_index {
+            true => Vec::new(),
+            false => find_matches(&query, &text[..displayed_bytes]),
+        };
+        let indexed_matches = if matches.is_empty() {
+            find_window_matches(&query, &indexed.text)
+        } else {
+            Vec::new()
+        };
         respond_with_json(&TextResponse {
             excerpt: match indexed_matches.is_empty() {
                 true => build_excerpt(text, &matches),
@@ -97,7 +121,35 @@ pub(crate) async fn get_text(context: &mut RequestContext, mut request: Request)
                     || may_be_incomplete && !from_index && warning.is_some() && !text.is_empty()),
         })
     };
-    state.admission.run_blocking(mark_matches).await
+    user.run_blocking(mark_matches).await
+}
+
+/// Returns the matches in one window of the folded `text`. Windows with more terms are tried first.
+fn find_window_matches(query: &Query, text: &str) -> Vec<Range<usize>> {
+    let mut finders = Vec::new();
+    query.visit_leaves(&mut |leaf| {
+        if let (Query::Term(term) | Query::Prefix(term), ..MAX_RANKED_TERMS) = (leaf, finders.len())
+        {
+            finders.push(memchr::memmem::Finder::new(term.as_bytes()));
+        }
+    });
+    let find_word_boundary = |offset| {
+        let offset = text.ceil_char_boundary(offset);
+        offset
+            + text[offset..].bytes().take(EXCERPT_BYTES).position(|byte| byte == b' ').unwrap_or(0)
+    };
+    let mut windows = Vec::from_iter((0..text.len()).step_by(WINDOW_BYTES).map(|offset| {
+        let start = if offset == 0 { 0 } else { find_word_boundary(offset) };
+        (start, &text[start..find_word_boundary(offset + WINDOW_BYTES + WINDOW_OVERLAP_BYTES)])
+    }));
+    windows.sort_by_cached_key(|(_, window)| {
+        Reverse(finders.iter().filter_map(|finder| finder.find(window.as_bytes())).count())
+    });
+    let mut results = windows.into_iter().map(|(start, window)| {
+        let matches = find_matches(query, window).into_iter();
+        Vec::from_iter(matches.map(|range| start + range.start..start + range.end))
+    });
+    results.find(|matches| !matches.is_empty()).unwrap_or_default()
 }
 
 /// Returns the text for display, and the warning of its extraction.
@@ -107,9 +159,6 @@ async fn extract_readable_text(
     excerpt_only: bool,
 ) -> Result<(String, Option<String>), ApiError> {
     let name = match &document.kind {
-        _ if excerpt_only && document.content_length > MAX_EXCERPTED_FILE_BYTES => {
-            return Ok(Default::default());
-        }
         BodyKind::Empty => return Ok(Default::default()),
         BodyKind::Text => "text.txt".to_owned(),
         BodyKind::File { name, .. } => name.clone(),
@@ -118,12 +167,19 @@ async fn extract_readable_text(
     let options = ExtractOptions {
         ocr_timeout: if excerpt_only { Duration::ZERO } else { READING_OCR_TIMEOUT },
         max_text_bytes: 2 * MAX_DISPLAYED_TEXT_BYTES,
+        keeps_overflow: false,
         ..state.extract_options.clone()
     };
     let spool =
         spool_content(state, document, |_| {}).await.map_err(ApiError::from_spool_error)??;
-    let mut extraction =
-        run_extraction(move || extract_file(spool.path(), &name, &options)).await?;
+    let mut extraction = extract_spooled_file(
+        &context.get_user_share(),
+        RequestClass::Display,
+        spool.path(),
+        name,
+        options,
+    )
+    .await?;
     extraction.text.truncate(extraction.readable_bytes);
     Ok((extraction.text, extraction.warning))
 }

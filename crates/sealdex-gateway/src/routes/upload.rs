@@ -8,14 +8,14 @@ use axum::http::{HeaderMap, header};
 use multer::{Field, Multipart};
 use sealdex_client::{Body, MemoryReservation};
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
+use sealdex_text::ExtractedText;
 use sealdex_text::limits::MAX_TEXT_BYTES;
-use sealdex_text::{ExtractedText, Extraction};
 use tempfile::NamedTempFile;
 use tokio::io::{AsyncWriteExt, BufWriter};
 use tokio_util::io::ReaderStream;
 use utoipa::ToSchema;
 
-use super::extraction::run_extraction;
+use super::extraction::{estimate_parser_memory, extract_spooled_file};
 use crate::admission::RequestClass;
 use crate::context::{GatewayState, RequestContext};
 use crate::error::ApiError;
@@ -83,29 +83,50 @@ pub(super) async fn receive_upload(
         MAX_CONTENT_UPLOAD_MEMORY_BYTES.min(4 * file.length)
             + (keyword_bytes + text_bytes) * MEMORY_PER_TEXT_BYTE
     };
-    let expected_text_bytes = file.length.min(MAX_TEXT_BYTES);
+    let expected_bytes = estimate_memory(file.length.min(MAX_TEXT_BYTES));
+    let parsing_bytes = expected_bytes + estimate_parser_memory(file.length);
+    // A larger reservation would wait until no other user holds memory.
+    let parsing_bytes = parsing_bytes.min(account.get_max_bytes() / 2).max(expected_bytes);
     // A spooled file can wait for memory at no cost, but many keywords cannot.
     let mut reservation = match keyword_bytes {
-        ..=SPOOL_BUFFER_BYTES => account.reserve(estimate_memory(expected_text_bytes)).await,
-        _ => account.try_reserve(estimate_memory(expected_text_bytes))?,
+        ..=SPOOL_BUFFER_BYTES => account.reserve(parsing_bytes).await,
+        _ => account.try_reserve(parsing_bytes)?,
     };
 
-    let (path, name) = (file.spool.path().to_owned(), file.name.clone());
-    let reader = tokio::fs::File::open(&path).await.map_err(ApiError::from_spool_error)?;
+    let path = file.spool.path();
+    let reader = tokio::fs::File::open(path).await.map_err(ApiError::from_spool_error)?;
     let options = state.extract_options.clone();
-    let extract_text = move || {
-        let Extraction { media_type, text, fields, warning, members, .. } =
-            sealdex_text::extract_file(&path, &name, &options);
-        let extracted = ExtractedText { text, fields, warning, members };
-        let (analyzer, warning) = extracted.analyze_text();
-        (media_type, extracted, analyzer.iter_words().len(), warning)
-    };
     let (extraction, content) = tokio::join!(
-        run_extraction(extract_text),
+        extract_spooled_file(
+            &permit.user,
+            RequestClass::Extraction,
+            path,
+            file.name.clone(),
+            options
+        ),
         state.client.upload_content(ReaderStream::with_capacity(reader, SPOOL_BUFFER_BYTES)),
     );
-    let (media_type, extracted, word_count, warning) = extraction?;
-    reservation.try_resize(estimate_memory(extracted.text.len()))?;
+    let mut extraction = extraction?;
+    let needed_bytes = estimate_memory(extraction.text.len());
+    match reservation.try_resize(needed_bytes) {
+        // Uploads that held their text while they waited would wait for each other.
+        Err(sealdex_client::Error::Overloaded { .. }) if keyword_bytes <= SPOOL_BUFFER_BYTES => {
+            let text = std::mem::take(&mut extraction.text);
+            tokio::fs::write(path, text).await.map_err(ApiError::from_spool_error)?;
+            drop(reservation);
+            reservation = account.reserve(needed_bytes).await;
+            extraction.text =
+                tokio::fs::read_to_string(path).await.map_err(ApiError::from_spool_error)?;
+        }
+        result => result?,
+    }
+    let media_type = std::mem::take(&mut extraction.media_type);
+    let count_words = move || {
+        let extracted = ExtractedText::from(extraction);
+        let (analyzer, warning) = extracted.analyze_text();
+        (extracted, analyzer.iter_words().len(), warning)
+    };
+    let (extracted, word_count, warning) = permit.user.run_blocking(count_words).await?;
     let body = Body::File {
         name: file.name,
         media_type,

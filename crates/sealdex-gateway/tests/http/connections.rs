@@ -119,3 +119,20 @@ async fn complete_put_applies_although_its_client_closes_at_once() {
     stream.shutdown().await.unwrap();
     assert_eq!(read_response(&mut BufReader::new(stream)).await.1["count"], PUT_COUNT);
 }
+
+/// On one thread, the client has closed before the gateway reads the requests.
+#[tokio::test]
+async fn read_is_dropped_when_its_client_closes_and_a_put_behind_it_applies() {
+    let (system, api) = start_single_server().await;
+    api.put_document("long", json!({ "text": "word ".repeat(500_000) })).await;
+    let requests = format_request("POST /v1/documents/long/text", ADMIN_KEY, r#"{"query":"word"}"#)
+        + &format_request("PUT /v1/documents/d", ADMIN_KEY, SEARCH_BODY);
+    let mut stream = std::net::TcpStream::connect(api.address).unwrap();
+    std::io::Write::write_all(&mut stream, requests.as_bytes()).unwrap();
+    drop(stream);
+    wait_until(async || api.search_ids("k").await == ["d"]).await;
+    let find_record =
+        || read_audit_records(&system).into_iter().find(|record| record["operation"] == "get_text");
+    wait_until(async || find_record().is_some()).await;
+    assert_eq!(find_record().unwrap()["status"], 408);
+}

@@ -123,3 +123,13 @@ async fn update_is_completed_and_audited_after_the_client_disconnects() {
     assert_eq!(read_audit_records(&system)[0]["status"], 200);
     assert_eq!(api.search_ids("x").await, ["a", "b"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn excerpt_of_a_large_text_has_its_only_match() {
+    let (_system, api) = start_single_server().await;
+    let filler = "notice of late rent ".repeat(125_000);
+    api.put_document("d", json!({ "text": format!("{filler}late notice {filler}") })).await;
+    let body = json!({ "query": "\"late notice\"", "excerpt_only": true });
+    let reply = api.request("POST /v1/documents/d/text").json(&body).expect_json().await;
+    assert_eq!(reply["excerpt"][1], "late notice");
+}

@@ -38,7 +38,7 @@ async fn leave_replies_unread(api: &Api, route: &str) -> Vec<TcpStream> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unread_replies_are_charged_to_their_user_alone() {
-    let (_system, admin, user) = start_with_budget(1 << 30).await;
+    let (_system, admin, user) = start_with_budget(2 << 30).await;
     let content = generate_bytes(30 << 20);
     admin.upload_file("large.bin", &content, "k").expect_json().await;
     for route in ["GET /v1/documents/large.bin/content", "GET /v1/export"] {
@@ -54,9 +54,22 @@ async fn unread_replies_are_charged_to_their_user_alone() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn body_is_charged_for_its_strings_and_not_only_for_its_bytes() {
-    let (_system, _, user) = start_with_budget(128 << 20).await;
+    let (_system, _, user) = start_with_budget(256 << 20).await;
     user.put_document("a", json!({"text": "word ".repeat(800_000)})).await;
     let request =
         user.request("PUT /v1/documents/b").json(&json!({"keywords": vec!["ab"; 800_000]}));
     request.expect_error(413, "memory_budget_bytes").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compressed_uploads_wait_for_the_memory_of_their_text() {
+    let (_system, _, user) = start_with_budget(512 << 20).await;
+    let text = "lien ".to_owned() + &" ".repeat(8 << 20) + "end";
+    let mut encoder = flate2::read::GzEncoder::new(text.as_bytes(), flate2::Compression::fast());
+    let mut file = Vec::new();
+    std::io::Read::read_to_end(&mut encoder, &mut file).unwrap();
+    let uploads =
+        (0..8).map(|number| user.upload_file(&format!("{number}.gz"), &file, "k").expect_json());
+    futures::future::join_all(uploads).await;
+    assert_eq!(user.search_ids("lien").await.len(), 8);
 }

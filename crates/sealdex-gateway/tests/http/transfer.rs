@@ -161,7 +161,7 @@ async fn atomic_import_applies_all_or_nothing_and_once() {
 async fn document_with_140_megabytes_of_keywords_is_restored() {
     let system = TestSystem::start(1).await;
     let mut config = system.build_config("gateway");
-    config.client.memory_budget_bytes = Some(8 << 30);
+    config.client.memory_budget_bytes = Some(16 << 30);
     let api = system.start_gateway_with(config).await;
     let keywords = Vec::from_iter((0..560_000).map(|number| format!("k{number:0249}")));
     api.import_lines([json!({"id": "large", "keywords": keywords})]).expect_json().await;
@@ -175,7 +175,7 @@ async fn document_with_140_megabytes_of_keywords_is_restored() {
 async fn file_that_exceeds_the_memory_of_a_restore_is_streamed() {
     let system = TestSystem::start(1).await;
     let mut config = system.build_config("gateway");
-    config.client.memory_budget_bytes = Some(512 << 20);
+    config.client.memory_budget_bytes = Some(1 << 30);
     let api = system.start_gateway_with(config).await;
     let content = generate_bytes(60 << 20);
     api.upload_file("scan.bin", &content, "file").expect_json().await;

@@ -125,6 +125,10 @@ impl Collector {
         kept
     }
 
+    pub(super) fn has_overflow(&self) -> bool {
+        !self.overflow.is_empty()
+    }
+
     fn add_warning(&mut self, mut warning: String) {
         if warning.len() > MAX_WARNING_BYTES {
             // The location is at the start, and the cause at the end.

@@ -21,3 +21,5 @@ pub(super) const MIN_PICTURE_PIXELS: u64 = 60_000;
 pub(super) const MIN_LEGIBLE_SIDE_PIXELS: u32 = 8;
 /// Concurrent OCR processes for one file.
 pub(super) const MAX_OCR_PROCESSES: usize = 4;
+/// CPU time for the OCR of one image.
+pub(super) const MAX_IMAGE_OCR_TIME: std::time::Duration = std::time::Duration::from_secs(600);

@@ -35,6 +35,7 @@ mod worker;
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use collector::Collector;
@@ -42,25 +43,30 @@ pub use collector::Extraction;
 use error::{ExtractError, Result};
 use event::Event;
 use format::Format;
+pub use ocr::AcquireOcrPermit;
 use ocr::OcrQueue;
 use process::Task;
 pub use process::WORKER_SUBCOMMAND;
 pub use worker::run_extraction_worker;
 
 /// Isolation and limits of one extraction.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub struct ExtractOptions {
     /// A program that calls [`run_extraction_worker`] when given [`WORKER_SUBCOMMAND`].
     ///
     /// With `None`, there is no OCR, and parsers run unconfined in the calling process, which a
     /// malformed file can abort. The `sealdex` binary always passes its own path.
     pub worker_program: Option<PathBuf>,
-    /// Time after which the parser process is killed.
+    /// Time after which the parser process is killed. Waiting for a CPU does not count.
     pub timeout: Duration,
-    /// Time for the OCR of all images in the file. Zero disables OCR.
+    /// CPU time for the OCR of all images in the file. Zero disables OCR.
     pub ocr_timeout: Duration,
     /// Size of the text after which only distinct words are kept, with a warning.
     pub max_text_bytes: usize,
+    /// With `false`, the parser process is stopped at `max_text_bytes` instead.
+    pub keeps_overflow: bool,
+    /// Limits the OCR processes of all files together.
+    pub acquire_ocr_permit: AcquireOcrPermit,
 }
 
 impl Default for ExtractOptions {
@@ -68,8 +74,10 @@ impl Default for ExtractOptions {
         Self {
             worker_program: None,
             timeout: Duration::from_secs(120),
-            ocr_timeout: Duration::from_secs(20 * 60),
+            ocr_timeout: Duration::from_secs(4 * 3600),
             max_text_bytes: crate::limits::MAX_TEXT_BYTES,
+            keeps_overflow: true,
+            acquire_ocr_permit: Arc::new(|| Some(Box::new(()))),
         }
     }
 }
@@ -112,12 +120,19 @@ fn read_file(
         (_, Some(program)) => {
             let has_ocr = !options.ocr_timeout.is_zero() && ocr::get_tesseract_task().is_some();
             let task = Task::Parse { format, has_ocr };
-            let mut queue = OcrQueue::new(program, options.ocr_timeout, collector);
-            let result = process::run_worker(program, task, options.timeout, file, |line| {
+            let mut queue =
+                OcrQueue::new(program, options.ocr_timeout, &options.acquire_ocr_permit, collector);
+            let mut timeout = options.timeout;
+            let result = process::run_worker(program, task, &mut timeout, file, |line| {
                 let event = serde_json::from_slice(line);
                 queue.push_event(event.map_err(|_| ExtractError::ParserFailed {
                     reason: "incomplete output".into(),
                 })?);
+                if !options.keeps_overflow && queue.collector.has_overflow() {
+                    return Err(ExtractError::TooLarge {
+                        limit_bytes: options.max_text_bytes as u64,
+                    });
+                }
                 Ok(())
             });
             queue.drain_entries(0);

@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 use std::env;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::OnceLock;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use super::collector::Collector;
 use super::error::{ExtractError, Result};
 use super::event::{Event, Image, ImageRole};
-use super::limits::{MAX_MEMBER_BYTES, MAX_OCR_PROCESSES};
+use super::limits::{MAX_IMAGE_OCR_TIME, MAX_MEMBER_BYTES, MAX_OCR_PROCESSES};
 use super::process::{Task, run_worker};
 use super::readings::KnownPhrases;
 
@@ -26,6 +26,35 @@ const MAX_QUEUED_EVENTS: usize = 64;
 const LIBRARY_PATHS: [&str; 6] =
     ["/lib", "/lib64", "/usr/lib", "/usr/lib64", "/usr/local/lib", "/etc/ld.so.cache"];
 
+/// Blocks until an OCR process may start, and returns what it holds. `None` skips the image.
+pub type AcquireOcrPermit = Arc<dyn Fn() -> Option<Box<dyn Send>> + Send + Sync>;
+
+/// What the OCR threads of one file share.
+struct Recognizer {
+    worker_program: PathBuf,
+    acquire_permit: AcquireOcrPermit,
+    remaining_time: Mutex<Duration>,
+}
+
+impl Recognizer {
+    /// Returns the standard error of tesseract.
+    fn run_task(&self, task: Task, image: &[u8], recognition: &mut Recognition) -> Result<String> {
+        let lock_time = || self.remaining_time.lock().expect("no holder panics");
+        let permit = (self.acquire_permit)();
+        let timeout = MAX_IMAGE_OCR_TIME.min(*lock_time());
+        if permit.is_none() || timeout.is_zero() {
+            return Err(ExtractError::Timeout(timeout));
+        }
+        let mut unused = timeout;
+        let result = run_worker(&self.worker_program, task, &mut unused, image, |row| {
+            recognition.add_row(row)
+        });
+        let mut remaining = lock_time();
+        *remaining = remaining.saturating_sub(timeout - unused);
+        result
+    }
+}
+
 enum Entry {
     Ready(Event),
     Running(JoinHandle<Vec<Event>>),
@@ -33,9 +62,8 @@ enum Entry {
 
 /// Recognizes several images at once, and passes all events on in their original order.
 pub(super) struct OcrQueue<'a> {
-    worker_program: &'a Path,
-    collector: &'a mut Collector,
-    deadline: Instant,
+    recognizer: Arc<Recognizer>,
+    pub collector: &'a mut Collector,
     entries: VecDeque<Entry>,
     running_count: usize,
 }
@@ -44,10 +72,15 @@ impl<'a> OcrQueue<'a> {
     pub(super) fn new(
         worker_program: &'a Path,
         timeout: Duration,
+        acquire_permit: &AcquireOcrPermit,
         collector: &'a mut Collector,
     ) -> Self {
-        let deadline = Instant::now() + timeout;
-        Self { worker_program, collector, deadline, entries: VecDeque::new(), running_count: 0 }
+        let recognizer = Arc::new(Recognizer {
+            worker_program: worker_program.to_owned(),
+            acquire_permit: acquire_permit.clone(),
+            remaining_time: Mutex::new(timeout),
+        });
+        Self { recognizer, collector, entries: VecDeque::new(), running_count: 0 }
     }
 
     pub(super) fn push_event(&mut self, event: Event) {
@@ -55,9 +88,8 @@ impl<'a> OcrQueue<'a> {
             Event::Image(image) => {
                 self.drain_entries(MAX_OCR_PROCESSES - 1);
                 self.running_count += 1;
-                let program = self.worker_program.to_owned();
-                let deadline = self.deadline;
-                Entry::Running(thread::spawn(move || recognize_image(&program, image, deadline)))
+                let recognizer = self.recognizer.clone();
+                Entry::Running(thread::spawn(move || recognize_image(&recognizer, image)))
             }
             event => Entry::Ready(event),
         };
@@ -86,7 +118,7 @@ impl<'a> OcrQueue<'a> {
     }
 }
 
-fn recognize_image(worker_program: &Path, image: Image, deadline: Instant) -> Vec<Event> {
+fn recognize_image(recognizer: &Recognizer, image: Image) -> Vec<Event> {
     let mut recognition = Recognition::default();
     let result = get_tesseract_task().ok_or(ExtractError::OcrUnavailable).and_then(|mut task| {
         if let (Task::Execute { arguments, .. }, ImageRole::SmallPicture) = (&mut task, image.role)
@@ -94,8 +126,7 @@ fn recognize_image(worker_program: &Path, image: Image, deadline: Instant) -> Ve
             // One block of text. The analysis of a page's layout discards a lone word.
             arguments.extend(["--psm", "6"].map(str::to_owned));
         }
-        let timeout = deadline.saturating_duration_since(Instant::now());
-        run_worker(worker_program, task, timeout, &image.bytes[..], |row| recognition.add_row(row))
+        recognizer.run_task(task, &image.bytes, &mut recognition)
     });
     let Recognition { text, has_page, word_count, uncertain_count } = recognition;
     let warning = match result {

@@ -19,6 +19,8 @@ pub const WORKER_SUBCOMMAND: &str = "extract-text";
 /// Detects a binary that was replaced while the gateway was running.
 pub(super) const PROTOCOL_VERSION: u8 = 3;
 
+const SAMPLING_INTERVAL: Duration = Duration::from_millis(50);
+
 /// The longest line holds an image in base64.
 const MAX_LINE_BYTES: u64 = MAX_MEMBER_BYTES * 3 / 2;
 
@@ -37,15 +39,16 @@ pub(super) enum Task {
     Execute { program: PathBuf, arguments: Vec<String>, readable_paths: Vec<PathBuf> },
 }
 
-/// Runs `task` on `input` in a new process of `program`. Time in `consume_line` is not counted.
-/// Returns the beginning of its standard error.
+/// Runs `task` on `input` in a new process of `program`. Returns the beginning of its standard error.
+/// Subtracts its running time from `remaining`, without the time in `consume_line`.
 pub(super) fn run_worker(
     program: &Path,
     task: Task,
-    timeout: Duration,
+    remaining: &mut Duration,
     mut input: impl Read + Send,
     mut consume_line: impl FnMut(&[u8]) -> Result,
 ) -> Result<String> {
+    let timeout = *remaining;
     let request = WorkerRequest { version: PROTOCOL_VERSION, task, timeout };
     let mut child = Command::new(program)
         .arg(WORKER_SUBCOMMAND)
@@ -81,15 +84,24 @@ pub(super) fn run_worker(
                 }
             }
         });
-        let mut remaining = timeout;
+        let mut cpu_time = Duration::ZERO;
         let mut forward_lines = || loop {
             let start = Instant::now();
-            let line = line_receiver.recv_timeout(remaining);
-            remaining = remaining.saturating_sub(start.elapsed());
+            let line = line_receiver.recv_timeout(SAMPLING_INTERVAL);
+            let mut elapsed = start.elapsed();
+            if line.is_err()
+                && let Some((is_runnable, total)) = read_cpu_time(child.id())
+            {
+                let used = total.saturating_sub(std::mem::replace(&mut cpu_time, total));
+                // A busy machine must not make a file unreadable, but a blocked process has to end.
+                elapsed = if is_runnable { elapsed.min(used) } else { elapsed };
+            }
+            *remaining = remaining.saturating_sub(elapsed);
             match line {
-                Ok(line) => consume_line(&line)?,
-                Err(RecvTimeoutError::Timeout) => return Err(ExtractError::Timeout(timeout)),
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                _ if remaining.is_zero() => return Err(ExtractError::Timeout(timeout)),
+                Ok(line) => consume_line(&line)?,
+                Err(RecvTimeoutError::Timeout) => {}
             }
         };
         let result = forward_lines();
@@ -104,6 +116,16 @@ pub(super) fn run_worker(
             _ => Ok(message),
         }
     })
+}
+
+/// Returns whether a process is runnable, and its CPU time. Only Linux reports them.
+fn read_cpu_time(process_id: u32) -> Option<(bool, Duration)> {
+    const MILLIS_PER_TICK: u64 = 10;
+    let status = std::fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
+    let mut fields = status.rsplit_once(") ")?.1.split(' ');
+    let is_runnable = fields.next()? == "R";
+    let ticks: u64 = fields.skip(10).take(2).filter_map(|field| field.parse::<u64>().ok()).sum();
+    Some((is_runnable, Duration::from_millis(ticks * MILLIS_PER_TICK)))
 }
 
 fn check_status(status: ExitStatus, stderr: &[u8]) -> Result<String> {

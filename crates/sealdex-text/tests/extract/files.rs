@@ -159,6 +159,33 @@ fn keeps_the_text_that_precedes_a_worker_timeout() {
 }
 
 #[test]
+fn worker_is_stopped_at_the_text_limit_on_request() {
+    let options = ExtractOptions {
+        worker_program: Some(
+            concat!(env!("CARGO_MANIFEST_DIR"), "/tests/hanging-worker.sh").into(),
+        ),
+        timeout: Duration::from_secs(10),
+        max_text_bytes: 7,
+        keeps_overflow: false,
+        ..ExtractOptions::default()
+    };
+    assert_warns(&extract_with_options("a.pdf", LEASE_PDF, &options), "limit of 7 bytes");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn waiting_for_a_cpu_does_not_count_toward_the_timeout() {
+    let options = ExtractOptions {
+        worker_program: Some(
+            concat!(env!("CARGO_MANIFEST_DIR"), "/tests/starved-worker.sh").into(),
+        ),
+        timeout: Duration::from_secs(2),
+        ..ExtractOptions::default()
+    };
+    assert_phrases(&extract_with_options("a.pdf", LEASE_PDF, &options), &["finished"], &[]);
+}
+
+#[test]
 fn returns_the_text_and_fields_of_a_message() {
     let extraction = extract_bytes("mail.eml", build_email(&[]));
     assert_eq!(extraction.fields.from, ["Renée <renee@acme.example>"]);

@@ -125,7 +125,8 @@ impl Importer {
     /// Returns the bytes of documents that the import keeps in memory while it receives them.
     pub fn get_buffer_bytes(&self) -> usize {
         let max_bytes = SPILL_BYTES.min(self.indexer.config.import_chunk_bytes) as usize;
-        max_bytes.min(self.indexer.cluster.memory.get_total_bytes() / 64)
+        max_bytes
+            .min(self.indexer.cluster.memory.get_share_bytes(crate::MemoryShare::Requests) / 32)
     }
 
     /// Each streamed content keeps a session open until it is published.
