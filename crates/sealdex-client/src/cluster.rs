@@ -72,6 +72,7 @@ impl Cluster {
         cluster.spawn_task(cluster.clone().run_audits());
         cluster.spawn_task(cluster.clone().run_checkpoints());
         cluster.spawn_task(cluster.clone().run_shared_barriers());
+        cluster.spawn_task(cluster.clone().run_downloads());
         cluster.spawn_task(cluster.clone().run_garbage_collection());
         cluster.spawn_task(cluster.clone().run_object_audits());
         let guard = cluster.shutdown.clone().drop_guard();

@@ -41,6 +41,8 @@ pub const OBJECT_BYTES: usize = 32 << 20;
 pub const MAX_OBJECT_BYTES: usize = OBJECT_BYTES + OBJECT_BYTES / 32;
 /// Bytes in a frame between two processes.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
+/// Bytes of commands in the reply to a barrier's sync, of which a gateway has many in flight.
+pub const MAX_SYNC_BYTES: usize = 512 << 10;
 /// Bytes of records in the tail, above which updates are refused until a seal.
 pub const MAX_TAIL_BYTES: u64 = 96 << 20;
 /// Sessions that are open at once.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::chain::{ChainHead, CheckpointedLog, Digest};
 use crate::command::Rejection;
 pub use crate::ids::Role;
+use crate::limits::MAX_SYNC_BYTES;
 use crate::proposal::{Origin, Proposal};
 use crate::storage_message::{StorageRequest, StorageResponse};
 use crate::{EntryId, KeyFingerprint, SegmentId, ServerAddress, ServerId};
@@ -44,6 +45,8 @@ pub enum Request {
     DeposeLeader(u16),
     /// Like `Sync`, but any server answers, for its own applied state. It sends no whole state.
     GetCommands { after_index: u64 },
+    /// Like `Sync`, without its limit on the reply's size. A gateway sends one at a time.
+    DownloadBacklog { after_index: u64 },
 }
 
 impl Request {
@@ -53,6 +56,7 @@ impl Request {
             Self::Evaluate(_)
             | Self::Sync { .. }
             | Self::GetCommands { .. }
+            | Self::DownloadBacklog { .. }
             | Self::Purge { .. }
             | Self::ReportHead(_)
             | Self::GetDigest { .. }
@@ -228,4 +232,6 @@ pub enum ServerError {
     InvalidRequest { reason: String },
     #[error("internal error: {reason}")]
     Internal { reason: String },
+    #[error("the missing commands exceed {MAX_SYNC_BYTES} bytes and must be downloaded first")]
+    BacklogTooLarge,
 }

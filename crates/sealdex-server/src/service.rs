@@ -169,7 +169,10 @@ impl Handler for Service {
         Ok(match request {
             Request::Evaluate(requests) => self.evaluate_requests(lane, requests).await,
             Request::Sync { after_index } => {
-                Response::Synced(self.log.get_handle()?.get_changes(after_index)?)
+                Response::Synced(self.log.get_handle()?.get_changes(after_index, false)?)
+            }
+            Request::DownloadBacklog { after_index } => {
+                Response::Synced(self.log.get_handle()?.get_changes(Some(after_index), true)?)
             }
             Request::GetCommands { after_index } => {
                 Response::Synced(self.log.get_handle()?.get_commands(after_index)?)

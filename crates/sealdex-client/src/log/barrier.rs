@@ -51,7 +51,13 @@ impl Cluster {
         let barrier = async move {
             let Some((running, result)) = started else { return self.run_read_barrier().await };
             self.drive_barrier(
-                BarrierOptions { running, contacted, replies, awaited_index: None },
+                BarrierOptions {
+                    running,
+                    contacted,
+                    replies,
+                    awaited_index: None,
+                    is_download: false,
+                },
                 result,
             )
             .await
@@ -87,7 +93,13 @@ impl Cluster {
             self.spawn_task(async move {
                 let (running, result) = cluster.log.barriers.begin_barrier(Freshness::Committed);
                 let replies = mpsc::channel(1).1;
-                let options = BarrierOptions { running, contacted: &[], replies, awaited_index };
+                let options = BarrierOptions {
+                    running,
+                    contacted: &[],
+                    replies,
+                    awaited_index,
+                    is_download: false,
+                };
                 _ = cluster.drive_barrier(options, result).await;
                 drop(end_sender);
             });

@@ -1,6 +1,7 @@
 //! Sends the requests of one barrier, and follows the steps that its [`BarrierState`] chooses.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -13,13 +14,14 @@ use sealdex_transport::Lane;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use super::barrier_queue::{BarrierReceiver, RunningBarrier};
+use super::barrier_queue::{BarrierReceiver, Freshness, RunningBarrier};
 use super::barrier_state::{BarrierState, Step};
 use super::head_reports::REPORT_INTERVAL;
 use super::verified_sync::VerifiedSync;
 use crate::cluster::{Cluster, OPERATION_TIMEOUT, POLL_INTERVAL};
 use crate::{Error, Result};
 
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A barrier that takes longer requests an audit of the leader.
 const AUDIT_DELAY: Duration = Duration::from_millis(400);
@@ -31,6 +33,8 @@ pub(super) struct BarrierOptions<'a> {
     /// The witnesses wait for the commit of this index, which saves a second round trip.
     pub awaited_index: Option<u64>,
     pub running: RunningBarrier<'a>,
+    /// Whether the leader's reply may have any size.
+    pub is_download: bool,
 }
 
 enum Reply {
@@ -45,6 +49,7 @@ struct BarrierCalls<'a> {
     cluster: &'a Cluster,
     state: BarrierState,
     deadline: Instant,
+    is_download: bool,
     calls: FuturesUnordered<BoxFuture<'a, Reply>>,
     is_syncing: bool,
     /// The servers whose witness has been requested and has not arrived.
@@ -77,10 +82,32 @@ impl Cluster {
         }
     }
 
+    /// Runs the barriers that fetch a large backlog, one at a time and each to its end. Concurrent
+    /// copies would fill the connection, so that none arrives before its timeout.
+    pub async fn run_downloads(self: Arc<Self>) {
+        loop {
+            self.log.download_requested.notified().await;
+            let (running, _) = self.log.barriers.begin_barrier(Freshness::Committed);
+            let replies = mpsc::channel(1).1;
+            let mut options = BarrierOptions {
+                running,
+                contacted: &[],
+                replies,
+                awaited_index: None,
+                is_download: true,
+            };
+            let result = self.retry_barrier(&mut options).await;
+            options.running.publish_result(&result);
+        }
+    }
+
     async fn retry_barrier(&self, options: &mut BarrierOptions<'_>) -> Result<()> {
         let start_time = Instant::now();
         loop {
-            match BarrierCalls::new(self, start_time).run_attempt(options, start_time).await {
+            match BarrierCalls::new(self, start_time, options.is_download)
+                .run_attempt(options, start_time)
+                .await
+            {
                 Ok(ControlFlow::Break(())) => return Ok(()),
                 Ok(ControlFlow::Continue(())) => {}
                 Err(error @ Error::WrongMasterKey) => return Err(error),
@@ -100,7 +127,8 @@ impl Cluster {
 }
 
 impl<'a> BarrierCalls<'a> {
-    fn new(cluster: &'a Cluster, start_time: Instant) -> Self {
+    fn new(cluster: &'a Cluster, start_time: Instant, is_download: bool) -> Self {
+        let timeout = if is_download { DOWNLOAD_TIMEOUT } else { OPERATION_TIMEOUT };
         let log = &cluster.log;
         Self {
             cluster,
@@ -110,7 +138,8 @@ impl<'a> BarrierCalls<'a> {
                 &log.peers.heads.lock(),
             ),
             // The last attempt needs time to report its own failure.
-            deadline: (start_time + OPERATION_TIMEOUT).max(Instant::now() + AUDIT_DELAY),
+            deadline: (start_time + timeout).max(Instant::now() + AUDIT_DELAY),
+            is_download,
             calls: FuturesUnordered::new(),
             is_syncing: false,
             probed_servers: Vec::new(),
@@ -258,7 +287,9 @@ impl<'a> BarrierCalls<'a> {
 
     fn request_sync(&mut self) {
         self.is_syncing = true;
-        self.calls.push(self.cluster.fetch_changes(self.deadline).map(Reply::Leader).boxed());
+        self.calls.push(
+            self.cluster.fetch_changes(self.deadline, self.is_download).map(Reply::Leader).boxed(),
+        );
     }
 
     fn request_witness(&mut self, member: Member, awaited_index: Option<u64>) {

@@ -41,10 +41,12 @@ impl Cluster {
                 }
             }
         };
+        let is_download = matches!(request, Request::DownloadBacklog { .. });
+        let lane = if is_download { Lane::Large } else { Lane::Interactive };
         let remaining = deadline.saturating_duration_since(Instant::now());
         let result = tokio::select! {
             biased;
-            result = self.connections.call(&address, Lane::Interactive, request, remaining) => result,
+            result = self.connections.call(&address, lane, request, remaining) => result,
             () = wait_for_change => Err(CallError::Timeout),
         };
         if let Err(CallError::Server(ServerError::NotLeader { .. })) = result {

@@ -113,7 +113,8 @@ impl Cluster {
         let before = self.poll_digests(&self.get_membership(), 0).await;
         let mut audited = None;
         for remaining_count in (0..COMPARISON_COUNT).rev() {
-            let Ok(sync) = self.fetch_changes(Instant::now() + OPERATION_TIMEOUT).await else {
+            let Ok(sync) = self.fetch_changes(Instant::now() + OPERATION_TIMEOUT, false).await
+            else {
                 return self.depose_silent_leader(&before).await;
             };
             let Witness { server, head, .. } = sync.leader;

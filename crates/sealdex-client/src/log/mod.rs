@@ -56,6 +56,8 @@ pub(crate) struct Log {
     head_file: HeadFile,
     /// Notified by a barrier that finds no confirmed leader.
     report_requested: Notify,
+    /// Notified by a barrier whose backlog is too large for a sync.
+    download_requested: Notify,
     leader: leader_state::LeaderLocator,
 }
 
@@ -74,6 +76,7 @@ impl Log {
             voter_sets: Mutex::default(),
             head_file,
             report_requested: Notify::new(),
+            download_requested: Notify::new(),
             leader: Default::default(),
         }
     }

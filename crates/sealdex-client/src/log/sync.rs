@@ -2,8 +2,8 @@
 
 use sealdex_protocol::EntryId;
 use sealdex_protocol::chain::LogState;
-use sealdex_protocol::message::{Changes, Request, Response, SyncReply, Witness};
-use sealdex_transport::Lane;
+use sealdex_protocol::message::{Changes, Request, Response, ServerError, SyncReply, Witness};
+use sealdex_transport::{CallError, Lane};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -18,8 +18,13 @@ const MAX_INLINE_COMMANDS: usize = 1024;
 const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Cluster {
-    /// Returns a verified reply of a server that considers itself the leader.
-    pub(super) async fn fetch_changes(&self, deadline: Instant) -> Result<VerifiedSync> {
+    /// Returns a verified reply of a server that considers itself the leader. Unless `is_download`,
+    /// it leaves a large backlog to [`Self::run_downloads`].
+    pub(super) async fn fetch_changes(
+        &self,
+        deadline: Instant,
+        is_download: bool,
+    ) -> Result<VerifiedSync> {
         loop {
             let _download = match self.has_state() {
                 true => None,
@@ -27,7 +32,11 @@ impl Cluster {
             };
             let is_adoption_known = self.log.has_refused_adoption.load(Ordering::Relaxed);
             let after_index = self.has_state().then(|| self.get_index());
-            let cause = match self.call_leader(&Request::Sync { after_index }, deadline).await {
+            let request = match after_index {
+                Some(after_index) if is_download => Request::DownloadBacklog { after_index },
+                _ => Request::Sync { after_index },
+            };
+            let cause = match self.call_leader(&request, deadline).await {
                 Ok((number, Response::Synced(reply))) => {
                     if after_index.is_none()
                         && let Changes::State(log) = &reply.changes
@@ -46,7 +55,12 @@ impl Cluster {
                     }
                 }
                 Ok((number, _)) => self.describe_and_report(number, &Violation::MalformedReply),
-                Err(error) => error.to_string(),
+                Err(error) => {
+                    if error == CallError::Server(ServerError::BacklogTooLarge) {
+                        self.log.download_requested.notify_one();
+                    }
+                    error.to_string()
+                }
             };
             if Instant::now() >= deadline {
                 return Err(Error::Unavailable {

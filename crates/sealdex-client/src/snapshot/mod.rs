@@ -65,7 +65,7 @@ pub(crate) struct Snapshots {
     /// Counts the changes between snapshots without and with outdated documents.
     outdated_change_count: AtomicU64,
     /// Held while the changes to `current` are loaded and applied.
-    advancing: Mutex<()>,
+    pub advancing: Mutex<()>,
     /// Never held across I/O.
     current: RwLock<Snapshot>,
 }

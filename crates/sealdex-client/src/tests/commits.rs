@@ -1,5 +1,8 @@
 //! Commands that were prepared against one state and arrive after it has changed.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use sealdex_protocol::message::Response;
 use std::sync::Arc;
 
 use sealdex_protocol::catalog::{Envelope, ObjectLayout};
@@ -129,4 +132,39 @@ async fn object_survives_an_uncommitted_encoding_and_the_loss_of_a_minority() {
     servers.stop_server(0).await;
     servers.stop_server(1).await;
     assert_eq!(read_data().await.unwrap(), expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_barriers_do_not_each_download_a_large_backlog() {
+    const SETTING_COUNT: u64 = 40;
+    let (servers, writer) = start_cluster(1).await;
+    let reader = create_passive_client(&servers);
+    reader.synchronize().await.unwrap();
+    for version in 0..SETTING_COUNT {
+        assert!(writer.put_setting("large", version, &[0; 30_000]).await.unwrap());
+    }
+    let download_count = Arc::new(AtomicUsize::new(0));
+    let shared_count = download_count.clone();
+    servers.set_interceptor(
+        0,
+        Some(Arc::new(move |_| {
+            let download_count = shared_count.clone();
+            Box::new(move |result| {
+                if let Ok(Response::Synced(reply)) = result
+                    && sealdex_protocol::codec::encode(reply).len() > 1_000_000
+                    && download_count.fetch_add(1, Ordering::Relaxed) == 0
+                {
+                    // The other barriers begin during the first transfer.
+                    std::thread::sleep(Duration::from_millis(500));
+                }
+            })
+        })),
+    );
+    let barriers = (0..20).map(async |index| {
+        tokio::time::sleep(Duration::from_millis(20 * index)).await;
+        reader.synchronize().await.unwrap();
+        assert_eq!(reader.get_setting_version("large"), SETTING_COUNT);
+    });
+    futures::future::join_all(barriers).await;
+    assert_eq!(download_count.load(Ordering::Relaxed), 1);
 }

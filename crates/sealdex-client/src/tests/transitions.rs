@@ -88,7 +88,7 @@ async fn delete_that_names_a_merged_run_ends_the_transition() {
 #[tokio::test(flavor = "multi_thread")]
 async fn import_is_visible_at_once_even_if_a_merge_follows_it() {
     let fixture = Fixture::start().await;
-    let paused_snapshot = fixture.reader.0.snapshots.lock_cached_snapshot().await;
+    let paused_snapshot = fixture.reader.0.snapshots.advancing.lock().await;
     import_documents(&fixture.writer, vec![create_document("d0", "other")]).await;
     fixture.merge_runs().await;
     fixture.reader.synchronize().await.unwrap();
@@ -99,7 +99,7 @@ async fn import_is_visible_at_once_even_if_a_merge_follows_it() {
 #[tokio::test(flavor = "multi_thread")]
 async fn seal_of_updates_that_the_reader_missed_is_visible_at_once() {
     let fixture = Fixture::start().await;
-    let paused_snapshot = fixture.reader.0.snapshots.lock_cached_snapshot().await;
+    let paused_snapshot = fixture.reader.0.snapshots.advancing.lock().await;
     fixture.writer.delete_document("d0").await.unwrap();
     fixture.writer.seal().await.unwrap();
     fixture.reader.synchronize().await.unwrap();

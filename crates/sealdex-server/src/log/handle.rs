@@ -120,10 +120,18 @@ impl LogHandle {
         *self.0.deposed_leader.lock() = Some((number, Instant::now() + period));
     }
 
-    /// Answers `Request::Sync` without a message to the Raft core.
-    pub(crate) fn get_changes(&self, after_index: Option<u64>) -> Result<SyncReply, ServerError> {
+    /// Answers `Request::Sync`, or `Request::DownloadBacklog` if `is_download`, without
+    /// a message to the Raft core.
+    pub(crate) fn get_changes(
+        &self,
+        after_index: Option<u64>,
+        is_download: bool,
+    ) -> Result<SyncReply, ServerError> {
         let term = self.0.get_leader_term().ok_or_else(|| self.0.create_redirect())?;
         let applied = self.0.machine.applied.read();
+        if let Some(index) = after_index.filter(|_| !is_download) {
+            applied.check_backlog(index)?;
+        }
         Ok(SyncReply {
             leader: self.create_witness(term, Some(self.server_id().number), &applied),
             voter_sets: applied.voter_sets.clone(),
@@ -135,9 +143,8 @@ impl LogHandle {
     pub(crate) fn get_commands(&self, after_index: u64) -> Result<SyncReply, ServerError> {
         let (term, leader) = self.0.get_followed_leader();
         let applied = self.0.machine.applied.read();
-        let changes = applied.get_commands(after_index).ok_or_else(|| ServerError::NotReady {
-            reason: format!("the commands after index {after_index} are no longer kept"),
-        })?;
+        applied.check_backlog(after_index)?;
+        let changes = applied.get_changes(Some(after_index));
         Ok(SyncReply {
             leader: self.create_witness(term, leader, &applied),
             voter_sets: applied.voter_sets.clone(),

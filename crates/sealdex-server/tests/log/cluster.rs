@@ -71,7 +71,12 @@ impl Cluster {
                 _ = self.call_server(index, Request::ReportHead(head)).await;
             }
             witnesses.extend(self.get_witness(index).await);
-            let response = self.call_server(index, Request::Sync { after_index }).await;
+            let mut response = self.call_server(index, Request::Sync { after_index }).await;
+            if let (Err(CallError::Server(ServerError::BacklogTooLarge)), Some(after_index)) =
+                (&response, after_index)
+            {
+                response = self.call_server(index, Request::DownloadBacklog { after_index }).await;
+            }
             if let Ok(Response::Synced(reply)) = response {
                 replies.push(reply);
             }

@@ -9,7 +9,7 @@ use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::chain::{ChainHead, CheckpointedLog, HashedProposal, LogState};
 use sealdex_protocol::codec::{self, DecodeError};
 use sealdex_protocol::command::{Command, Rejection};
-use sealdex_protocol::message::Changes;
+use sealdex_protocol::message::{Changes, ServerError};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::Format5State;
 use sealdex_protocol::{ServerId, SessionId};
@@ -92,13 +92,16 @@ impl Applied {
 
     /// Returns what brings a copy of the state at `after_index` up to date.
     pub fn get_changes(&self, after_index: Option<u64>) -> Changes {
-        let commands = after_index.and_then(|index| self.get_commands(index));
+        let commands = after_index.and_then(|index| self.history.get_commands(&self.state, index));
         commands.unwrap_or_else(|| Changes::State(Box::new(self.history.export_log(&self.state))))
     }
 
-    /// Returns the commands after `after_index`, if they are still kept.
-    pub fn get_commands(&self, after_index: u64) -> Option<Changes> {
-        self.history.get_commands(&self.state, after_index)
+    /// Fails unless the changes after `after_index` are a few commands.
+    pub fn check_backlog(&self, after_index: u64) -> Result<(), ServerError> {
+        self.history
+            .fits_in_sync(&self.state, after_index)
+            .then_some(())
+            .ok_or(ServerError::BacklogTooLarge)
     }
 
     fn apply_proposal(&mut self, proposal: &Proposal) -> Result<u64, Rejection> {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use sealdex_protocol::chain::{CheckpointedLog, Digest, HashedProposal, LogState};
 use sealdex_protocol::command::{Checkpoint, Command, Rejection};
+use sealdex_protocol::limits::MAX_SYNC_BYTES;
 use sealdex_protocol::message::Changes;
 use sealdex_protocol::proposal::Proposal;
 
@@ -42,6 +43,13 @@ impl History {
         let base = self.base.as_ref().unwrap_or(state).clone();
         let offset = self.find_offset(state, base.index).expect("commands after the base are kept");
         CheckpointedLog { base, proposals: self.list_proposals(offset) }
+    }
+
+    /// Whether the commands after `after_index` are kept, and have at most [`MAX_SYNC_BYTES`].
+    pub fn fits_in_sync(&self, state: &LogState, after_index: u64) -> bool {
+        let Some(offset) = self.find_offset(state, after_index) else { return false };
+        let mut sizes = self.commands.range(offset..).map(|(_, hashed)| hashed.count_bytes());
+        sizes.try_fold(MAX_SYNC_BYTES, usize::checked_sub).is_some()
     }
 
     pub fn get_commands(&self, state: &LogState, after_index: u64) -> Option<Changes> {
