@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::batch::{ExecutedSearch, SearchContext};
 use super::plan::PlannedSearch;
@@ -19,6 +19,9 @@ const MAX_CONCURRENT_BATCHES: usize = 128;
 /// A batch starts when the previous one ends, or after this long for each server in the cluster.
 /// That bounds the message rate of a gateway at any cluster size.
 const BATCH_INTERVAL_PER_SERVER: Duration = Duration::from_micros(100);
+/// A batch calls most servers, so on a fast network the next one waits although it has ended
+/// (`journal/shared-barriers.md`).
+const MIN_SPACING_PER_20_SERVERS: Duration = Duration::from_millis(1);
 
 /// After a batch of this many searches, the interval doubles: under load, fewer messages gain more
 /// than an earlier start.
@@ -97,8 +100,13 @@ pub(super) async fn dispatch_batches(
             }
             drop(permit);
         });
+        let spacing = MIN_SPACING_PER_20_SERVERS * (server_count / 20);
+        let next_start_time = Instant::now() + spacing;
         if !is_full && !is_sparse {
             _ = timeout(interval, batch).await;
+        }
+        if !is_full && !spacing.is_zero() && Instant::now() < next_start_time {
+            sleep_until(next_start_time).await;
         }
     }
 }
