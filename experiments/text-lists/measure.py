@@ -119,6 +119,12 @@ class Cluster:
         )
 
 
+def count_text_bytes(segment: Path) -> float:
+    """Return the size of the text blocks with their checksums, from the last field of the header."""
+    with segment.open("rb") as file:
+        return int.from_bytes(file.read(60)[-4:], "little") * 256 * 64 / 60
+
+
 def load_documents(cluster: Cluster, directory: Path, arguments: argparse.Namespace) -> None:
     if arguments.generate:
         command = [arguments.binary, "bench", "load", "--text-file", arguments.documents]
@@ -132,7 +138,8 @@ def load_documents(cluster: Cluster, directory: Path, arguments: argparse.Namesp
     paths = [path for path in directory.rglob("*") if "segment" in str(path) and path.is_file()]
     print(
         f"import: {cluster.get_cpu_seconds():.1f} CPU seconds, gateway peak {peak_mebibytes} MiB, "
-        f"{len(paths)} segment files of {sum(path.stat().st_size for path in paths) / 1e6:.1f} MB"
+        f"{len(paths)} segment files of {sum(path.stat().st_size for path in paths) / 1e6:.1f} MB, "
+        f"text lists {sum(map(count_text_bytes, paths)) / 1e6:.1f} MB"
     )
 
 
