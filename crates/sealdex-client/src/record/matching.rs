@@ -53,9 +53,12 @@ impl Record {
                     iter_terms().any(|stored| stored == term.as_bytes())
                 }
             }),
-            Query::Prefix(prefix) => words
-                .iter()
-                .any(|word| word.starts_with(prefix.as_bytes()) && can_match_prefix(word)),
+            // Comparing the first byte avoids most calls of `memcmp`.
+            Query::Prefix(prefix) => iter_terms().take(details.word_count as usize).any(|word| {
+                word.first() == prefix.as_bytes().first()
+                    && word.starts_with(prefix.as_bytes())
+                    && can_match_prefix(word)
+            }),
             Query::Date(days) => {
                 details.dates.first().is_some_and(|date| days.contains(&date.get_day()))
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use futures::{FutureExt, StreamExt};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use sealdex_protocol::limits::MAX_POSTINGS_IN_FLIGHT;
 use sealdex_scheme::ordinals::OrdinalSet;
@@ -17,11 +18,11 @@ use super::plan::{PlannedSearch, SearchPlan};
 use super::request::{PreparedSearch, SearchRequest};
 use super::scope::Scope;
 use super::tail::find_tail_candidates;
-use super::text::{search_text, select_step};
+use super::text::{count_matches, search_text, select_step};
 use super::trace::{TraceMessage, append_later_rounds};
 use crate::Result;
 use crate::formula::{Condition, convert_query};
-use crate::snapshot::{CatalogView, HashedRecord, Snapshots};
+use crate::snapshot::{CatalogView, HashedRecord, RunView, Snapshots};
 
 /// What all searches of a client share.
 pub(crate) struct SearchContext {
@@ -184,17 +185,26 @@ impl SearchContext {
         let ExecutedSearch { plan, snapshot: SnapshotView { catalog, fetched, .. }, trace } =
             executed;
         fetched.resize_with(catalog.runs.len(), FetchedLists::default);
+        let list_runs = |scope: Scope, has_segment| {
+            Vec::from_iter(catalog.runs.iter().positions(|RunView { run, .. }| {
+                run.has_segment() == has_segment && scope.overlaps_shard(run.shard)
+            }))
+        };
         loop {
             let (step, lane) = select_step(plan, catalog, fetched, previous);
-            let runs = (0..catalog.runs.len()).filter(|&index| {
-                step.unwrap_or(plan.scope).overlaps_shard(catalog.runs[index].run.shard)
-            });
+            let runs = list_runs(step.unwrap_or(plan.scope), true);
             let executor = self.create_executor(vec![plan.clone()], lane, !trace.is_empty());
-            search_text(&executor, catalog, runs.collect(), step, fetched).await?;
+            search_text(&executor, catalog, runs, step, fetched).await?;
             if let Some(messages) = &executor.trace {
                 append_later_rounds(trace, messages.lock().split_off(0));
             }
-            if let Some(step) = step {
+            if let Some(mut step) = step {
+                // A record in memory costs far more than a posting, so as few as possible are checked.
+                if previous.is_none() {
+                    step = step.shorten_step(count_matches(plan, fetched));
+                }
+                search_text(&executor, catalog, list_runs(step, false), Some(step), fetched)
+                    .await?;
                 return Ok(step);
             }
         }

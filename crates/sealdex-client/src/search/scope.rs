@@ -94,6 +94,14 @@ impl Scope {
         Self { end: end.min(self.end), ..step }
     }
 
+    /// Returns a start of this step that probably fills the page, given its `match_count`.
+    pub fn shorten_step(self, match_count: u64) -> Self {
+        let Some(PageGoal { cursor, limit, .. }) = self.page else { return self };
+        let needed_width = (self.end - self.start) / (match_count / (2 * limit + 2)).max(1);
+        let width = (cursor.saturating_sub(self.start) + needed_width.max(1)).next_power_of_two();
+        Self { end: self.end.min(self.start + width), ..self }
+    }
+
     pub fn ends_with_scope(self, other: Self) -> bool {
         self.end == other.end
     }

@@ -24,6 +24,14 @@ const MAX_FOREGROUND_RECORD_BYTES: usize = 256 << 10;
 /// A run index, and the search of that run.
 type RunText = (usize, Box<TextSearch>);
 
+/// Returns the total matches so far of each prefix and pattern of `plan`.
+pub(super) fn count_matches(plan: &SearchPlan, fetched: &[FetchedLists]) -> u64 {
+    let searches = fetched.iter().flat_map(|fetched| &fetched.text);
+    let sets = searches
+        .flat_map(|search| (0..plan.text.queries.len()).map(|index| search.get_matches(index)));
+    sets.map(|set| set.count_ordinals() as u64).sum()
+}
+
 /// Returns the step of `plan` that follows `previous`, and its lane. There is no step until the
 /// lists of all runs are found.
 pub(super) fn select_step(
@@ -33,19 +41,16 @@ pub(super) fn select_step(
     previous: Option<Scope>,
 ) -> (Option<Scope>, Lane) {
     let mut scope_bytes = 0;
-    let mut match_count = 0;
     for (run, fetched) in catalog.runs.iter().zip(fetched) {
         let Some(search) = &fetched.text else { continue };
         if run.run.has_segment() && !search.has_found_lists() {
             return (None, Lane::Large);
         }
         scope_bytes += plan.scope.scale_shard_count(run.run.shard, search.estimate_bytes() as u64);
-        let matches = (0..plan.text.queries.len()).map(|index| search.get_matches(index));
-        match_count += matches.map(|set| set.count_ordinals() as u64).sum::<u64>();
     }
     let total_bytes = plan.scope.extrapolate_count(scope_bytes);
     let step = match previous {
-        Some(previous) => plan.scope.select_next_step(previous, match_count),
+        Some(previous) => plan.scope.select_next_step(previous, count_matches(plan, fetched)),
         None => plan.scope.select_first_step(total_bytes),
     };
     let is_small = step.scale_count(total_bytes) <= MAX_INTERACTIVE_BYTES;
