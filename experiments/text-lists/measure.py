@@ -2,7 +2,8 @@
 
 Usage: measure.py BINARY DOCUMENTS.jsonl [--generate COUNT] [--servers COUNT]
 
-With --generate, the corpus is that of the benchmark's text mix. With one server, each call is a round.
+With --generate, the corpus is that of the benchmark's text mix.
+With one server, each call is a round.
 """
 
 import argparse
@@ -53,7 +54,9 @@ def build_searches(texts: list[list[str]]) -> dict[str, list[Json]]:
     single_words = draw_passages(texts, 1)
     unrelated = [[next(single_words)[0] for _ in range(3)] for _ in range(QUERY_COUNT)]
     queries = {
-        "three words": [" ".join(quote_words([word]) for word in words) for words in draw_sample(3)],
+        "three words": [
+            " ".join(quote_words([word]) for word in words) for words in draw_sample(3)
+        ],
         **{f"phrase of {n}": list(map(quote_words, draw_sample(n))) for n in (2, 3, 5, 150)},
         "phrase without a match": list(map(quote_words, unrelated)),
         "w/5": [f"{words[0]} w/5 {words[3]}" for words in draw_sample(4)],
@@ -115,12 +118,12 @@ class Cluster:
         calls, sent, received, cpu = ((end - start) / len(counts) for start, end in counters)
         return (
             f"{(sent + received) / 1000:.1f} KB, {calls:.1f} calls, {1000 * cpu:.1f} CPU ms "
-            f"({len(counts)} sent, {counts.count(None)} failed, {sum(filter(None, counts))} matches)"
+            f"({len(counts)} sent, {counts.count(None)} failed, {sum(filter(None, counts))} hits)"
         )
 
 
 def count_text_bytes(segment: Path) -> float:
-    """Return the size of the text blocks with their checksums, from the last field of the header."""
+    """Return the size of the text blocks with their checksums, from the header."""
     with segment.open("rb") as file:
         return int.from_bytes(file.read(60)[-4:], "little") * 256 * 64 / 60
 
