@@ -1,10 +1,11 @@
-//! Words that may be operators or text: `and`, `or` and `not` in lower case, and `to` in a range.
+//! Words that may be operators or text: `and`, `or` and `not` in lower case, synonyms of `NOT`, and
+//! `to` in a range.
 
 use std::ops::Range;
 
 use super::error::QueryError;
 use super::lexer::{Lexeme, LexemeKind};
-use crate::label::split_label;
+use crate::label::{QUOTES, split_label};
 
 /// A refusal shows this many bytes of the query on either side of the word.
 const CONTEXT_BYTES: usize = 60;
@@ -75,12 +76,26 @@ fn list_ambiguities(query: &str, lexemes: &[Lexeme]) -> Vec<Ambiguity> {
                 && get_source(index + 1).starts_with(|first: char| first.is_ascii_digit())
         };
         let is_word = |word| get_source(index).eq_ignore_ascii_case(word);
+        // In pasted text, a preposition has the letter case of the plain word that follows it.
+        let is_exclusion = || {
+            let next = get_source(index + 1 + usize::from(get_source(index + 1) == "("));
+            let is_upper_case = |word: &str| !word.contains(char::is_lowercase);
+            ["andnot", "and-not", "and_not"].into_iter().any(is_word) && !next.is_empty()
+                || ["except", "excluding", "without", "minus"].into_iter().any(is_word)
+                    && (split_label(next).is_some()
+                        || next.starts_with(QUOTES)
+                        || is_upper_case(get_source(index)) && !is_upper_case(next))
+        };
+        let follows_operand = lexemes[..index]
+            .last()
+            .is_some_and(|last| matches!(last.kind, LexemeKind::Operand | LexemeKind::Close));
         let (operator_span, operator) = match kind {
             LexemeKind::OperatorOrWord if !is_word("not") => (span.clone(), "OR"),
             LexemeKind::OperatorOrWord if previous.eq_ignore_ascii_case("but") => {
                 (lexemes[index - 1].span.start..span.end, "BUT NOT")
             }
             LexemeKind::OperatorOrWord => (span.clone(), "NOT"),
+            LexemeKind::Operand if follows_operand && is_exclusion() => (span.clone(), "NOT"),
             LexemeKind::Operand
                 if ["to", "through", "thru", "until"].into_iter().any(is_word) && is_range() =>
             {
