@@ -186,6 +186,17 @@ fn text_that_resembles_an_operator_gets_a_hint() {
 }
 
 #[test]
+fn punctuation_after_a_label_may_or_may_not_be_part_of_it() {
+    for (query, expected) in [
+        ("a -tag:b, -tag:c", r#"a -tag:"b,"|tag:b -tag:c"#),
+        ("a and not tag:b.", r#"a -tag:"b."|tag:b"#),
+        (r#"client:"Acme, Inc.";"#, r#"client:"Acme, Inc.;"|client:"Acme, Inc.""#),
+    ] {
+        assert_eq!(parse_query(query).unwrap(), parse_query(expected).unwrap(), "{query}");
+    }
+}
+
+#[test]
 fn labels_match_and_are_denied_with_either_apostrophe() {
     let spellings = ["client:o'brien", "client:o’brien"];
     for keyword in spellings {

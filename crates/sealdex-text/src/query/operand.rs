@@ -16,6 +16,9 @@ use crate::limits::MAX_TERM_BYTES;
 use crate::normalize::normalize_keyword;
 use crate::term::{Field, HAS_WARNING};
 
+/// What may end a label or only follow it, as in `client:inc.` and `tag:a, tag:b`.
+const TRAILING_PUNCTUATION: [char; 3] = [',', ';', '.'];
+
 /// A lowered part of a query.
 pub(super) struct Operand {
     pub query: Query,
@@ -73,6 +76,12 @@ pub(super) fn lower_operand(source: &str, syntax: Syntax) -> Result<Operand, Syn
         }
         _ if !value.contains(QUOTES) && list_implied_labels(&keyword).len() > 1 => {
             Err(SyntaxProblem::InexactLabel)
+        }
+        // Otherwise `-tag:a, -tag:b` would not exclude `tag:a`.
+        _ if syntax != Syntax::Legacy && source.ends_with(TRAILING_PUNCTUATION) => {
+            let trimmed = source.trim_end_matches(TRAILING_PUNCTUATION).replace(QUOTES, "");
+            let labels = [lower_label(&keyword), lower_label(&normalize_keyword(&trimmed))];
+            range.map(|_| Query::any(labels).into())
         }
         _ => range.map(|_| lower_label(&keyword).into()),
     }
