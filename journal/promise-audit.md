@@ -521,3 +521,81 @@ Existing fault tests changed only in their error patterns, which now have named 
 8626bf2 cut its own regression test, which is newer than dcc7a4d, from 10 label changes to 4, and added an assertion. The audit did not run it without the fix.
 
 Not checked: lying servers, partitions, power loss, full disks, membership changes, zones, the 429 after 60 s, sign-on, the web page, leakage and latency.
+
+## Model audit of issues 19 and 20
+
+A model that wrote none of the product used the CLI, HTTP and Chromium on local clusters with default settings, with its
+own recorder, checker and mock identity provider. The binary is be73b14 unless stated. Main at 4066be6 got no campaign.
+
+| Promise | Evidence | Result |
+|---|---|---|
+| I6: nothing applies after its retry (19.1-3) | 125 pauses around changes by query and 6 in restores, with and without a key; a 13 s pause hidden from the monotonic clock | held |
+| A retry with the same key ends in 200 | campaigns; one key sent to three gateways | **failed**, finding 1 |
+| I6-I9: durable, atomic, exact, current and never partial | campaigns | held |
+| I1: no plaintext on servers | two markers in their files and logs after each campaign | held |
+| I10: a starting gateway reports a rollback (19.5) | an old disk under a one-server cluster | held |
+| I5: false segments are reported and replaced (19.6) | overwritten blocks with valid checksums, one server | exact again after 3.6 s |
+| I4: files reveal only what the docs name | three corpora of equal size | **failed**, finding 4 |
+| I13: backup and restore (19.2, 19.7) | campaigns; 20 backups during changes of walls, each restored | held, but for finding 3 |
+| I13: holds, imports without content, wall labels (19.8, 19.10-11) | 12, 24 and 9 variants | held |
+| Every row of "Shared drives" (19.9) | 11 directory layouts | the rows held; **variants failed**, finding 2 |
+| Every row of "Access" (19.11-12, 20.4) | three providers' claims, renames, sign-out, prefixes, `monitor`, `bundle`, `protect-key` | held |
+| I11: every row of "Queries" (20.1) | about 100 spellings, 19 mails and archives, holds stored by fab3d6f | the rows held; **variants failed**, findings 5 and 6 |
+| I11: files (20.2) | 89 of 89 case lines, and 10 generated files | held |
+| The page and exports (20.3, 20.5) | lost replies, a new wall, three tabs, expiry; three separators; Java's reader | held |
+
+Not tried: lying servers (19.4), deletions by a gateway without a head, I2, I3, I12, partitions, membership changes, power
+loss, nginx, real providers and Firefox.
+
+### Campaigns
+
+Five servers, three gateways and 100,000 imported documents. Five writers each change their own documents through every route,
+place and release holds, and retry on another gateway while the first attempt is still open. Each read, with or without a
+wall, must equal a state of its writer between its start and its end. Faults pause or kill one or two processes, sometimes
+all servers, and sometimes empty a disk. In each record the checker rejected 198 to 378 of 500 reads that were shifted by 10 s.
+
+| Seed | Binary | Faults | Writers' requests | Reads | Wrong results | Finding 1 |
+|--:|---|--:|--:|--:|--:|--:|
+| 2 | be73b14 | 108 | 860 | 11,642 | 0 | 1 |
+| 3 | be73b14 | 423 | 8,289 | 41,252 | 0 | 2 |
+| 4 | e9b3428, judged by its builder's reflog | 188 | 992 | 21,247 | 0 | 2 |
+
+Seed 1 is void: the checker did not advance its model. In seeds 2 and 3, a writer stopped at finding 1.
+
+### Findings
+
+| | Fault | State |
+|--:|---|---|
+| 1 | A retry with the same key is refused although the request applied. A delete by query that was paused after a batch gives 409 `count_mismatch` (24 of 25), which is documented to delete nothing. Racing removals of a hold, key or wall give 404 (221 of 540) | reported; no fix seen |
+| 2 | `add` stored walled files without labels: through a symbolic link, as copies, and when moved or edited after their documents were deleted | bdc9c21 fixes links, copies and renamed directories. **Open** for one moved or edited file |
+| 3 | A restore dropped a wall whose name was taken, and published its documents | fixed in 6c3e336 |
+| 4 | 1.2 million pairs with 5,000, 100,000 and 1,200,000 distinct keywords take 26.6, 60.6 and 88.7 MB; on fab3d6f all take 64.5 MB | the docs no longer promise to hide that count |
+| 5 | In `tag:a except tag:b`, and with `andnot`, the operator was a word, so the query required `tag:b` | refused now |
+| 6 | `a -tag:b, -tag:c` and `a and not tag:b.` did not exclude `tag:b` | fixed. `-tag:b,c` is still one label, because refusing it would break `client:smith,john` |
+| 7 | The argument `'trade secret*'` means both words anywhere, but `'trade secret'` is a phrase | left, as INTERFACE.md specifies |
+| 8 | A scan that only the second OCR pass reads keeps the warning "OCR found no text" | reported |
+
+### Documented limits
+
+| Limit | Observed | Judgment |
+|---|---|---|
+| A restore replaces a document | it removes a wall's label that was added after the backup, without a warning | a leak, by an admin's action |
+| Only an admin removes a wall's label | a writer outside the wall can delete the document and put it again without the label | the same as storing a copy |
+| An unread format gets a warning | a hold on a word does not cover such a file, which can be deleted | possible data loss |
+| Labels keep accents | denying `client:cafe` does not hide `client:café`, and `wall set` gives no warning | a leak after a typing error |
+| IDs are one namespace | a delete gives 403 for a hidden ID, and 200 for an unknown one | leaks guessed paths |
+| A rollback is undetected while every witness is down | a deleted document was found until the witness returned | beyond a minority |
+| Waits for dead importers add up | all writers stalled for up to 42 s; the cause was not isolated | a delay |
+| A request without the same key may apply later | it did | concurrent requests, so no fault |
+
+### Tests that changed between fab3d6f and be73b14
+
+No test of crashes, pauses or lying servers is weaker. Import failover and the paused socket buffer are stricter, and the
+forger has 17 kinds of lies instead of 16.
+
+| Test | Change |
+|---|---|
+| `privacy_at_rest.rs` | **weaker**: corpora of equal size no longer need equal headers and lengths, which hid finding 4 |
+| `terms_take_every_order_whatever_that_of_the_query` | **deleted**: the order of selectors is tested, but no successor was found for the shuffles of scans and probes |
+| `walls.rs` | as exact as before, and stricter on the bytes of walls; it no longer bounds the bytes of paged exclusions |
+| `pair_matrices.rs` | deleted with its format |
