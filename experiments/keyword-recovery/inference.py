@@ -27,7 +27,7 @@ class Weights:
     # The weight of a pair's message to its s-term.
     pair: float
     # The number of pairs beyond which the evidence of a class grows only as its square root.
-    class_size: int
+    class_size: float
     overlap: float
     # The share of two keywords' lift that their lists show despite the padding.
     lift: float
@@ -36,7 +36,7 @@ class Weights:
 # By segment format.
 WEIGHTS = {
     6: Weights(pair=0.35, class_size=100, overlap=0.6, lift=1),
-    7: Weights(pair=0.5, class_size=1, overlap=2, lift=0.3),
+    7: Weights(pair=0.35, class_size=0.2, overlap=4, lift=0.2),
 }
 
 

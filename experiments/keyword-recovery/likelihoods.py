@@ -6,6 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 from knowledge import Knowledge
 from linking import NONE, LinkedView, Pair
+from scipy.ndimage import uniform_filter1d
 from scipy.special import expit, log_softmax, ndtr, ndtri, softmax
 from transcript import Scheme
 from workload import Floats
@@ -24,10 +25,10 @@ def score_deviation(deviation: Floats, variance: Floats | float) -> Floats:
     return np.asarray(-4 * np.log1p(deviation**2 / (7 * variance)) - np.log(variance) / 2)
 
 
-def score_frequency(observed: Floats, expected: Floats) -> Floats:
+def score_frequency(observed: Floats, expected: Floats, dispersion: float = 0.005) -> Floats:
     """Scores counts by node against counts by keyword. A Poisson root has the variance 1/4."""
     deviation = np.sqrt(observed[:, None] + 0.375) - np.sqrt(expected + 0.375)
-    return score_deviation(deviation, 0.25 + 0.005 * expected)
+    return score_deviation(deviation, 0.25 + dispersion * expected)
 
 
 def compute_share_probabilities(knowledge: Knowledge, thresholds: Floats | float) -> Floats:
@@ -75,23 +76,30 @@ def score_nodes(linked: LinkedView, knowledge: Knowledge) -> Floats:
     for pair in linked.pairs:
         s_counts[pair.s_node] += pair.search_count / 2
         x_counts[pair.x_node] += pair.search_count
-    observed, expected = s_counts[:-1], knowledge.rates.sum(axis=1) / 2
-    scores = np.zeros((len(observed), len(expected)))
+    s_rates, x_rates = knowledge.rates.sum(axis=1) / 2, knowledge.rates.sum(axis=0)
+    counts, weights = estimate_counts(linked, knowledge.scheme)
+    scores = np.zeros((len(linked.nodes), len(s_rates)))
+    observed, expected = s_counts[: len(counts)], s_rates
+    order = knowledge.counts.argsort()
+    s_shares = uniform_filter1d((s_rates / (s_rates + x_rates))[order], 25, mode="nearest")
     if knowledge.scheme.is_padded:
         # Every x-term with a list is probed, so its class has nearly all of its searches.
-        observed, expected = observed + x_counts[:-1], expected + knowledge.rates.sum(axis=0)
         residency = compute_share_probabilities(knowledge, knowledge.get_resident_threshold())
-        scores += score_frequency(observed, expected) + np.log(residency[1:].sum(axis=0))
-    counts, weights = estimate_counts(linked, knowledge.scheme)
-    alternatives = [
-        weight
-        + score_deviation(
-            np.sqrt(count) - np.sqrt(knowledge.counts), knowledge.root_count_variances
+        scores += score_frequency(x_counts[:-1], x_rates, 0.02) + np.log(residency[1:].sum(axis=0))
+        observed = observed + x_counts[: len(counts)]
+    alternatives = []
+    for count, weight in zip(counts.T[:, :, None], weights.T[:, :, None], strict=True):
+        if knowledge.scheme.is_padded:
+            # Without its class, a list has only the searches in which its count was the lowest.
+            shares = np.interp(count, knowledge.counts[order], s_shares)
+            expected = (s_rates + x_rates) * np.where(x_counts[: len(counts), None], 1, shares)
+        deviation = np.sqrt(count) - np.sqrt(knowledge.counts)
+        alternatives.append(
+            weight
+            + score_deviation(deviation, knowledge.root_count_variances)
+            # A keyword that is commoner than expected is also searched more often.
+            + score_frequency(observed, expected * (count / knowledge.counts) ** 0.7)
         )
-        # A keyword that is commoner than expected is also searched more often.
-        + score_frequency(observed[: len(counts)], expected * (count / knowledge.counts) ** 0.7)
-        for count, weight in zip(counts.T[:, :, None], weights.T[:, :, None], strict=True)
-    ]
     scores[: len(counts)] = np.logaddexp.reduce(alternatives)
     return scores
 
