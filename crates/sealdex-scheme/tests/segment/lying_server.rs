@@ -6,7 +6,8 @@ use std::fmt::Debug;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use sealdex_scheme::segment::SchemeError;
+use sealdex_scheme::segment::{BuildOptions, SchemeError, SegmentReader, build_segment};
+use sealdex_segment::Segment;
 use sealdex_segment::format::absence::{ProofSource, is_list_absent};
 use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES};
 use sealdex_segment::format::cipher::PublicHash;
@@ -14,7 +15,9 @@ use sealdex_segment::format::cross_tags::{CELL_BYTES, decode_cell, encode_cell};
 use sealdex_segment::format::layout::{Layout, PAGE_BYTES};
 use sealdex_segment::format::modular::{CELL_PRIME, TAG_BYTES};
 use sealdex_segment::format::table::BUCKET_BYTES;
-use sealdex_segment::format::wire::{Selector, take_varint, write_varint};
+use sealdex_segment::format::wire::{
+    MalformedMessage, REPLY_TOO_LARGE, Selector, take_varint, write_varint,
+};
 
 use crate::corpus::{Corpus, PlainQuery, Searcher, begin_probe, create_keys, exchange_messages};
 
@@ -289,5 +292,42 @@ fn false_parts_of_the_resident_index_are_rejected() {
             .decrypt_resident_part(&create_keys(), 0, reply)
             .map(|part| part.len())
     });
+    assert_eq!(rejections.0.len(), 6);
+}
+
+#[test]
+fn scan_is_declined_only_with_a_limit_and_no_length_exceeds_the_padded_document_count() {
+    let searcher = Corpus::generate(1, 600, 2000, 30).open_searcher(1, 0);
+    let read_length = |limit, length| {
+        let scan = PlainQuery::from_keywords([0, 1]).begin_scan(&searcher, limit, &mut Vec::new());
+        let mut reply = Vec::new();
+        write_varint(length, &mut reply);
+        searcher.reader.read_postings(&scan, &mut &*reply)
+    };
+    // The length is rejected by itself, before it sizes any buffer.
+    let expected = Err(MalformedMessage("a list length exceeds that of any padded list").into());
+    assert_eq!(read_length(Some(1024), REPLY_TOO_LARGE), Ok(None));
+    assert_eq!(read_length(None, REPLY_TOO_LARGE), expected);
+    assert_eq!(read_length(Some(1024), 2 * 600 + 9), expected);
+}
+
+#[test]
+fn false_summaries_and_the_segment_of_another_run_are_rejected() {
+    let corpus = Corpus::generate(1, 100, 200, 10);
+    let mut server = LyingServer::new(&corpus, 0);
+    let read_summary = |segment| {
+        let request = SegmentReader::create_summary_request();
+        exchange_messages(segment, |copy| copy.extend(request)).2
+    };
+    let [keys, other_keys] = [1, 2].map(|run| create_keys().derive_run_keys([run; 16]));
+    let segments = [(&keys, 1), (&keys, 2), (&other_keys, 1)].map(|(keys, id)| {
+        Segment::open(build_segment(keys, [id; 16], &corpus, &BuildOptions::default())).unwrap()
+    });
+    let [reply, other_segment, other_run] = segments.each_ref().map(read_summary);
+    let mut lies = server.mutate_reply(&reply);
+    lies.extend([("other segment", other_segment), ("other run", other_run)]);
+    let mut rejections = Rejections::default();
+    rejections
+        .check_lies(&reply, lies, |reply| SegmentReader::open(&keys, [1; 16], reply).map(drop));
     assert_eq!(rejections.0.len(), 6);
 }
