@@ -1,14 +1,17 @@
 //! Requests reveal no more than `docs/scheme.md` states. Each check is also run on a planted leak.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::convert::Infallible;
 
-use sealdex_scheme::segment::{FailedCheck, PendingOperation};
+use sealdex_scheme::keys::KeywordDigest;
+use sealdex_scheme::search::{FetchedLists, Formula, Plan, RunSearch};
+use sealdex_scheme::segment::{FailedCheck, Operation, PendingOperation};
 use sealdex_segment::format::cross_tags::{ADDRESS_BYTES, CELL_BYTES};
 use sealdex_segment::format::wire::take_varint;
 
 use crate::corpus::{
     Corpus, PlainQuery, Searcher, begin_probe, contains_plaintext, digest_keyword,
-    exchange_messages,
+    exchange_messages, match_any,
 };
 
 const DOCUMENT_COUNT: u32 = 4000;
@@ -187,4 +190,49 @@ fn probes_cover_the_padding_and_the_survivors_that_resident_lists_would_remove()
     query.find_matches(&mut searcher).unwrap();
     let probe_bytes = searcher.traffic.byte_count as usize - request.len() - reply.len();
     assert_eq!(probe_bytes / (ADDRESS_BYTES + CELL_BYTES), postings.survivors().len());
+}
+
+/// Returns the keywords that `formula` scans and probes, in the order of the requests.
+fn list_requested_keywords(
+    searcher: &Searcher,
+    formula: Formula<Infallible>,
+) -> Vec<KeywordDigest> {
+    let Searcher { segment, reader, index, .. } = searcher;
+    let plan = &Plan::new(formula, |keyword| index.estimate_count(keyword).into());
+    let mut keywords = Vec::new();
+    let mut add_keyword = |operation: Operation| {
+        let (Operation::Scan { s_term: keyword, .. } | Operation::Probe { keyword, .. }) =
+            operation;
+        keywords.push(keyword);
+    };
+    let mut fetched = FetchedLists::default();
+    RunSearch { plan, index, fetched: &FetchedLists::default() }.visit_scans(|leaf_index, scan| {
+        add_keyword(scan);
+        let (pending, _, reply) = exchange_messages(segment, |request| {
+            reader.begin_operation(index, scan, None, request)
+        });
+        let postings = reader.read_postings(&pending, &mut &*reply).unwrap().unwrap();
+        fetched.add_postings(leaf_index, postings);
+    });
+    RunSearch { plan, index, fetched: &fetched }.visit_probes(|_, probe| add_keyword(probe));
+    keywords
+}
+
+#[test]
+fn probes_and_the_scans_of_exclusions_and_alternatives_take_every_order() {
+    // Only keywords 0 and 1 are resident.
+    let searcher = &create_corpus().open_searcher(1, 2);
+    let terms = [3, 4, 5].map(|keyword| match_any(&[keyword]));
+    let require_keyword =
+        |keyword, parts: &[_]| Formula::All([&[match_any(&[keyword])], parts].concat());
+    let order_counts = [
+        require_keyword(2, &terms),
+        require_keyword(0, &terms.clone().map(|term| Formula::Not(Box::new(term)))),
+        Formula::Any(terms.map(|term| require_keyword(0, &[term])).to_vec()),
+    ]
+    .map(|formula| {
+        let orders = (0..200).map(|_| list_requested_keywords(searcher, formula.clone()));
+        BTreeSet::from_iter(orders).len()
+    });
+    assert_eq!(order_counts, [6; 3]);
 }
