@@ -251,3 +251,51 @@ The first four were reproduced with in-process servers whose replies were edited
 
 A fuzzer with comparison tracing found an accepted scan reply with a list length of 4 and an empty pair list. The builder makes no pair list below
 a length of 8, so no stored tag includes that statement. The fuzzer must have read the expected tag from the comparison, which a server cannot do.
+
+## Seventh model review: segment format 7
+
+This model review compared `docs/scheme.md` and `docs/security.md` with filter columns, padding, the resident index, text lists, the client's
+search path, its disk cache and the segment trailer. Its author wrote none of that code. It did not cover side channels, the codecs of resident lists,
+label arrays and text partitions, the builders of phrase lists and fuse tables, or keyword recovery.
+
+### What held
+
+All of this comes from reading the code.
+
+- No PRF input serves two purposes. The list token, the rotation and the column tokens use the counters 0, 1 and 2 upward. A text list's name starts with a
+  byte that no keyword has. A text block's nonce is its index under a key of the segment ID, and the client's only build generates a new ID.
+- A scan's tag binds the length, and so the chunk size, before a posting is decrypted. An unauthenticated length is bounded before it sizes a buffer.
+  The resident index and the text lists are parsed only after AES-GCM accepts them.
+- A column filters a scan only by terms that are required beside it, also below an exclusion, so it cannot change an answer.
+- Replies that arrive before the barrier are used only if the run still has the same segment. A cached file is bound to its run or segment ID.
+
+### Disabled checks
+
+One binary had 24 switches. Each disabled a check, or removed a field from a statement, nonce or key in both the builder and the reader.
+The tests `lying_server`, `corruption` and `text_lists::false_blocks` ran once for each.
+
+| Disabled | Result |
+|---|---|
+| The scan tag; its length, chunk data, chunk index, posting data, position or subject | 7 detected |
+| The bucket tag, the page tag, the index in either, or the lookup's verdict | 5 detected |
+| The probe MAC | Detected |
+| A resident part's tag, index or segment ID; the summary's segment ID | 4 detected |
+| A text block's tag, nonce or segment key | 3 detected |
+| A decline needs a limit; the bound on a list length; the run ID in a run's keys | Only new tests detect these 3 |
+| A probe's value is below the prime | Not detected. It matters only if the true sum is below 93, which has probability 2^-53 |
+
+A new test also covers the three shuffles that hide the order of probes, exclusions and alternatives. Without them it sees 1 order of 6 in each case.
+
+### Findings
+
+No wrong answer was observed. Each finding is a leak or a limit that the docs denied or omitted.
+
+| Severity | Finding | Evidence | Outcome |
+|---|---|---|---|
+| Medium | A long text list is read only at the candidates, and its positions ascend by ordinal. A resident list's candidates have no padding, so the reads identify that keyword or granted label | With each of 2,000 documents of 300 words as the only candidate, the last request's first block ascended with the ordinal and took 294 values | Documented. Reading whole lists would hide it |
+| Medium | A page without a count stops or widens by its matches after probes, deletions and walls. With a limit below 8, servers learn whether the first shard had any | Read in `Scope::widen` | Documented. Stopping early is the purpose of such a page |
+| Medium | A rotation keeps the differences between column indexes, so a search is recognized in any segment, also after a full compaction | Two segments of different documents, `m` = 320: equal differences for 1,000 of 1,000 searches. Unrelated searches: 10 with two x-terms, 0 with three | Documented. A permutation for each list would remove it, and changes the format |
+| Low | Padding is independent of the s-term, so a correlated x-term's column removes it | 100 keywords of 200 documents had `L` from 200 to 400, and 200 to 260 survivors with an x-term of the same documents | Documented |
+| Low | A decline has no proof. One server can move any search with a scan to the 32 permits of large searches, and is not named in `status` | Read | Documented. The gateway could compare a decline with the keyword's estimate |
+| Low | The reply limit numbers a search's scans within a batch. A grant's token links its caller's searches | Read | Documented |
+| Low | A dictionary cell addresses 16 GiB of heap, and the builder does not check that. A later list would be provably absent | Calculated: it needs far fewer than 4,096 resident keywords and over 120 million pairs, about twice the largest leaf | Open |
