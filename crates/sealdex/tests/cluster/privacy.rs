@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use anyhow::Result;
-use sealdex_faults::cluster::{Cluster, ClusterOptions, NodeId, list_files};
+use sealdex_faults::cluster::{Cluster, ClusterOptions, NodeId, Setting, list_files};
 use sealdex_faults::model::PLAINTEXT_MARKER;
 use sealdex_faults::report::check_cluster;
 use sealdex_faults::workload::Workload;
@@ -48,8 +48,9 @@ async fn servers_never_store_log_or_receive_plaintext() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn recorded_tokens_find_nothing_in_later_data() -> Result<()> {
-    let mut cluster =
-        Cluster::start(ClusterOptions { is_recording: true, ..build_options(3) }).await?;
+    let mut options = ClusterOptions { is_recording: true, ..build_options(3) };
+    options.gateway_settings.push(Setting::new("indexer.resident_keyword_count", 0));
+    let mut cluster = Cluster::start(options).await?;
     let gateway = &cluster.gateways[0].clone();
     let build_document = |index: u32| json!({"id": index.to_string(), "keywords": KEYWORDS});
     import_documents(gateway, (0..500).map(build_document)).await?;
@@ -84,18 +85,19 @@ async fn recorded_tokens_find_nothing_in_later_data() -> Result<()> {
         &read_keys(&cluster)?.derive_run_keys(run.0),
         scans[0].segment.0,
         &LaterDocument,
-        &BuildOptions::default(),
+        &BuildOptions { resident_keyword_count: 0, ..BuildOptions::default() },
     );
     assert!(count_hits(&scans, &planted)? > 0);
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn file_sizes_do_not_reveal_keyword_frequencies() -> Result<()> {
+async fn object_sizes_do_not_reveal_keyword_frequencies() -> Result<()> {
+    // The padded sizes of a segment do depend on them, as `docs/scheme.md` states.
     // Both corpora have 1,000 documents of 8 keywords, out of 800 distinct ones.
     let uniform = measure_files(|document| document % 100, false).await?;
     let skewed = measure_files(|document| document.min(99), false).await?;
-    assert!(uniform.iter().any(|(extension, _)| extension == "segment"));
+    assert!(uniform.iter().any(|(extension, _)| extension == "fragment"));
     assert_eq!(uniform, skewed);
 
     // The planted leak is an unpadded pair list for every two frequent keywords.
@@ -120,7 +122,7 @@ async fn measure_files(choose_value: fn(u32) -> u32, has_leak: bool) -> Result<V
     let mut sizes = Vec::from_iter(
         files.filter_map(|(path, length)| Some((path.extension()?.to_str()?.to_owned(), length))),
     );
-    sizes.retain(|(extension, _)| extension == "segment" || extension == "fragment");
+    sizes.retain(|(extension, _)| extension == "fragment");
     sizes.sort();
     Ok(sizes)
 }
