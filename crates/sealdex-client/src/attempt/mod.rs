@@ -42,6 +42,8 @@ pub struct Attempt {
     identity: Option<(Arc<Identity>, Arc<AbortOnDropHandle<()>>)>,
     /// `None` for the final command.
     step: Option<Arc<Step>>,
+    /// The number of documents that the next command changes.
+    change_count: u16,
     detects_repeats: bool,
     /// See [`Self::begin_next_part`].
     part_number: u64,
@@ -82,6 +84,13 @@ struct Step {
     checked_index: AtomicU64,
 }
 
+pub(crate) struct LoggedStep {
+    pub index: u64,
+    pub change_count: u16,
+    /// Whether it applied after [`Attempt::synchronize`].
+    pub is_concurrent: bool,
+}
+
 impl Attempt {
     pub(crate) fn begin(
         cluster: &Arc<Cluster>,
@@ -102,6 +111,7 @@ impl Attempt {
             identity: key.map(|key| Identity::start(cluster, key, request.arrival.index)),
             request: Arc::new(request),
             step: None,
+            change_count: 0,
             // A caller in this process awaits the outcome, so it has no retry in progress.
             detects_repeats: key.is_none() && arrival.is_some(),
             part_number: 0,
@@ -156,6 +166,28 @@ impl Attempt {
     pub fn begin_step(&self, digest: impl Into<Option<RequestDigest>>) -> Self {
         let create_step = || Arc::new(Step { digest: digest.into(), checked_index: 0.into() });
         Self { step: Some(self.step.clone().unwrap_or_else(create_step)), ..self.clone() }
+    }
+
+    /// Makes a step record `change_count` for [`Self::list_steps`].
+    pub(crate) fn with_change_count(&self, change_count: u16) -> Self {
+        Self { change_count, ..self.clone() }
+    }
+
+    /// Returns the steps that all attempts with this key have logged for the request with `digest`.
+    pub(crate) async fn list_steps(&self, digest: RequestDigest) -> Result<Vec<LoggedStep>> {
+        let Some((identity, _)) = &self.identity else { return Ok(Vec::new()) };
+        let final_id = identity.request_id;
+        let max_index = self.load_arrival_bounds().await?.max_index;
+        let requests = self.get_cluster().read_requests(|window| window.list_requests_after(0));
+        let decode_step = move |AppliedRequest { id, fingerprint, index }| {
+            let change_count =
+                (fingerprint ^ digest.compute_step_mask(final_id, id)).try_into().ok()?;
+            Some(LoggedStep { index, change_count, is_concurrent: index > max_index })
+        };
+        run_blocking(64 * requests.len(), move || {
+            requests.into_iter().filter_map(decode_step).collect()
+        })
+        .await
     }
 
     /// For a request that applies several updates in order, returns the attempt of the one that
@@ -255,6 +287,11 @@ impl Attempt {
         Ok(Some(request.index))
     }
 
+    /// Whether another attempt has written a setting for `request`, as of the last read barrier.
+    pub async fn is_replay(&self, request: &[u8]) -> Result<bool> {
+        Ok(self.find_applied_index(self.hash_request(request)).await?.is_some())
+    }
+
     /// Whether a request with this idempotency key has finished, as of the last read barrier.
     pub async fn is_applied(&self) -> Result<bool> {
         self.check_no_long_pause()?;
@@ -322,7 +359,11 @@ impl Attempt {
         if let Some((identity, _)) = &self.identity {
             proposal.first_index = identity.first_index.load(Relaxed);
             match self.step {
-                Some(_) => proposal.fence = Some(identity.request_id),
+                Some(_) => {
+                    proposal.fence = Some(identity.request_id);
+                    let mask = digest.compute_step_mask(identity.request_id, proposal.request_id);
+                    proposal.fingerprint = mask ^ u64::from(self.change_count);
+                }
                 None => proposal.request_id = identity.request_id,
             }
         }

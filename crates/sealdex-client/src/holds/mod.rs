@@ -89,17 +89,20 @@ impl Client {
         }
     }
 
-    /// Releases the hold `name`, and returns it if it existed.
+    /// Releases the hold `name`, and returns it if it existed. If another attempt has released it,
+    /// only its name is known.
     pub async fn remove_hold(&self, name: &str, attempt: &Attempt) -> Result<Option<Hold>> {
+        let request = format!("remove {name}").into_bytes();
         attempt.synchronize().await?;
         loop {
             let table = self.0.holds.load_table(&self.0.cluster)?;
             let mut holds = table.holds.clone();
             let Some(hold) = holds.extract_if(.., |hold| hold.name == name).next() else {
-                return Ok(None);
+                let hold = Hold { name: name.into(), ..Hold::default() };
+                return Ok(attempt.is_replay(&request).await?.then_some(hold));
             };
             attempt.add_tombstones(&[hold.get_tombstone()]).await?;
-            if replace_holds(&table, &holds, attempt, format!("remove {name}").as_bytes()).await? {
+            if replace_holds(&table, &holds, attempt, &request).await? {
                 return Ok(Some(hold));
             }
         }

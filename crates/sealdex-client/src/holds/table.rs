@@ -23,7 +23,7 @@ pub const RESTORED_SUFFIX: &str = " (restored)";
 const FORMAT_VERSION: u8 = 2;
 
 /// Protects every document that matches a query, now or later.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
     /// Unique in the cluster.
     pub name: String,

@@ -1,5 +1,6 @@
 //! Relabels or deletes the matches of a search, in batches of bounded size.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -30,7 +31,7 @@ pub enum MatchChange {
     Relabel(LabelChange),
     /// Deletes it, provided that the number of matches is `expected_count`.
     Delete {
-        /// Not a part of the digest, because a retry expects only the remaining matches.
+        /// Not a part of the digest, because a retry may expect only the remaining matches.
         #[serde(skip)]
         expected_count: u64,
     },
@@ -85,7 +86,7 @@ impl QueryUpdate {
     }
 
     /// Changes those of the search results `ids` that still match when their batch applies.
-    /// `check_access` runs before each batch.
+    /// The search must follow [`Attempt::synchronize`]. `check_access` runs before each batch.
     pub async fn apply_to_matches<E: From<Error>>(
         &mut self,
         ids: Vec<String>,
@@ -98,6 +99,7 @@ impl QueryUpdate {
         let batches = self.plan_batches(ids).await?;
         if let MatchChange::Delete { expected_count: expected } = self.selection.change
             && actual != expected
+            && !self.count_earlier_changes().await?.contains(&expected.wrapping_sub(actual))
         {
             return Err(Error::CountMismatch { expected, actual }.into());
         }
@@ -116,6 +118,21 @@ impl QueryUpdate {
     /// Whether another attempt of the request has finished.
     async fn is_finished(&self) -> Result<bool> {
         Ok(self.attempt.find_applied_index(self.digest).await?.is_some())
+    }
+
+    /// Returns bounds on how many documents other attempts had changed when this one searched.
+    async fn count_earlier_changes(&self) -> Result<RangeInclusive<u64>> {
+        let mut min_count = 0;
+        let mut max_count = 0;
+        for step in self.attempt.list_steps(self.digest).await? {
+            if !self.client.is_update_refused(step.index).await? {
+                max_count += u64::from(step.change_count);
+                if !step.is_concurrent {
+                    min_count = max_count;
+                }
+            }
+        }
+        Ok(min_count..=max_count)
     }
 
     async fn plan_batches(&self, ids: Vec<String>) -> Result<Vec<Vec<DocumentHash>>> {

@@ -186,7 +186,7 @@ impl Client {
         Ok(false)
     }
 
-    async fn is_update_refused(&self, index: u64) -> Result<bool> {
+    pub(super) async fn is_update_refused(&self, index: u64) -> Result<bool> {
         let cluster = &self.0.cluster;
         let is_refused = retry_operation(|| async {
             if cluster.get_index() < index {

@@ -227,7 +227,8 @@ impl DirectoryStore {
             }
             _ => self.encode_change(directory, id, &change),
         };
-        self.write_bucket(&request, attempt, encode_write).await
+        Ok(self.write_bucket(&request, attempt, encode_write).await?
+            || (matches!(change, Change::Remove) && attempt.is_replay(&request).await?))
     }
 
     /// Repeats `encode_write` until its write applies. Returns `false` if it has none.

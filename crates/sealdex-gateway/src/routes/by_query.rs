@@ -66,6 +66,7 @@ async fn change_matches(
     change: MatchChange,
 ) -> Result<UpdateByQueryResponse, ApiError> {
     let attempt = context.get_attempt().clone();
+    attempt.synchronize().await?;
     let is_deletion = matches!(change, MatchChange::Delete { .. });
     let (query, DryRunResponse { count: matched, ids, .. }) =
         select_documents(context, query_text, is_deletion).await?;

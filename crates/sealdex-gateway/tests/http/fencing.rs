@@ -349,7 +349,7 @@ impl Scenario {
         }
 
         let mut retry = self.request.clone();
-        if self.operation == "delete_by_query" {
+        if self.operation == "delete_by_query" && key.is_none() {
             let remaining_count = admin.search_ids("all").await.len();
             retry =
                 create_call(&retry.0, json!({"query": "all", "expected_count": remaining_count}));
@@ -359,9 +359,12 @@ impl Scenario {
         if key.is_none() && !point.is_multiple_of(2) && response.status() == 503 {
             response = build_attempt(&other, &retry).send().await.unwrap();
         }
-        // A name that the first attempt has already taken or removed is an error.
-        let statuses: &[u16] =
-            if point.is_multiple_of(2) { &[200] } else { &[200, 400, 401, 404, 409] };
+        // Without a key, a name that the first attempt has taken or removed is an error. No retry can
+        // return a new key's secret, or authenticate with a revoked token.
+        let is_repeatable =
+            key.is_some() && !["create_api_key", "sign_out"].contains(&self.operation);
+        let must_succeed = is_repeatable || point.is_multiple_of(2);
+        let statuses: &[u16] = if must_succeed { &[200] } else { &[200, 400, 401, 404, 409] };
         assert!(
             statuses.contains(&response.status().as_u16()),
             "the retry of {case}: {:?}",
