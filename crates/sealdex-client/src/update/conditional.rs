@@ -64,7 +64,12 @@ impl Client {
                     reason: "other updates keep changing the documents".into(),
                 });
             }
-            sleep(start_time.elapsed().min(POLL_INTERVAL).mul_f64(rand::random())).await;
+            // Only an immediate round can overtake a writer that never pauses. A backoff thins out
+            // many writers, and leaves the replica behind.
+            if rand::random() {
+                sleep(start_time.elapsed().min(POLL_INTERVAL).mul_f64(rand::random())).await;
+                self.synchronize().await?;
+            }
             round = round.begin_next_round();
         }
     }
