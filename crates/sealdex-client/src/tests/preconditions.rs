@@ -94,7 +94,7 @@ async fn restricted_update_reads_only_the_records_that_may_forbid_it() {
 async fn holds_with_broad_prefixes_still_limit_the_reads() {
     let (_servers, client) = start_firm().await;
     for query in ["worda*", "wordb*", "wordc*", "wordd*", "client:4 word*", "\"a* b* c* d*\""] {
-        let hold = Hold::from([query, query, "", ""].map(String::from));
+        let hold = Hold::from([&format!("on {query}"), query, "", ""].map(String::from));
         client.add_hold(hold, &client.begin_attempt(None, None)).await.unwrap();
     }
     let expected = select_numbers(|n| n % 5 != 4 || n % 6 == 4);
