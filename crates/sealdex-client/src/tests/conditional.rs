@@ -247,3 +247,23 @@ async fn label_change_waits_for_the_expiry_of_an_abandoned_import_publication() 
     change_labels(&client, "key", "signed", "").await.unwrap();
     assert_eq!(get_labels(&client).await, ["old", "signed"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outdated_version_of_a_held_file_must_keep_the_word_that_its_hold_matches() {
+    let (_servers, client) = start_cluster(1).await;
+    let put_scan = |words| {
+        let body = Body::File {
+            name: "scan.png".into(),
+            media_type: "image/png".into(),
+            words: split_words(words),
+            content: bytes::Bytes::from("scan").into(),
+            source: None,
+            extracted: None,
+        };
+        client.put_document(Document { body, ..create_document("d", "") })
+    };
+    put_scan("merger").await.unwrap();
+    client.add_hold(create_hold("merger"), &client.begin_attempt(None, None)).await.unwrap();
+    put_scan("merger lease").await.unwrap();
+    assert!(matches!(put_scan("lease").await, Err(Error::OnHold { .. })));
+}
