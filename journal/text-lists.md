@@ -5,7 +5,7 @@ the matches, and needed limits on counts. `docs/internals/text-lists.md` describ
 
 ## Before and after
 
-`experiments/text-lists/measure.py --generate 47000` (formerly `word-pairs`): one full segment on one server, before on commit d8efb44.
+`experiments/text-lists/measure_queries.py --generate 47000` (formerly `word-pairs`): one full segment on one server, before on commit d8efb44.
 KB / calls / CPU ms of a search, on a shared machine.
 
 | Form | 20 IDs, before | after | With the count, before | after |

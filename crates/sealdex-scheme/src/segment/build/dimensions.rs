@@ -25,6 +25,8 @@ pub(super) const DEFAULT_RESIDENT_COUNT: usize = 4096;
 /// With fewer, each pair that is stored instead adds this to the budget. Otherwise the columns would
 /// pass most postings, and their probes reveal which lists overlap.
 const BYTES_PER_DEMOTED_PAIR: usize = 100;
+/// The 30-bit indexes of page tags cover 12 GiB, which the heap shares with the dictionary.
+const MAX_HEAP_BYTES: usize = 11 << 30;
 /// The size of the cross-tag table for each pair that it holds.
 const CROSS_TAG_BYTES: usize = 17;
 
@@ -75,8 +77,8 @@ pub(super) fn choose_dimensions(
     let column_counts = Vec::from_iter(
         (1..=MAX_COLUMN_COUNT / COLUMN_COUNT_STEP).map(|step| step * COLUMN_COUNT_STEP),
     );
-    let fitting_count =
-        column_counts.partition_point(|&count| count_heap_bytes(count) <= max_heap_bytes);
+    let fitting_count = column_counts
+        .partition_point(|&count| count_heap_bytes(count) <= max_heap_bytes.min(MAX_HEAP_BYTES));
     let max_column_count = column_counts[fitting_count.saturating_sub(1)];
 
     // Columns grow with the square of a document's keywords, so long documents cannot have all.
