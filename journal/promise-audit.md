@@ -599,3 +599,29 @@ forger has 17 kinds of lies instead of 16.
 | `terms_take_every_order_whatever_that_of_the_query` | **deleted**: the order of selectors is tested, but no successor was found for the shuffles of scans and probes |
 | `walls.rs` | as exact as before, and stricter on the bytes of walls; it no longer bounds the bytes of paged exclusions |
 | `pair_matrices.rs` | deleted with its format |
+
+## Model audit after the last fixes of issues 19 and 20
+
+A second model that wrote none of the product reran the previous section's scripts. It was given a release binary, built while main was 9df96ce.
+
+| Check | Result |
+|---|---|
+| Campaign, run once: seed 5, 300 s, 4 servers, 3 gateways, 395 faults | No violation in 36,901 reads, the final exports or `verify`; no plaintext marker. The checker rejected 194 of 500 shifted reads |
+| Retries with the same key | Fixed: 25 of 25 paused deletes by query and 540 of 540 racing removals got 200. A repeated creation of an API key gets 409 |
+| A file that is moved out of its rule's directory, or edited without a rule, after its document was deleted | **Still fails:** `add --sync` stores it without its label, exits with 0, and a walled key finds it |
+| Fences, suspension, rollback, upgrade, backups, holds, access, queries and exports | Held, but `one, or, two` is not refused |
+| Case lines | 89 of 89 |
+| Changed limits | A prefix of 17,000 words is answered and reveals nothing behind a wall. 60 phrases and phrase prefixes in a segment of 16,000 piped documents were exact. Truncated zstd and gzip get 400 |
+| Unchanged limits | A restore removes a newer wall label; a hold on a word misses an unread file; a wall needs exact accents; 403 reveals a hidden ID |
+
+Test changes, by reading:
+
+| Test | Compared with fab3d6f |
+|---|---|
+| `fencing.rs`: one resend after 503 | Not weaker: the test is new. The resend needs a keyless, already applied attempt, and the state is still compared |
+| `holds.rs`: restore into a fresh cluster | Not weaker: a released hold now stays released, which `restores.rs` asserts |
+| `cluster/privacy.rs` | **Weaker,** as the product is: segment sizes are no longer compared. Token replay runs only without resident keywords, which is not the default |
+| `privacy_at_rest.rs` | **Weaker** again since be73b14: one document may change the sizes in 6 of 30 corpora |
+| Import failover, lying servers, storage, log and transitions | Not weaker. Four memory tests doubled their budgets, as the requests' share halved |
+
+Not covered: lying servers, partitions, power loss, membership changes, overload, prefix limits at 500,000 documents, the page, generated scans and false segments.
