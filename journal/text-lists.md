@@ -43,7 +43,11 @@ These alternatives were compared by calculation, not built.
 
 - Stopping a proximity at its first match in each part, and not copying spans: the count of `the w/5 of` fell from 5,280 to 877 CPU ms, and the mean `w/5` from 24 to 16.
 - I guessed that records in memory would not matter. With 100 updates a second on 4 shards, where no scope applies, they raised the median prefix
-  search from 4.2 to 10.2 ms. Now only those in the start of a step that should fill the page are checked.
+  search from 4.2 to 10.2 ms. Now only those in the start of a step that should fill the page are checked, and a check compares
+  first bytes. The two together gave 1.4 ms; I did not measure them separately.
+
+`bench run --mix text` on 24,000 documents and 5 local servers, at 200 searches a second: 2,462 KB, 88 calls and 27.5 CPU ms a search before,
+and 40 KB, 6.9 calls and 5.6 ms after, updates included. At 3,000 a second: 12.6 KB, 1.3 ms, p99 16 ms, and none of 54,205 answers wrong.
 
 ## Missed
 
