@@ -85,21 +85,16 @@ async function runSearch({ query, sort, cursors }, signal) {
   }
 }
 
-/** Fetches `limit` hits without a count, or fewer if there are no more.
+/** Fetches one page of hits without a count.
  * @param {{ query: string, sort?: string, cursor?: string }} search @param {AbortSignal} signal
  * @returns {Promise<SearchReply>} */
-async function fetchPage(search, signal, limit = PAGE_SIZE) {
-  const request = { ...search, limit, count: false, explain: true };
+async function fetchPage(search, signal) {
+  const request = { ...search, limit: PAGE_SIZE, count: false, explain: true };
   const trace = !getElement("sidebar").hidden;
-  /** @type {SearchReply} */
-  const reply = await requestJson("search", signal, { ...request, trace }).catch((error) => {
+  return requestJson("search", signal, { ...request, trace }).catch((error) => {
     if (!trace || !hideSidebarIfForbidden(error)) throw error;
     return requestJson("search", signal, request);
   });
-  const { ids, cursor } = reply;
-  if (!cursor || ids.length === limit) return reply;
-  const rest = await fetchPage({ ...search, cursor }, signal, limit - ids.length);
-  return { ...reply, ids: [...ids, ...rest.ids], cursor: rest.cursor };
 }
 
 /** Shows the total, which takes a second request unless `reply` is the only page.
