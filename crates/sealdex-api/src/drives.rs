@@ -50,6 +50,8 @@ pub struct DirectoryLabelsResponse {
     pub directories: Vec<Option<DirectoryLabels>>,
     /// Those of `labels` that a wall denies or a hold selects.
     pub protected: Vec<String>,
+    /// Whether any wall or hold names a label.
+    pub has_protected_labels: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -60,7 +62,7 @@ pub struct DirectoryLabels {
     pub required: Vec<String>,
 }
 
-/// The first 16 bytes of a hash of a file's source and content.
+/// Two hashes of 8 bytes: a key, such as a file's source, and a value, such as its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[schema(value_type = String)]
 pub struct FileFingerprint(#[serde(with = "hex")] pub [u8; 16]);

@@ -41,6 +41,10 @@ impl ProtectedLabels {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn contains_label(&self, label: &str) -> bool {
         iter_terms(label).any(|term| self.0.contains(&term))
     }
@@ -82,7 +86,7 @@ impl LabelFinder<'_> {
         if !labels.is_empty() && !self.allows_labels(&labels) {
             return Ok(None);
         }
-        let required = match find_required && !self.protected.0.is_empty() {
+        let required = match find_required && !self.protected.is_empty() {
             true => self.find_required_labels(directory, &labels).await?,
             false => Some(Vec::new()),
         };

@@ -1,8 +1,11 @@
 //! Directory rules, and the other requests with which `sealdex add` follows a shared drive.
 
+use std::collections::HashSet;
+
 use axum::extract::Request;
 use sealdex_api::{
     AddedFiles, DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryRule, DirectoryRuleList,
+    FileFingerprint,
 };
 use sealdex_client::SetChange;
 use serde_json::json;
@@ -104,8 +107,12 @@ pub(crate) async fn find_directory_labels(
         let directory = normalize_directory(&query.directory)?;
         directories.push(finder.find_labels(&directory, query.find_required).await?);
     }
-    let protected = body.labels.into_iter().filter(|label| protected.contains_label(label));
-    Ok(respond_with_json(&DirectoryLabelsResponse { directories, protected: protected.collect() }))
+    let labels = body.labels.into_iter().filter(|label| protected.contains_label(label));
+    Ok(respond_with_json(&DirectoryLabelsResponse {
+        directories,
+        protected: labels.collect(),
+        has_protected_labels: !protected.is_empty(),
+    }))
 }
 
 fn select_rules(entries: Vec<DirectoryEntry>) -> Vec<DirectoryRule> {
@@ -118,14 +125,16 @@ fn select_rules(entries: Vec<DirectoryEntry>) -> Vec<DirectoryRule> {
 
 /// Tell which of these files were added before
 #[utoipa::path(post, path = "/v1/added-files/find", request_body = AddedFiles,
-    responses((status = 200, description = "Those in the set", body = AddedFiles)))]
+    responses((status = 200, description = "Those in the set with the key of a given one", body = AddedFiles)))]
 pub(crate) async fn find_added_files(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
     let mut files: AddedFiles = read_json(context, request.into_body()).await?;
     let added = context.state.client.get_added_files(files.bucket).await?;
-    files.fingerprints.retain(|fingerprint| added.contains(&fingerprint.0));
+    let keys: HashSet<_> = files.fingerprints.iter().map(|item| &item.0[..8]).collect();
+    let matches = added.into_iter().filter(|item| keys.contains(&item[..8]));
+    files.fingerprints = matches.map(FileFingerprint).collect();
     Ok(respond_with_json(&files))
 }
 

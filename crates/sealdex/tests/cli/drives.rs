@@ -215,3 +215,33 @@ fn walled_file_stays_walled_when_it_is_linked_copied_or_moved_after_its_deletion
         .assert_failure(&["failed: d/closed/a", "vanished directory"]);
     assert_eq!(cluster.search_ids("lease -client:acme"), ["d/beta/b", "d/beta/form", "o/c"]);
 }
+
+#[test]
+fn file_of_a_deleted_or_hidden_document_needs_the_labels_that_no_rule_gives() {
+    let cluster = start_with_files(&["d/moved", "d/edited", "d/late", "d/hidden", "d/open"]);
+    let writer = create_writer(&cluster, "writer");
+    run_commands(
+        &cluster,
+        &[
+            "add d",
+            "label d/moved d/edited d/hidden --add client:acme",
+            "wall set w --deny client:acme --person writer",
+            "add --sync d",
+            "label d/late --add client:acme",
+            "delete d/moved",
+            "delete d/edited",
+            "delete d/late",
+        ],
+    );
+    fs::rename(cluster.get_path("d/moved"), cluster.get_path("d/renamed")).unwrap();
+    cluster.write_file("d/edited", "amended lease");
+    cluster.write_file("d/late", "extended lease");
+    let expected = ["failed: d/renamed", "failed: d/edited", "failed: d/late", "--keyword"];
+    cluster.run_command("add --sync d").assert_failure(&expected);
+    cluster.write_file("d/copy", "lease d/hidden");
+    let output = cluster.run_command(&format!("add d/copy {writer}"));
+    output.assert_failure(&["failed: d/copy", "--keyword"]);
+    assert!(!output.stderr.contains("client:acme"), "{}", output.stderr);
+    run_commands(&cluster, &["add d/renamed d/edited d/late -k client:acme"]);
+    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/open"]);
+}

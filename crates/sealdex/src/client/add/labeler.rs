@@ -10,6 +10,7 @@ use sealdex_api::{
 };
 use tokio::sync::OnceCell;
 
+use super::added_files::{FileHistory, FileSet};
 use super::directory_rules::{LabelsByDirectory, find_directory_labels, list_vanished_rules};
 use super::input::{Input, InputFile};
 use super::options::AddOptions;
@@ -21,6 +22,7 @@ const MAX_REQUEST_LABELS: usize = 2000;
 pub(super) struct Labeler<'a> {
     options: &'a AddOptions,
     directories: LabelsByDirectory<'a>,
+    listed_sources: HashSet<&'a str>,
     /// The stored files with labels, by their source.
     files_by_source: HashMap<&'a str, Vec<&'a StoredFile<'a>>>,
     /// Those that are not empty, by their SHA-256.
@@ -32,6 +34,9 @@ pub(super) struct Labeler<'a> {
     vanished_rules: Vec<DirectoryRule>,
     /// Those of these files' and rules' labels that a wall denies or a hold selects.
     protected_labels: HashSet<String>,
+    /// Whether any wall or hold names a label.
+    has_protected_labels: bool,
+    pub history: FileHistory,
 }
 
 /// Stored files with the same bytes.
@@ -100,6 +105,7 @@ impl<'a> Labeler<'a> {
         options: &'a AddOptions,
         input: &'a Input,
         stored_files: &'a StoredFiles<'a>,
+        history: FileHistory,
     ) -> Result<Self> {
         let directories = find_directory_labels(gateway, input, stored_files, options).await?;
         let vanished_rules = list_vanished_rules(gateway, input).await?;
@@ -123,31 +129,36 @@ impl<'a> Labeler<'a> {
             if keywords.is_empty() {
                 continue;
             }
+            labels.extend(keywords);
             files_by_source.entry(file.get_source()).or_default().push(file);
             if let Some(sha256) = sha256.as_deref().filter(|_| *content_length > 0) {
                 let equal_files = files_by_sha256.entry(sha256).or_default();
                 equal_files.files.push(file);
                 if new_lengths.contains(content_length) {
                     equal_files.ids_by_labels.insert(keywords, &file.document.id);
-                    labels.extend(keywords);
                 }
             }
             for label in keywords.iter().filter(|_| file.has_vanished) {
                 vanished_files.entry(label).or_default().add_file(label, file);
             }
         }
-        labels.extend(sibling_labels.values().flatten().chain(vanished_files.keys()).copied());
+        labels.extend(directories.values().flatten().flat_map(|directory| &directory.labels));
+        labels.extend(&options.keywords);
         let protected_labels = find_protected_labels(gateway, labels).await?;
+        let has_protected_labels = query_labels(gateway, &[]).await?.has_protected_labels;
         vanished_files.retain(|label, _| protected_labels.contains(*label));
         Ok(Self {
             options,
             directories,
+            listed_sources: stored_files.values().map(StoredFile::get_source).collect(),
             files_by_source,
             files_by_sha256,
             sibling_labels,
             vanished_files,
             vanished_rules,
             protected_labels,
+            has_protected_labels,
+            history,
         })
     }
 
@@ -234,6 +245,47 @@ impl<'a> Labeler<'a> {
         Ok(())
     }
 
+    /// Fails if a new file may lack a label of its deleted, hidden or unlisted former document.
+    pub async fn check_history(&self, file: &InputFile, labels: &[String]) -> Result<()> {
+        if self.options.allow_missing_labels || !self.has_protected_labels {
+            return Ok(());
+        }
+        let identities = [&file.source, &file.compute_sha256().await?];
+        let cause = if identities.iter().any(|key| self.history.has_missing_label(key, labels)) {
+            "it would lack a walled or held label that a document with its path or its bytes had"
+        } else if self.history.has_source(&file.source)
+            && !self.listed_sources.contains(&*file.source)
+            && self.options.keywords.is_empty()
+            && !labels.iter().any(|label| self.protected_labels.contains(label))
+        {
+            "its former document is deleted or hidden, and may have had a walled or held label"
+        } else {
+            return Ok(());
+        };
+        bail!(
+            "{cause}; add the file with --keyword for each such label, or with \
+             --allow-missing-labels if none applies"
+        )
+    }
+
+    /// Adds the walled and held labels of `file` to `fingerprints`, which outlast its document.
+    pub async fn record_labels(
+        &self,
+        file: &InputFile,
+        stored_files: &StoredFiles<'_>,
+        fingerprints: &mut FileSet,
+    ) -> Result<()> {
+        let stored = stored_files.get(&*file.path.to_string_lossy());
+        let labels = self.choose_labels(file, stored.map(|stored| &stored.document)).await?;
+        for label in labels.iter().filter(|label| self.protected_labels.contains(*label)) {
+            fingerprints.add_label(&file.source, label);
+            if file.length > 0 {
+                fingerprints.add_label(&file.compute_sha256().await?, label);
+            }
+        }
+        Ok(())
+    }
+
     /// Returns a protected one of `other_labels` that `labels` neither has nor replaces.
     fn find_missing_label(&self, other_labels: &[String], labels: &[String]) -> Option<&String> {
         let mut missing = other_labels.iter().filter(|label| {
@@ -265,10 +317,15 @@ async fn find_protected_labels(
 ) -> Result<HashSet<String>> {
     let mut protected = HashSet::new();
     for chunk in Vec::from_iter(labels.into_iter().cloned()).chunks(MAX_REQUEST_LABELS) {
-        let body = DirectoryLabelsBody { labels: chunk.to_vec(), ..Default::default() };
-        let reply: DirectoryLabelsResponse =
-            gateway.send_json(Method::POST, "/v1/directory-labels", &body).await?;
-        protected.extend(reply.protected);
+        protected.extend(query_labels(gateway, chunk).await?.protected);
     }
     Ok(protected)
+}
+
+async fn query_labels(
+    gateway: &GatewayClient,
+    labels: &[String],
+) -> Result<DirectoryLabelsResponse> {
+    let body = DirectoryLabelsBody { labels: labels.to_vec(), ..Default::default() };
+    gateway.send_json(Method::POST, "/v1/directory-labels", &body).await
 }

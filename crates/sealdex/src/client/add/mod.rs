@@ -17,10 +17,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use reqwest::Method;
-use sealdex_api::{ErrorCode, FileFingerprint};
+use sealdex_api::ErrorCode;
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 
-use self::added_files::FileSet;
+use self::added_files::{FileHistory, FileSet};
 use self::directory_rules::store_rules;
 use self::input::Input;
 pub(super) use self::input::build_directory_source;
@@ -59,24 +59,13 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let mut report = Report::new(options.dry_run);
     let input = Input::list_paths(&arguments.paths, &mut report);
     let stored_files = &list_stored_files(gateway, &input).await?;
-    let labeler = &Labeler::new(gateway, options, &input, stored_files).await?;
+    let history = find_file_history(gateway, &input, stored_files).await?;
+    let labeler = &Labeler::new(gateway, options, &input, stored_files, history).await?;
     store_rules(gateway, &input, options).await?;
-    let deleted_files = &match options.sync {
-        true => find_deleted_files(gateway, &input, stored_files).await?,
-        false => HashSet::new(),
-    };
     let mut added_files = FileSet::default();
     let mut uploads = futures::stream::iter(input.files.iter().enumerate())
         .map(async |(partition, file)| {
-            let upload = FileUpload {
-                gateway,
-                partition,
-                file,
-                options,
-                labeler,
-                stored_files,
-                deleted_files,
-            };
+            let upload = FileUpload { gateway, partition, file, options, labeler, stored_files };
             (upload.add_file().await, file)
         })
         .buffer_unordered(usize::from(arguments.jobs) * gateway.gateway_count());
@@ -85,6 +74,7 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
         match result {
             Ok(outcome) => {
                 added_files.add_file(&file.source, &file.compute_sha256().await?);
+                labeler.record_labels(file, stored_files, &mut added_files).await?;
                 report.record_outcome(&file.path, outcome);
             }
             Err(error) if affects_all_files(gateway, &error).await => {
@@ -107,12 +97,12 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     deletion.and(summary)
 }
 
-/// Returns the fingerprints of the files that were added before, but have no document.
-async fn find_deleted_files(
+/// Returns what earlier commands recorded about the files that have no listed document.
+async fn find_file_history(
     gateway: &GatewayClient,
     input: &Input,
     stored_files: &StoredFiles<'_>,
-) -> Result<HashSet<FileFingerprint>> {
+) -> Result<FileHistory> {
     let sources: HashSet<_> = stored_files.values().map(StoredFile::get_source).collect();
     let files = input
         .files
@@ -126,6 +116,8 @@ async fn find_deleted_files(
         // The upload reports an unreadable file.
         if let Ok(sha256) = result {
             candidates.add_file(&file.source, &sha256);
+            candidates.add_label(&file.source, "");
+            candidates.add_label(&sha256, "");
         }
     }
     candidates.find_in_cluster(gateway).await

@@ -1,15 +1,12 @@
 //! Decides what one file needs, given the stored document with its ID, and does that.
 
-use std::collections::HashSet;
-
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use reqwest::header::{IF_MATCH, IF_NONE_MATCH};
 use reqwest::{Method, RequestBuilder, Response};
-use sealdex_api::{DocumentResponse, ErrorCode, FileFingerprint, PatchBody, UpdateResponse};
+use sealdex_api::{DocumentResponse, ErrorCode, PatchBody, UpdateResponse};
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 
-use super::added_files::compute_fingerprint;
 use super::input::InputFile;
 use super::labeler::Labeler;
 use super::options::AddOptions;
@@ -32,8 +29,6 @@ pub(super) struct FileUpload<'a> {
     pub options: &'a AddOptions,
     pub labeler: &'a Labeler<'a>,
     pub stored_files: &'a StoredFiles<'a>,
-    /// The files that were added before, and for which no document was listed.
-    pub deleted_files: &'a HashSet<FileFingerprint>,
 }
 
 impl FileUpload<'_> {
@@ -78,6 +73,7 @@ impl FileUpload<'_> {
                 return Ok(Outcome::PreviouslyDeleted);
             }
             labeler.check_labels(file, &labels, true).await?;
+            labeler.check_history(file, &labels).await?;
             return self.put_file(id, &labels, None).await;
         };
         let is_same_source = stored.source.as_ref() == Some(&file.source);
@@ -100,7 +96,7 @@ impl FileUpload<'_> {
 
     async fn was_added_before(&self, id: &str) -> Result<bool> {
         let sha256 = self.file.compute_sha256().await?;
-        Ok(self.deleted_files.contains(&compute_fingerprint(&self.file.source, &sha256))
+        Ok(self.labeler.history.has_version(&self.file.source, &sha256)
             || self
                 .stored_files
                 .get(id)
