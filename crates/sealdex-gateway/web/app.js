@@ -83,24 +83,28 @@ async function showSearchPage() {
   showView();
 }
 
-/** Revokes the token of this tab, if any tab has signed out since this one signed in. */
-async function applySignOut() {
+/** Revokes the token of this tab, if any tab has signed out since this one signed in.
+ * With `endsProviderSession`, it then opens the identity provider's sign-out page. */
+async function applySignOut(endsProviderSession = false) {
   if (!isSignOutPending()) return;
   const headers = { Authorization: `Bearer ${getCredential()}` };
   removeCredential();
   document.body.hidden = true;
   history.replaceState(null, "", location.pathname);
-  await retryUpdate(() =>
-    sendRequest("sign-out", { method: "POST", headers, keepalive: true }).catch((error) => {
-      if (!hasStatus(error, 401)) throw error;
-    }),
+  const reply = await retryUpdate(() =>
+    sendRequest("sign-out", { method: "POST", headers, keepalive: true })
+      .then((response) => response.json())
+      .catch((error) => {
+        if (!hasStatus(error, 401)) throw error;
+      }),
   ).catch(() =>
     sessionStorage.setItem(
       SIGN_IN_ERROR_ITEM,
       "Sealdex could not confirm the sign-out. Sign out of your firm account before you leave this computer.",
     ),
   );
-  location.reload();
+  if (endsProviderSession && reply?.end_session_url) location.assign(reply.end_session_url);
+  else location.reload();
 }
 
 handleSubmit("sign-in", () => {
@@ -123,9 +127,9 @@ getElement("sign-on").onclick = () => {
 getElement("sign-out").onclick = () => {
   if (isUploading && !confirm("Sign out, and cancel the upload?")) return;
   recordSignOut();
-  applySignOut();
+  applySignOut(true);
 };
-window.onstorage = applySignOut;
+window.onstorage = () => applySignOut();
 // The back-forward cache can hold a page from before a sign-out.
 window.onpageshow = (event) => event.persisted && location.reload();
 window.onhashchange = () => {

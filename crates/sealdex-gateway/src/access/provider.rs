@@ -6,14 +6,13 @@ use axum::http;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use http_body_util::{BodyExt, Limited};
-use openidconnect::core::{
-    CoreAuthPrompt, CoreAuthenticationFlow, CoreClient, CoreProviderMetadata,
-};
+use openidconnect::core::{CoreAuthPrompt, CoreAuthenticationFlow, CoreClient};
 use openidconnect::url::Url;
 use openidconnect::{
     AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet, EndpointNotSet,
     EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce, OAuth2TokenResponse,
-    PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, Scope, TokenResponse,
+    PkceCodeChallenge, PkceCodeVerifier, ProviderMetadataWithLogout, RedirectUrl, Scope,
+    TokenResponse,
 };
 use sealdex_api::access::SignOnSettings;
 use sealdex_api::is_loopback_host;
@@ -35,6 +34,7 @@ type Claims = serde_json::Map<String, Value>;
 pub(crate) struct Provider {
     pub settings: SignOnSettings,
     has_groups_scope: bool,
+    end_session_endpoint: Option<Url>,
     client: CoreClient<
         EndpointSet,
         EndpointNotSet,
@@ -85,11 +85,13 @@ impl Provider {
         let redirect_url = parse_secure_url(&redirect_url)
             .map_err(|error| ApiError::invalid_input(error).with_location("public_url"))?;
         let issuer = IssuerUrl::new(settings.issuer.clone()).map_err(ApiError::invalid_input)?;
-        let metadata = CoreProviderMetadata::discover_async(issuer, &send_request).await;
+        let metadata = ProviderMetadataWithLogout::discover_async(issuer, &send_request).await;
         let metadata =
             metadata.map_err(|error| describe_failure(ErrorCode::Unavailable, &error))?;
         let has_groups_scope =
             metadata.scopes_supported().into_iter().flatten().any(|scope| **scope == GROUPS_SCOPE);
+        let end_session_endpoint = metadata.additional_metadata().end_session_endpoint.as_ref();
+        let end_session_endpoint = end_session_endpoint.and_then(|url| parse_secure_url(url).ok());
         let client_secret = settings.client_secret.clone().map(ClientSecret::new);
         let client = CoreClient::from_provider_metadata(
             metadata,
@@ -97,7 +99,7 @@ impl Provider {
             client_secret,
         );
         let client = client.set_redirect_uri(RedirectUrl::from_url(redirect_url));
-        Ok(Self { settings, has_groups_scope, client })
+        Ok(Self { settings, has_groups_scope, end_session_endpoint, client })
     }
 
     /// Whether the provider advertises a scope for groups that the settings do not request.
@@ -128,15 +130,27 @@ impl Provider {
         request.add_scopes(scopes.map(Scope::new)).set_pkce_challenge(challenge).url().0
     }
 
+    /// Returns the provider's page that ends its session, if it publishes one. The URL has no
+    /// `post_logout_redirect_uri`, because providers refuse one that is not registered.
+    pub fn build_end_session_url(&self, id_token: Option<&str>) -> Option<Url> {
+        let mut url = self.end_session_endpoint.clone()?;
+        url.query_pairs_mut()
+            .append_pair("client_id", &self.settings.client_id)
+            .extend_pairs(id_token.map(|token| ("id_token_hint", token)));
+        Some(url)
+    }
+
     /// Exchanges `code` for an ID token, and checks its signature, issuer, audience, expiry and nonce.
     pub async fn redeem_code(
         &self,
         code: String,
         secret: &AttemptSecret,
-    ) -> Result<Profile, ApiError> {
+    ) -> Result<(Profile, String), ApiError> {
         let claims = self.fetch_verified_claims(code, secret).await;
-        let claims = claims.map_err(|error| describe_failure(ErrorCode::Unauthorized, &*error))?;
+        let (claims, id_token) =
+            claims.map_err(|error| describe_failure(ErrorCode::Unauthorized, &*error))?;
         parse_profile(&self.settings, &claims)
+            .map(|profile| (profile, id_token))
             .map_err(|message| ApiError::new(ErrorCode::Unauthorized, message))
     }
 
@@ -144,7 +158,7 @@ impl Provider {
         &self,
         code: String,
         secret: &AttemptSecret,
-    ) -> Result<Claims, Box<dyn Error + Send + Sync>> {
+    ) -> Result<(Claims, String), Box<dyn Error + Send + Sync>> {
         let request = self.client.exchange_code(AuthorizationCode::new(code))?;
         let response =
             request.set_pkce_verifier(secret.get_verifier()).request_async(&send_request).await?;
@@ -165,7 +179,7 @@ impl Provider {
             }
             claims = user_info.into_iter().chain(claims).collect();
         }
-        Ok(claims)
+        Ok((claims, id_token))
     }
 }
 

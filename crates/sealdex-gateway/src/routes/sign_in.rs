@@ -32,6 +32,11 @@ const ATTEMPT_COOKIE: Cookie = Cookie { name: "sealdex-sign-in", lifetime_second
 /// Makes sign-ins ignore the provider's session, from a sign-out until the next success.
 const SIGNED_OUT_COOKIE: Cookie =
     Cookie { name: "sealdex-signed-out", lifetime_seconds: 365 * 24 * 3600 };
+/// Holds the ID token, without which Okta does not end its session.
+const ID_TOKEN_COOKIE: Cookie =
+    Cookie { name: "sealdex-id-token", lifetime_seconds: 30 * 24 * 3600 };
+/// By default, nginx allows 4 KiB for all headers of a response.
+const MAX_ID_TOKEN_COOKIE_BYTES: usize = 2560;
 
 /// Say whether people can sign in
 #[utoipa::path(get, path = "/v1/sign-on/availability", security(()),
@@ -73,7 +78,7 @@ pub(crate) async fn finish_sign_in(
 
 /// Revoke the request's sign-in token, and make this browser's next sign-in ask for a login
 #[utoipa::path(post, path = "/v1/sign-out",
-    responses((status = 200, description = "Every gateway refuses the token", body = Object)))]
+    responses((status = 200, description = "Revoked; `end_session_url` ends the provider's session", body = Object)))]
 pub(crate) async fn sign_out(
     State(state): State<Arc<GatewayState>>,
     Extension(peer): Extension<SocketAddr>,
@@ -86,8 +91,13 @@ pub(crate) async fn sign_out(
         let result = request.revoke_token().await;
         // The provider's session outlasts an expired token, so a failure sets the cookie too.
         let settings = state.access.directory.get_sign_on().ok();
-        let cookie = settings.map(|(settings, _)| SIGNED_OUT_COOKIE.build_header(&settings, "1"));
-        request.audit_response(peer, "sign_out", (AppendHeaders(cookie), result).into_response())
+        let cookies = settings.into_iter().flat_map(|(settings, _)| {
+            [
+                SIGNED_OUT_COOKIE.build_header(&settings, "1"),
+                ID_TOKEN_COOKIE.build_header(&settings, ""),
+            ]
+        });
+        request.audit_response(peer, "sign_out", (AppendHeaders(cookies), result).into_response())
     });
     task.await.map_err(ApiError::from).into_response()
 }
@@ -130,15 +140,25 @@ impl<'a> BrowserRequest<'a> {
             let message = format!("the identity provider refused: {error} {description}");
             return Err(ApiError::new(ErrorCode::Unauthorized, message));
         }
-        let profile = provider.redeem_code(code.to_owned(), &secret).await?;
+        let (profile, id_token) = provider.redeem_code(code.to_owned(), &secret).await?;
         self.person = Some(profile.name.clone());
         let person = directory.record_sign_in(&profile, &self.attempt).await?;
         let seconds = settings.token_seconds.unwrap_or(DEFAULT_TOKEN_SECONDS);
         let token =
             person.create_claims(Duration::from_secs(seconds.into())).encode_token(&token_key);
         let url = format!("{}/#token={token}", settings.public_url.trim_end_matches('/'));
-        let cookies = [ATTEMPT_COOKIE, SIGNED_OUT_COOKIE];
-        Ok(redirect_with_cookies(&url, cookies.map(|cookie| cookie.build_header(&settings, ""))))
+        let cookies = [
+            (ATTEMPT_COOKIE, ""),
+            (SIGNED_OUT_COOKIE, ""),
+            (
+                ID_TOKEN_COOKIE,
+                if id_token.len() <= MAX_ID_TOKEN_COOKIE_BYTES { &id_token } else { "" },
+            ),
+        ];
+        Ok(redirect_with_cookies(
+            &url,
+            cookies.map(|(cookie, value)| cookie.build_header(&settings, value)),
+        ))
     }
 
     async fn revoke_token(&mut self) -> HandlerResult {
@@ -154,8 +174,19 @@ impl<'a> BrowserRequest<'a> {
                     person.revoke_token(claims)
                 })
                 .await?;
+            if let Some(url) = self.find_end_session_url().await {
+                return Ok(respond_with_json(&json!({ "end_session_url": url })));
+            }
         }
         Ok(respond_with_json(&json!({})))
+    }
+
+    /// An unreachable provider does not fail the sign-out, because the token is revoked already.
+    async fn find_end_session_url(&self) -> Option<String> {
+        let provider =
+            Provider::discover(self.state.access.directory.get_sign_on().ok()?.0).await.ok()?;
+        let id_token = ID_TOKEN_COOKIE.find_value(&provider.settings, self.headers);
+        provider.build_end_session_url(id_token.as_deref()).map(String::from)
     }
 
     fn audit_response(

@@ -444,6 +444,12 @@ def test_sign_out_revokes_the_token_of_a_person_without_a_group(browser, cluster
         expect(page.locator("#start-error")).to_contain_text("add you to a group")
         token = page.evaluate("sessionStorage.getItem('sealdex-api-key')")
         page.click("#sign-out")
+        page.wait_for_url("**/session/end?*id_token_hint=*")
+        page.get_by_role("button", name="Yes, sign me out").click()
+        page.wait_for_url("**/session/end/success*")
+        # Without this cookie, only the end of the provider's session causes a login.
+        page.context.clear_cookies(name="sealdex-signed-out")
+        page.goto(cluster["url"])
         page.click("#sign-on")
         expect(page.locator("[name=login]")).to_be_visible()
         with Client(cluster["url"], token) as person, pytest.raises(SealdexError) as error:
