@@ -186,7 +186,8 @@ async fn run_read(
     request: Request,
 ) -> HandlerResult {
     if context.caller.kind == CallerKind::BuiltInKey {
-        return (endpoint.handler)(context, request).await;
+        let result = (endpoint.handler)(context, request).await;
+        return refresh_caller(context).and(result);
     }
     let (head, mut body) = request.into_parts();
     context.retained_json = Some(Bytes::new());

@@ -62,8 +62,8 @@ impl CallerAuthenticator {
     /// Checks `caller` against this gateway's replica, which is as recent as its last read barrier.
     /// Returns its successor if it may now access other documents.
     pub fn refresh_caller(&self, caller: &Caller) -> Result<Option<Arc<Caller>>, ApiError> {
-        if caller.kind == CallerKind::BuiltInKey
-            || caller.directory_version >= self.client.count_setting_writes()
+        if caller.kind != CallerKind::BuiltInKey
+            && caller.directory_version >= self.client.count_setting_writes()
         {
             return Ok(None);
         }
@@ -95,7 +95,7 @@ impl CallerAuthenticator {
     fn find_caller(&self, token: &[u8], permission: Permission) -> Result<Arc<Caller>, ApiError> {
         let cache_key = (hash_secret(token), permission);
         if cache_key.0 == self.built_in_key.hash {
-            if self.built_in_key.is_replaced {
+            if self.built_in_key.is_replaced(&self.client)? {
                 let message =
                     "this admin key was replaced; put the current one in the gateway's api.key";
                 return Err(ApiError::new(ErrorCode::Unauthorized, message));

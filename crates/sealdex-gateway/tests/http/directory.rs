@@ -103,16 +103,25 @@ async fn random_wall_edits_agree_with_a_model() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn new_gateway_refuses_a_replaced_admin_key() {
+async fn running_and_new_gateways_refuse_a_replaced_admin_key() {
     const NEW_KEY: &str = "new-admin-key-0123456789";
     let system = TestSystem::start(1).await;
     let config = system.build_config("gateway");
     let mut new_config =
         GatewayConfig { admin_api_key: NEW_KEY.into(), ..system.build_config("restarted") };
     new_config.client.tls = config.client.tls.clone();
+    let running = system.start_gateway("running").await;
+    running.search_ids("lease").await;
     drop(sealdex_gateway::Gateway::start(config).await.unwrap());
     let restarted = system.start_gateway_with(new_config).await;
     restarted.with_key(NEW_KEY).request("GET /v1/walls").expect_json().await;
+    for route in ["POST /v1/search", "PUT /v1/documents/a", "GET /v1/walls"] {
+        running
+            .request(route)
+            .json(&json!({ "query": "lease" }))
+            .expect_error(401, "was replaced")
+            .await;
+    }
     let added = system.start_gateway("added").await;
     added.request("GET /v1/walls").expect_error(401, "was replaced").await;
 }
