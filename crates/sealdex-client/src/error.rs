@@ -85,6 +85,15 @@ impl Error {
         Self::InvalidInput { field: field.to_owned(), reason: reason.into() }
     }
 
+    /// Returns the refusal to replace the content of `id` with an import line that has none.
+    pub fn from_erased_content(id: &str) -> Self {
+        let reason = format!(
+            "has no text or file, so it would erase the content and labels of {id:?}; add labels \
+             with `sealdex label --csv`, or overwrite the document with --replace (replace=true)"
+        );
+        Self::from_input("the line", reason)
+    }
+
     /// Prefixes the name of the invalid field with the path of the value that contains it.
     pub(crate) fn with_field_prefix(mut self, prefix: std::fmt::Arguments) -> Self {
         if let Self::InvalidInput { field, .. } | Self::TooLarge { field, .. } = &mut self {

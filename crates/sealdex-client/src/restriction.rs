@@ -214,6 +214,7 @@ struct Rule {
     /// The ascending indexes of the sets in `shared_denied` that do not apply.
     exempt_indexes: Vec<usize>,
     protected_labels: Option<WallLabels>,
+    protects_content: bool,
     /// What `required` and `granted` demand.
     requirement: OnceLock<Formula<Condition>>,
     walls: OnceLock<RuleWalls>,
@@ -346,6 +347,17 @@ impl Restriction {
         self.0.is_some()
     }
 
+    /// Also forbids replacing a document that has content with one that has none.
+    pub fn with_protected_content(mut self) -> Self {
+        Arc::make_mut(self.0.get_or_insert_default()).protects_content = true;
+        self
+    }
+
+    fn may_erase_protected_content(&self, new: Option<&Record>) -> bool {
+        self.0.as_ref().is_some_and(|rule| rule.protects_content)
+            && new.is_some_and(|new| new.get_kind() == crate::BodyKind::Empty)
+    }
+
     /// Returns the set whose queries an allowed document all matches.
     pub fn get_required_set(&self) -> Option<&KeywordSet> {
         Some(&self.0.as_ref()?.required).filter(|set| !set.get_queries().is_empty())
@@ -385,6 +397,11 @@ impl Restriction {
         new: Option<&Record>,
     ) -> Result<()> {
         self.check_records(old.into_iter().chain(new))?;
+        if self.may_erase_protected_content(new)
+            && let Some(old) = old.filter(|old| old.get_kind() != crate::BodyKind::Empty)
+        {
+            return Err(Error::from_erased_content(&old.get_id()));
+        }
         if let Some(labels) = self.get_protected_labels()
             && let Some((old, new)) = old.zip(new)
             && let Some(label) = labels.find_removed_label(old, new)
@@ -403,6 +420,9 @@ impl Restriction {
         old: &OrdinalSet,
         new: Option<&Record>,
     ) -> bool {
+        if self.may_erase_protected_content(new) {
+            return false;
+        }
         let Some(rule) = &self.0 else { return true };
         let Some(index) = index else { return false };
         let requirement =

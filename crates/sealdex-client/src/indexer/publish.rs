@@ -91,7 +91,10 @@ impl Indexer {
                 }
             };
             let mut required_setting = None;
-            if pending.fence.is_some() {
+            if let Some(fence) = &pending.fence {
+                if deletions.iter().any(|(_, ordinals)| !ordinals.is_empty()) {
+                    fence.check_content(&pending.imported_records).await?;
+                }
                 let check = hold_check.check_replacements(
                     &self.snapshots,
                     &self.hold_coverage,

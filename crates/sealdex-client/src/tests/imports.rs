@@ -135,3 +135,39 @@ async fn concurrent_imports_build_only_the_parts_that_fit_in_the_memory_budget()
     assert_eq!(search_ids(&client, "all").await, ["a", "b", "c", "d"]);
     assert_eq!(client.0.cluster.memory.get_reserved_bytes(), 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn publication_does_not_erase_content_that_was_put_during_the_import() {
+    let (_servers, client) = start_cluster(1).await;
+    let mut importer = client.begin_import().await.unwrap();
+    importer.protect_content(crate::ContentCheck::new(client.clone(), Default::default()).into());
+    let mut encoded = EncodedDocuments::default();
+    encoded.push(create_document("a", "label")).unwrap();
+    importer.add_documents(encoded).await.unwrap();
+    let mut concurrent = client.begin_import().await.unwrap();
+    let mut encoded = EncodedDocuments::default();
+    encoded
+        .push(Document { body: Body::Text("lease".into()), ..create_document("a", "k") })
+        .unwrap();
+    concurrent.add_documents(encoded).await.unwrap();
+    concurrent.finish().await.unwrap();
+    let error = importer.finish().await.unwrap_err();
+    assert!(error.to_string().contains("would erase"), "{error}");
+    assert_eq!(search_ids(&client, "lease").await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn batch_does_not_erase_protected_content_in_the_tail_or_in_a_run() {
+    let (_servers, client) = start_cluster(1).await;
+    let restriction = crate::Restriction::default().with_protected_content();
+    let put_body = async |body| {
+        let put = crate::Operation::Put(Document { body, ..create_document("a", "k") });
+        client.apply_attempt(vec![put], &client.begin_attempt(None, None), &restriction).await
+    };
+    put_body(Body::Text("lease".into())).await.unwrap();
+    for _ in 0..2 {
+        let error = put_body(Body::Empty).await.unwrap_err();
+        assert!(error.to_string().contains("would erase"), "{error}");
+        client.seal().await.unwrap();
+    }
+}

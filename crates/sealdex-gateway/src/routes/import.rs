@@ -86,6 +86,9 @@ async fn import_as_segments(
     guard: Option<Arc<ImportGuard>>,
 ) -> Result<u64, ApiError> {
     let mut importer = context.begin_import().await?;
+    if let Some(guard) = &guard {
+        importer.protect_content(guard.check.clone());
+    }
     let mut parser = ParallelParser::<EncodedDocuments>::new(context, reader, guard);
     let add_blocks = async {
         while let Some((documents, _reservation)) = parser.next_block().await? {
@@ -117,7 +120,8 @@ async fn import_as_checked_batches(
                 // Batches depend only on the lines, so that a retry skips those that applied.
                 if batch.len() == CHECKED_BATCH_OPERATIONS || batch_bytes >= CHECKED_BATCH_BYTES {
                     let batch_length = batch.len() as u64;
-                    apply_operations(context, std::mem::take(&mut batch)).await?;
+                    apply_operations(context, std::mem::take(&mut batch), parser.guard.is_some())
+                        .await?;
                     context.attempt = Some(context.get_attempt().begin_next_part());
                     document_count += batch_length;
                     batch_bytes = 0;
@@ -125,7 +129,7 @@ async fn import_as_checked_batches(
             }
         }
         let total_count = document_count + batch.len() as u64;
-        apply_operations(context, batch).await.map(|()| total_count)
+        apply_operations(context, batch, parser.guard.is_some()).await.map(|()| total_count)
     };
     apply_batches.await.map_err(|error| error.with_applied_count(document_count))
 }
@@ -148,7 +152,7 @@ async fn import_as_one_batch(
         }
     }
     let document_count = operations.len() as u64;
-    apply_operations(context, operations).await?;
+    apply_operations(context, operations, parser.guard.is_some()).await?;
     Ok(document_count)
 }
 

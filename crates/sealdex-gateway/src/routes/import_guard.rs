@@ -1,6 +1,10 @@
 //! Refuses an import line without content for a document that has content.
+//!
+//! This check names the line and precedes any publication. Each commit repeats it atomically.
 
-use sealdex_client::{Attempt, Body, ContentCheck, Document};
+use std::sync::Arc;
+
+use sealdex_client::{Attempt, Body, ContentCheck, Document, Error};
 
 use crate::context::RequestContext;
 use crate::error::ApiError;
@@ -22,7 +26,7 @@ impl LinesWithoutContent {
 }
 
 pub(super) struct ImportGuard {
-    check: ContentCheck,
+    pub check: Arc<ContentCheck>,
     attempt: Attempt,
 }
 
@@ -30,7 +34,7 @@ impl ImportGuard {
     pub fn new(context: &RequestContext) -> Self {
         let check =
             ContentCheck::new(context.state.client.clone(), context.caller.restriction.clone());
-        Self { check, attempt: context.get_attempt().clone() }
+        Self { check: check.into(), attempt: context.get_attempt().clone() }
     }
 
     pub async fn check_lines(&self, lines: LinesWithoutContent) -> Result<(), ApiError> {
@@ -43,11 +47,7 @@ impl ImportGuard {
             return Ok(());
         }
         let index = lines.ids.iter().position(|other| *other == id).expect("it is one of the IDs");
-        Err(ApiError::invalid_input(format!(
-            "line {}: it has no text or file, so it would erase the content and labels of {id:?}; \
-             add labels with `sealdex label --csv`, or overwrite the document with --replace \
-             (replace=true)",
-            lines.line_numbers[index]
-        )))
+        let error = ApiError::from(Error::from_erased_content(&id));
+        Err(error.with_location(format_args!("line {}", lines.line_numbers[index])))
     }
 }

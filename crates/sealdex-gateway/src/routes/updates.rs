@@ -110,7 +110,7 @@ pub(crate) async fn apply_batch(context: &mut RequestContext, request: Request) 
     let missing = if report_missing { find_missing_ids(context, &operations).await? } else { None };
     let response = BatchResponse { applied: operations.len(), missing };
     let operations = operations.into_iter().enumerate().map(convert_operation);
-    apply_operations(context, operations.collect::<Result<_, _>>()?).await?;
+    apply_operations(context, operations.collect::<Result<_, _>>()?, false).await?;
     Ok(respond_with_json(&response))
 }
 
@@ -164,9 +164,13 @@ fn convert_operation((index, operation): (usize, BatchOperation)) -> Result<Oper
 pub(super) async fn apply_operations(
     context: &RequestContext,
     operations: Vec<Operation>,
+    protects_content: bool,
 ) -> Result<(), ApiError> {
     // The body can arrive long after the request head was authenticated.
     context.check_not_revoked()?;
-    let (client, restriction) = (&context.state.client, context.caller.restriction.clone());
-    Ok(client.apply_attempt(operations, context.get_attempt(), &restriction).await?)
+    let mut restriction = context.caller.restriction.clone();
+    if protects_content {
+        restriction = restriction.with_protected_content();
+    }
+    Ok(context.state.client.apply_attempt(operations, context.get_attempt(), &restriction).await?)
 }

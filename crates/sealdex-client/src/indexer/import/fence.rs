@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use crate::attempt::{Attempt, Guard, RequestDigest};
 use crate::cluster::{Cluster, SessionGuard};
 use crate::settings::{decode_setting, get_setting};
-use crate::{Error, Result};
+use crate::snapshot::HashedRecord;
+use crate::{BodyKind, ContentCheck, Error, Result};
 
 const FINISHED_IMPORTS_SETTING: &str = "finished-imports";
 const MAX_FINISHED_IMPORTS: usize = 256;
@@ -43,6 +44,8 @@ pub(in crate::indexer) struct ImportFence {
     /// Set if the request has other steps than the import.
     request_digest: OnceLock<RequestDigest>,
     may_have_published: AtomicBool,
+    /// Set if documents without content must not erase content.
+    pub(super) content_check: OnceLock<Arc<ContentCheck>>,
 }
 
 impl ImportFence {
@@ -57,6 +60,7 @@ impl ImportFence {
             fingerprint: OnceLock::new(),
             request_digest: OnceLock::new(),
             may_have_published: AtomicBool::new(false),
+            content_check: OnceLock::new(),
         })
     }
 
@@ -81,6 +85,21 @@ impl ImportFence {
     pub(super) fn begin_step(&self, request: &[u8]) -> Attempt {
         self.attempt
             .begin_step(*self.request_digest.get_or_init(|| self.attempt.hash_request(request)))
+    }
+
+    /// Fails if `records` would erase protected content. Call it after loading the catalog whose
+    /// version the publication expects.
+    pub async fn check_content(&self, records: &[HashedRecord]) -> Result<()> {
+        let Some(check) = self.content_check.get() else { return Ok(()) };
+        let empty = records.iter().filter(|new| new.record.get_kind() == BodyKind::Empty);
+        let ids = Vec::from_iter(empty.map(|new| new.record.get_id()));
+        if !ids.is_empty()
+            && let Some(id) = check.find_id_with_content(&ids).await?
+            && !self.is_superseded().await?
+        {
+            return Err(Error::from_erased_content(&id));
+        }
+        Ok(())
     }
 
     /// Commits `publication`, unless another attempt has done this import's work.

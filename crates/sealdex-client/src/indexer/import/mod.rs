@@ -108,6 +108,11 @@ impl Client {
 }
 
 impl Importer {
+    /// Makes a publication fail if a document without content would replace one that `check` finds.
+    pub fn protect_content(&self, check: Arc<crate::ContentCheck>) {
+        _ = self.fence.content_check.set(check);
+    }
+
     /// Adds `documents`. If the spool is full, this publishes all documents so far.
     pub async fn add_documents(&mut self, documents: EncodedDocuments) -> Result<()> {
         assert!(self.fence.fingerprint.get().is_none(), "`publish_documents` ends the input");
