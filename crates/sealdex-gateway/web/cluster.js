@@ -131,7 +131,7 @@ export function renderTrace(messages) {
     ? `${countDistinct("server")} received ${sumBytes("request_bytes")} and returned ` +
       `${sumBytes("reply_bytes")} in ${countDistinct("round")}. They saw which encrypted entries ` +
       "were read, but no keyword, ID or content."
-    : "No server received a search token: the gateway indexes a small collection and the newest updates in its own memory.";
+    : "No server received a search token: the gateway holds common keywords, a small collection and the newest updates in its own memory.";
   setText(
     "trace-summary",
     `${summary} Excerpts and opened documents are separate reads of encrypted bytes.`,
