@@ -35,9 +35,11 @@ def browser(cluster, client, download_directory):
         Put(case_id, [f"year:{2000 + index}"], "Litigation notes")
         for index, case_id in enumerate(CASE_IDS)
     )
-    # Servers see a search only once the collection has a million pairs.
-    filler_keywords = [f"filler{index}" for index in range(1000)]
-    client.apply_batch(Put(f"filler-{index}", filler_keywords) for index in range(1000))
+    # Servers see a search only once the collection has a million pairs, and commoner keywords.
+    filler_keywords = [f"filler{index}" for index in range(10_000)]
+    client.apply_batch(
+        Put(f"filler-{index}", filler_keywords[index % 10 :: 10]) for index in range(1000)
+    )
     run_command(cluster, "compact")
     name = os.environ.get("SEALDEX_BROWSER", "chromium")
     path = os.environ.get(name.upper()) or shutil.which(name)
