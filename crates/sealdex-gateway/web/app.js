@@ -91,9 +91,11 @@ async function applySignOut(endsProviderSession = false) {
   removeCredential();
   document.body.hidden = true;
   history.replaceState(null, "", location.pathname);
-  const reply = await retryUpdate(() =>
+  /** @type {{ end_session_url?: string } | undefined} */
+  let reply;
+  await retryUpdate(() =>
     sendRequest("sign-out", { method: "POST", headers, keepalive: true })
-      .then((response) => response.json())
+      .then(async (response) => (reply = await response.json()))
       .catch((error) => {
         if (!hasStatus(error, 401)) throw error;
       }),
