@@ -14,6 +14,9 @@ lower-case operators were not enough: changes by query and holds show none.
 | `5.0%` | Equal to `5%` gives 105 documents, distinct gives 103 | Distinct, as the required count says |
 | `U. S. C.` | Join at the query: every short word becomes a phrase of letters. Join in the analyzer | The analyzer. Joined words may nest, so that `U.S. C.` keeps `us`. `v.` never joins |
 | Holds of earlier releases | Rewrite the text once, or keep the old reading in the parser | A flag on the hold and `Syntax::Legacy`: no current query can name an attachment's date. So records keep those dates |
+| `one, or, two` | Split the operator off in the lexer, which would change what stored holds parse to; or find it inside operands | Inside operands, and refuse. `and,` and `OR,` too, which were required words |
+| `tag:b,c` | Match the label and each item, which could delete by a guess; or refuse | Refuse, also `tag:b, c` and `amt:1,000`: `matter:101,102` has the same shape |
+| `'trade secret*'` as an argument | Words, as any argument with an operator; or a phrase | A phrase, so `--query` and `hold create` refuse it. After a label it stays a query |
 | All members of a mailbox | Only dates; or parse the file again at each deletion; or store each member's parts and fields | Stored, as indexes. The whole query is evaluated on each member, and an undated member matches no date |
 
 ## Reindexing

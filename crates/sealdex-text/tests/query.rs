@@ -43,6 +43,7 @@ fn equivalent_spellings_give_one_tree() {
         &["a -b", "a and not b", "a AND not b", "a and NOT b", "a And Not(b)", "a and -b"],
         &["\"and\" a \"and\"", "and a and"],
         &["a \"without\" b", "a without b", "A WITHOUT B"],
+        &["\"not-for-profit\" \"or.gov\" \"not\"*", "not-for-profit or.gov not*"],
         &["a 4 -.", "a \u{97} 4 -."],
         &["a AND -. AND 4", "a -. 4"],
         &["\"wit:——\"", "wit:——"],
@@ -139,6 +140,13 @@ fn a_word_that_may_be_an_operator_is_refused_with_both_spellings() {
     for (query, expected) in [
         (r#""a b" or "c d""#, [r#""a b" OR "c d""#, r#""a b" "or" "c d""#]),
         ("(a Or b) not c", ["(a OR b) NOT c", r#"(a "Or" b) "not" c"#]),
+        ("one, or, two", ["one, OR two", r#"one, "or", two"#]),
+        ("one,or,two;or three", ["one OR two OR three", r#"one,"or",two;"or" three"#]),
+        (r#""a, or, b",or c"#, [r#""a, or, b" OR c"#, r#""a, or, b","or" c"#]),
+        ("a OR, b", ["a OR b", r#"a "OR", b"#]),
+        ("a [not] b", ["a NOT b", r#"a ["not"] b"#]),
+        ("a—not b", ["a NOT b", r#"a—"not" b"#]),
+        ("a and, not: b", ["a AND NOT b", r#"a "and", "not": b"#]),
         ("a but not b", ["a BUT NOT b", r#"a but "not" b"#]),
         ("a and/or b", ["a OR b", r#"a "and/or" b"#]),
         ("tag:a except tag:b", ["tag:a NOT tag:b", r#"tag:a "except" tag:b"#]),
@@ -156,13 +164,47 @@ fn a_word_that_may_be_an_operator_is_refused_with_both_spellings() {
         assert_eq!([as_operator, as_word], expected);
         assert!(expected.iter().all(|spelling| parse_query(spelling).is_ok()), "{query}");
     }
+    let result = parse_query(&format!("{0},or,{0}", "a".repeat(100)));
+    assert!(matches!(result, Err(QueryError::AmbiguousWord { position: 102, .. })), "{result:?}");
+}
+
+#[test]
+fn a_label_that_may_be_a_list_is_refused_with_both_spellings() {
+    for (query, expected) in [
+        ("a -tag:b,c", ["tag:b|tag:c", r#"tag:"b,c""#]),
+        ("a -tag:b, c, d e", ["tag:b|tag:c|tag:d", r#"tag:"b, c, d""#]),
+        ("(matter:101;102)", ["matter:101|matter:102", r#"matter:"101;102""#]),
+        (r#"tag:"a, b","c d""#, [r#"tag:"a, b"|tag:"c d""#, r#"tag:"a, b,c d""#]),
+        ("to:ann,bob", ["to:ann|to:bob", r#"to:"ann,bob""#]),
+    ] {
+        let Err(QueryError::AmbiguousLabel { as_list, as_label, .. }) = parse_query(query) else {
+            panic!("{query} is not refused as ambiguous")
+        };
+        assert_eq!([as_list, as_label], expected);
+        assert!(expected.iter().all(|spelling| parse_query(spelling).is_ok()), "{query}");
+    }
+    assert_eq!(parse_query(r#"tag:"b,c""#), Ok(Query::from_term("tag:b,c")));
+}
+
+#[test]
+fn a_stored_query_with_ambiguous_punctuation_keeps_its_former_meaning() {
+    for (query, expected) in [
+        ("tag:b,c", [r#"tag:"b,c""#, "tag:b|tag:c"]),
+        ("a -tag:b,c", [r#"a -tag:"b,c""#, "a -tag:b|tag:c"]),
+        ("one or, two", [r#"one "or," two"#, "one OR two"]),
+    ] {
+        let expected = expected.map(|meaning| parse_query(meaning).unwrap());
+        assert_eq!(parse_legacy_query(query).unwrap(), expected, "{query}");
+    }
 }
 
 #[test]
 fn a_query_argument_of_only_words_is_refused_with_both_readings() {
-    for (query, expected_words) in
-        [("change of control", "change AND of AND control"), ("a and not b", "a AND NOT b")]
-    {
+    for (query, expected_words) in [
+        ("change of control", "change AND of AND control"),
+        ("a and not b", "a AND NOT b"),
+        ("trade secret*", "trade AND secret*"),
+    ] {
         let expected = QueryError::AmbiguousPhrase {
             as_phrase: format!("\"{query}\""),
             as_words: expected_words.into(),
@@ -237,6 +279,8 @@ fn an_argument_with_spaces_and_no_operator_is_one_term() {
         (&["terms and conditions", "whether or not"], r#""terms and conditions" "whether or not""#),
         (&["tag:responsive and not draft"], "tag:responsive and not draft"),
         (&["date:2010 to 2015"], "date:2010 to 2015"),
+        (&["trade secret*", "-forc! majeure"], r#""trade secret*" -"forc! majeure""#),
+        (&["client:acme indemn*"], "client:acme indemn*"),
         (&["a", "OR", "b"], "a OR b"),
         (&["x", "a OR b"], "x (a OR b)"),
         (&["x", "(a", "OR", "b", ")"], "x (a OR b )"),

@@ -70,10 +70,13 @@ fn split_spaced_label(term: &str) -> Option<(&str, &str)> {
 /// Whether `term` has spaces and no operator. Among plain words, `and`, `or` and `not` are words.
 fn is_single_term(term: &str) -> bool {
     let Ok(lexemes) = split_lexemes(term) else { return false };
+    let is_label = split_spaced_label(term).is_some();
     let has_operator = lexemes.iter().enumerate().any(|(index, lexeme)| {
         let source = &term[lexeme.span.clone()];
         match lexeme.kind {
             LexemeKind::Operand => {
+                // A phrase can have prefixes, but a label cannot.
+                let source = strip_wildcard(source).filter(|_| !is_label).unwrap_or(source);
                 source.contains(QUOTES)
                     || source.trim_end_matches('?').contains(['*', '?', '~', '^'])
                         && source.contains(char::is_alphanumeric)
@@ -86,7 +89,6 @@ fn is_single_term(term: &str) -> bool {
             _ => true,
         }
     });
-    let has_word_operator =
-        split_spaced_label(term).is_some() && check_ambiguities(term, &lexemes).is_err();
+    let has_word_operator = is_label && check_ambiguities(term, &lexemes).is_err();
     (term.is_empty() || term.contains(char::is_whitespace)) && !has_operator && !has_word_operator
 }

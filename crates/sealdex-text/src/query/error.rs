@@ -19,6 +19,12 @@ pub enum QueryError {
          the operator, or `{as_word}` for the word"
     )]
     AmbiguousWord { position: usize, word: String, as_operator: String, as_word: String },
+    /// The value of the label at the character `position` may be a list of values.
+    #[error(
+        "the label at position {position} may have one value or several; write `{as_list}` for any \
+         of them, `{as_label}` for one label, or separate independent terms by spaces only"
+    )]
+    AmbiguousLabel { position: usize, as_list: String, as_label: String },
     /// A command's argument has only words and spaces, which `search` alone reads as a phrase.
     #[error(
         "the query may be a phrase or separate words; write `{as_phrase}` for the phrase, or \

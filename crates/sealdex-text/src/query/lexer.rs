@@ -158,6 +158,22 @@ pub(super) fn measure_passage(text: &str) -> Option<usize> {
     None
 }
 
+/// Returns the byte ranges of `text` between the `separators` that are outside quotes.
+pub(super) fn split_outside_quotes(
+    text: &str,
+    separators: &[char],
+) -> impl Iterator<Item = Range<usize>> {
+    let mut is_quoted = false;
+    let mut start = 0;
+    let boundaries = text.match_indices(move |character| {
+        is_quoted ^= QUOTES.contains(&character);
+        !is_quoted && separators.contains(&character)
+    });
+    boundaries
+        .chain([(text.len(), "")])
+        .map(move |(end, separator)| std::mem::replace(&mut start, end + separator.len())..end)
+}
+
 fn is_operator(word: &str) -> bool {
     classify_word("", word, "") != LexemeKind::Operand
 }

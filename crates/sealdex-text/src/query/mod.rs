@@ -8,6 +8,7 @@ mod check;
 mod error;
 mod highlight;
 mod hints;
+mod label_lists;
 mod legacy;
 mod lexer;
 mod operand;

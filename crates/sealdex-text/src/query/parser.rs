@@ -12,6 +12,7 @@
 use std::ops::Range;
 
 use super::error::{QueryError, SyntaxProblem};
+use super::label_lists::check_label_lists;
 use super::lexer::{Lexeme, LexemeKind, Syntax, split_lexemes};
 use super::operand::{Operand, is_punctuation, lower_operand};
 use super::pattern::Pattern;
@@ -84,6 +85,9 @@ impl<'a> Parser<'a> {
         let mut parser = Self { query, syntax, lexemes, next_index: 0, depth: 0, word_count: 0 };
         let clauses = parser.parse_group()?;
         match parser.peek_kind() {
+            None if syntax == Syntax::Current => {
+                check_label_lists(query, &parser.lexemes).map(|()| clauses)
+            }
             None => Ok(clauses),
             Some(_) => {
                 Err(parser.build_error(parser.next_index, SyntaxProblem::UnbalancedParenthesis))

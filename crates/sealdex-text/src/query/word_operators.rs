@@ -1,14 +1,17 @@
-//! Words that may be operators or text: `and`, `or` and `not` in lower case, synonyms of `NOT`, and
-//! `to` in a range.
+//! Words that may be operators or text: `and`, `or` and `not` in lower case or with adjacent
+//! punctuation, synonyms of `NOT`, and `to` in a range.
 
 use std::ops::Range;
 
 use super::error::QueryError;
-use super::lexer::{Lexeme, LexemeKind};
+use super::lexer::{Lexeme, LexemeKind, split_outside_quotes};
+use crate::fold::is_letter_or_digit;
 use crate::label::{QUOTES, split_label};
 
 /// A refusal shows this many bytes of the query on either side of the word.
 const CONTEXT_BYTES: usize = 60;
+/// Punctuation that separates words without a space. A hyphen or a period joins them.
+const WORD_SEPARATORS: [char; 4] = [',', ';', '—', '…'];
 
 /// A word with two readings.
 struct Ambiguity {
@@ -46,9 +49,11 @@ pub(super) fn check_ambiguities(query: &str, lexemes: &[Lexeme]) -> Result<(), Q
     let mut ambiguities = list_ambiguities(query, lexemes);
     let Some(span) = ambiguities.first().map(|first| first.span.clone()) else { return Ok(()) };
     let first = lexemes.partition_point(|lexeme| lexeme.span.start + CONTEXT_BYTES < span.start);
-    let last = lexemes.partition_point(|lexeme| lexeme.span.end <= span.end + CONTEXT_BYTES) - 1;
-    let start = lexemes[first].span.start.min(ambiguities[0].operator_span.start);
-    let end = lexemes[last].span.end.max(ambiguities[0].operator_span.end);
+    let count = lexemes.partition_point(|lexeme| lexeme.span.end <= span.end + CONTEXT_BYTES);
+    // The word can be inside a lexeme that is longer than the context.
+    let Range { start, end } = ambiguities[0].operator_span;
+    let start = lexemes.get(first).map_or(start, |lexeme| lexeme.span.start.min(start));
+    let end = lexemes[..count].last().map_or(end, |lexeme| lexeme.span.end.max(end));
     ambiguities.retain(|ambiguity| ambiguity.operator_span.end <= end);
     let quoted = ambiguities
         .iter()
@@ -105,16 +110,63 @@ fn list_ambiguities(query: &str, lexemes: &[Lexeme]) -> Vec<Ambiguity> {
         };
         Some(Ambiguity { span: span.clone(), operator_span, operator })
     });
+    let operands = lexemes.iter().filter(|lexeme| lexeme.kind == LexemeKind::Operand);
+    let punctuated = operands.flat_map(|operand| list_punctuated_operators(query, &operand.span));
+    let mut ambiguities = Vec::from_iter(ambiguities.chain(punctuated));
+    ambiguities.sort_by_key(|ambiguity| ambiguity.span.start);
+    ambiguities
+}
+
+/// Finds the operators that punctuation has made part of `operand`, as in `or,` and `one,or`.
+fn list_punctuated_operators(query: &str, operand: &Range<usize>) -> Vec<Ambiguity> {
+    let is_punctuation = |character| {
+        !is_letter_or_digit(character)
+            && !QUOTES.contains(&character)
+            && !"*!()@#$%_".contains(character)
+    };
+    let mut previous_end = operand.start;
+    let parts = split_outside_quotes(&query[operand.clone()], &WORD_SEPARATORS);
+    let ambiguities = parts.filter_map(|part| {
+        let part_end = operand.start + part.end;
+        let rest = query[operand.start + part.start..part_end].trim_start_matches(is_punctuation);
+        let word = rest.trim_end_matches(is_punctuation);
+        let operator = match word.to_ascii_lowercase().as_str() {
+            "and" => "AND",
+            "or" | "and/or" => "OR",
+            "not" => "NOT",
+            _ => return None,
+        };
+        let span = part_end - rest.len()..part_end - rest.len() + word.len();
+        let start =
+            previous_end + query[previous_end..span.start].trim_end_matches(is_punctuation).len();
+        previous_end =
+            operand.end - query[span.end..operand.end].trim_start_matches(is_punctuation).len();
+        // `resolve_conjunctions` has decided that a bare `and` is a word.
+        (span != *operand).then_some(Ambiguity {
+            span,
+            operator_span: start..previous_end,
+            operator,
+        })
+    });
     ambiguities.collect()
 }
 
 fn write_operators(query: &str, range: Range<usize>, ambiguities: &[Ambiguity]) -> String {
-    let replacements = ambiguities.iter().map(|word| (word.operator_span.clone(), word.operator));
+    let replacements =
+        ambiguities.iter().map(|Ambiguity { operator_span: span, operator, .. }| {
+            let neighbors =
+                [query[..span.start].chars().next_back(), query[span.end..].chars().next()];
+            let needs_space =
+                |next: char| *operator != ".." && !next.is_whitespace() && !"()".contains(next);
+            let [before, after] =
+                neighbors.map(|next| if next.is_some_and(needs_space) { " " } else { "" });
+            (span.clone(), [before, operator, after].concat())
+        });
     replace_spans(query, range, replacements)
 }
 
 /// Returns the `range` of `query`, with the ascending `replacements` applied.
-fn replace_spans(
+pub(super) fn replace_spans(
     query: &str,
     mut range: Range<usize>,
     replacements: impl Iterator<Item = (Range<usize>, impl AsRef<str>)>,

@@ -6,6 +6,7 @@ use sealdex_api::{HoldBody, HoldListResponse, HoldResponse, ReplySummary, Search
 use serde_json::{Value, json};
 
 use super::ConnectionArguments;
+use super::by_query::check_query_option;
 use super::gateway::build_item_path;
 use super::output::{escape_text, format_count, format_table, print_json, write_output};
 
@@ -38,6 +39,7 @@ pub(super) async fn run_hold_command(arguments: HoldArguments) -> Result<()> {
     let gateway = arguments.connection.connect()?;
     let (reply, text) = match arguments.command {
         HoldCommand::Create { name, query } => {
+            check_query_option(&query)?;
             let body = HoldBody { name, query };
             let reply: Value = gateway.send_json(Method::POST, "/v1/holds", &body).await?;
             let search =

@@ -19,7 +19,7 @@ fn query_options_refuse_plain_words_and_preview_other_queries() {
     );
     let previews =
         ["search --query", "label --add x --dry-run --query", "delete --dry-run --query"];
-    for command in previews.into_iter().chain(["export output --query"]) {
+    for command in previews.into_iter().chain(["export output --query", "hold create h"]) {
         run_with_query(&cluster, command, "terms and conditions")
             .assert_failure(&["`\"terms and conditions\"`", "`terms AND conditions`"]);
         run_with_query(&cluster, command, "tag:a or tag:b").assert_failure(&["`tag:a OR tag:b`"]);
