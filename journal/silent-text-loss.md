@@ -45,10 +45,20 @@ Files of two translated program messages, 50 for each language, in which every w
 |---|--:|--:|--:|--:|---|
 | Windows-1252 wins ties | 1 | 0 | 12 | 6 | none |
 | Also index the detector's unbiased guess | 49 | 45 | 34 | 46 | `naïve œuvre` gave `naďve śuvre` |
-| **Also that and Windows-1250, if the letters fit no Western language** | 49 | 48 | 44 | 46 | in 0 of 250 |
+| Also that and Windows-1250, if the letters fit no Western language | 49 | 48 | 44 | 46 | in 0 of 250 |
 
-Slovene rose from 3 to 45, Slovak from 35 to 49 and Turkish from 0 to 50. A short text whose only such letter is `č` still
-passes for French.
+Slovene rose from 3 to 45, Slovak from 35 to 49 and Turkish from 0 to 50. But a short text whose only such letter is `č`
+passed for French. So the alphabets are gone: the detector is asked once for each of several top-level domains, and every distinct
+reading is indexed. Files that lose a word, of 100 for each language:
+
+| Rule | cs | pl | hu | hr | sl | ro | tr | lt |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Western alphabets | 3 | 4 | 12 | 9 | 19 | 62 | 3 | 50 |
+| The guesses for `cz` and for no domain | 0 | 0 | 0 | 0 | 0 | 0 | 3 | 48 |
+| **Also for `tr` and `lt`** | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 18 |
+
+The cost is misspelled extra words in Windows-1252 files, which are indexed with their context but not displayed. Before accents
+are folded, they add 6% to the distinct words in French, 10% in Italian, 8% in Swedish, 2% in Spanish and 0.1% in German. Russian and Greek get none.
 
 ## Dates
 

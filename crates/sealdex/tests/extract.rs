@@ -43,8 +43,7 @@ fn load_first_line() -> GrayImage {
 }
 
 /// Recognizes a page with one line for each pair of ink and background levels.
-/// Counts the lines of the last OCR pass.
-fn count_recognized_lines(levels: &[(u8, u8)], skew_degrees: f32) -> usize {
+fn recognize_lines(levels: &[(u8, u8)], skew_degrees: f32) -> (String, String) {
     let line = load_first_line();
     let (sine, cosine) = skew_degrees.to_radians().sin_cos();
     let side = line.width() + line.height() * levels.len() as u32;
@@ -61,7 +60,12 @@ fn count_recognized_lines(levels: &[(u8, u8)], skew_degrees: f32) -> usize {
     });
     let mut file = Cursor::new(Vec::new());
     page.write_to(&mut file, ImageFormat::Png).unwrap();
-    let (text, _) = extract_bytes(file.get_ref(), &[]);
+    extract_bytes(file.get_ref(), &[])
+}
+
+/// Counts the lines of the last OCR pass.
+fn count_recognized_lines(levels: &[(u8, u8)], skew_degrees: f32) -> usize {
+    let (text, _) = recognize_lines(levels, skew_degrees);
     text.trim().rsplit("\n\n").next().unwrap().matches(FIRST_LINE).count()
 }
 
@@ -71,6 +75,17 @@ fn pale_shaded_and_skewed_lines_are_recognized() {
     assert_eq!(count_recognized_lines(&[(0, 255), (0, 140), (0, 255)], 0.0), 3);
     assert_eq!(count_recognized_lines(&[(0, 255), (255, 170), (0, 255)], 0.0), 1);
     assert_eq!(count_recognized_lines(&[(0, 255); 3], 20.0), 3);
+}
+
+#[test]
+fn a_scan_is_reported_as_empty_only_if_no_pass_finds_text() {
+    for (levels, has_text) in
+        [((100, 140), true), ((255, 170), true), ((255, 255), false), ((140, 140), false)]
+    {
+        let (text, warnings) = recognize_lines(&[(255, 255), levels], 0.0);
+        assert_eq!(text.contains(FIRST_LINE), has_text, "{levels:?}: {text}");
+        assert_eq!(warnings.contains("OCR found no text"), !has_text, "{levels:?}: {warnings}");
+    }
 }
 
 #[test]

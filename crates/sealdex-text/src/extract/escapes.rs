@@ -9,7 +9,7 @@ use regex::{Captures, Regex};
 use super::error::Result;
 use super::html::decode_page;
 use super::output::Output;
-use super::plain_text::decode_stream;
+use super::plain_text::{decode_alternative, decode_stream};
 
 static JSON_ESCAPES: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r#"(?:\\u[0-9a-fA-F]{4})+|\\["\\/bfnrt]"#));
@@ -26,14 +26,26 @@ pub(super) fn extract_json(bytes: &[u8], output: &mut Output) -> Result {
     let decode_escape = |escape: &Captures| {
         serde_json::from_str(&format!("\"{}\"", &escape[0])).unwrap_or_else(|_| " ".to_owned())
     };
-    Ok(decode_stream(bytes, |text, _| {
-        output.add_text(&decode_entities(&JSON_ESCAPES.replace_all(text, decode_escape)));
+    Ok(decode_stream(bytes, |text, bytes| {
+        let alternative = decode_alternative(bytes, text).unwrap_or_default();
+        let [text, alternative] =
+            [text, &alternative].map(|text| JSON_ESCAPES.replace_all(text, decode_escape));
+        output
+            .add_text_with_alternatives(&decode_entities(&text), &[&decode_entities(&alternative)]);
     })?)
 }
 
 /// Adds all of an XML file, and the words and phrases that its tags interrupt.
 pub(super) fn extract_xml(bytes: &[u8], output: &mut Output) -> Result {
-    Ok(decode_stream(decode_page(bytes)?.as_bytes(), |text, _| {
+    let page = decode_page(bytes)?;
+    add_xml_text(&page, output)?;
+    let Some(alternative) = decode_alternative(bytes, &page) else { return Ok(()) };
+    output.is_alternative = true;
+    add_xml_text(&alternative, output)
+}
+
+fn add_xml_text(xml: &str, output: &mut Output) -> Result {
+    Ok(decode_stream(xml.as_bytes(), |text, _| {
         let [separated, joined] =
             [" ", ""].map(|gap| decode_entities(&TAG.replace_all(text, gap)).into_owned());
         output.add_text_with_alternatives(&decode_entities(text), &[&separated, &joined]);

@@ -38,6 +38,8 @@ pub(super) struct Image {
     /// The prefix of warnings about the image, such as `attachment "a.pdf": page 2: `.
     pub location: String,
     pub role: ImageRole,
+    /// False if the next image is another rendering of the same page.
+    pub is_last_pass: bool,
     #[serde(serialize_with = "serialize_base64", deserialize_with = "deserialize_base64")]
     pub bytes: Vec<u8>,
 }

@@ -57,7 +57,17 @@ impl Recognizer {
 
 enum Entry {
     Ready(Event),
-    Running(JoinHandle<Vec<Event>>),
+    Running(JoinHandle<PassResult>),
+}
+
+/// What one run of tesseract yields. A page can have several.
+struct PassResult {
+    events: Vec<Event>,
+    role: ImageRole,
+    has_words: bool,
+    /// The page's warning, if it is a scan in which no other pass finds a word.
+    scan_warning: Option<String>,
+    is_last_pass: bool,
 }
 
 /// Recognizes several images at once, and passes all events on in their original order.
@@ -66,6 +76,8 @@ pub(super) struct OcrQueue<'a> {
     pub collector: &'a mut Collector,
     entries: VecDeque<Entry>,
     running_count: usize,
+    /// The warning for the current scan, while no pass has found a word in it.
+    empty_scan_warning: Option<String>,
 }
 
 impl<'a> OcrQueue<'a> {
@@ -80,7 +92,13 @@ impl<'a> OcrQueue<'a> {
             acquire_permit: acquire_permit.clone(),
             remaining_time: Mutex::new(timeout),
         });
-        Self { recognizer, collector, entries: VecDeque::new(), running_count: 0 }
+        Self {
+            recognizer,
+            collector,
+            entries: VecDeque::new(),
+            running_count: 0,
+            empty_scan_warning: None,
+        }
     }
 
     pub(super) fn push_event(&mut self, event: Event) {
@@ -110,15 +128,26 @@ impl<'a> OcrQueue<'a> {
                 Entry::Ready(event) => self.collector.add_event(event),
                 Entry::Running(thread) => {
                     self.running_count -= 1;
-                    let events = thread.join().expect("recognition does not panic");
-                    events.into_iter().for_each(|event| self.collector.add_event(event));
+                    self.add_pass(thread.join().expect("recognition does not panic"));
                 }
             }
         }
     }
+
+    fn add_pass(&mut self, mut pass: PassResult) {
+        if pass.role == ImageRole::Scan {
+            self.empty_scan_warning = pass.scan_warning;
+        } else if pass.has_words && self.empty_scan_warning.take().is_some() {
+            pass.events.extend(pass.scan_warning.map(Event::Warning));
+        }
+        if pass.is_last_pass {
+            pass.events.extend(self.empty_scan_warning.take().map(Event::Warning));
+        }
+        pass.events.into_iter().for_each(|event| self.collector.add_event(event));
+    }
 }
 
-fn recognize_image(recognizer: &Recognizer, image: Image) -> Vec<Event> {
+fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
     let mut recognition = Recognition::default();
     let result = get_tesseract_task().ok_or(ExtractError::OcrUnavailable).and_then(|mut task| {
         if let (Task::Execute { arguments, .. }, ImageRole::SmallPicture) = (&mut task, image.role)
@@ -129,7 +158,7 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> Vec<Event> {
         recognizer.run_task(task, &image.bytes, &mut recognition)
     });
     let Recognition { text, has_page, word_count, uncertain_count } = recognition;
-    let warning = match result {
+    let failure = match result {
         Err(ExtractError::Timeout(_)) => {
             Some("not read, because the OCR of this file exceeded its timeout".to_owned())
         }
@@ -139,12 +168,15 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> Vec<Event> {
         Ok(message) if message.contains("Failed loading language") => {
             Some(format!("OCR lacks a language of {LANGUAGES_VARIABLE}: {}", message.trim()))
         }
-        Ok(_) if word_count == 0 && image.role == ImageRole::Scan => {
-            Some("OCR found no text".to_owned())
-        }
-        Ok(_) if image.role == ImageRole::SmallPicture => None,
-        Ok(_) => (uncertain_count * 100 > word_count)
-            .then(|| format!("OCR may have misread {uncertain_count} of {word_count} words")),
+        Ok(_) => None,
+    };
+    let uncertainty = (uncertain_count * 100 > word_count)
+        .then(|| format!("OCR may have misread {uncertain_count} of {word_count} words"));
+    let (warning, scan_warning) = match image.role {
+        _ if failure.is_some() => (failure, None),
+        ImageRole::Scan if word_count == 0 => (None, Some("OCR found no text".to_owned())),
+        ImageRole::SmallPicture => (None, uncertainty),
+        _ => (uncertainty, None),
     };
     let mut known = KnownPhrases::default();
     known.insert_text(&text);
@@ -155,8 +187,14 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> Vec<Event> {
     };
     let mut events = vec![create_event(text + "\n")];
     events.extend(rejoined.into_iter().map(Event::Alternative));
-    events.extend(warning.map(|warning| Event::Warning(image.location + &warning)));
-    events
+    events.extend(warning.map(|warning| Event::Warning(image.location.clone() + &warning)));
+    PassResult {
+        events,
+        role: image.role,
+        has_words: word_count > 0,
+        scan_warning: scan_warning.map(|warning| image.location + &warning),
+        is_last_pass: image.is_last_pass,
+    }
 }
 
 #[derive(Default)]

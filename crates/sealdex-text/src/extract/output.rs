@@ -13,6 +13,7 @@ use super::format::{Format, OfficeFormat};
 use super::limits::{
     MAX_DECOMPRESSED_BYTES, MAX_MEMBER_BYTES, MAX_NESTING_DEPTH, MIN_PICTURE_PIXELS,
 };
+use super::plain_text::decode_alternative;
 use super::readings::{KnownPhrases, Readings};
 use super::scan;
 use super::timestamp::parse_timestamp;
@@ -93,6 +94,12 @@ impl<'a> Output<'a> {
                 }
             }
         }
+    }
+
+    /// Adds the other decodings of `bytes`, if that of `text` is a guess.
+    pub(super) fn add_other_decodings(&mut self, bytes: &[u8], text: &str) {
+        let alternative = decode_alternative(bytes, text).unwrap_or_default();
+        self.add_text_with_alternatives("", &[&alternative]);
     }
 
     /// Adds a name and an address as text, and as the value of a field if `create_field` is given.
@@ -177,12 +184,14 @@ impl<'a> Output<'a> {
         if !self.has_ocr {
             return Err(ExtractError::OcrUnavailable);
         }
-        for (bytes, role) in scan::prepare_page(bytes, role) {
+        let mut passes = scan::prepare_page(bytes, role).into_iter().peekable();
+        while let Some((bytes, role)) = passes.next() {
             if bytes.len() as u64 > MAX_MEMBER_BYTES {
                 return Err(ExtractError::TooLarge { limit_bytes: MAX_MEMBER_BYTES });
             }
             self.add_text("");
-            let image = Image { location: self.describe_location(), role, bytes };
+            let is_last_pass = passes.peek().is_none();
+            let image = Image { location: self.describe_location(), role, is_last_pass, bytes };
             (self.sink)(Event::Image(image));
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::io::{self, BufRead, BufReader, Read};
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1250};
+use encoding_rs::{Encoding, ISO_8859_2, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1250, WINDOWS_1252};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use mail_parser::decoders::charsets::map::charset_decoder;
 
@@ -12,9 +12,8 @@ use crate::PART_SEPARATOR;
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const DETECTION_BYTES: usize = 16 << 10;
-/// The accented letters of French, Spanish, Portuguese, Italian, and German and Nordic languages.
-const WESTERN_ALPHABETS: [&str; 5] =
-    ["àâçéèêëîïôœùûü", "áéíñóúüªº", "àáâãçéêíóôõúªº", "àèéìòù", "åäæéöøßü"];
+/// The top-level domains that make the detector favor Windows-1250, -1254, -1257, or no encoding.
+const ALTERNATIVE_DOMAINS: [Option<&[u8]>; 4] = [Some(b"cz"), Some(b"tr"), Some(b"lt"), None];
 
 /// Passes the text of `input` to `consume` in chunks that split no word, each with its bytes.
 pub(super) fn decode_stream(
@@ -87,32 +86,33 @@ fn decode_chunk(bytes: &[u8]) -> Cow<'_, str> {
     Cow::Owned(decode_lines(bytes, create_detector(bytes).guess(Some(b"fr"), Utf8Detection::Deny)))
 }
 
-/// Returns other decodings of `bytes`, if `text` is a guess that fits no Western language. The
-/// detector cannot tell Windows-1250, -1254 and -1257 from Windows-1252 reliably.
+/// Returns other decodings of `bytes`, if the encoding of `text` is a guess. The detector cannot
+/// tell Windows-1250, -1254 and -1257 from Windows-1252 reliably.
 pub(super) fn decode_alternative(bytes: &[u8], text: &str) -> Option<String> {
     if str::from_utf8(bytes).is_ok() || decode_chunk(bytes) != text {
         return None;
     }
-    let letters = text.chars().filter(|letter| !letter.is_ascii() && letter.is_alphanumeric());
-    let letters = letters.filter(|&letter| letter <= 'ž').flat_map(char::to_lowercase);
-    if WESTERN_ALPHABETS
-        .iter()
-        .any(|alphabet| letters.clone().all(|letter| alphabet.contains(letter)))
-    {
-        return None;
+    let detector = create_detector(bytes);
+    let guesses = ALTERNATIVE_DOMAINS.map(|domain| detector.guess(domain, Utf8Detection::Deny));
+    let mut encodings = indexmap::IndexSet::from(guesses);
+    if encodings.contains(WINDOWS_1252) || encodings.contains(ISO_8859_2) {
+        encodings.insert(WINDOWS_1250);
     }
-    let mut encodings = vec![WINDOWS_1250, create_detector(bytes).guess(None, Utf8Detection::Deny)];
-    encodings.dedup();
     let readings = encodings.into_iter().map(|encoding| decode_lines(bytes, encoding));
     readings
         .filter(|reading| reading != text)
         .reduce(|first, second| format!("{first}{PART_SEPARATOR}{second}"))
 }
 
-fn create_detector(bytes: &[u8]) -> EncodingDetector {
+/// Returns the lines of `bytes` that are not valid UTF-8.
+pub(super) fn select_legacy_lines(bytes: &[u8]) -> Vec<u8> {
     let lines = bytes.split_inclusive(|&byte| byte == b'\n');
-    let legacy_lines = lines.filter(|line| str::from_utf8(line).is_err());
-    let sample: Vec<u8> = legacy_lines.flatten().take(DETECTION_BYTES).copied().collect();
+    lines.filter(|line| str::from_utf8(line).is_err()).flatten().copied().collect()
+}
+
+fn create_detector(bytes: &[u8]) -> EncodingDetector {
+    let mut sample = select_legacy_lines(bytes);
+    sample.truncate(DETECTION_BYTES);
     let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
     detector.feed(&sample, false);
     detector

@@ -54,7 +54,7 @@ fn every_encoding_gives_the_same_words() {
     for bytes in files {
         let extraction = extract_bytes("MEMO.TXT", &bytes);
         assert_eq!(
-            (extract_words(&extraction.text), extraction.warning),
+            (extract_words(&extraction.text[..extraction.readable_bytes]), extraction.warning),
             (extract_words(text), None)
         );
     }
@@ -227,10 +227,27 @@ fn reads_nested_archives_past_an_unreadable_member() {
 
 #[test]
 fn undeclared_central_european_text_is_found() {
-    let text = "Sąd oddalił powództwo, a najemca złożył zażalenie";
-    for (name, prefix) in [("a.txt", ""), ("a.html", "<p>"), ("a.eml", "Subject: a\n\n")] {
-        let bytes = [prefix.as_bytes(), &encoding_rs::WINDOWS_1250.encode(text).0].concat();
-        assert_phrases(&extract_bytes(name, bytes), &[text], &[]);
+    let templates = [
+        ("a.txt", "{}"),
+        ("a.html", "<p>{}"),
+        ("a.eml", "Subject: a\n\n{}"),
+        ("a.eml", "Subject: {}\n\na"),
+        ("a.json", "[\"{}\"]"),
+        ("a.xml", "<a>{}</a>"),
+        ("a.ics", "BEGIN:VCALENDAR\nSUMMARY:{}\nEND:VCALENDAR"),
+    ];
+    // In Windows-1252, all but the first have only the letters of one Western language.
+    for text in [
+        "Sąd oddalił powództwo, a najemca złożył zażalenie",
+        "Račun je plačan",
+        "Soudce řekl",
+        "Plată",
+    ] {
+        for (name, template) in templates {
+            let file = template.replace("{}", text);
+            let bytes = encoding_rs::WINDOWS_1250.encode(&file).0;
+            assert_phrases(&extract_bytes(name, bytes), &[text], &[]);
+        }
     }
 }
 

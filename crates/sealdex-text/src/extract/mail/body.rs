@@ -9,7 +9,7 @@ use regex::{Regex, bytes};
 use crate::extract::error::{ExtractError, Result};
 use crate::extract::html;
 use crate::extract::output::Output;
-use crate::extract::plain_text::{decode_labeled, normalize_lines};
+use crate::extract::plain_text::{decode_labeled, normalize_lines, select_legacy_lines};
 
 static UUENCODED_FILE: LazyLock<Regex> = LazyLock::new(|| {
     let classic = r"begin [0-7]{3,4} (.+)\r?\n((?:[ -`]*\r?\n)+)(?:end$)?";
@@ -85,9 +85,12 @@ pub(in crate::extract) fn extract_calendar(
     charset: Option<&str>,
     output: &mut Output,
 ) -> Result {
+    let bytes = normalize_lines(bytes)?;
     // A line may be folded inside a character.
-    let text =
-        decode_labeled(&FOLDED_LINE_END.replace_all(&normalize_lines(bytes)?, b""), charset)?;
+    let bytes = FOLDED_LINE_END.replace_all(&bytes, b"");
+    let text = decode_labeled(&bytes, charset)?;
+    let legacy_lines = select_legacy_lines(&bytes);
+    output.add_other_decodings(&legacy_lines, &decode_labeled(&legacy_lines, charset)?);
     let mut lines = text.lines();
     while let Some(line) = lines.next() {
         let (heading, value) = line.split_once(':').unwrap_or(("", line));

@@ -18,7 +18,7 @@ use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
 use super::output::{Output, format_label};
-use super::plain_text::{decode_alternative, decode_file, decode_labeled, normalize_lines};
+use super::plain_text::{decode_file, decode_labeled, normalize_lines, select_legacy_lines};
 
 /// A `From ` line that a header follows. Not every program escapes such lines in a body.
 static MBOX_SEPARATOR: LazyLock<Regex> = LazyLock::new(|| {
@@ -73,6 +73,12 @@ fn strip_emlx_framing(bytes: &[u8]) -> &[u8] {
     &message[..end.unwrap_or(message.len())]
 }
 
+fn extract_undeclared_text(bytes: &[u8], output: &mut Output) -> Result {
+    let text = decode_file(bytes)?;
+    output.add_other_decodings(bytes, &text);
+    body::extract_plain_text(&text, output)
+}
+
 /// Reads a message or a MIME part.
 fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Result {
     let (header_bytes, body) = headers::split_headers(bytes);
@@ -80,11 +86,13 @@ fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Resu
     let Some(message) = headers::parse_headers(&header_text) else {
         return match default_type {
             "message/rfc822" => extract_message(body, output),
-            _ => body::extract_plain_text(&decode_file(body)?, output),
+            _ => extract_undeclared_text(body, output),
         };
     };
     headers::extract_headers(&message, output);
     headers::extract_date(&message, output);
+    let legacy_headers = select_legacy_lines(header_bytes);
+    output.add_other_decodings(&legacy_headers, &decode_file(&legacy_headers)?);
     output.is_attachment = true;
     let media_type = match message.content_type() {
         Some(value) => format!("{}/{}", value.ctype(), value.subtype().unwrap_or_default()),
@@ -142,7 +150,7 @@ fn extract_multipart(
         offset += line.len();
     }
     if sections.is_empty() {
-        body::extract_plain_text(&decode_file(body)?, output)?;
+        extract_undeclared_text(body, output)?;
         return Err(ExtractError::damaged("EML", "the MIME boundary does not occur in the body"));
     }
     // After the closing delimiter, this is the epilogue, to which relays append disclaimers.
@@ -222,8 +230,7 @@ fn extract_content(
         (Format::Calendar, _) => body::extract_calendar(content, charset, output)?,
         (format, _) if format == Format::Text || is_body_text(format, media_type, name) => {
             let mut text = decode_labeled(content, charset)?;
-            let alternative = decode_alternative(content, &text).unwrap_or_default();
-            output.add_text_with_alternatives("", &[&alternative]);
+            output.add_other_decodings(content, &text);
             if get_parameter(message, "delsp")
                 .is_some_and(|value| value.eq_ignore_ascii_case("yes"))
             {
