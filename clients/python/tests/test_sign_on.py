@@ -198,6 +198,30 @@ def test_sign_out_revokes_tokens_on_every_gateway(cluster, url, client):
     assert get_statuses() == [401, 401, 200]
 
 
+@pytest.mark.parametrize("has_valid_token", [True, False])
+def test_sign_out_revokes_every_token_of_the_browser(url, has_valid_token):
+    def get_status(headers):
+        return httpx.get(f"{url}/v1/identity", headers=headers).status_code
+
+    with httpx.Client(timeout=60) as browser:
+        tabs = [fetch_authorization(browser, url, "tess library")]
+        page = browser.get(f"{url}/v1/sign-on/start", follow_redirects=True)
+        tabs.append({"Authorization": f"Bearer {page.url.fragment.removeprefix('token=')}"})
+        browser.cookies.delete("_session")
+        browser.cookies.delete("_session.legacy")
+        tabs.append(fetch_authorization(browser, url, "colleague library"))
+        assert list(map(get_status, tabs)) == [200, 200, 200]
+        # The browser does not receive this reply, so it keeps its cookies.
+        headers = tabs[0] if has_valid_token else {}
+        httpx.post(f"{url}/v1/sign-out", headers=headers, cookies=browser.cookies, timeout=60)
+        assert list(map(get_status, tabs)) == [401, 401, 401]
+        page = browser.get(f"{url}/v1/sign-on/start", follow_redirects=True)
+        tabs.append({"Authorization": f"Bearer {page.url.fragment.removeprefix('token=')}"})
+        cookie_item = browser.cookies["sealdex-sessions"].split(".")[0]
+        tabs.append({"Authorization": f"Bearer {cookie_item}"})
+        assert list(map(get_status, tabs)) == [401, 401, 401, 200, 401]
+
+
 def test_sign_out_makes_the_provider_ask_for_a_login(url):
     with httpx.Client(timeout=60) as browser:
         headers = fetch_authorization(browser, url, "no-groups")

@@ -21,3 +21,4 @@ pub(crate) use caller::{BUILT_IN_KEY_NAME, Caller, CallerKind};
 pub(crate) use directory::list_snapshot_entries;
 pub(crate) use entry::{DirectoryEntry, DirectoryEntryId, Format1Key, normalize_name};
 pub(crate) use provider::{AttemptSecret, Provider};
+pub(crate) use token::TokenClaims;

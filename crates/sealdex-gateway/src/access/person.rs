@@ -40,7 +40,7 @@ pub(crate) struct Person {
     /// Every name so far, and whether this person was its first holder.
     pub names: BTreeMap<String, bool>,
     token_generation: u64,
-    /// The expiry of each revoked token of this generation, by token ID.
+    /// When the last token of each revoked session of this generation expires, by session ID.
     revoked_tokens: BTreeMap<u64, SystemTime>,
 }
 
@@ -68,24 +68,28 @@ impl Person {
         self.id == name || self.names.get(name) == Some(&true)
     }
 
-    pub fn create_claims(&self, lifetime: Duration) -> TokenClaims {
+    /// Continues this person's session among the browser's `sessions`, unless it was revoked.
+    pub fn create_claims(&self, lifetime: Duration, sessions: &[TokenClaims]) -> TokenClaims {
+        let session = sessions
+            .iter()
+            .find(|claims| claims.person_id == self.id && !self.is_token_revoked(claims));
         TokenClaims {
             person_id: self.id.clone(),
             generation: self.token_generation,
-            token_id: rand::random(),
+            session_id: session.map_or_else(rand::random, |claims| claims.session_id),
             expiry: SystemTime::now() + lifetime,
         }
     }
 
     pub fn is_token_revoked(&self, claims: &TokenClaims) -> bool {
         claims.generation != self.token_generation
-            || self.revoked_tokens.contains_key(&claims.token_id)
+            || self.revoked_tokens.contains_key(&claims.session_id)
     }
 
-    pub fn revoke_token(&mut self, claims: &TokenClaims) {
+    pub fn revoke_session(&mut self, session_id: u64, expiry: SystemTime) {
         let now = SystemTime::now();
         self.revoked_tokens.retain(|_, expiry| *expiry + REVOKED_TOKEN_RETENTION > now);
-        self.revoked_tokens.insert(claims.token_id, claims.expiry);
+        self.revoked_tokens.entry(session_id).or_insert(expiry);
         if self.revoked_tokens.len() > MAX_REVOKED_TOKENS {
             self.revoke_all_tokens();
         }

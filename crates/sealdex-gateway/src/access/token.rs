@@ -14,7 +14,8 @@ pub(crate) struct TokenClaims {
     pub person_id: String,
     /// The person's `token_generation` at the sign-in.
     pub generation: u64,
-    pub token_id: u64,
+    /// Shared by the tokens that one browser gets for this person until it signs out.
+    pub session_id: u64,
     pub expiry: SystemTime,
 }
 
@@ -25,7 +26,7 @@ impl TokenClaims {
         format!("{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
     }
 
-    pub(super) fn decode_token(token: &[u8], token_key: &[u8; 32]) -> Option<Self> {
+    pub fn decode_token(token: &[u8], token_key: &[u8; 32]) -> Option<Self> {
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(token.strip_prefix(PREFIX.as_bytes())?).ok()?;
         let (claims, tag) = bytes.split_last_chunk::<32>()?;
         // `blake3::Hash` compares in constant time.

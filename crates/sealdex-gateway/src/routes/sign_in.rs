@@ -1,9 +1,9 @@
 //! The routes through which a browser signs in with OpenID Connect, and signs out.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::Extension;
 use axum::extract::State;
@@ -18,7 +18,7 @@ use sealdex_client::{Arrival, Attempt};
 use serde_json::json;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::access::{AttemptSecret, Provider};
+use crate::access::{AttemptSecret, Provider, TokenClaims};
 use crate::audit::AuditRecord;
 use crate::context::GatewayState;
 use crate::endpoint::HandlerResult;
@@ -35,6 +35,10 @@ const SIGNED_OUT_COOKIE: Cookie =
 /// Holds the ID token, without which Okta does not end its session.
 const ID_TOKEN_COOKIE: Cookie =
     Cookie { name: "sealdex-id-token", lifetime_seconds: 30 * 24 * 3600 };
+/// Holds the latest claims of each person who has signed in since the browser's last sign-out.
+const SESSIONS_COOKIE: Cookie =
+    Cookie { name: "sealdex-sessions", lifetime_seconds: 365 * 24 * 3600 };
+const MAX_COOKIE_SESSIONS: usize = 4;
 /// By default, nginx allows 4 KiB for all headers of a response.
 const MAX_ID_TOKEN_COOKIE_BYTES: usize = 2560;
 
@@ -76,7 +80,7 @@ pub(crate) async fn finish_sign_in(
     request.audit_response(peer, "finish_sign_in", response)
 }
 
-/// Revoke the request's sign-in token, and make this browser's next sign-in ask for a login
+/// Revoke all sign-in tokens of this browser, and make its next sign-in ask for a login
 #[utoipa::path(post, path = "/v1/sign-out",
     responses((status = 200, description = "Revoked; `end_session_url` ends the provider's session", body = Object)))]
 pub(crate) async fn sign_out(
@@ -88,7 +92,7 @@ pub(crate) async fn sign_out(
     // In its own task, the revocation is completed even if the person closes the tab.
     let task = tokio::spawn(async move {
         let mut request = BrowserRequest::new(&state, &headers, arrival);
-        let result = request.revoke_token().await;
+        let result = request.revoke_sessions().await;
         // The provider's session outlasts an expired token, so a failure sets the cookie too.
         let settings = state.access.directory.get_sign_on().ok();
         let cookies = settings.into_iter().flat_map(|(settings, _)| {
@@ -143,13 +147,16 @@ impl<'a> BrowserRequest<'a> {
         let (profile, id_token) = provider.redeem_code(code.to_owned(), &secret).await?;
         self.person = Some(profile.name.clone());
         let person = directory.record_sign_in(&profile, &self.attempt).await?;
-        let seconds = settings.token_seconds.unwrap_or(DEFAULT_TOKEN_SECONDS);
-        let token =
-            person.create_claims(Duration::from_secs(seconds.into())).encode_token(&token_key);
+        let mut sessions = read_sessions(&settings, &token_key, self.headers);
+        let claims = person.create_claims(get_token_lifetime(&settings), &sessions);
+        let token = claims.encode_token(&token_key);
+        sessions.retain(|session| session.person_id != person.id);
+        sessions.insert(0, claims);
         let url = format!("{}/#token={token}", settings.public_url.trim_end_matches('/'));
         let cookies = [
             (ATTEMPT_COOKIE, ""),
             (SIGNED_OUT_COOKIE, ""),
+            (SESSIONS_COOKIE, &encode_sessions(&sessions, &token_key)),
             (
                 ID_TOKEN_COOKIE,
                 if id_token.len() <= MAX_ID_TOKEN_COOKIE_BYTES { &id_token } else { "" },
@@ -161,22 +168,35 @@ impl<'a> BrowserRequest<'a> {
         ))
     }
 
-    async fn revoke_token(&mut self) -> HandlerResult {
+    /// Revokes the sessions of the cookie even if the bearer token has expired, because another tab
+    /// can have a newer one.
+    async fn revoke_sessions(&mut self) -> HandlerResult {
         let access = &self.state.access;
         let authorization = self.headers.get(AUTHORIZATION).map(HeaderValue::as_bytes);
-        let caller = access.authenticate_caller(authorization, Permission::Read).await?;
-        self.person = caller.person.clone();
-        if let Some(claims) = &caller.claims {
-            let id = &claims.person_id;
-            access
-                .directory
-                .revoke_tokens(id, &claims.token_id.to_le_bytes(), &self.attempt, |person| {
-                    person.revoke_token(claims)
-                })
-                .await?;
-            if let Some(url) = self.find_end_session_url().await {
-                return Ok(respond_with_json(&json!({ "end_session_url": url })));
+        let caller = access.authenticate_caller(authorization, Permission::Read).await;
+        self.person = caller.as_ref().ok().and_then(|caller| caller.person.clone());
+        let sign_on = access.directory.get_sign_on();
+        if !sign_on.as_ref().is_err_and(|error| error.code == ErrorCode::NotFound) {
+            let (settings, token_key) = sign_on?;
+            let sessions = read_sessions(&settings, &token_key, self.headers);
+            let sessions = caller.iter().flat_map(|caller| &caller.claims).chain(&sessions);
+            let ids =
+                BTreeSet::from_iter(sessions.map(|claims| (&claims.person_id, claims.session_id)));
+            let expiry = SystemTime::now() + get_token_lifetime(&settings);
+            for (person_id, session_id) in ids {
+                access
+                    .directory
+                    .revoke_tokens(person_id, &session_id.to_le_bytes(), &self.attempt, |person| {
+                        person.revoke_session(session_id, expiry)
+                    })
+                    .await?;
+                self.attempt = self.attempt.begin_next_part();
             }
+        }
+        if caller?.claims.is_some()
+            && let Some(url) = self.find_end_session_url().await
+        {
+            return Ok(respond_with_json(&json!({ "end_session_url": url })));
         }
         Ok(respond_with_json(&json!({})))
     }
@@ -205,6 +225,32 @@ impl<'a> BrowserRequest<'a> {
         });
         response
     }
+}
+
+fn get_token_lifetime(settings: &SignOnSettings) -> Duration {
+    Duration::from_secs(settings.token_seconds.unwrap_or(DEFAULT_TOKEN_SECONDS).into())
+}
+
+/// With a key of their own, the items of [`SESSIONS_COOKIE`] are not valid as bearer tokens.
+fn derive_cookie_key(token_key: &[u8; 32]) -> [u8; 32] {
+    blake3::derive_key("sealdex sessions cookie", token_key)
+}
+
+fn encode_sessions(sessions: &[TokenClaims], token_key: &[u8; 32]) -> String {
+    let key = derive_cookie_key(token_key);
+    let items = sessions.iter().take(MAX_COOKIE_SESSIONS).map(|claims| claims.encode_token(&key));
+    Vec::from_iter(items).join(".")
+}
+
+fn read_sessions(
+    settings: &SignOnSettings,
+    token_key: &[u8; 32],
+    headers: &HeaderMap,
+) -> Vec<TokenClaims> {
+    let key = derive_cookie_key(token_key);
+    let cookie = SESSIONS_COOKIE.find_value(settings, headers).unwrap_or_default();
+    let items = cookie.split('.').take(MAX_COOKIE_SESSIONS);
+    items.filter_map(|item| TokenClaims::decode_token(item.as_bytes(), &key)).collect()
 }
 
 /// Bounds the calls to the provider, which anyone can cause, and loads the latest settings.
