@@ -8,7 +8,7 @@ use sealdex_text::term::{HAS_PREVIOUS_ANALYSIS, IS_OUTDATED};
 
 use crate::snapshot::LoggedOperation;
 use crate::update::{Dependency, Records, UpdateRequest};
-use crate::{Client, Restriction, Result, SearchRequest, StoredDocument};
+use crate::{Client, Restriction, Result, SearchRequest, SearchResults, StoredDocument};
 
 /// What was read from the content of an outdated document.
 pub struct Reindexing {
@@ -29,9 +29,13 @@ impl Client {
 
     /// Returns the IDs of up to `limit` outdated documents.
     pub async fn list_outdated_ids(&self, limit: usize) -> Result<Vec<String>> {
+        self.search_outdated(limit).await?.collect_ids().await
+    }
+
+    pub(crate) async fn search_outdated(&self, limit: usize) -> Result<SearchResults> {
         let query = Some(Query::any([IS_OUTDATED, HAS_PREVIOUS_ANALYSIS].map(Query::from_term)));
         let request = SearchRequest { query, limit: Some(limit), ..SearchRequest::default() };
-        self.search(request).await?.collect_ids().await
+        self.search(request).await
     }
 
     /// Returns those of `ids` that exist and are still outdated.

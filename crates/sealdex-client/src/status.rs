@@ -32,6 +32,8 @@ pub struct ClusterStatus {
     pub log_index: u64,
     /// Documents that a search can find.
     pub document_count: u64,
+    /// Documents that wait to be indexed again. `None` if there may be some, but searches fail or wait.
+    pub outdated_document_count: Option<u64>,
     /// Keyword-document pairs in segments, those of deleted documents included.
     pub pair_count: u64,
     /// Documents whose last update is not sealed yet.
@@ -130,9 +132,12 @@ impl Client {
         snapshots.adopt_latest_catalog(STATUS_TIMEOUT / 2).await;
         _ = timeout(STATUS_TIMEOUT, snapshots.lock_snapshot()).await;
         let catalog = snapshots.get_cached_catalog();
+        let mut may_be_outdated =
+            catalog.runs.iter().any(|run| run.descriptor.format.has_outdated_records());
         let (document_count, tail_operations) =
             match timeout(STATUS_TIMEOUT, snapshots.lock_cached_snapshot()).await {
                 Ok(snapshot) => {
+                    may_be_outdated |= snapshot.get_outdated_version().is_some();
                     let versions = &snapshot.tail.versions.0;
                     let sealed_count: usize =
                         snapshot.hidden.iter().map(|hidden| hidden.count_zeroes(..)).sum();
@@ -150,7 +155,13 @@ impl Client {
             };
         let membership = cluster.get_membership();
         let members = membership.members.iter();
-        let statuses = join_all(members.clone().map(|member| self.fetch_status(member))).await;
+        let statuses = join_all(members.clone().map(|member| self.fetch_status(member)));
+        let (statuses, outdated_document_count) = tokio::join!(statuses, async {
+            if !may_be_outdated {
+                return Some(0);
+            }
+            Some(timeout(STATUS_TIMEOUT / 2, self.search_outdated(0)).await.ok()?.ok()?.count())
+        });
         let gateways = list_gateways(&membership, &statuses, cluster);
         let unreachable_gateway_count = gateways
             .iter()
@@ -176,6 +187,7 @@ impl Client {
                 leader,
                 log_index: state.index,
                 document_count: document_count as u64,
+                outdated_document_count,
                 pair_count: catalog.runs.iter().map(|run| run.descriptor.pair_count).sum(),
                 tail_operations,
                 segment_count: catalog.source.iter_segment_runs().count(),

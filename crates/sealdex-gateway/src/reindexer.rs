@@ -64,6 +64,9 @@ pub(crate) async fn run_reindexer(state: Arc<GatewayState>) -> Infallible {
 /// Returns the number of outdated documents that it found. One's failure does not stop the others.
 async fn run_pass(state: &GatewayState) -> Result<usize, ReindexError> {
     let mut ids = state.client.list_outdated_ids(PASS_DOCUMENTS).await?;
+    if !ids.is_empty() {
+        tracing::info!(document_count = ids.len(), "indexing outdated documents again");
+    }
     ids.shuffle(&mut rand::rng());
     let core_count = get_core_count();
     let chunks = Vec::from_iter(ids.chunks(BATCH_DOCUMENTS).map(|ids| reindex_ids(state, ids)));

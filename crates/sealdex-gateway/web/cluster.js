@@ -23,6 +23,7 @@ import {
  * @property {Server[]} servers
  * @property {{ segments: number, objects: number }} repairs
  * @property {number} document_count
+ * @property {number | null} outdated_document_count
  * @property {number} pair_count
  * @property {number} tolerated_server_losses
  * @property {number} segment_count
@@ -62,6 +63,7 @@ function renderStatus(status) {
   else if (status.servers.some((server) => !server.reachable))
     setClusterHealth("Degraded", "warning");
   else if (repairCount) setClusterHealth("Repairing", "warning");
+  else if (status.outdated_document_count) setClusterHealth("Reindexing", "warning");
   else setClusterHealth("Healthy", "");
   /** @param {Server} server */
   const createChip = ({ number, reachable, state }) => {

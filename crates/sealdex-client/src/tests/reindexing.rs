@@ -45,6 +45,8 @@ async fn reindexing_keeps_every_concurrent_update() {
     let reindexings = read_reindexings(&client).await;
     let repeated = read_reindexings(&client).await;
     assert_eq!(reindexings.len(), 4);
+    let count_outdated = async || client.get_status().await.unwrap().outdated_document_count;
+    wait_until(async || count_outdated().await == Some(4)).await;
 
     client.delete_document("deleted").await.unwrap();
     client.put_document(create_outdated_file("replaced", "new text ")).await.unwrap();
@@ -57,6 +59,7 @@ async fn reindexing_keeps_every_concurrent_update() {
     assert_eq!(client.reindex_documents(reindexings).await.unwrap(), 2);
     assert_eq!(client.reindex_documents(repeated).await.unwrap(), 0);
     assert_eq!(client.reindex_documents(read_reindexings(&client).await).await.unwrap(), 1);
+    wait_until(async || count_outdated().await == Some(0)).await;
 
     for _ in 0..2 {
         assert_eq!(query_ids(&client, "\"old text\"").await, ["kept", "relabelled"]);

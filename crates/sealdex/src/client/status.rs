@@ -96,6 +96,16 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
     .into_iter()
     .map(|(label, values)| [label.to_owned(), values.join(", ")])
     .collect::<Vec<_>>();
+    if let Some(outdated) = status.get("outdated_document_count").filter(|&value| value != 0) {
+        let text = match outdated {
+            Value::Null => "outdated documents cannot be counted until searches work".to_owned(),
+            _ => format!(
+                "{} left; some searches wait for them",
+                count(outdated, "outdated document")
+            ),
+        };
+        rows.push(["Reindexing".to_owned(), text]);
+    }
     let mut task_counts = std::collections::BTreeMap::<_, usize>::new();
     for task in status["active_tasks"].as_array().into_iter().flatten() {
         *task_counts.entry(format_value(task)).or_default() += 1;
@@ -212,4 +222,20 @@ pub(super) async fn compact_cluster(connection: ConnectionArguments) -> Result<(
     gateway.request_json(Method::POST, "/v1/compact", None).await?;
     spinner.finish_and_clear();
     write_output(format!("Compacted in {:.1?}.\n", spinner.elapsed()))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::format_summary;
+
+    #[test]
+    fn reindexing_has_a_row_until_it_is_finished() {
+        let summarize_count =
+            |count| format_summary(&json!({ "outdated_document_count": count }), &[]);
+        assert!(summarize_count(Some(3)).contains("3 outdated documents left"));
+        assert!(summarize_count(None).contains("Reindexing"));
+        assert!(!summarize_count(Some(0)).contains("Reindexing"));
+    }
 }
