@@ -83,7 +83,9 @@ fn fuzz_segment_replies() {
     fuzz_decoder(&seeds, move |input| {
         for (divisor, scan, probe) in &rounds {
             let mut reply = input;
-            let Ok(Some(postings)) = searcher.reader.read_postings(scan, &mut reply) else {
+            let Ok(Some(postings)) =
+                searcher.reader.read_postings(&searcher.index, scan, &mut reply)
+            else {
                 continue;
             };
             let mut matches = postings.members().to_vec();
@@ -91,7 +93,9 @@ fn fuzz_segment_replies() {
             matches.sort_unstable();
             let expected = (0..DOCUMENT_COUNT).step_by(3 * usize::from(*divisor));
             assert_eq!(matches, Vec::from_iter(expected.filter(|_| DIVISORS.contains(divisor))));
-            if let Ok(Some(outcomes)) = searcher.reader.read_postings(probe, &mut reply) {
+            if let Ok(Some(outcomes)) =
+                searcher.reader.read_postings(&searcher.index, probe, &mut reply)
+            {
                 assert_eq!(outcomes.members(), [3]);
             }
         }

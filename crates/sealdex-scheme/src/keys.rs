@@ -89,7 +89,7 @@ pub enum Purpose {
     ListToken = 32,
     /// Encrypts a segment's postings.
     Posting = 33,
-    /// Derives the seeds of a segment's cross-tags.
+    /// Permutes a segment's pairs into cross-tags.
     CrossTag = 34,
     /// Generates a segment's permutations and filler.
     SegmentRandomness = 38,
@@ -97,8 +97,8 @@ pub enum Purpose {
     Summary = 39,
     /// Authenticates a segment's lists, dictionary buckets and pages.
     ListTag = 43,
-    /// Derives the targets and the MACs of a segment's cross-tag cells.
-    CrossTagCell = 44,
+    /// Encrypts the buckets of a segment's cross-tags.
+    CrossTagBucket = 44,
     /// Assigns x-terms to filter columns, in the same way in every segment.
     ColumnChoice = 45,
     /// Encrypts a segment's resident index.

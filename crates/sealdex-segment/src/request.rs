@@ -6,7 +6,7 @@ use crate::format::cross_tags::ADDRESS_BYTES;
 use crate::format::layout::TEXT_BLOCK_BYTES;
 use crate::format::list::ListShape;
 use crate::format::wire::{
-    MalformedMessage, REPLY_LIMIT_UNIT, Selector, opcode, take_array, take_bytes, take_varint,
+    MalformedMessage, Selector, decode_reply_limit, opcode, take_array, take_bytes, take_varint,
 };
 
 pub(crate) enum Request<'a> {
@@ -55,10 +55,7 @@ pub(crate) struct ScanRequest<'a> {
 impl<'a> ScanRequest<'a> {
     fn parse(input: &mut &'a [u8]) -> Result<Self, MalformedMessage> {
         let list_token = u128::from_le_bytes(take_array(input)?);
-        let max_reply_bytes = match take_varint(input)? {
-            0 => usize::MAX,
-            limit => limit as usize * REPLY_LIMIT_UNIT as usize,
-        };
+        let max_reply_bytes = decode_reply_limit(take_varint(input)?);
         let [selector_count] = take_array(input)?;
         let selectors = take_bytes(input, Selector::ENCODED_BYTES * usize::from(selector_count))?;
         Ok(Self { list_token, max_reply_bytes, selectors: selectors.as_chunks().0 })

@@ -9,13 +9,14 @@ use crate::IndexError;
 use crate::dictionary::{DictionaryReader, List, write_absence_proof};
 use crate::format::filter::PositionFilter;
 use crate::format::list::{LIST_HEADER_BYTES, POSTING_BYTES};
-use crate::format::modular::{TAG_BYTES, TAG_PRIME, reduce_value};
-use crate::format::wire::{MalformedMessage, REPLY_TOO_LARGE, Selector, write_varint};
+use crate::format::modular::{TAG_BYTES, reduce_tag};
+use crate::format::wire::{MalformedMessage, Selector, write_varint};
 use crate::postings::{prefetch_postings, write_postings};
 use crate::request::ScanRequest;
 use crate::view::{SegmentView, check_reply_length};
 
-/// A scan whose columns have been intersected.
+/// A scan whose columns have been intersected. If its reply would exceed the limit, it keeps only
+/// what proves that: the length, or the length and the chunks.
 struct FilteredScan {
     list: List,
     /// The sum of the tags of the list length and of the chunks.
@@ -26,18 +27,12 @@ struct FilteredScan {
     positions: Range<usize>,
 }
 
-enum ScanOutcome {
-    Absent,
-    /// The reply would exceed the limit of the request.
-    Declined,
-    Filtered(FilteredScan),
-}
-
 /// Evaluates scan requests. The fields are buffers that are reused between batches.
 #[derive(Default)]
 pub(crate) struct ScanEvaluator {
     dictionary: DictionaryReader,
-    outcomes: Vec<ScanOutcome>,
+    /// `None` for a token without a list.
+    outcomes: Vec<Option<FilteredScan>>,
     intersections: Intersections,
 }
 
@@ -77,10 +72,10 @@ impl ScanEvaluator {
         intersections.chunks.clear();
         intersections.positions.clear();
         for (request, &list) in requests.iter().zip(lists) {
-            outcomes.push(match list {
-                Some(list) => intersections.intersect_columns(view, request, list)?,
-                None => ScanOutcome::Absent,
-            });
+            outcomes.push(
+                list.map(|list| intersections.intersect_columns(view, request, list))
+                    .transpose()?,
+            );
         }
         Ok(())
     }
@@ -95,17 +90,17 @@ impl ScanEvaluator {
         reply: &mut Vec<u8>,
     ) -> Result<(), IndexError> {
         match &self.outcomes[request_index] {
-            ScanOutcome::Absent => {
+            None => {
                 write_varint(0, reply);
                 write_absence_proof(view, request.list_token, reply)?;
             }
-            ScanOutcome::Declined => write_varint(REPLY_TOO_LARGE, reply),
-            ScanOutcome::Filtered(scan) => {
+
+            Some(scan) => {
                 write_varint(scan.list.shape.length, reply);
                 reply.extend_from_slice(&self.intersections.chunks[scan.chunks.clone()]);
                 let positions = &self.intersections.positions[scan.positions.clone()];
                 let tag_sum = scan.tag_sum + write_postings(view, scan.list, positions, reply)?;
-                reply.extend_from_slice(&reduce_value::<TAG_PRIME>(tag_sum).to_le_bytes());
+                reply.extend_from_slice(&reduce_tag(tag_sum).to_le_bytes());
             }
         }
         Ok(())
@@ -120,18 +115,14 @@ impl Intersections {
         view: &mut SegmentView,
         request: &ScanRequest,
         list: List,
-    ) -> Result<ScanOutcome, IndexError> {
+    ) -> Result<FilteredScan, IndexError> {
         let selectors = request.iter_selectors(list.shape);
-        let min_reply_bytes = match selectors.len() {
-            0 => list.shape.length as usize * POSTING_BYTES,
-            selector_count => selector_count * list.shape.count_chunk_bytes(),
-        };
-        if min_reply_bytes > request.max_reply_bytes {
-            return Ok(ScanOutcome::Declined);
-        }
         let chunks_start = self.chunks.len();
         let positions_start = self.positions.len();
         let mut tag_sum = view.file.read_integer(list.offset + LIST_HEADER_BYTES, TAG_BYTES)?;
+        if list.shape.count_min_reply_bytes(selectors.len()) > request.max_reply_bytes {
+            return Ok(FilteredScan { list, tag_sum, chunks: 0..0, positions: 0..0 });
+        }
         for selector in selectors.clone() {
             let length = list.shape.count_chunk_bytes() + TAG_BYTES;
             let tagged = view.file.read_bytes(get_chunk_offset(list, selector), length)?;
@@ -145,9 +136,10 @@ impl Intersections {
         check_reply_length(self.chunks.len() + size_of_val(&self.positions[..]))?;
         let positions = positions_start..self.positions.len();
         if chunks.len() + positions.len() * POSTING_BYTES > request.max_reply_bytes {
-            return Ok(ScanOutcome::Declined);
+            self.positions.truncate(positions_start);
+            return Ok(FilteredScan { list, tag_sum, chunks, positions: 0..0 });
         }
         prefetch_postings(view, list, &self.positions[positions.clone()]);
-        Ok(ScanOutcome::Filtered(FilteredScan { list, tag_sum, chunks, positions }))
+        Ok(FilteredScan { list, tag_sum, chunks, positions })
     }
 }

@@ -154,7 +154,7 @@ fn evaluate_batch(
         scan.find_survivors(view, &scans)?;
     }
     if !probes.is_empty() {
-        probe.sum_cells(view, &probes)?;
+        probe.read_buckets(view, &probes)?;
     }
     let mut scan_index = 0;
     for request in requests {

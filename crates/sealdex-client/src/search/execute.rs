@@ -26,7 +26,7 @@ const MIN_PARALLEL_SEARCHES: usize = 1024;
 /// The most operations of one round that a plan has in a run of a batch.
 const MAX_BATCHED_OPERATIONS: u32 = 64;
 /// The most candidates that those operations probe.
-const MAX_BATCHED_PROBES: usize = 8192;
+const MAX_BATCHED_PROBES: usize = 4096;
 
 /// Plans that share their messages. On the interactive lane, the size of each is limited.
 pub(super) struct Executor {

@@ -5,7 +5,8 @@ use parking_lot::Mutex;
 use sealdex_protocol::limits::MAX_POSTINGS_IN_FLIGHT;
 use sealdex_protocol::message::Witness;
 use sealdex_scheme::segment::{
-    BlockRequest, Blocks, Operation, PendingOperation, Postings, SchemeError, SegmentReader,
+    BlockRequest, Blocks, Operation, POSTINGS_PER_PROBE, PendingOperation, Postings, SchemeError,
+    SegmentReader,
 };
 use sealdex_transport::Lane;
 use tokio::sync::{Semaphore, mpsc};
@@ -17,8 +18,6 @@ use crate::snapshot::RunView;
 
 /// The postings that one message on the large lane asks for, unless a single list has more.
 const MAX_MESSAGE_POSTINGS: usize = 1 << 20;
-/// The request and reply of a probe have the size of this many postings.
-const POSTINGS_PER_PROBE: usize = 3;
 /// The size of a posting in a reply.
 const POSTING_BYTES: usize = 3;
 /// In a batch, a server declines a search's first scan of a segment if it would return more.
@@ -169,7 +168,7 @@ fn read_replies<I>(
     for operation in operations {
         replies.push(match &operation.pending {
             Pending::Postings(pending) => get_reader(run)
-                .read_postings(pending, &mut body)?
+                .read_postings(&run.get_index().resident, pending, &mut body)?
                 .map_or(Reply::Declined, Reply::Postings),
             Pending::Blocks(request) => {
                 let index = run.get_text_index().expect("a round has only runs with a segment");

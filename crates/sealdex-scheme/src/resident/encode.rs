@@ -28,6 +28,8 @@ pub(super) struct Directory<'a> {
     pub fields: Vec<(&'a [u8], Option<FieldSections>)>,
     /// Whether `fields` names every field of the run.
     pub has_all_field_names: bool,
+    /// The end of the last section.
+    pub data_bytes: u32,
 }
 
 type FieldSections = [[u32; 2]; 3];
@@ -64,8 +66,14 @@ pub fn encode_resident_index<'a>(
     let fields = Vec::from_iter(named_fields.map(|(name, labels)| (*name, encode_field(labels))));
 
     let has_all_field_names = fields.len() == labels_by_field.len();
-    let directory =
-        Directory { document_count, lists: resident_lists, samples, fields, has_all_field_names };
+    let directory = Directory {
+        document_count,
+        lists: resident_lists,
+        samples,
+        fields,
+        has_all_field_names,
+        data_bytes: data.len() as u32,
+    };
     let mut bytes = postcard::to_stdvec(&directory).expect("a directory is serializable");
     bytes.append(&mut data);
     bytes

@@ -20,6 +20,7 @@ pub struct ResidentIndex {
     fields: Vec<(FieldName, Option<LabelField>)>,
     has_all_field_names: bool,
     data: Bytes,
+    appendix: Bytes,
 }
 
 /// What an index knows of a label field.
@@ -30,7 +31,7 @@ pub(crate) enum FieldCoverage<'a> {
 }
 
 impl ResidentIndex {
-    /// Opens the authenticated output of [`super::encode_resident_index`], which may be padded.
+    /// Opens the authenticated output of [`super::encode_resident_index`], and its appendix.
     pub fn open(bytes: &Bytes) -> Self {
         let (directory, data) = postcard::take_from_bytes::<Directory>(bytes)
             .expect("a resident index was encoded here or authenticated");
@@ -48,6 +49,7 @@ impl ResidentIndex {
             samples: KeywordSamples::open(get_section(directory.samples)),
             fields: fields.collect(),
             has_all_field_names: directory.has_all_field_names,
+            appendix: data.slice(directory.data_bytes as usize..),
             data,
         }
     }
@@ -67,7 +69,18 @@ impl ResidentIndex {
         }
     }
 
-    /// Returns one document that almost certainly has `keyword`, unless that is resident or absent.
+    /// Returns the bytes that follow the encoded index.
+    pub(crate) fn get_appendix(&self) -> &[u8] {
+        &self.appendix
+    }
+
+    /// Numbers the keywords that are not resident, from 0. Returns `None` if `keyword` is not one.
+    #[inline]
+    pub(crate) fn find_keyword_number(&self, keyword: KeywordDigest) -> Option<u32> {
+        self.find_sample(keyword).map(|sample| sample.number)
+    }
+
+    /// Returns one document that has `keyword`, unless that is resident or absent.
     pub fn find_sample_ordinal(&self, keyword: KeywordDigest) -> Option<u32> {
         self.find_sample(keyword).map(|sample| sample.ordinal)
     }

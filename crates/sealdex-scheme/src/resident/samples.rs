@@ -1,68 +1,81 @@
-//! The approximate count and one document of each keyword that is not resident.
+//! The number, the approximate count and one document of each keyword that is not resident.
 //!
-//! The counts select the s-term, and the documents show without a scan that a keyword is in use. A
-//! keyword can collide with another's fingerprint, so neither decides a match.
+//! The counts select the s-term, the documents show without a scan that a keyword is in use, and
+//! the numbers stand for the keywords in cross-tags.
 
 use bytes::Bytes;
+use sealdex_segment::format::bits::decode_integer;
 
 use super::field::KeywordList;
 use crate::keys::KeywordDigest;
 
+/// An entry is a 65-bit fingerprint, above a count code, above an ordinal.
+const ENTRY_BYTES: usize = 12;
 const ORDINAL_BITS: u32 = 23;
 const FINGERPRINT_SHIFT: u32 = ORDINAL_BITS + u8::BITS;
+/// A lookup compares this many fingerprints, and so finds a wrong entry with probability 2^-62.
+const MEAN_GROUP_ENTRIES: usize = 8;
 
-/// Ascending 64-bit entries: a fingerprint, above a count code, above an ordinal.
-pub(super) struct KeywordSamples(Bytes);
+/// A hash table. A keyword's digest selects a group of adjacent entries.
+pub(super) struct KeywordSamples {
+    entries: Bytes,
+    /// The index of each group's first entry, then the number of entries.
+    group_starts: Bytes,
+}
 
 pub(super) struct Sample {
+    /// The index of the entry.
+    pub number: u32,
     pub count: u32,
     pub ordinal: u32,
 }
 
-fn get_fingerprint(keyword: KeywordDigest) -> u64 {
-    keyword.to_integer() as u64 >> FINGERPRINT_SHIFT
+/// Its bits are independent of those that select the group.
+fn get_fingerprint(keyword: KeywordDigest) -> u128 {
+    keyword.to_integer() >> (u128::BITS + FINGERPRINT_SHIFT - 8 * ENTRY_BYTES as u32)
 }
 
 impl KeywordSamples {
-    pub fn encode<'a>(lists: impl Iterator<Item = KeywordList<'a>>) -> Vec<u8> {
+    pub fn encode<'a>(lists: impl ExactSizeIterator<Item = KeywordList<'a>>) -> Vec<u8> {
+        let group_count = lists.len().div_ceil(MEAN_GROUP_ENTRIES);
         let mut entries = Vec::from_iter(lists.map(|list| {
-            let count_code = u64::from(encode_count(list.ordinals.len() as u32));
-            get_fingerprint(list.digest) << FINGERPRINT_SHIFT
-                | count_code << ORDINAL_BITS
-                | u64::from(list.ordinals[0])
+            (list.digest.select_index(group_count) as u128) << (8 * ENTRY_BYTES)
+                | get_fingerprint(list.digest) << FINGERPRINT_SHIFT
+                | u128::from(encode_count(list.ordinals.len() as u32)) << ORDINAL_BITS
+                | u128::from(list.ordinals[0])
         }));
         entries.sort_unstable();
-        entries.into_iter().flat_map(u64::to_le_bytes).collect()
+        let mut bytes = Vec::new();
+        for entry in &entries {
+            bytes.extend_from_slice(&entry.to_le_bytes()[..ENTRY_BYTES]);
+        }
+        for group in 0..=group_count as u128 {
+            let start = entries.partition_point(|entry| entry >> (8 * ENTRY_BYTES) < group);
+            bytes.extend((start as u32).to_le_bytes());
+        }
+        bytes
     }
 
     /// Returns `None` if there are no keywords.
-    pub fn open(entries: Bytes) -> Option<Self> {
-        (!entries.is_empty()).then_some(Self(entries))
+    pub fn open(mut entries: Bytes) -> Option<Self> {
+        let entry_count = u32::from_le_bytes(*entries.last_chunk()?) as usize;
+        let group_starts = entries.split_off(entry_count * ENTRY_BYTES);
+        (entry_count > 0).then_some(Self { entries, group_starts })
     }
 
+    #[inline]
     pub fn find_sample(&self, keyword: KeywordDigest) -> Option<Sample> {
-        let entries = self.0.as_chunks().0;
-        let get_entry = |index: usize| u64::from_le_bytes(entries[index]);
-        let get_distance = |index| {
-            get_fingerprint(keyword) as i64 - (get_entry(index) >> FINGERPRINT_SHIFT) as i64
-        };
-        // Fingerprints are uniform, so each interpolation leaves the square root of the error.
-        let mut index = 0;
-        for _ in 0..3 {
-            let step =
-                (get_distance(index) * entries.len() as i64) >> (u64::BITS - FINGERPRINT_SHIFT);
-            index = index.saturating_add_signed(step as isize).min(entries.len() - 1);
-        }
-        while index > 0 && get_distance(index) < 0 {
-            index -= 1;
-        }
-        while index + 1 < entries.len() && get_distance(index) > 0 {
-            index += 1;
-        }
-        let entry = get_entry(index);
-        (get_distance(index) == 0).then(|| Sample {
-            count: decode_count((entry >> ORDINAL_BITS) as u8),
-            ordinal: entry as u32 % (1 << ORDINAL_BITS),
+        let entries = self.entries.as_chunks::<ENTRY_BYTES>().0;
+        let starts = self.group_starts.as_chunks().0;
+        let group = keyword.select_index(starts.len() - 1);
+        let mut numbers = u32::from_le_bytes(starts[group])..u32::from_le_bytes(starts[group + 1]);
+        numbers.find_map(|number| {
+            let entry = decode_integer(entries[number as usize]);
+            (entry >> FINGERPRINT_SHIFT == get_fingerprint(keyword)).then(|| Sample {
+                number,
+                count: decode_count((entry >> ORDINAL_BITS) as u8),
+                ordinal: entry as u32 % (1 << ORDINAL_BITS),
+            })
         })
     }
 }

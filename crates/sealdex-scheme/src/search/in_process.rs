@@ -114,7 +114,7 @@ impl<B: AsRef<[u8]>> InProcessSearcher<B> {
             traffic.byte_count += (request.len() + reply.len()) as u64;
             let unread = &mut &reply[..];
             for (leaf_index, operation) in pending.iter() {
-                let postings = reader.read_postings(operation, unread)?;
+                let postings = reader.read_postings(index, operation, unread)?;
                 fetched.add_postings(*leaf_index, postings.expect("the scan has no limit"));
             }
         }

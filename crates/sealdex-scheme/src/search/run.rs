@@ -14,7 +14,7 @@ use super::formula::{Node, Plan};
 use crate::keys::KeywordDigest;
 use crate::ordinals::{OrdinalSet, OrdinalUnion};
 use crate::resident::ResidentIndex;
-use crate::segment::{Operation, Postings, TextSearch};
+use crate::segment::{Operation, POSTINGS_PER_PROBE, Postings, TextSearch};
 
 /// A further column would cost more bytes than the postings that it removes.
 const MAX_CLAUSES: usize = 4;
@@ -25,8 +25,6 @@ const MAX_PROBES_WITHOUT_SCANS: usize = 4096;
 /// A term beside a condition, such as the label that a phrase spells, is nearly always absent. Up to
 /// this estimate it is scanned, which costs less than a probe of each candidate.
 const MAX_IMPLICIT_POSTINGS: usize = 32;
-/// A probe moves as many bytes as this many postings with their padding.
-const POSTINGS_PER_PROBE: usize = 5;
 
 /// For each of some required terms, its alternatives.
 type Clauses<'a> = SmallVec<[&'a [KeywordDigest]; MAX_CLAUSES]>;

@@ -6,7 +6,6 @@
 
 use bytemuck::cast;
 use sealdex_segment::format::cipher::{BATCH_BLOCKS, BlockCipher, PublicHash};
-use sealdex_segment::format::modular::{CELL_PRIME, reduce_value};
 use wide::u32x4;
 
 use crate::keys::{Keys, KeywordDigest, Purpose, SecretKey};
@@ -23,10 +22,8 @@ pub(super) struct SegmentCiphers {
     pub column_choice: BlockCipher,
     /// The PRF of the statements of tags.
     pub tag: BlockCipher,
-    /// Maps a pair's seed to its target, and a cell's index to the mask of its MAC.
-    pub cell: BlockCipher,
-    /// A cell's MAC is this factor times its value, plus its mask.
-    pub mac_factor: u64,
+    /// Encrypts the buckets of the cross-tag table.
+    pub bucket: BlockCipher,
     pub randomness: BlockCipher,
 }
 
@@ -36,7 +33,6 @@ impl SegmentCiphers {
             BlockCipher::new(key.as_bytes().first_chunk().expect("a key has 32 bytes"))
         };
         let derive_cipher = |purpose| create_cipher(&keys.derive_key(purpose, segment_id));
-        let cell = derive_cipher(Purpose::CrossTagCell);
         Self {
             token: derive_cipher(Purpose::ListToken),
             posting: derive_cipher(Purpose::Posting),
@@ -44,8 +40,7 @@ impl SegmentCiphers {
             public_hash: PublicHash::new(segment_id),
             column_choice: create_cipher(keys.get_column_key()),
             tag: derive_cipher(Purpose::ListTag),
-            mac_factor: reduce_value::<CELL_PRIME>(cell.encrypt_block(u128::MAX)),
-            cell,
+            bucket: derive_cipher(Purpose::CrossTagBucket),
             randomness: derive_cipher(Purpose::SegmentRandomness),
         }
     }
@@ -60,6 +55,12 @@ impl From<KeywordDigest> for Keyword {
     #[inline]
     fn from(digest: KeywordDigest) -> Self {
         Self(digest.to_integer())
+    }
+}
+
+impl From<Keyword> for KeywordDigest {
+    fn from(Keyword(integer): Keyword) -> Self {
+        Self(integer.to_le_bytes())
     }
 }
 
@@ -93,7 +94,7 @@ impl Keyword {
         self.xor_counter(block_index as u32)
     }
 
-    /// The input of `cross_tag` for this keyword in the document `ordinal`.
+    /// The input of `cross_tag` for the document `ordinal`, if no document has this keyword.
     #[inline]
     pub fn get_cross_tag_input(self, ordinal: u32) -> u128 {
         self.xor_counter(ordinal)

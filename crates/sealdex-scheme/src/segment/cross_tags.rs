@@ -1,57 +1,183 @@
-//! How a keyword-document pair selects its cells in the cross-tag table.
+//! How the cross-tag table stores a keyword-document pair.
 //!
-//! A pair's *seed* is a secret pseudorandom block. It selects a partition of the table, and within
-//! it an address. Each partition is a binary fuse table (Graf and Lemire, 2022) of its own.
+//! A secret permutation maps the pair of a keyword's number and an ordinal to a bucket and a short
+//! *entry*. No two pairs have both in common, so a lookup is exact. An entry that finds its bucket
+//! full goes to the *overflow list*, which clients hold.
 
-use sealdex_segment::format::cross_tags::{ADDRESS_CELLS, MAX_WINDOW_BITS, encode_address};
+use bytemuck::cast_slice;
+use sealdex_segment::format::bits::read_word;
+use sealdex_segment::format::blocks::PAYLOAD_BYTES;
+use sealdex_segment::format::cipher::{BATCH_BLOCKS, BlockCipher, xor_keystream};
+use sealdex_segment::format::cross_tags::BUCKET_BYTES;
 use serde::{Deserialize, Serialize};
 
-/// From this many pairs, a partition needs the fewest cells for each pair.
-const PARTITION_PAIRS: u32 = 1 << 20;
-/// The windows at the end of a partition in which no address starts.
-const TRAILING_WINDOWS: u32 = ADDRESS_CELLS as u32 - 1;
+use super::scratch::with_scratch_blocks;
 
-/// The dimensions of the cross-tag table. They depend only on the padded pair count.
+/// The more pairs share a bucket, the less a repeated address shows that two probes test the same
+/// pair (`journal/cross-tag-buckets.md`). With this mean, under 1% of 20-bit entries overflow.
+const MEAN_BUCKET_PAIRS: u32 = 14;
+/// The size of the table for each pair, rounded up.
+pub(super) const BYTES_PER_PAIR: usize = PAYLOAD_BYTES.div_ceil(MEAN_BUCKET_PAIRS as usize);
+const FEISTEL_ROUNDS: u32 = 6;
+const BUCKET_PAD_BLOCKS: usize = BUCKET_BYTES.div_ceil(size_of::<u128>());
+
+/// The entries of a bucket, then 8 bytes that let each entry be accessed as a word.
+pub(super) type Bucket = [u8; PAYLOAD_BYTES];
+
+/// Where and as what a pair is stored.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct CrossTag {
+    pub bucket_index: u32,
+    /// Not 0, which marks an unused entry.
+    pub entry: u32,
+}
+
+impl CrossTag {
+    /// Returns the form in the overflow list, which has the same order.
+    pub fn encode(self) -> [u8; 8] {
+        (u64::from(self.bucket_index) << u32::BITS | u64::from(self.entry)).to_be_bytes()
+    }
+}
+
+/// The dimensions of the cross-tag table. Servers see only `bucket_count`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct TableShape {
-    pub partition_count: u32,
-    /// The number of cells in a partition: a whole number of windows.
-    pub partition_cells: u32,
-    pub window_bits: u32,
+    pub bucket_count: u32,
+    document_count: u32,
+    max_entry: u32,
 }
 
 impl TableShape {
-    pub fn new(pair_count: u32) -> Self {
-        let partition_count = (pair_count / PARTITION_PAIRS).max(1);
-        let mean = f64::from(pair_count) / f64::from(partition_count);
-        // These are the parameters that the paper gives for three cells an entry.
-        let window_bits = ((mean.log(3.33) + 2.25) as u32).min(MAX_WINDOW_BITS);
-        let cells_per_pair = f64::max(1.125, 0.875 + 0.25 * 1e6_f64.log(mean));
-        let cell_count = ((mean + 2.0 * mean.sqrt()) * cells_per_pair) as u32;
-        let partition_cells = cell_count.next_multiple_of(1 << window_bits);
-        Self { partition_count, partition_cells, window_bits }
+    pub fn new(padded_pair_count: u32, keyword_count: u32, document_count: u32) -> Self {
+        let bucket_count = padded_pair_count.div_ceil(MEAN_BUCKET_PAIRS);
+        let domain_size = u64::from(keyword_count) * u64::from(document_count);
+        let max_entry = domain_size.div_ceil(bucket_count.into()).max(1) as u32;
+        Self { bucket_count, document_count, max_entry }
     }
 
-    #[inline(always)]
-    pub fn select_partition(&self, seed: u128) -> usize {
-        (((seed >> 96) as u64 * u64::from(self.partition_count)) >> 32) as usize
+    /// Sets `cross_tags` to those of `pairs`, each a keyword's number and an ordinal.
+    #[inline]
+    pub fn derive_cross_tags(
+        &self,
+        cipher: &BlockCipher,
+        pairs: impl Iterator<Item = (u32, u32)>,
+        cross_tags: &mut [CrossTag],
+    ) {
+        for (cross_tag, (number, ordinal)) in cross_tags.iter_mut().zip(pairs) {
+            let pair = u64::from(number) * u64::from(self.document_count) + u64::from(ordinal);
+            cross_tag.bucket_index = (pair % u64::from(self.bucket_count)) as u32;
+            cross_tag.entry = (pair / u64::from(self.bucket_count)) as u32;
+        }
+        cross_tags.chunks_mut(4 * BATCH_BLOCKS).for_each(|batch| self.permute_pairs(cipher, batch));
     }
 
-    /// Returns the address of `seed` in the partition that starts at `first_cell`. Each `salt` gives
-    /// other addresses, and the builder picks one under which the partition has a solution.
-    #[inline(always)]
-    pub fn select_address(&self, seed: u128, salt: u16, first_cell: u32) -> u64 {
-        let step = ((seed >> 64) as u64).rotate_left(32);
-        let random_bits = (seed as u64).wrapping_add(step.wrapping_mul(salt.into()));
-        let start_count = self.partition_cells - (TRAILING_WINDOWS << self.window_bits);
-        let start = ((u128::from(random_bits) * u128::from(start_count)) >> 64) as u32;
-        encode_address(first_cell + start, random_bits)
+    /// A Feistel network whose halves are added to modulo their own sizes.
+    fn permute_pairs(&self, cipher: &BlockCipher, pairs: &mut [CrossTag]) {
+        let add_block = |half: u32, block: u128, size: u32| {
+            let sum = half + scale_block(block, size);
+            sum.checked_sub(size).unwrap_or(sum)
+        };
+        let encode_input = |round: u32, half: u32| bytemuck::cast([half, round, 0, 0]);
+        with_scratch_blocks(pairs.len(), |blocks| {
+            for round in (0..FEISTEL_ROUNDS).step_by(2) {
+                for (block, pair) in blocks.iter_mut().zip(&*pairs) {
+                    *block = encode_input(round, pair.bucket_index);
+                }
+                cipher.encrypt_blocks(blocks);
+                for (block, pair) in blocks.iter_mut().zip(&mut *pairs) {
+                    pair.entry = add_block(pair.entry, *block, self.max_entry);
+                    *block = encode_input(round + 1, pair.entry);
+                }
+                cipher.encrypt_blocks(blocks);
+                for (&block, pair) in blocks.iter().zip(&mut *pairs) {
+                    pair.bucket_index = add_block(pair.bucket_index, block, self.bucket_count);
+                }
+            }
+        });
+        pairs.iter_mut().for_each(|pair| pair.entry += 1);
+    }
+
+    #[inline]
+    fn count_entry_bits(&self) -> usize {
+        self.max_entry.ilog2() as usize + 1
+    }
+
+    /// Stores `entry` at `entry_index` of `bucket`. Returns `false` if the bucket has no such index.
+    #[inline]
+    pub fn store_entry(&self, bucket: &mut Bucket, entry_index: usize, entry: u32) -> bool {
+        let start = entry_index * self.count_entry_bits();
+        let fits = start + self.count_entry_bits() <= 8 * BUCKET_BYTES;
+        if fits {
+            let word = read_word(bucket, start / 8) | u64::from(entry) << (start % 8);
+            bucket[start / 8..][..8].copy_from_slice(&word.to_le_bytes());
+        }
+        fits
+    }
+
+    /// Returns whether `bucket` has `entry`, or `None` if only the overflow list can tell.
+    #[inline]
+    pub fn find_entry(&self, bucket: &Bucket, entry: u32) -> Option<bool> {
+        let entry_bits = self.count_entry_bits();
+        let mut is_found = false;
+        let mut stored = 0;
+        let mut start = 0;
+        while start + entry_bits <= 8 * BUCKET_BYTES {
+            stored = (read_word(bucket, start / 8) >> (start % 8)) as u32 & ((1 << entry_bits) - 1);
+            is_found |= stored == entry;
+            start += entry_bits;
+        }
+        (is_found | (stored == 0)).then_some(is_found)
     }
 }
 
-/// Returns 96 bits of a pseudorandom `block`: uniform enough modulo the table's prime, and short
-/// enough to be added up without a reduction.
+/// Returns a value below `bound` for a pseudorandom `block`.
 #[inline(always)]
-pub(super) fn convert_to_summand(block: u128) -> u128 {
-    block % (1 << 96)
+pub(super) fn scale_block(block: u128, bound: u32) -> u32 {
+    ((u128::from(block as u64) * u128::from(bound)) >> u64::BITS) as u32
+}
+
+/// Encrypts or decrypts `buckets`, which have `bucket_indexes`.
+#[inline]
+pub(super) fn apply_bucket_pads(
+    cipher: &BlockCipher,
+    bucket_indexes: impl Iterator<Item = u32>,
+    buckets: &mut [Bucket],
+) {
+    with_scratch_blocks(buckets.len() * BUCKET_PAD_BLOCKS, |blocks| {
+        for (pad, bucket_index) in
+            blocks.as_chunks_mut::<BUCKET_PAD_BLOCKS>().0.iter_mut().zip(bucket_indexes)
+        {
+            *pad = std::array::from_fn(|index| bytemuck::cast([index as u32, bucket_index, 0, 0]));
+        }
+        cipher.encrypt_blocks(blocks);
+        for (bucket, pad) in buckets.iter_mut().zip(blocks.as_chunks::<BUCKET_PAD_BLOCKS>().0) {
+            xor_keystream(&mut bucket[..BUCKET_BYTES], cast_slice(pad));
+        }
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn distinct_pairs_have_distinct_cross_tags_within_the_table() {
+        let cipher = BlockCipher::new(&[7; 16]);
+        for (pair_count, keyword_count, document_count) in
+            [(256, 1, 1), (256, 3, 70), (4096, 333, 101)]
+        {
+            let shape = TableShape::new(pair_count, keyword_count, document_count);
+            let mut cross_tags =
+                vec![CrossTag::default(); (keyword_count * document_count) as usize];
+            let pairs = (0..).map(|pair| (pair / document_count, pair % document_count));
+            shape.derive_cross_tags(&cipher, pairs, &mut cross_tags);
+            cross_tags.sort_unstable();
+            assert!(cross_tags.is_sorted_by(|left, right| left < right));
+            for CrossTag { bucket_index, entry } in cross_tags {
+                assert!(
+                    bucket_index < shape.bucket_count && (1..=shape.max_entry).contains(&entry)
+                );
+            }
+        }
+    }
 }

@@ -26,7 +26,7 @@ pub enum FailedCheck {
     /// The reply claims that no document holds the s-term, but does not prove it.
     #[error("the proof that a keyword is absent is invalid")]
     Absence,
-    /// A sum is not that of the requested cross-tag cells.
-    #[error("a sum of cross-tag cells does not match its MAC")]
+    /// A cross-tag bucket is not the requested one.
+    #[error("the buckets of a probe do not match their tags")]
     ProbeTag,
 }

@@ -22,5 +22,5 @@ pub use build::{
     SourceText, build_segment,
 };
 pub use error::{FailedCheck, SchemeError};
-pub use reader::{Operation, PendingOperation, Postings, SegmentReader};
+pub use reader::{Operation, POSTINGS_PER_PROBE, PendingOperation, Postings, SegmentReader};
 pub use text::{BlockRequest, Blocks, DateKind, TextIndex, TextQuery, TextSearch};

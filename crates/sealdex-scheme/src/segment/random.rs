@@ -9,7 +9,6 @@ pub(super) enum Domain {
     HeapOrder,
     HeapFiller,
     DictionaryFiller,
-    CrossTagFiller,
     ListPadding,
 }
 

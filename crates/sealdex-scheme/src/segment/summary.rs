@@ -9,14 +9,14 @@ use crate::envelope::{AuthenticationError, decrypt_message, encrypt_message, get
 use crate::keys::{Keys, Purpose};
 
 /// Bounds the size of an encoded summary, which is padded to it.
-const SUMMARY_BYTES: usize = 760;
+const SUMMARY_BYTES: usize = 248;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Summary {
     pub document_count: u32,
     pub dimensions: Dimensions,
-    /// The salt of each partition of the cross-tag table.
-    pub salts: Vec<u16>,
+    /// The size of the overflow list of the cross-tags, which starts the resident index's appendix.
+    pub overflow_bytes: usize,
     /// The offset of the text lists' directory in the resident index.
     pub text_directory_start: usize,
 }
@@ -43,8 +43,7 @@ impl Dimensions {
             entry_count: self.entry_count,
             heap_pages: self.heap_pages,
             column_count: self.column_count,
-            cell_count: self.table.partition_count * self.table.partition_cells,
-            window_bits: self.table.window_bits,
+            bucket_count: self.table.bucket_count,
             attachment_bytes: count_encrypted_bytes(self.resident_bytes as usize) as u32,
             text_block_count: self.text_block_count,
         }

@@ -1,4 +1,4 @@
-//! The tags that authenticate lists, dictionary buckets and pages.
+//! The tags that authenticate lists, cross-tags, dictionary buckets and pages.
 //!
 //! Each stored fact is encoded as a *statement* of one AES block: its subject, XORed with a kind, an
 //! index and 96 bits of data. A tag is the sum of the PRF values of some statements, so tags can be
@@ -8,7 +8,7 @@ use bytemuck::{cast, pod_read_unaligned};
 use sealdex_segment::format::bits::read_word;
 use sealdex_segment::format::cipher::{BATCH_BLOCKS, BlockCipher, xor_blocks};
 use sealdex_segment::format::layout::PAGE_BYTES;
-use sealdex_segment::format::modular::{TAG_BYTES, TAG_PRIME, reduce_value};
+use sealdex_segment::format::modular::{TAG_BYTES, reduce_tag};
 use sealdex_segment::format::table::BUCKET_BYTES;
 use wide::u32x4;
 
@@ -22,6 +22,7 @@ const INDEX_BITS: u32 = 30;
 enum Kind {
     /// At index 0, a posting list's length. At a position plus 1, its encrypted posting.
     List = 0,
+    /// Without a subject, a bucket of the cross-tag table.
     ChunkBytes = 1,
     BucketBytes = 2,
     PageBytes = 3,
@@ -85,8 +86,7 @@ pub(super) fn write_chunk_tags(
     cipher.encrypt_blocks(statements);
     let values = statements.chunks_exact(chunk_bytes.div_ceil(DATA_BYTES));
     for (tagged, values) in tagged_chunks.chunks_exact_mut(chunk_bytes + TAG_BYTES).zip(values) {
-        tagged[chunk_bytes..]
-            .copy_from_slice(&reduce_value::<TAG_PRIME>(sum_values(values)).to_le_bytes());
+        tagged[chunk_bytes..].copy_from_slice(&reduce_tag(sum_values(values)).to_le_bytes());
     }
 }
 
@@ -136,6 +136,12 @@ impl<'a> TagSum<'a> {
         self.add_bytes(s_term.0, Kind::ChunkBytes, index, chunk);
     }
 
+    /// Adds the encrypted `bucket` at `index` of the cross-tag table.
+    #[inline]
+    pub fn add_cross_tags(&mut self, index: u32, bucket: &[u8]) {
+        self.add_bytes(0, Kind::ChunkBytes, index as usize, bucket);
+    }
+
     /// Returns the tag of the dictionary `bucket` at `index`. The sum must be empty.
     #[inline]
     pub fn compute_bucket_tag(&mut self, index: usize, bucket: &[u8; BUCKET_BYTES]) -> u64 {
@@ -153,7 +159,7 @@ impl<'a> TagSum<'a> {
     #[inline]
     pub fn take_tag(&mut self) -> u64 {
         self.flush_queue();
-        reduce_value::<TAG_PRIME>(std::mem::take(&mut self.sum))
+        reduce_tag(std::mem::take(&mut self.sum))
     }
 
     #[inline(never)]

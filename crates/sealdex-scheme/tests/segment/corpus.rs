@@ -159,7 +159,7 @@ impl PlainQuery {
 
     pub fn find_survivors(&self, searcher: &Searcher) -> Postings {
         let (scan, _, reply) = self.exchange_scan(searcher);
-        searcher.reader.read_postings(&scan, &mut &*reply).unwrap().unwrap()
+        searcher.reader.read_postings(&searcher.index, &scan, &mut &*reply).unwrap().unwrap()
     }
 
     /// Returns the ordinals of all matches, ascending.

@@ -11,13 +11,11 @@ use sealdex_segment::Segment;
 use sealdex_segment::format::absence::{ProofSource, is_list_absent};
 use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES};
 use sealdex_segment::format::cipher::PublicHash;
-use sealdex_segment::format::cross_tags::{CELL_BYTES, decode_cell, encode_cell};
+use sealdex_segment::format::cross_tags::{self, ADDRESS_BYTES};
 use sealdex_segment::format::layout::{Layout, PAGE_BYTES};
-use sealdex_segment::format::modular::{CELL_PRIME, TAG_BYTES};
+use sealdex_segment::format::modular::TAG_BYTES;
 use sealdex_segment::format::table::BUCKET_BYTES;
-use sealdex_segment::format::wire::{
-    MalformedMessage, REPLY_TOO_LARGE, Selector, take_varint, write_varint,
-};
+use sealdex_segment::format::wire::{MalformedMessage, Selector, take_varint, write_varint};
 
 use crate::corpus::{Corpus, PlainQuery, Searcher, begin_probe, create_keys, exchange_messages};
 
@@ -69,7 +67,7 @@ impl LyingServer {
             lies.push(("altered", altered));
             let start = rng.random_range(0..reply.len());
             lies.push(("truncated", reply[..start].to_vec()));
-            let end = reply.len().min(start + 2 * rng.random_range(1..=CELL_BYTES));
+            let end = reply.len().min(start + 2 * rng.random_range(1..=cross_tags::BUCKET_BYTES));
             // In a message, the replies to later requests follow.
             lies.push(("omitted", [&reply[..start], &reply[end..], reply].concat()));
             let mut reordered = reply.to_vec();
@@ -143,11 +141,11 @@ impl LyingServer {
         let twin_reply = exchange_messages(&self.twin.segment, |copy| copy.extend(request)).2;
         lies.push(("other segment", twin_reply));
         let mut other_request = request.to_vec();
-        other_request[request.len() - 7] ^= 1;
-        lies.push(("other cells", self.evaluate_request(&other_request)));
-        let (value, mac) = decode_cell(reply.first_chunk().unwrap());
-        let doubled = encode_cell(2 * value % CELL_PRIME, 2 * mac % CELL_PRIME);
-        lies.push(("scaled sum", [&doubled, &reply[CELL_BYTES..]].concat()));
+        other_request[request.len() - ADDRESS_BYTES] ^= 1;
+        lies.push(("other bucket", self.evaluate_request(&other_request)));
+        let mut rotated = reply.to_vec();
+        rotated[..reply.len() - TAG_BYTES].rotate_left(cross_tags::BUCKET_BYTES);
+        lies.push(("other order of buckets", rotated));
         lies
     }
 }
@@ -233,7 +231,9 @@ impl Rejections {
     fn check_search(&mut self, server: &mut LyingServer, query: &PlainQuery) {
         let (scan, request, reply) = query.exchange_scan(&server.searcher);
         let lies = server.forge_scan_replies(query, &request, &reply);
-        self.check_lies(&reply, lies, |reply| server.searcher.reader.read_postings(&scan, reply));
+        self.check_lies(&reply, lies, |reply| {
+            server.searcher.reader.read_postings(&server.searcher.index, &scan, reply)
+        });
 
         let mut ordinals = query.find_survivors(&server.searcher).survivors().to_vec();
         ordinals.truncate(20);
@@ -244,7 +244,9 @@ impl Rejections {
             begin_probe(&server.searcher, ordinals, group[0], request)
         });
         let lies = server.forge_probe_replies(&request, &reply);
-        self.check_lies(&reply, lies, |reply| server.searcher.reader.read_postings(&probe, reply));
+        self.check_lies(&reply, lies, |reply| {
+            server.searcher.reader.read_postings(&server.searcher.index, &probe, reply)
+        });
     }
 }
 
@@ -296,19 +298,37 @@ fn false_parts_of_the_resident_index_are_rejected() {
 }
 
 #[test]
-fn scan_is_declined_only_with_a_limit_and_no_length_exceeds_the_padded_document_count() {
+fn scan_within_its_limit_cannot_be_declined() {
+    let mut server = LyingServer::new(&Corpus::generate(3, 9000, 200, 30), 0);
+    let rng = &mut StdRng::seed_from_u64(1);
+    let mut rejections = Rejections::default();
+    for query in std::iter::repeat_with(|| PlainQuery::generate(rng, 198)).take(200) {
+        let exchanges = [1, 4, 64].map(|kibibytes| {
+            exchange_messages(&server.searcher.segment, |request| {
+                query.begin_scan(&server.searcher, Some(kibibytes << 10), request)
+            })
+        });
+        for (scan, _, reply) in &exchanges {
+            let mut lies = server.mutate_reply(reply);
+            // In a message, the replies to later requests follow.
+            lies.extend(
+                exchanges.iter().map(|(.., other)| ("other limit", [other, &reply[..]].concat())),
+            );
+            let Searcher { reader, index, .. } = &server.searcher;
+            rejections.check_lies(reply, lies, |reply| reader.read_postings(index, scan, reply));
+        }
+    }
+    assert!(rejections.0["other limit"] > 200, "{rejections:?}");
+}
+
+#[test]
+fn length_above_any_padded_list_is_rejected_before_it_sizes_a_buffer() {
     let searcher = Corpus::generate(1, 600, 2000, 30).open_searcher(1, 0);
-    let read_length = |limit, length| {
-        let scan = PlainQuery::from_keywords([0, 1]).begin_scan(&searcher, limit, &mut Vec::new());
-        let mut reply = Vec::new();
-        write_varint(length, &mut reply);
-        searcher.reader.read_postings(&scan, &mut &*reply)
-    };
-    // The length is rejected by itself, before it sizes any buffer.
+    let scan = PlainQuery::from_keywords([0, 1]).begin_scan(&searcher, Some(1024), &mut Vec::new());
+    let mut reply = Vec::new();
+    write_varint(2 * 600 + 9, &mut reply);
     let expected = Err(MalformedMessage("a list length exceeds that of any padded list").into());
-    assert_eq!(read_length(Some(1024), REPLY_TOO_LARGE), Ok(None));
-    assert_eq!(read_length(None, REPLY_TOO_LARGE), expected);
-    assert_eq!(read_length(Some(1024), 2 * 600 + 9), expected);
+    assert_eq!(searcher.reader.read_postings(&searcher.index, &scan, &mut &*reply), expected);
 }
 
 #[test]

@@ -185,11 +185,11 @@ fn scan_is_declined_only_if_its_reply_exceeds_the_limit() {
         let (scan, _, reply) = exchange_messages(&searcher.segment, |request| {
             query.begin_scan(&searcher, Some(1024), request)
         });
-        if reader.read_postings(&scan, &mut &*reply).unwrap().is_some() {
+        if reader.read_postings(&searcher.index, &scan, &mut &*reply).unwrap().is_some() {
             assert!(reply == full_reply && reply.len() < 1040, "{query:?}");
         } else {
             assert!(full_reply.len() > 1024, "{query:?}");
-            let result = reader.read_postings(&unlimited, &mut &*reply);
+            let result = reader.read_postings(&searcher.index, &unlimited, &mut &*reply);
             assert!(matches!(result, Err(SchemeError::MalformedReply(_))));
             declined_count += 1;
         }
@@ -211,7 +211,8 @@ fn concatenated_and_split_requests_equal_the_model() {
     let (mut input, mut probes) = (reply.as_slice(), Vec::new());
     let ((), _, reply) = exchange_messages(segment, |request| {
         for (index, scan) in scans.iter().enumerate() {
-            let candidates = reader.read_postings(scan, &mut input).unwrap().unwrap();
+            let candidates =
+                reader.read_postings(&searcher.index, scan, &mut input).unwrap().unwrap();
             for part in candidates.members().chunks(100).chain([&[][..]]) {
                 let probe = begin_probe(&searcher, part.to_vec(), keywords[index][1], request);
                 probes.push((index, probe));
@@ -222,12 +223,27 @@ fn concatenated_and_split_requests_equal_the_model() {
 
     let (mut input, mut matches) = (reply.as_slice(), vec![Vec::new(); queries.len()]);
     for (index, probe) in probes {
-        let outcomes = reader.read_postings(&probe, &mut input).unwrap().unwrap();
+        let outcomes = reader.read_postings(&searcher.index, &probe, &mut input).unwrap().unwrap();
         matches[index].extend_from_slice(outcomes.members());
     }
     assert!(input.is_empty());
     for (query, mut ordinals) in queries.iter().zip(matches) {
         ordinals.sort_unstable();
         assert_eq!(ordinals, corpus.find_matches(query), "{query:?}");
+    }
+}
+
+#[test]
+fn probes_find_the_pairs_that_overflow_their_buckets() {
+    // So many distinct keywords need 20 bits an entry, and about 800 pairs overflow.
+    let corpus = Corpus::from_fn(60_000, |ordinal| vec![2 * ordinal, 2 * ordinal + 1]);
+    let searcher = corpus.open_searcher(1, 0);
+    for keyword in 0..120_000 {
+        let ordinal = keyword / 2;
+        let (probe, _, reply) = exchange_messages(&searcher.segment, |request| {
+            begin_probe(&searcher, [ordinal, ordinal ^ 1], keyword, request)
+        });
+        let hits = searcher.reader.read_postings(&searcher.index, &probe, &mut &*reply);
+        assert_eq!(hits.unwrap().unwrap().members(), [ordinal]);
     }
 }

@@ -52,7 +52,7 @@ fn find_structure(header: &Header, payload: &[u8]) -> Option<&'static str> {
     }
     let bucket_tags =
         Vec::from_iter(tagged_buckets.flat_map(|bucket| &bucket[BUCKET_BYTES..]).copied());
-    let regions = [summary, dictionary.cells, heap, page_tags, cross_tags.cells, attachment]
+    let regions = [summary, dictionary.cells, heap, page_tags, cross_tags, attachment]
         .map(|range| &payload[range]);
     let mut words = HashSet::new();
     for region in regions.into_iter().chain([&bucket_tags[..]]) {
@@ -122,7 +122,7 @@ fn planted_structure_is_detected() {
     let unsorted = encode_bucket(0, (0..36).rev());
     assert_eq!(plant_leak(dictionary.buckets.start, &unsorted), Some("insertion order"));
     // Unused cross-tag cells without filler.
-    assert_eq!(plant_leak(cross_tags.cells.start, &[0; 15]), Some("repeated bytes"));
+    assert_eq!(plant_leak(cross_tags.start, &[0; 15]), Some("repeated bytes"));
 }
 
 #[test]

@@ -1,12 +1,14 @@
 //! Requests reveal no more than `docs/scheme.md` states. Each check is also run on a planted leak.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use sealdex_scheme::keys::KeywordDigest;
 use sealdex_scheme::search::{FetchedLists, Formula, Plan, RunSearch};
 use sealdex_scheme::segment::{FailedCheck, Operation, PendingOperation};
-use sealdex_segment::format::cross_tags::{ADDRESS_BYTES, CELL_BYTES};
+use sealdex_segment::format::bits::decode_integer;
+use sealdex_segment::format::cross_tags::{ADDRESS_BYTES, BUCKET_BYTES};
+use sealdex_segment::format::modular::TAG_BYTES;
 use sealdex_segment::format::wire::take_varint;
 
 use crate::corpus::{
@@ -31,14 +33,19 @@ fn exchange_probe(searcher: &Searcher, keyword: u32) -> (PendingOperation, Vec<u
     })
 }
 
-/// Returns the address and the sum of each document for `keyword`, by ordinal.
+/// Returns the address and the tagged bucket of each document for `keyword`, by ordinal.
 fn probe_singly(searcher: &Searcher, keyword: u32) -> (Vec<u8>, Vec<u8>) {
-    let ((), requests, sums) = exchange_messages(&searcher.segment, |request| {
+    let ((), requests, buckets) = exchange_messages(&searcher.segment, |request| {
         (0..DOCUMENT_COUNT)
             .for_each(|ordinal| _ = begin_probe(searcher, [ordinal], keyword, request));
     });
     let addresses = requests.chunks(2 + ADDRESS_BYTES).flat_map(|request| &request[2..]);
-    (addresses.copied().collect(), sums)
+    (addresses.copied().collect(), buckets)
+}
+
+fn decode_addresses(bytes: &[u8]) -> Vec<u32> {
+    let addresses = bytes.as_chunks::<ADDRESS_BYTES>().0.iter();
+    addresses.map(|&address| decode_integer(address) as u32).collect()
 }
 
 /// Tests Pearson's correlation coefficient at 5 standard deviations.
@@ -74,19 +81,30 @@ fn positions_and_ordinals_are_independent() {
 #[test]
 fn order_of_a_probe_links_its_addresses_to_no_position_and_no_other_probe() {
     let searcher = create_corpus().open_searcher(1, 0);
-    let mut orders = vec![Vec::from_iter(0..DOCUMENT_COUNT)];
-    for keyword in [3, 3, 4] {
-        let (addresses, _) = probe_singly(&searcher, keyword);
-        let ordinals = HashMap::<_, u32>::from_iter(addresses.chunks(ADDRESS_BYTES).zip(0..));
-        let find_order = |request: &[u8]| {
-            Vec::from_iter(request.rchunks_exact(ADDRESS_BYTES).map(|address| ordinals[address]))
-        };
-        let order = find_order(&exchange_probe(&searcher, keyword).1);
-        assert!(!orders.iter().any(|other| are_correlated(&order, other)), "keyword {keyword}");
-        orders.push(order);
-        // Planted leak: addresses in the order of the candidates.
-        assert!(are_correlated(&find_order(&addresses), &orders[0]));
+    for keyword in [3, 4, 100] {
+        let by_ordinal = decode_addresses(&probe_singly(&searcher, keyword).0);
+        assert!(
+            !are_correlated(&by_ordinal, &Vec::from_iter(0..DOCUMENT_COUNT)),
+            "keyword {keyword}"
+        );
+        assert!(!are_correlated(&by_ordinal, &decode_addresses(&probe_singly(&searcher, 5).0)));
+        let mut expected = by_ordinal;
+        expected.sort_unstable();
+        assert_eq!(decode_addresses(&exchange_probe(&searcher, keyword).1[3..]), expected);
     }
+}
+
+#[test]
+fn address_is_shared_by_many_stored_pairs_and_is_as_repeatable_for_an_absent_keyword() {
+    let corpus = create_corpus();
+    let searcher = corpus.open_searcher(1, 0);
+    let pair_count: usize = corpus.0.iter().map(|document| document.numbers.len()).sum();
+    let list_addresses = |keyword| decode_addresses(&probe_singly(&searcher, keyword).0);
+    let addresses =
+        BTreeSet::from_iter([0, 1, 2, 3, 4, 5, 100].into_iter().flat_map(list_addresses));
+    assert!(12 * addresses.len() < pair_count, "{} addresses", addresses.len());
+    assert_eq!(list_addresses(100), list_addresses(100));
+    assert!(!are_correlated(&list_addresses(100), &list_addresses(101)));
 }
 
 #[test]
@@ -100,7 +118,10 @@ fn requests_for_one_segment_find_nothing_in_another() {
         let [scan_reply, probe_reply] = [&scan_request, &probe_request].map(|recorded| {
             exchange_messages(&other.segment, |request| request.extend(recorded)).2
         });
-        (scan_reply[0] != 0, searcher.reader.read_postings(&probe, &mut &*probe_reply).err())
+        (
+            scan_reply[0] != 0,
+            searcher.reader.read_postings(&searcher.index, &probe, &mut &*probe_reply).err(),
+        )
     };
     assert_eq!(replay_requests(2), (false, Some(FailedCheck::ProbeTag.into())));
     // Planted leak: a second build under the same segment ID.
@@ -108,7 +129,7 @@ fn requests_for_one_segment_find_nothing_in_another() {
 }
 
 #[test]
-fn no_bit_of_an_address_or_a_sum_shows_whether_a_probe_hit() {
+fn no_bit_of_an_address_or_a_bucket_shows_whether_a_probe_hit() {
     let searcher = create_corpus().open_searcher(1, 0);
     let (request, mut reply) = probe_singly(&searcher, 3);
     let hits = Vec::from_iter((0..DOCUMENT_COUNT).map(|ordinal| ordinal % 2));
@@ -120,10 +141,13 @@ fn no_bit_of_an_address_or_a_sum_shows_whether_a_probe_hit() {
         })
     };
     assert!(!shows_hits(&request, ADDRESS_BYTES));
-    assert!(!shows_hits(&reply, CELL_BYTES));
-    // Planted leak: targets that are one bit shorter than other sums.
-    reply.chunks_mut(CELL_BYTES).zip(&hits).for_each(|(sum, &hit)| sum[7] &= !(8 * hit as u8));
-    assert!(shows_hits(&reply, CELL_BYTES));
+    assert!(!shows_hits(&reply, BUCKET_BYTES + TAG_BYTES));
+    // Planted leak: a bit that is clear in each bucket with a hit.
+    reply
+        .chunks_mut(BUCKET_BYTES + TAG_BYTES)
+        .zip(&hits)
+        .for_each(|(bucket, &hit)| bucket[7] &= !(8 * hit as u8));
+    assert!(shows_hits(&reply, BUCKET_BYTES + TAG_BYTES));
 }
 
 #[test]
@@ -189,7 +213,7 @@ fn probes_cover_the_padding_and_the_survivors_that_resident_lists_would_remove()
     let (_, request, reply) = query.exchange_scan(&searcher);
     query.find_matches(&mut searcher).unwrap();
     let probe_bytes = searcher.traffic.byte_count as usize - request.len() - reply.len();
-    assert_eq!(probe_bytes / (ADDRESS_BYTES + CELL_BYTES), postings.survivors().len());
+    assert_eq!(probe_bytes / (ADDRESS_BYTES + BUCKET_BYTES), postings.survivors().len());
 }
 
 /// Returns the keywords that `formula` scans and probes, in the order of the requests.
@@ -211,7 +235,8 @@ fn list_requested_keywords(
         let (pending, _, reply) = exchange_messages(segment, |request| {
             reader.begin_operation(index, scan, None, request)
         });
-        let postings = reader.read_postings(&pending, &mut &*reply).unwrap().unwrap();
+        let postings =
+            reader.read_postings(&searcher.index, &pending, &mut &*reply).unwrap().unwrap();
         fetched.add_postings(leaf_index, postings);
     });
     RunSearch { plan, index, fetched: &fetched }.visit_probes(|_, probe| add_keyword(probe));

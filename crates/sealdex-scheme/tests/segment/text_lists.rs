@@ -324,6 +324,6 @@ fn long_documents_have_twice_the_resident_keywords_and_half_the_space() {
     // One more is the label of every document.
     assert_eq!(digests.filter(|&digest| searcher.index.is_resident(digest)).count(), 8191);
     let layout = Layout::new(searcher.segment.header());
-    let bytes_per_pair = (layout.heap.len() + layout.cross_tags.cells.len()) / 200_000;
+    let bytes_per_pair = (layout.heap.len() + layout.cross_tags.len()) / 200_000;
     assert!(bytes_per_pair <= 35, "bytes_per_pair = {bytes_per_pair}");
 }

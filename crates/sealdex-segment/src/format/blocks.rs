@@ -35,8 +35,7 @@ pub fn insert_checksums(blocks: &mut [u8], first_index: usize) {
         blocks.copy_within(index * PAYLOAD_BYTES..(index + 1) * PAYLOAD_BYTES, index * BLOCK_BYTES);
         let block = blocks[index * BLOCK_BYTES..][..BLOCK_BYTES].split_first_chunk_mut();
         let (payload, checksum) = block.expect("a block starts with its payload");
-        let [crc] = crc.compute_crcs([payload]);
-        checksum.copy_from_slice(&encode_checksum(crc, first_index + index));
+        checksum.copy_from_slice(&encode_checksum(crc.compute_crc(payload), first_index + index));
     }
 }
 
@@ -93,7 +92,7 @@ impl<'a> BlockReader<'a> {
             self.buffer.resize((indexes.len() + 2) * PAYLOAD_BYTES, 0);
         }
         for (copy, index) in self.buffer.as_chunks_mut().0.iter_mut().zip(indexes) {
-            *copy = *check_blocks(self.blocks, [index], self.crc)?[0];
+            *copy = *check_block(self.blocks, index, self.crc)?;
         }
         Ok(&self.buffer[offset % PAYLOAD_BYTES..])
     }
@@ -118,16 +117,7 @@ impl<'a> BlockReader<'a> {
     /// Returns the payload of the block at `index`, without a copy.
     #[inline(always)]
     pub fn read_block(&self, index: usize) -> Result<&'a [u8; PAYLOAD_BYTES], IndexError> {
-        self.read_blocks([index]).map(|[payload]| payload)
-    }
-
-    /// Like `read_block` for each of `indexes`. Interleaving their CRCs hides the instruction's latency.
-    #[inline(always)]
-    pub(crate) fn read_blocks<const N: usize>(
-        &self,
-        indexes: [usize; N],
-    ) -> Result<[&'a [u8; PAYLOAD_BYTES]; N], IndexError> {
-        check_blocks(self.blocks, indexes, self.crc)
+        check_block(self.blocks, index, self.crc)
     }
 
     /// Starts loading the blocks at `indexes` into the CPU cache.
@@ -196,23 +186,18 @@ fn get_block_indexes(offset: usize, length: usize) -> Range<usize> {
 }
 
 #[inline(always)]
-fn check_blocks<const N: usize>(
+fn check_block(
     blocks: &[[u8; BLOCK_BYTES]],
-    indexes: [usize; N],
+    index: usize,
     crc: Crc,
-) -> Result<[&[u8; PAYLOAD_BYTES]; N], IndexError> {
-    let (mut payloads, mut checksums) = ([&[0; PAYLOAD_BYTES]; N], [&[][..]; N]);
-    for lane in 0..N {
-        let block = blocks.get(indexes[lane]).ok_or(PAST_THE_END)?;
-        (payloads[lane], checksums[lane]) =
-            block.split_first_chunk().expect("a block has a payload");
-    }
-    let crcs = crc.compute_crcs(payloads);
-    if (0..N).any(|lane| encode_checksum(crcs[lane], indexes[lane]) != checksums[lane]) {
+) -> Result<&[u8; PAYLOAD_BYTES], IndexError> {
+    let block = blocks.get(index).ok_or(PAST_THE_END)?;
+    let (payload, checksum) = block.split_first_chunk().expect("a block has a payload");
+    if encode_checksum(crc.compute_crc(payload), index) != checksum {
         std::hint::cold_path();
         return Err(IndexError::Corrupt { reason: "a block does not match its checksum" });
     }
-    Ok(payloads)
+    Ok(payload)
 }
 
 /// Starts loading the cache line of `value`. Does nothing on processors other than x86-64.

@@ -21,13 +21,13 @@ impl Crc {
     }
 
     #[inline(always)]
-    pub fn compute_crcs<const N: usize>(self, payloads: [&[u8; PAYLOAD_BYTES]; N]) -> [u32; N] {
+    pub fn compute_crc(self, payload: &[u8; PAYLOAD_BYTES]) -> u32 {
         #[cfg(target_arch = "x86_64")]
         if self.has_sse {
             // SAFETY: the processor has SSE 4.2.
-            return unsafe { compute_crcs_sse(payloads) };
+            return unsafe { compute_crc_sse(payload) };
         }
-        payloads.map(compute_crc_portable)
+        compute_crc_portable(payload)
     }
 }
 
@@ -43,28 +43,25 @@ fn compute_crc_portable(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
 /// The processor must have SSE 4.2.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
-unsafe fn compute_crcs_sse<const N: usize>(payloads: [&[u8; PAYLOAD_BYTES]; N]) -> [u32; N] {
-    let mut crcs = [u64::from(u32::MAX); N];
-    // Without `pure`, the compiler keeps the instructions of different payloads interleaved.
+unsafe fn compute_crc_sse(payload: &[u8; PAYLOAD_BYTES]) -> u32 {
+    let mut crc = u64::from(u32::MAX);
     macro_rules! add_words {
         ($instruction:literal, $($offset:literal),+) => {$(
-            for (crc, payload) in crcs.iter_mut().zip(&payloads) {
-                // SAFETY: the instruction exists, and it reads only within the 60 bytes of `payload`.
-                unsafe {
-                    std::arch::asm!(
-                        $instruction,
-                        inout(reg) *crc,
-                        in(reg) payload.as_ptr(),
-                        const $offset,
-                        options(readonly, nostack),
-                    );
-                }
+            // SAFETY: the instruction exists, and it reads only within the 60 bytes of `payload`.
+            unsafe {
+                std::arch::asm!(
+                    $instruction,
+                    inout(reg) crc,
+                    in(reg) payload.as_ptr(),
+                    const $offset,
+                    options(readonly, nostack),
+                );
             }
         )+};
     }
     add_words!("crc32 {}, qword ptr [{} + {}]", 0, 8, 16, 24, 32, 40, 48);
     add_words!("crc32 {:e}, dword ptr [{} + {}]", 56);
-    crcs.map(|crc| !(crc as u32))
+    !(crc as u32)
 }
 
 #[cfg(test)]
@@ -73,8 +70,8 @@ mod tests {
 
     #[test]
     fn crc_equals_that_of_the_portable_library() {
-        let payloads = [37, 41, 43].map(|step| std::array::from_fn(|index| (index * step) as u8));
-        let payloads = payloads.each_ref();
-        assert_eq!(Crc::detect().compute_crcs(payloads), payloads.map(compute_crc_portable));
+        for payload in [37, 41, 43].map(|step| std::array::from_fn(|index| (index * step) as u8)) {
+            assert_eq!(Crc::detect().compute_crc(&payload), compute_crc_portable(&payload));
+        }
     }
 }

@@ -2,8 +2,7 @@
 
 use std::ops::Range;
 
-use super::blocks::get_file_length;
-use super::cross_tags::{CrossTagTable, MAX_WINDOW_BITS};
+use super::blocks::{PAYLOAD_BYTES, get_file_length};
 use super::list::{COLUMN_COUNT_STEP, LIST_HEADER_BYTES, MAX_COLUMN_COUNT, decode_dictionary_cell};
 use super::modular::TAG_BYTES;
 use super::table::HashTable;
@@ -18,7 +17,7 @@ pub const PAGE_BYTES: usize = 480;
 pub const TEXT_BLOCK_BYTES: usize = 256;
 
 const MAGIC: [u8; 8] = *b"SDXSEGMT";
-pub(crate) const HEADER_BYTES: usize = 60;
+pub(crate) const HEADER_BYTES: usize = 56;
 
 /// Everything that a segment stores in the clear.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,10 +32,8 @@ pub struct Header {
     pub heap_pages: u32,
     /// The number of filter columns in a list.
     pub column_count: u32,
-    /// The number of cells in the cross-tag table.
-    pub cell_count: u32,
-    /// A window of the cross-tag table has `2^window_bits` cells.
-    pub window_bits: u32,
+    /// The number of buckets in the cross-tag table.
+    pub bucket_count: u32,
     /// The size of the attachment.
     pub attachment_bytes: u32,
     /// The number of blocks of the text lists.
@@ -51,8 +48,7 @@ impl Header {
             self.entry_count,
             self.heap_pages,
             self.column_count,
-            self.cell_count,
-            self.window_bits,
+            self.bucket_count,
             self.attachment_bytes,
             self.text_block_count,
         ]
@@ -75,16 +71,14 @@ impl Header {
             entry_count: take_u32(input)?,
             heap_pages: take_u32(input)?,
             column_count: take_u32(input)?,
-            cell_count: take_u32(input)?,
-            window_bits: take_u32(input)?,
+            bucket_count: take_u32(input)?,
             attachment_bytes: take_u32(input)?,
             text_block_count: take_u32(input)?,
         };
         if header.column_count > MAX_COLUMN_COUNT
             || !header.column_count.is_multiple_of(COLUMN_COUNT_STEP)
-            || header.window_bits > MAX_WINDOW_BITS
         {
-            return Err(IndexError::Corrupt { reason: "column_count or window_bits is invalid" });
+            return Err(IndexError::Corrupt { reason: "column_count is invalid" });
         }
         Ok(header)
     }
@@ -103,8 +97,8 @@ pub struct Layout {
     pub pages: Range<usize>,
     /// A tag for each of `pages`.
     pub page_tags: Range<usize>,
-    /// The cross-tag table.
-    pub cross_tags: CrossTagTable,
+    /// The cross-tag table: a whole number of blocks.
+    pub cross_tags: Range<usize>,
     /// Ciphertext that clients read by range, and authenticate themselves.
     pub attachment: Range<usize>,
     /// The text lists, which clients read by block, and authenticate themselves.
@@ -122,9 +116,9 @@ impl Layout {
         let pages = dictionary.cells.start..dictionary.cells.start + page_count * PAGE_BYTES;
         let heap = dictionary.cells.end..pages.end;
         let page_tags = pages.end..pages.end + page_count * TAG_BYTES;
-        let cross_tags = CrossTagTable::new(page_tags.end, header.cell_count, header.window_bits);
-        let attachment =
-            cross_tags.cells.end..cross_tags.cells.end + header.attachment_bytes as usize;
+        let table_start = page_tags.end.next_multiple_of(PAYLOAD_BYTES);
+        let cross_tags = table_start..table_start + header.bucket_count as usize * PAYLOAD_BYTES;
+        let attachment = cross_tags.end..cross_tags.end + header.attachment_bytes as usize;
         let text_blocks =
             attachment.end..attachment.end + header.text_block_count as usize * TEXT_BLOCK_BYTES;
         let column_count = header.column_count;

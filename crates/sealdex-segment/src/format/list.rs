@@ -80,6 +80,16 @@ impl ListShape {
         self.count_column_bytes() << self.chunk_bits
     }
 
+    /// Returns the least bytes of chunks and postings with which a scan is answered in full, given
+    /// the number of its applied selectors.
+    #[inline]
+    pub fn count_min_reply_bytes(self, selector_count: usize) -> usize {
+        match selector_count {
+            0 => self.length as usize * POSTING_BYTES,
+            _ => selector_count * self.count_chunk_bytes(),
+        }
+    }
+
     /// Returns the index of the chunk that holds `column`, and the column's range in that chunk.
     #[inline]
     pub fn locate_column(self, column: u16) -> (usize, Range<usize>) {

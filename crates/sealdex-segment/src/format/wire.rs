@@ -9,7 +9,7 @@ pub mod opcode {
     pub const SUMMARY: u8 = 1;
     /// Filters a posting list by its columns.
     pub const SCAN: u8 = 2;
-    /// Adds up cells of the cross-tag table.
+    /// Returns buckets of the cross-tag table.
     pub const PROBE: u8 = 3;
     /// Returns a range of the attachment.
     pub const READ: u8 = 4;
@@ -60,8 +60,12 @@ impl Selector {
 pub const MAX_READ_BYTES: usize = 16 << 20;
 /// A scan gives the limit on its reply in units of this many bytes.
 pub const REPLY_LIMIT_UNIT: u32 = 1024;
-/// Replaces the list length in the reply to a scan that exceeds its limit, and ends that reply.
-pub const REPLY_TOO_LARGE: u32 = u32::MAX;
+
+/// Returns the bytes of chunks and postings that the reply to a scan with `limit` may have.
+#[inline]
+pub fn decode_reply_limit(limit: u32) -> usize {
+    if limit == 0 { usize::MAX } else { limit as usize * REPLY_LIMIT_UNIT as usize }
+}
 
 /// A request or reply that violates the grammar. The payload names the violation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

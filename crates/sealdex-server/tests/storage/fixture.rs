@@ -247,8 +247,7 @@ pub fn create_segment(id: SegmentId, heap_bytes: u32) -> Bytes {
         heap_pages: heap_bytes.div_ceil(480),
         attachment_bytes: 0,
         text_block_count: 0,
-        cell_count: 48,
-        window_bits: 4,
+        bucket_count: 12,
         summary_bytes: 1000,
     };
     let mut data = Vec::from(generate_bytes(Layout::new(&header).get_file_length()));

@@ -1,117 +1,77 @@
-//! Writes the cross-tag table in place: first each partition's seeds, then its cells over them.
+//! Fills, encrypts and tags the cross-tag table.
 
-use std::sync::Mutex;
-
-use bytemuck::{cast_slice, pod_read_unaligned};
 use rayon::prelude::*;
-use sealdex_segment::format::cross_tags::{CELL_BYTES, encode_cell};
-use sealdex_segment::format::modular::{CELL_PRIME, reduce_value};
+use sealdex_segment::format::blocks::{PAYLOAD_BYTES, prefetch_element};
+use sealdex_segment::format::cross_tags::BUCKET_BYTES;
 
-use super::fuse::FuseSolver;
 use super::inverted_index::InvertedIndex;
-use super::partition::{count_tasks, divide_range};
-use crate::segment::ciphers::{SegmentCiphers, visit_encrypted};
-use crate::segment::cross_tags::{TableShape, convert_to_summand};
-use crate::segment::random::{Domain, get_stream_input};
+use super::mapped_array::MappedArray;
+use crate::resident::ResidentIndex;
+use crate::segment::ciphers::SegmentCiphers;
+use crate::segment::cross_tags::{Bucket, CrossTag, TableShape, apply_bucket_pads};
+use crate::segment::tags::TagSum;
 
-/// A task appends this many seeds to a partition under one lock.
-const BUFFERED_SEEDS: usize = 256;
-/// Each solver takes about 35 bytes for each pair of a partition.
-const MAX_SOLVERS: usize = 8;
+const BATCH_PAIRS: usize = 4096;
+/// The number of buckets that are prefetched ahead of the one being written.
+const PREFETCH_DISTANCE: usize = 24;
+const TASK_BUCKETS: usize = 256;
 
-/// Fills `table` with the pairs that are not resident, and returns the salt of each partition.
-pub(super) fn write_cross_tags(
-    ciphers: &SegmentCiphers,
-    index: InvertedIndex,
-    shape: TableShape,
-    table: &mut [u8],
-) -> Vec<u16> {
-    let partition_bytes = shape.partition_cells as usize * CELL_BYTES;
-    let seed_lengths = scatter_seeds(ciphers, &index, shape, table);
-    drop(index);
-    let task_partitions = seed_lengths.len().div_ceil(MAX_SOLVERS);
-    let tasks = table.par_chunks_mut(task_partitions * partition_bytes).enumerate();
-    let salts = tasks.flat_map_iter(|(task, partitions)| {
-        let (mut solver, seed_lengths) = (FuseSolver::new(shape), &seed_lengths);
-        let partitions = (task * task_partitions..).zip(partitions.chunks_mut(partition_bytes));
-        partitions.map(move |(index, partition)| {
-            write_partition(ciphers, &mut solver, index, seed_lengths[index], partition)
-        })
-    });
-    salts.collect()
-}
+/// The table before its encryption.
+pub(super) struct CrossTagTable(MappedArray<u8>);
 
-/// Writes each pair's seed to the start of its partition of `table`. Returns the size of the seeds
-/// of each partition.
-fn scatter_seeds(
-    ciphers: &SegmentCiphers,
-    index: &InvertedIndex,
-    shape: TableShape,
-    table: &mut [u8],
-) -> Vec<usize> {
-    let partition_bytes = shape.partition_cells as usize * CELL_BYTES;
-    let unused_parts = Vec::from_iter(table.chunks_mut(partition_bytes).map(Mutex::new));
-    let flush_seeds = |partition: usize, seeds: &mut Vec<u128>| {
-        let bytes: &[u8] = cast_slice(seeds);
-        let output =
-            unused_parts[partition].lock().expect("no task panics").split_off_mut(..bytes.len());
-        output
-            .expect("a partition has room for 50 standard deviations more seeds than the mean")
-            .copy_from_slice(bytes);
-        seeds.clear();
-    };
-    let InvertedIndex { keywords, postings, .. } = index;
-    let stored_pairs = index.get_stored_pairs();
-    let pair_count = stored_pairs.len();
-    divide_range(pair_count, count_tasks(pair_count, 1)).into_par_iter().for_each(|pairs| {
-        let pairs = stored_pairs.start + pairs.start..stored_pairs.start + pairs.end;
-        let mut buffers = vec![Vec::new(); unused_parts.len()];
-        let mut rank = postings.find_row(pairs.start);
-        let get_input = |pair: usize| {
-            rank += usize::from(pair == postings.offsets[rank + 1] as usize);
-            keywords[rank].get_cross_tag_input(postings.values[pair])
-        };
-        visit_encrypted(&ciphers.cross_tag, pairs.map(get_input), |_, seed| {
-            let partition = shape.select_partition(seed);
-            buffers[partition].push(seed);
-            if buffers[partition].len() == BUFFERED_SEEDS {
-                flush_seeds(partition, &mut buffers[partition]);
+impl CrossTagTable {
+    /// Returns the table of the pairs that are not resident, and its encoded overflow list.
+    pub fn new(
+        ciphers: &SegmentCiphers,
+        index: &InvertedIndex,
+        resident: &ResidentIndex,
+        shape: TableShape,
+    ) -> (Self, Vec<u8>) {
+        let mut bytes = MappedArray::zeroed(shape.bucket_count as usize * PAYLOAD_BYTES);
+        let buckets: &mut [Bucket] = bytes.as_chunks_mut().0;
+        let mut entry_counts = vec![0_u16; buckets.len()];
+        let mut overflow_list = Vec::new();
+        let mut pairs = index.get_stored_ranks().flat_map(|rank| {
+            let number = resident.find_keyword_number(index.keywords[rank].into());
+            let number = number.expect("each stored keyword has a number");
+            index.postings.get_row(rank).iter().map(move |&ordinal| (number, ordinal))
+        });
+        let mut buffer = vec![CrossTag::default(); BATCH_PAIRS];
+        for ordinals in index.postings.values[index.get_stored_pairs()].chunks(BATCH_PAIRS) {
+            let batch = &mut buffer[..ordinals.len()];
+            shape.derive_cross_tags(&ciphers.cross_tag, &mut pairs, batch);
+            for (batch_index, cross_tag) in batch.iter().enumerate() {
+                if let Some(later) = batch.get(batch_index + PREFETCH_DISTANCE) {
+                    prefetch_element(buckets, later.bucket_index as usize);
+                    prefetch_element(buckets, later.bucket_index as usize + 1);
+                    prefetch_element(&entry_counts, later.bucket_index as usize);
+                }
+                let bucket = &mut buckets[cross_tag.bucket_index as usize];
+                let entry_count = &mut entry_counts[cross_tag.bucket_index as usize];
+                match shape.store_entry(bucket, usize::from(*entry_count), cross_tag.entry) {
+                    true => *entry_count += 1,
+                    false => overflow_list.push(cross_tag.encode()),
+                }
+            }
+        }
+        overflow_list.sort_unstable();
+        (Self(bytes), overflow_list.into_flattened())
+    }
+
+    /// Fills `output` with the encrypted buckets and their tags.
+    pub fn write_buckets(self, ciphers: &SegmentCiphers, output: &mut [u8]) {
+        let outputs = output.as_chunks_mut().0.par_chunks_mut(TASK_BUCKETS);
+        let tasks = outputs.zip(self.0.as_chunks().0.par_chunks(TASK_BUCKETS));
+        tasks.enumerate().for_each(|(task, (buckets, plaintext))| {
+            let bucket_indexes = (task * TASK_BUCKETS) as u32..;
+            buckets.copy_from_slice(plaintext);
+            apply_bucket_pads(&ciphers.bucket, bucket_indexes.clone(), buckets);
+            let mut tags = TagSum::new(&ciphers.tag);
+            for (tagged, bucket_index) in buckets.iter_mut().zip(bucket_indexes) {
+                let (bucket, tag) = tagged.split_at_mut(BUCKET_BYTES);
+                tags.add_cross_tags(bucket_index, bucket);
+                tag.copy_from_slice(&tags.take_tag().to_le_bytes());
             }
         });
-        buffers.iter_mut().enumerate().for_each(|(partition, seeds)| flush_seeds(partition, seeds));
-    });
-    let unused_parts =
-        unused_parts.into_iter().map(|part| part.into_inner().expect("no task panics"));
-    unused_parts.map(|part| partition_bytes - part.len()).collect()
-}
-
-/// Replaces the `seed_bytes` of seeds in the `partition` at `index` by cells, and returns its salt.
-fn write_partition(
-    ciphers: &SegmentCiphers,
-    solver: &mut FuseSolver,
-    index: usize,
-    seed_bytes: usize,
-    partition: &mut [u8],
-) -> u16 {
-    let seeds = partition[..seed_bytes].chunks_exact(size_of::<u128>()).map(pod_read_unaligned);
-    let salt =
-        (0..=u16::MAX).find(|&salt| solver.order_equations(&ciphers.cell, seeds.clone(), salt));
-    let salt = salt.expect("most salts have a solution");
-
-    let cells = partition.as_chunks_mut::<CELL_BYTES>().0;
-    let filler =
-        (0..cells.len()).map(|cell| get_stream_input(Domain::CrossTagFiller, index, cell as u64));
-    let values = &mut solver.values[..];
-    visit_encrypted(&ciphers.randomness, filler, |cell, block| {
-        values[cell] = reduce_value::<CELL_PRIME>(convert_to_summand(block));
-    });
-    solver.solve_equations();
-
-    let (values, factor) = (&solver.values[..], u128::from(ciphers.mac_factor));
-    let indexes = (index * cells.len()..(index + 1) * cells.len()).map(|cell| cell as u128);
-    visit_encrypted(&ciphers.cell, indexes, |cell, mask| {
-        let mac = factor * u128::from(values[cell]) + convert_to_summand(mask);
-        cells[cell] = encode_cell(values[cell], reduce_value::<CELL_PRIME>(mac));
-    });
-    salt
+    }
 }

@@ -9,7 +9,7 @@ use sealdex_segment::format::list::{
 
 use super::inverted_index::InvertedIndex;
 use crate::segment::ciphers::SegmentCiphers;
-use crate::segment::cross_tags::TableShape;
+use crate::segment::cross_tags::{self, TableShape};
 use crate::segment::random::{Domain, RandomStream};
 use crate::segment::summary::Dimensions;
 
@@ -27,8 +27,6 @@ pub(super) const DEFAULT_RESIDENT_COUNT: usize = 4096;
 const BYTES_PER_DEMOTED_PAIR: usize = 100;
 /// The 30-bit indexes of page tags cover 12 GiB, which the heap shares with the dictionary.
 const MAX_HEAP_BYTES: usize = 11 << 30;
-/// The size of the cross-tag table for each pair that it holds.
-const CROSS_TAG_BYTES: usize = 17;
 
 /// Returns the padded length of the list of each keyword that is not resident, by rank.
 pub(super) fn pad_list_lengths(ciphers: &SegmentCiphers, index: &InvertedIndex) -> Vec<u32> {
@@ -48,21 +46,31 @@ pub(super) fn count_list_bytes(length: u32, column_count: u32) -> usize {
     ListShape::new(length, column_count).locate_postings().end.next_multiple_of(LIST_ALIGNMENT)
 }
 
+/// Returns the padded numbers of all pairs, and of those that are not resident.
+fn pad_pair_counts(index: &InvertedIndex) -> (usize, usize) {
+    let pair_count = pad_count(index.postings.values.len(), 256);
+    (pair_count, index.get_stored_pairs().len().max(256).next_multiple_of(pair_count / 16))
+}
+
+pub(super) fn choose_table_shape(index: &InvertedIndex) -> TableShape {
+    let (_, stored_pair_count) = pad_pair_counts(index);
+    let keyword_count = index.get_stored_ranks().len() as u32;
+    TableShape::new(stored_pair_count as u32, keyword_count, index.count_documents())
+}
+
 pub(super) fn choose_dimensions(
     index: &InvertedIndex,
     list_lengths: &[u32],
     resident_bytes: usize,
     text_block_count: usize,
 ) -> Dimensions {
-    let pair_count = pad_count(index.postings.values.len(), 256);
-
+    let (pair_count, stored_pair_count) = pad_pair_counts(index);
     let max_pair_bytes = if index.has_long_documents() {
         MAX_BYTES_PER_LONG_DOCUMENT_PAIR
     } else {
         MAX_BYTES_PER_PAIR
     };
     let step = pair_count / 16;
-    let stored_pair_count = index.get_stored_pairs().len().max(256).next_multiple_of(step);
     let count_heap_bytes = |column_count: u32| {
         let sizes = list_lengths.iter().map(|&length| count_list_bytes(length, column_count));
         sizes.sum::<usize>().max(1).next_multiple_of(2 * pair_count)
@@ -73,7 +81,7 @@ pub(super) fn choose_dimensions(
         (default_resident_pairs as usize).saturating_sub(index.get_stored_pairs().start);
     let max_heap_bytes = max_pair_bytes * pair_count
         + BYTES_PER_DEMOTED_PAIR * demoted_pair_count.next_multiple_of(step)
-        - CROSS_TAG_BYTES * stored_pair_count;
+        - cross_tags::BYTES_PER_PAIR * stored_pair_count;
     let column_counts = Vec::from_iter(
         (1..=MAX_COLUMN_COUNT / COLUMN_COUNT_STEP).map(|step| step * COLUMN_COUNT_STEP),
     );
@@ -97,7 +105,7 @@ pub(super) fn choose_dimensions(
         heap_pages: count_heap_bytes(column_count).div_ceil(PAGE_BYTES) as u32,
         column_count,
         has_resident_columns,
-        table: TableShape::new(stored_pair_count as u32),
+        table: choose_table_shape(index),
         resident_bytes: resident_bytes.next_multiple_of(step.max(4096)) as u32,
         text_block_count: if text_block_count == 0 {
             0

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use super::partition::{Rows, split_slice};
 use super::source::{MIN_LONG_DOCUMENT_KEYWORDS, SegmentSource};
 use super::vocabulary::rank_keywords;
-use crate::keys::{Keys, KeywordDigest};
+use crate::keys::Keys;
 use crate::resident::{KeywordList, encode_resident_index};
 use crate::segment::ciphers::Keyword;
 
@@ -74,7 +74,7 @@ impl<'a> InvertedIndex<'a> {
     pub fn encode_resident_index(&self) -> Vec<u8> {
         let lists = (0..self.keywords.len()).map(|rank| KeywordList {
             keyword: self.texts[rank],
-            digest: KeywordDigest({ self.keywords[rank].0 }.to_le_bytes()),
+            digest: self.keywords[rank].into(),
             ordinals: self.postings.get_row(rank),
         });
         encode_resident_index(self.count_documents(), lists, self.resident_count)

@@ -2,7 +2,6 @@
 
 mod cross_tag_table;
 mod dimensions;
-mod fuse;
 mod hash_table;
 mod heap;
 mod inverted_index;
@@ -13,11 +12,12 @@ mod source;
 mod text;
 mod vocabulary;
 
+use bytes::Bytes;
 use rayon::prelude::*;
 use sealdex_segment::format::blocks::{BLOCK_BYTES, PAYLOAD_BYTES, insert_checksums};
 use sealdex_segment::format::layout::Layout;
 
-use self::cross_tag_table::write_cross_tags;
+use self::cross_tag_table::CrossTagTable;
 use self::inverted_index::InvertedIndex;
 pub use self::source::{
     MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, MIN_LONG_DOCUMENT_KEYWORDS, SegmentSource, SourceText,
@@ -27,6 +27,7 @@ use super::ciphers::SegmentCiphers;
 use super::summary::Summary;
 use super::text::dictionary::TextCiphers;
 use crate::keys::Keys;
+use crate::resident::ResidentIndex;
 
 /// Settings of [`build_segment`]. A reader needs none of them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,7 +73,13 @@ pub fn build_segment(
     let (text_directory, text_lists) =
         text::build_text_lists(text_ciphers, source, options.min_common_phrase_count);
     let mut index = InvertedIndex::new(keys, source, options.resident_keyword_count);
-    let mut resident = index.encode_resident_index();
+    let resident = Bytes::from(index.encode_resident_index());
+    let table_shape = dimensions::choose_table_shape(&index);
+    let (cross_tags, overflow_list) =
+        CrossTagTable::new(ciphers, &index, &ResidentIndex::open(&resident), table_shape);
+    let overflow_bytes = overflow_list.len();
+    let mut resident = Vec::from(resident);
+    resident.extend(overflow_list);
     let text_directory_start = resident.len();
     resident.extend(text_directory);
     let list_lengths = dimensions::pad_list_lengths(ciphers, &index);
@@ -90,15 +97,14 @@ pub fn build_segment(
     // memory come first, which keeps the peak near the size of the file.
     let mut file = vec![0; layout.get_file_length()];
     text_lists.write_blocks(text_ciphers, &mut file[layout.text_blocks.clone()]);
+    cross_tags.write_buckets(ciphers, &mut file[layout.cross_tags.clone()]);
     resident.resize(dimensions.resident_bytes as usize, 0);
     encrypt_parts(keys, &segment_id, &resident, &mut file[layout.attachment.clone()]);
     drop(resident);
     heap::write_lists(ciphers, &index, &classes, &list_lengths, &layout, &mut file);
-    drop(classes);
-    let salts =
-        write_cross_tags(ciphers, index, dimensions.table, &mut file[layout.cross_tags.cells]);
+    drop((classes, index));
 
-    let summary = Summary { document_count, dimensions, salts, text_directory_start };
+    let summary = Summary { document_count, dimensions, overflow_bytes, text_directory_start };
     file[..layout.summary.start].copy_from_slice(&header.encode());
     file[layout.summary].copy_from_slice(&summary.encrypt(keys, &segment_id));
     convert_to_blocks(&mut file);

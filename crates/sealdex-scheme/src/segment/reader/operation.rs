@@ -5,9 +5,12 @@ use super::probe::Probe;
 use super::scan::Scan;
 use super::state::SegmentReader;
 use crate::keys::KeywordDigest;
-use crate::ordinals::OrdinalSet;
+use crate::ordinals::{OrdinalSet, Ordinals};
 use crate::resident::ResidentIndex;
 use crate::segment::error::SchemeError;
+
+/// A probe moves as many bytes as this many postings with their padding.
+pub const POSTINGS_PER_PROBE: usize = 12;
 
 /// A question about a keyword that is not resident.
 #[derive(Clone, Copy)]
@@ -57,22 +60,24 @@ impl SegmentReader {
                 Pending::Scan(self.begin_scan(s_term.into(), clauses, max_reply_bytes, request))
             }
             Operation::Probe { keyword, candidates } => {
-                Pending::Probe(self.begin_probe(candidates.iter_from(0), keyword, request))
+                let ordinals = Ordinals::from_iter(candidates.iter_from(0));
+                Pending::Probe(self.begin_probe(index, &ordinals, keyword, request))
             }
         })
     }
 
     /// Consumes the reply to `operation` from `reply`, and verifies it. Returns `None` if the server
-    /// declined a scan for its `max_reply_bytes`, which needs no proof.
+    /// proved that a scan exceeds its `max_reply_bytes`.
     #[inline]
     pub fn read_postings(
         &self,
+        index: &ResidentIndex,
         operation: &PendingOperation,
         reply: &mut &[u8],
     ) -> Result<Option<Postings>, SchemeError> {
         match &operation.0 {
             Pending::Scan(scan) => self.read_survivors(scan, reply),
-            Pending::Probe(probe) => self.read_outcomes(probe, reply).map(Some),
+            Pending::Probe(probe) => self.read_outcomes(index, probe, reply).map(Some),
         }
     }
 }

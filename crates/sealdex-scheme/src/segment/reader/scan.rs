@@ -8,8 +8,8 @@ use sealdex_segment::format::cipher::BATCH_BLOCKS;
 use sealdex_segment::format::filter::PositionFilter;
 use sealdex_segment::format::list::{ListShape, POSTING_BYTES};
 use sealdex_segment::format::wire::{
-    MalformedMessage, REPLY_LIMIT_UNIT, REPLY_TOO_LARGE, Selector, opcode, take_bytes, take_varint,
-    write_varint,
+    MalformedMessage, REPLY_LIMIT_UNIT, Selector, decode_reply_limit, opcode, take_bytes,
+    take_varint, write_varint,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -29,7 +29,8 @@ pub(super) struct Scan {
     s_term: Keyword,
     list_token: [u8; 16],
     selectors: SmallVec<[[u8; Selector::ENCODED_BYTES]; 4]>,
-    has_limit: bool,
+    /// As in the request.
+    reply_limit: u32,
 }
 
 thread_local! {
@@ -63,10 +64,11 @@ impl SegmentReader {
 
         request.push(opcode::SCAN);
         request.extend_from_slice(&list_token);
-        write_varint(max_reply_bytes.map_or(0, |limit| (limit / REPLY_LIMIT_UNIT).max(1)), request);
+        let reply_limit = max_reply_bytes.map_or(0, |limit| (limit / REPLY_LIMIT_UNIT).max(1));
+        write_varint(reply_limit, request);
         request.push(selectors.len().try_into().expect("a scan has at most 255 selectors"));
         request.extend_from_slice(selectors.as_flattened());
-        Scan { s_term, list_token, selectors, has_limit: max_reply_bytes.is_some() }
+        Scan { s_term, list_token, selectors, reply_limit }
     }
 
     /// Returns the list token, and adds a selector for each class and `is_alternative` of `x_terms`.
@@ -113,22 +115,27 @@ impl SegmentReader {
         if length == 0 {
             self.verify_absence(u128::from_le_bytes(scan.list_token), reply)?;
             return Ok(Some(Postings::from_members(Ordinals::new())));
-        } else if length == REPLY_TOO_LARGE && scan.has_limit {
-            return Ok(None);
         } else if length > 2 * self.summary.document_count + 8 {
             return Err(MalformedMessage("a list length exceeds that of any padded list").into());
         }
         let shape = ListShape::new(length, self.layout.column_count);
         let selectors = shape.get_applied_selectors(&scan.selectors).iter().map(Selector::decode);
-        let chunks = take_bytes(reply, selectors.len() * shape.count_chunk_bytes())?;
         let mut tags = TagSum::new(&self.ciphers.tag);
         tags.add_length(scan.s_term, length);
+        let max_reply_bytes = decode_reply_limit(scan.reply_limit);
+        if shape.count_min_reply_bytes(selectors.len()) > max_reply_bytes {
+            return check_tag(reply, tags.take_tag(), FailedCheck::ScanTag).map(|()| None);
+        }
+        let chunks = take_bytes(reply, selectors.len() * shape.count_chunk_bytes())?;
         for (selector, chunk) in selectors.clone().zip(chunks.chunks(shape.count_chunk_bytes())) {
             tags.add_chunk(scan.s_term, shape.locate_column(selector.column).0, chunk);
         }
         SCRATCH.with_borrow_mut(|(filter, positions)| {
             positions.clear();
             filter.append_survivors(&self.ciphers.public_hash, shape, selectors, chunks, positions);
+            if chunks.len() + positions.len() * POSTING_BYTES > max_reply_bytes {
+                return check_tag(reply, tags.take_tag(), FailedCheck::ScanTag).map(|()| None);
+            }
             let encrypted = take_bytes(reply, positions.len() * POSTING_BYTES)?.as_chunks().0;
             tags.add_statements(positions.iter().zip(encrypted).map(|(&position, &posting)| {
                 encode_posting_statement(scan.s_term, position, decode_integer(posting) as u32)
