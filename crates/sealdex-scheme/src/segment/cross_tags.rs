@@ -19,6 +19,9 @@ const MEAN_BUCKET_PAIRS: u32 = 14;
 /// The size of the table for each pair, rounded up.
 pub(super) const BYTES_PER_PAIR: usize = PAYLOAD_BYTES.div_ceil(MEAN_BUCKET_PAIRS as usize);
 const FEISTEL_ROUNDS: u32 = 6;
+/// The least `max_entry`. With few entry values, the permutation keeps differences between ordinals
+/// in their addresses, and a stored keyword repeats an address less often than an absent one.
+const MIN_ENTRY_RANGE: u64 = (1 << 18) - 1;
 const BUCKET_PAD_BLOCKS: usize = BUCKET_BYTES.div_ceil(size_of::<u128>());
 
 /// The entries of a bucket, then 8 bytes that let each entry be accessed as a word.
@@ -51,7 +54,7 @@ impl TableShape {
     pub fn new(padded_pair_count: u32, keyword_count: u32, document_count: u32) -> Self {
         let bucket_count = padded_pair_count.div_ceil(MEAN_BUCKET_PAIRS);
         let domain_size = u64::from(keyword_count) * u64::from(document_count);
-        let max_entry = domain_size.div_ceil(bucket_count.into()).max(1) as u32;
+        let max_entry = domain_size.div_ceil(bucket_count.into()).max(MIN_ENTRY_RANGE) as u32;
         Self { bucket_count, document_count, max_entry }
     }
 
@@ -164,7 +167,7 @@ mod tests {
     fn distinct_pairs_have_distinct_cross_tags_within_the_table() {
         let cipher = BlockCipher::new(&[7; 16]);
         for (pair_count, keyword_count, document_count) in
-            [(256, 1, 1), (256, 3, 70), (4096, 333, 101)]
+            [(256, 1, 1), (4096, 333, 101), (14, 601, 443), (28, 601, 887)]
         {
             let shape = TableShape::new(pair_count, keyword_count, document_count);
             let mut cross_tags =

@@ -108,6 +108,28 @@ fn address_is_shared_by_many_stored_pairs_and_is_as_repeatable_for_an_absent_key
 }
 
 #[test]
+fn addresses_of_the_only_stored_keyword_show_neither_ordinals_nor_that_it_is_stored() {
+    // Keywords 0 to 63 are resident, 64 is stored, and 100 is absent.
+    let corpus = Corpus::from_fn(DOCUMENT_COUNT, |number| (0..64 + number % 2).collect());
+    let searcher = corpus.open_searcher(1, 64);
+    let bucket_count = searcher.segment.header().bucket_count;
+    let expected_collisions = (DOCUMENT_COUNT.pow(2) / 2 / bucket_count) as usize;
+    for keyword in [100, 64] {
+        let mut addresses = decode_addresses(&probe_singly(&searcher, keyword).0);
+        let successor_count = addresses.windows(2).filter(|pair| pair[0] + 1 == pair[1]).count();
+        addresses.sort_unstable();
+        let buckets = addresses.chunk_by(PartialEq::eq);
+        let collisions: usize = buckets.map(|equal| equal.len() * (equal.len() - 1) / 2).sum();
+        // Random addresses have 3.4 successors, and their collisions vary by 1.2%.
+        assert!(
+            successor_count < 15 && collisions.abs_diff(expected_collisions) < collisions / 16,
+            "keyword {keyword}: {successor_count} successors, {collisions} collisions instead of \
+             {expected_collisions}"
+        );
+    }
+}
+
+#[test]
 fn requests_for_one_segment_find_nothing_in_another() {
     let corpus = create_corpus();
     let searcher = corpus.open_searcher(1, 0);
