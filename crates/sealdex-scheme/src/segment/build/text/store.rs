@@ -22,28 +22,28 @@ pub(in crate::segment::build) struct TextStore {
 }
 
 impl EncodedList {
-    /// Maps an offset in the list to one in the padded list. Each partition gets its share of the
-    /// padding, so that reads of some partitions do not show where the postings end.
-    fn pad_offset(&self, offset: usize) -> usize {
-        offset + (offset as f64 * f64::from(self.padding_factor - 1.0)) as usize
-    }
-
     fn count_padded_bytes(&self) -> usize {
-        self.pad_offset(self.length as usize)
+        let padding_bytes = f64::from(self.length) * f64::from(self.padding_factor - 1.0);
+        self.length as usize + padding_bytes as usize
     }
 
     fn get_bytes<'a>(&self, buffers: &'a [Vec<u8>]) -> &'a [u8] {
         &buffers[usize::from(self.encoder_index)][self.start..][..self.length as usize]
     }
 
+    /// Each partition gets its share of the padding, so that reads of some partitions do not show
+    /// where the postings end. The offsets get none: a gap after them would show `padding_factor`.
     fn write_padded(&self, bytes: &[u8], output: &mut [u8]) {
         if self.partition_bits == ListFormat::MAX_PARTITION_BITS {
             return output[..bytes.len()].copy_from_slice(bytes);
         }
-        let partition_count = get_offset(bytes, 0) / OFFSET_BYTES - 1;
+        let table_bytes = get_offset(bytes, 0);
+        let padding_bytes = output.len() - bytes.len();
+        let partition_count = table_bytes / OFFSET_BYTES - 1;
         for index in 0..partition_count {
             let partition = get_offset(bytes, index)..get_offset(bytes, index + 1);
-            let start = self.pad_offset(partition.start);
+            let start = partition.start
+                + padding_bytes * (partition.start - table_bytes) / (bytes.len() - table_bytes);
             set_offset(output, index, start);
             output[start..][..partition.len()].copy_from_slice(&bytes[partition]);
         }
@@ -114,5 +114,29 @@ impl TextStore {
         }
         let blocks = region.par_chunks_mut(TEXT_BLOCK_BYTES).enumerate().with_min_len(1024);
         blocks.for_each(|(index, block)| ciphers.block.encrypt_in_place(index as u64, &[], block));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::segment::text::dictionary::EntryKey;
+
+    #[test]
+    fn only_partitions_are_padded_and_each_by_its_share() {
+        let offsets = [16_u32, 116, 116, 416];
+        let bytes = [offsets.map(u32::to_le_bytes).as_flattened(), &[7; 400]].concat();
+        let list = EncodedList {
+            key: EntryKey { hash: 0, fingerprint: [0; 8] },
+            start: 0,
+            length: 416,
+            padding_factor: 1.5,
+            partition_bits: 4,
+            encoder_index: 0,
+        };
+        let mut output = vec![0; list.count_padded_bytes()];
+        list.write_padded(&bytes, &mut output);
+        assert_eq!([0, 1, 2, 3].map(|index| get_offset(&output, index)), [16, 168, 168, 624]);
+        assert_eq!([&output[16..116], &output[168..468]].concat(), [7; 400]);
     }
 }
