@@ -299,3 +299,44 @@ No wrong answer was observed. Each finding is a leak or a limit that the docs de
 | Low | A decline has no proof. One server can move any search with a scan to the 32 permits of large searches, and is not named in `status` | Read | Documented. The gateway could compare a decline with the keyword's estimate |
 | Low | The reply limit numbers a search's scans within a batch. A grant's token links its caller's searches | Read | Documented |
 | Low | A dictionary cell addresses 16 GiB of heap, and the builder does not check that. A later list would be provably absent | Calculated: it needs far fewer than 4,096 resident keywords and over 120 million pairs, about twice the largest leaf | Open |
+
+## Eighth model review: cross-tag buckets and proved declines
+
+This model review compared `docs/scheme.md` and `docs/security.md` with segment format 7 at `2d1975a`. Its author wrote none of that code.
+It measured no timing and no keyword recovery, and did not cover the codecs of resident lists and label arrays, or the choice of a phrase's lists.
+
+### What held
+
+All of this comes from reading the code.
+
+- A lookup is exact. Each Feistel round adds to one half modulo its own size, so the map is a bijection. Entry 0 is never a pair's, and the overflow list is read only for a full bucket.
+- At the limits, an entry has 27 bits, a table has 9.6 million buckets for its 24-bit addresses, and every statement's index fits 30 bits. `MAX_HEAP_BYTES` closes the seventh review's open finding.
+- The builder makes one statement for each subject, kind and index. Buckets share the kind of chunks, but passing one for the other needs 96 bits of a secret digest.
+- A decline's tag binds `L`, and the chunks if they fit. The gateway repeats the server's size test on those alone.
+- The tag of a probe is checked before the keyword's absence or any entry is used, so a rejection shows neither.
+- The sizes in `docs/scheme.md` that follow from constants are those of the code. The summary has 17 + 256 + 16 = 289 bytes. The test sends 1,578,794 false replies.
+
+### Disabled checks
+
+One binary had 11 switches, and the `segment` tests ran once for each.
+
+| Disabled | Result |
+|---|---|
+| The buckets' tag; that tag for absent keywords only; the address in its statements | 3 detected |
+| The tag of a decline by length, and by survivors | 2 detected |
+| The overflow lookup, as always false and as always true; the rule that an absent keyword has no hit | 3 detected |
+| The bucket's mask; the address in that mask | 2 detected |
+| A separate key for masks and the permutation, whose inputs overlap | Only a new test detects it |
+
+### Findings
+
+No wrong answer was observed.
+
+| Severity | Finding | Evidence | Outcome |
+|---|---|---|---|
+| Medium | A text list's offsets were followed by their own share of padding, which no partial read touches. The size of that gap gives the padding factor, which is the same in all segments | With a factor of 1.5, the first partition began at 1.5 times the end of the offsets. Calculated: a list of 1 MB has about 60 blocks of offsets, which gives the factor within 2%. No estimator was run | Fixed: only partitions are padded |
+| Medium | With few stored keywords, the entry had only a few values. Addresses then kept differences between ordinals, and a stored keyword's collided less than an absent one's | One stored keyword beside 64 resident ones, 4,000 documents: 81 adjacent ordinals had adjacent addresses, where chance gives 3. There were 5,120 collisions instead of 6,831 | Fixed: an entry has at least 18 bits, at no cost in the table's size |
+| Low | The width of a page's next step follows from the unpadded matches in the text lists | Read in `Scope::select_next_step` | Documented |
+| Low | A keyword that is an alternative to a phrase is scanned if its estimate is at most 32, and otherwise probed | Read in `probe_survivors` | Documented |
+| Low | A probe for an absent keyword takes one AES block a candidate instead of six, and decrypts nothing. The docs named no timing channel | Read | Documented |
+| Low | 2^-62 is the error of one lookup. Three probed keywords in 64 segments with different vocabularies have up to 2^-54 together. Servers cannot influence it | Calculated | Documented for each lookup. A further byte of fingerprint would restore 2^-62 |

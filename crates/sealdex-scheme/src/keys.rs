@@ -95,7 +95,7 @@ pub enum Purpose {
     SegmentRandomness = 38,
     /// Encrypts a segment's summary.
     Summary = 39,
-    /// Authenticates a segment's lists, dictionary buckets and pages.
+    /// Authenticates a segment's lists, cross-tags, dictionary buckets and pages.
     ListTag = 43,
     /// Encrypts the buckets of a segment's cross-tags.
     CrossTagBucket = 44,

@@ -123,3 +123,34 @@ pub(super) fn visit_encrypted(
         (start..).zip(blocks).for_each(|(index, block)| visit(index, *block));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::keys::MasterKey;
+    use crate::segment::text::dictionary::TextCiphers;
+
+    #[test]
+    fn each_purpose_and_segment_has_its_own_key_except_the_column_choice() {
+        let keys = &Keys::new(&MasterKey::from_bytes([5; 32]), [6; 16]);
+        let mut blocks = BTreeSet::new();
+        for segment_id in &[[1; 16], [2; 16]] {
+            let SegmentCiphers {
+                token,
+                posting,
+                cross_tag,
+                public_hash: _,
+                column_choice,
+                tag,
+                bucket,
+                randomness,
+            } = SegmentCiphers::new(keys, segment_id);
+            let name = TextCiphers::new(keys, segment_id).name;
+            let ciphers = [token, posting, cross_tag, column_choice, tag, bucket, randomness, name];
+            blocks.extend(ciphers.map(|cipher| cipher.encrypt_block(0)));
+        }
+        assert_eq!(blocks.len(), 2 * 7 + 1);
+    }
+}
