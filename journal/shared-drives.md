@@ -59,3 +59,16 @@ precedes the commit, so a file that is stored while the import runs can still be
 It found three more routes past a wall: a copy, a symbolic link into a directory with a rule, and a directory that was renamed after all
 its documents had been deleted. A link now gets its target's rules, and the other two are refused. A single file that is moved or edited
 after its document was deleted still loses the labels that no rule gives, because a deleted document leaves only its fingerprint.
+
+## Deleted files, unread text and accents
+
+`add` recorded only labels that were walled at the time, so a later wall missed a moved file. It now records all labels by path, bytes and
+name, and the gateway says which hashes are protected. That is 3 + 3 fingerprints a label for each file, in scattered buckets. Not measured.
+
+A hold treats words as unknown for a document with a warning. Checking only that wider query let an import drop a held word of such a
+document, which an existing test caught, so a replacement must keep both queries. An accented label gets one more term in its own field, which only a deny names.
+Folding the labels themselves would have widened grants.
+
+Four earlier fixes were disabled, to see their tests fail: the history check, the import's content check at publication and in a batch
+(so a concurrent put is no longer overwritten), and the replaced admin key on a running gateway. Each test failed, as did those of
+the three fixes above.

@@ -1,5 +1,6 @@
 //! What `sealdex add` keeps in the cluster about the directories that files come from.
 
+use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -32,6 +33,8 @@ pub struct DirectoryLabelsBody {
     pub rules: Vec<DirectoryRule>,
     /// Labels to test for `protected`.
     pub labels: Vec<String>,
+    /// Hexadecimal values of label fingerprints, to test for `protected_hashes`.
+    pub label_hashes: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -50,6 +53,8 @@ pub struct DirectoryLabelsResponse {
     pub directories: Vec<Option<DirectoryLabels>>,
     /// Those of `labels` that a wall denies or a hold selects.
     pub protected: Vec<String>,
+    /// The same for `label_hashes`.
+    pub protected_hashes: Vec<String>,
     /// Whether any wall or hold names a label.
     pub has_protected_labels: bool,
 }
@@ -73,6 +78,16 @@ pub struct FileFingerprint(#[serde(with = "hex")] pub [u8; 16]);
 pub struct AddedFiles {
     pub bucket: u8,
     pub fingerprints: Vec<FileFingerprint>,
+}
+
+/// Returns one half of a [`FileFingerprint`].
+pub fn hash_text(text: &str) -> u64 {
+    u64::from_be_bytes(*digest(&SHA256, text.as_bytes()).as_ref().first_chunk().expect("32 bytes"))
+}
+
+/// Like [`hash_text`], but the upper 16 bits depend only on the name of `label`.
+pub fn hash_label(label: &str) -> u64 {
+    hash_text(label.split(':').next().unwrap_or(label)) << 48 | hash_text(label) >> 16
 }
 
 /// Iterates over the directories that contain `source`, deepest first, each with its last `/`.

@@ -6,6 +6,9 @@ use sealdex_scheme::envelope::AuthenticationError;
 use sealdex_scheme::segment::SchemeError;
 use sealdex_storage::StorageError;
 
+const UNCERTAIN_HOLD_CAUSE: &str = ". Its content is not fully indexed, so it may match; after a \
+    review, an admin can label it and replace the hold with one that excludes that label";
+
 /// The result of a client operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -35,11 +38,13 @@ pub enum Error {
     #[error("document {id:?} {}", if *exists { "exists, in a version that the condition excludes" } else { "does not exist" })]
     PreconditionFailed { id: String, exists: bool },
     /// A hold forbids the update. A restricted caller does not learn its name.
+    /// With `is_uncertain`, only content that is not indexed could match the hold.
     #[error(
-        "document {id:?} is on {}: it cannot be deleted, get other content, or stop matching the hold",
-        hold.as_ref().map_or("hold".into(), |name| format!("the hold {name:?}"))
+        "document {id:?} is on {}: it cannot be deleted, get other content, or stop matching the hold{}",
+        hold.as_ref().map_or("hold".into(), |name| format!("the hold {name:?}")),
+        if *is_uncertain { UNCERTAIN_HOLD_CAUSE } else { "" }
     )]
-    OnHold { id: String, hold: Option<String> },
+    OnHold { id: String, hold: Option<String>, is_uncertain: bool },
     /// A delete by query found another number of matches than its caller expected.
     #[error("expected_count is {expected}, but the query's count is {actual}")]
     CountMismatch { expected: u64, actual: u64 },

@@ -9,8 +9,8 @@ use sealdex_scheme::keys::Keys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::{Formula, Terms};
-use sealdex_text::list_implied_labels;
 use sealdex_text::query::{Query, parse_denied_keyword};
+use sealdex_text::{build_accented_term, list_deniable_labels, remove_label_accents};
 use serde::{Deserialize, Serialize};
 
 use crate::document::validate_keywords;
@@ -54,9 +54,10 @@ impl KeywordSet {
     /// Like [`Self::from_denied`], for `keywords` that were validated when they were stored.
     pub fn parse_denied(keywords: Vec<String>) -> Self {
         // Only an update that an older version logged has an invalid keyword, and took it literally.
-        let queries = Box::from_iter(keywords.iter().flat_map(|keyword| {
+        let queries = keywords.iter().flat_map(|keyword| {
             parse_denied_keyword(keyword).unwrap_or_else(|_| vec![Query::from_keyword(keyword)])
-        }));
+        });
+        let queries = queries.flat_map(include_other_accents).collect();
         Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
     }
 
@@ -68,6 +69,15 @@ impl KeywordSet {
     fn get_walls(&self, keys: &Keys) -> &[Wall] {
         self.0.walls.get_or_init(|| build_walls(keys, self.0.queries.iter()))
     }
+}
+
+/// Returns `query` and, if it is a label, the terms of its spellings with other accents.
+fn include_other_accents(query: Query) -> impl Iterator<Item = Query> {
+    let terms = match &query {
+        Query::Term(label) => [remove_label_accents(label), build_accented_term(label)],
+        _ => [None, None],
+    };
+    [query].into_iter().chain(terms.into_iter().flatten().map(Query::from_term))
 }
 
 impl PartialEq for KeywordSet {
@@ -177,7 +187,7 @@ impl WallLabels {
             return None;
         }
         let kept = HashSet::from_iter(iter_label_meanings(new));
-        labels.into_iter().find(|label| !kept.contains(label)).map(Cow::into_owned)
+        labels.into_iter().find(|label| !kept.contains(label))
     }
 }
 
@@ -193,10 +203,8 @@ fn is_certain(
     exceptions.is_empty()
 }
 
-fn iter_label_meanings(record: &Record) -> impl Iterator<Item = Cow<'_, str>> {
-    record.list_labels().into_iter().flat_map(|label| {
-        list_implied_labels(label).into_iter().map(Cow::Owned).chain([Cow::Borrowed(label)])
-    })
+fn iter_label_meanings(record: &Record) -> impl Iterator<Item = String> {
+    record.list_labels().into_iter().flat_map(list_deniable_labels)
 }
 
 /// What one caller may access. The default allows everything. A clone is cheap.
@@ -332,7 +340,11 @@ impl Restriction {
     }
 
     pub(crate) fn protects_label(&self, label: &str) -> bool {
-        self.get_protected_labels().is_some_and(|labels| labels.0.read().counts.contains_key(label))
+        self.get_protected_labels().is_some_and(|labels| {
+            list_deniable_labels(label)
+                .iter()
+                .any(|label| labels.0.read().counts.contains_key(label))
+        })
     }
 
     /// Whether every document is allowed.

@@ -9,6 +9,7 @@
 
 #![forbid(unsafe_code)]
 
+mod accents;
 mod amount;
 mod analyzer;
 mod compound;
@@ -27,6 +28,7 @@ pub mod stream;
 pub mod term;
 mod tokenizer;
 
+pub use accents::{build_accented_term, list_deniable_labels, remove_label_accents};
 pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words};
 pub use date::DocumentDate;
 #[cfg(feature = "extract")]

@@ -8,11 +8,12 @@ use sealdex_protocol::proposal::SettingVersion;
 use sealdex_scheme::keys::Keys;
 use sealdex_scheme::search::Formula;
 use sealdex_text::query::{Query, parse_legacy_query, parse_query};
+use sealdex_text::term::{HAS_WARNING, is_internal};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
 use crate::error::{Error, Result};
-use crate::formula::{Condition, convert_query};
+use crate::formula::{Condition, convert_query, get_pattern};
 use crate::record::Record;
 use crate::settings::{Setting, get_setting};
 use crate::tombstones::Tombstone;
@@ -50,7 +51,9 @@ pub(crate) struct HoldTable {
     pub(super) version: u64,
     pub(super) holds: Vec<Hold>,
     queries: Vec<Query>,
-    /// The disjunction of `queries`.
+    /// For each of `queries`, the result of [`include_unindexed_text`].
+    covering_queries: Vec<Query>,
+    /// The disjunction of `covering_queries`.
     pub(super) union: Query,
     formula: OnceLock<Formula<Condition>>,
 }
@@ -80,11 +83,13 @@ impl HoldTable {
             None => (0, Vec::new()),
         };
         let queries: Vec<_> = holds.iter().map(Hold::parse_query).collect::<Result<_>>()?;
+        let covering_queries = Vec::from_iter(queries.iter().cloned().map(include_unindexed_text));
         Ok(Self {
             version,
             holds,
-            union: Query::any(queries.clone()),
+            union: Query::any(covering_queries.clone()),
             queries,
+            covering_queries,
             formula: OnceLock::new(),
         })
     }
@@ -124,10 +129,37 @@ impl HoldTable {
                 matches(old, query) && !new.as_ref().is_some_and(|new| matches(new, query))
             })
         };
-        self.queries.iter().position(is_violated).map_or(Ok(()), |index| {
-            Err(Error::OnHold { id: old.get_id(), hold: Some(self.holds[index].name.clone()) })
+        // A document with a warning stays covered without an indexed word, but searches would lose it.
+        let mut pairs = self.queries.iter().zip(&self.covering_queries);
+        let index = pairs.position(|(query, covering)| is_violated(query) || is_violated(covering));
+        index.map_or(Ok(()), |index| {
+            let hold = Some(self.holds[index].name.clone());
+            let is_uncertain = !old.matches(&self.queries[index]);
+            Err(Error::OnHold { id: old.get_id(), hold, is_uncertain })
         })
     }
+}
+
+/// Extends `query` to the documents that could match it through content that is not indexed.
+fn include_unindexed_text(query: Query) -> Query {
+    let possible = query.replace_leaves(&|leaf, is_positive| match leaf {
+        // The unindexed text may have a word that is otherwise only a label.
+        Query::Term(term) if term.starts_with('L') => Query::from_constant(is_positive),
+        // Further text cannot undo a match of an excluded term.
+        _ if !is_positive => leaf.clone(),
+        Query::Term(term) | Query::Prefix(term) => {
+            let is_word = !is_internal(term.as_bytes()) && !term.contains(':');
+            let is_address = term.starts_with(['F', 'T']);
+            if is_word || is_address { Query::from_constant(true) } else { leaf.clone() }
+        }
+        Query::Date(_) => Query::any([leaf.clone(), !Query::Date(i32::MIN..=i32::MAX)]),
+        _ if get_pattern(leaf).is_some() => Query::from_constant(true),
+        _ => leaf.clone(),
+    });
+    if possible == query {
+        return query;
+    }
+    Query::any([query, Query::all([Query::from_term(HAS_WARNING), possible])])
 }
 
 fn decode_holds(bytes: &[u8]) -> Result<Vec<Hold>> {

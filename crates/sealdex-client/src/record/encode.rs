@@ -1,6 +1,7 @@
 //! Builds records: from a document, or from another record with other labels or a new analysis.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use foldhash::{HashSet, HashSetExt};
@@ -12,7 +13,9 @@ use sealdex_text::previous_version::{
 use sealdex_text::query::Query;
 use sealdex_text::term::{self, Field};
 use sealdex_text::{ANALYZER_VERSION, Analyzer, DocumentDate, ExtractedText};
-use sealdex_text::{list_implied_labels, may_imply_labels};
+use sealdex_text::{
+    build_accented_term, list_implied_labels, may_imply_labels, remove_label_accents,
+};
 
 use super::layout::{ContentLocation, Details, RECORD_FORMAT, Record};
 use crate::document::{Body, BodyKind, Content, ContentSource, Document};
@@ -88,7 +91,11 @@ impl Record {
     /// folded and its labels get their evident meaning. It stays outdated.
     pub fn upgrade(&self) -> Self {
         if self.get_header().format == RECORD_FORMAT {
-            let is_current = self.get_analyzer_version() != PREVIOUS_ANALYZER_VERSION
+            let may_lack_terms = match self.get_analyzer_version() {
+                0 => self.get_header().iter_keywords().any(has_accents),
+                version => version == PREVIOUS_ANALYZER_VERSION,
+            };
+            let is_current = !may_lack_terms
                 || self.get_details().is_some_and(|details| details.members.is_some());
             return if is_current { self.clone() } else { Parts::decode(self).encode() };
         }
@@ -244,6 +251,8 @@ impl<'a> Parts<'a> {
         let labels = self.details.labels.iter().copied();
         let implied = Vec::from_iter(labels.clone().flat_map(list_implied_labels));
         let labels = labels.chain(implied.iter().map(String::as_str));
+        let accented = labels.clone().filter(|label| has_accents(label.as_bytes()));
+        terms.append_terms(BTreeSet::from_iter(accented.filter_map(build_accented_term)));
         let mut missing = HashSet::from_iter(labels.clone());
         for word in &self.words {
             missing.remove(word);
@@ -307,9 +316,14 @@ pub(super) fn has_unknown_members(kind: &BodyKind, analyzer_version: u8) -> bool
         && matches!(kind, BodyKind::File { media_type, .. } if MEDIA_TYPES.contains(&&**media_type))
 }
 
-/// Whether nothing is derived from `label`: no date and no other label.
+fn has_accents(label: &[u8]) -> bool {
+    !label.is_ascii() && remove_label_accents(&String::from_utf8_lossy(label)).is_some()
+}
+
+/// Whether nothing is derived from `label`: no date and no other term.
 fn is_plain_label(label: &[u8]) -> bool {
     !label.starts_with(b"date:")
+        && !has_accents(label)
         && (!may_imply_labels(label)
             || list_implied_labels(&String::from_utf8_lossy(label)).is_empty())
 }

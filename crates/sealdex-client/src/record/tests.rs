@@ -361,3 +361,19 @@ fn reindexing_keeps_text_and_fields_that_the_new_extraction_lacks() {
         "",
     );
 }
+
+#[test]
+fn denied_label_covers_an_accented_one_that_an_earlier_release_stored() {
+    let restriction = crate::Restriction::new(&[], &["client:cafe".into()]).unwrap();
+    for format in [1u8, 2] {
+        let header = (&b"id"[..], format, 1u32, 1u32, "\u{b}client:café".as_bytes());
+        let mut bytes = sealdex_protocol::codec::encode(&header);
+        // Format 2 has empty details.
+        bytes.extend((format == 2).then_some(0));
+        let body = (crate::BodyKind::Empty, super::ContentLocation::Inline(Default::default()));
+        sealdex_protocol::codec::encode_into(&body, &mut bytes);
+        let record = Record(bytes.into());
+        assert!(!restriction.allows_record(&record), "{format}");
+        assert_eq!(record.upgrade().list_labels(), ["client:café"]);
+    }
+}

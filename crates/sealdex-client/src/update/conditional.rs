@@ -215,8 +215,8 @@ pub(super) fn check_operations(
         let Some((old, holds)) = old.zip(holds) else { continue };
         match holds.check_replacement(old, operation.record.as_ref()) {
             // The name of a hold can reveal a matter that is behind the caller's wall.
-            Err(Error::OnHold { id, .. }) if !restriction.is_empty() => {
-                return Err(Error::OnHold { id, hold: None });
+            Err(Error::OnHold { id, is_uncertain, .. }) if !restriction.is_empty() => {
+                return Err(Error::OnHold { id, hold: None, is_uncertain });
             }
             result => result?,
         }

@@ -3,14 +3,15 @@
 //! The searches ignore the caller's restriction, because a writer behind a wall would otherwise find
 //! the walled directory empty.
 
+use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 
 use sealdex_api::{
-    DirectoryLabels, get_source_directory, is_label_replaced, iter_source_directories,
+    DirectoryLabels, get_source_directory, hash_label, is_label_replaced, iter_source_directories,
 };
 use sealdex_client::{Client, Restriction, SearchRequest, build_source_query};
-use sealdex_text::list_implied_labels;
 use sealdex_text::query::{Query, parse_denied_keyword};
+use sealdex_text::{list_deniable_labels, list_implied_labels, remove_label_accents};
 
 use super::rules::RuleSet;
 use crate::access::DirectoryEntry;
@@ -33,7 +34,9 @@ impl ProtectedLabels {
 
     fn add_terms(&mut self, query: &Query) {
         match query {
-            Query::Term(term) => _ = self.0.insert(term.to_string()),
+            Query::Term(term) => {
+                self.0.extend(remove_label_accents(term).into_iter().chain([term.to_string()]))
+            }
             Query::All(parts) | Query::Any(parts) => {
                 parts.iter().for_each(|part| self.add_terms(part));
             }
@@ -45,8 +48,18 @@ impl ProtectedLabels {
         self.0.is_empty()
     }
 
+    /// Returns those of the hexadecimal `hashes` that are the [`hash_label`] of a protected label.
+    pub fn select_hashes(&self, mut hashes: Vec<String>) -> Vec<String> {
+        let protected =
+            LazyCell::new(|| self.0.iter().map(|label| hash_label(label)).collect::<HashSet<_>>());
+        hashes.retain(|hash| {
+            u64::from_str_radix(hash, 16).is_ok_and(|hash| protected.contains(&hash))
+        });
+        hashes
+    }
+
     pub fn contains_label(&self, label: &str) -> bool {
-        iter_terms(label).any(|term| self.0.contains(&term))
+        list_deniable_labels(label).into_iter().any(|term| self.0.contains(&term))
     }
 }
 

@@ -111,6 +111,7 @@ pub(crate) async fn find_directory_labels(
     Ok(respond_with_json(&DirectoryLabelsResponse {
         directories,
         protected: labels.collect(),
+        protected_hashes: protected.select_hashes(body.label_hashes),
         has_protected_labels: !protected.is_empty(),
     }))
 }

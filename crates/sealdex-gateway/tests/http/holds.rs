@@ -116,3 +116,44 @@ async fn held_file_cannot_be_imported_without_the_word_that_its_hold_matches() {
     }
     assert_eq!(api.search_ids("merger").await, ["scan"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hold_on_words_covers_an_unreadable_file_unless_labels_or_dates_exclude_it() {
+    let (_system, api) = start_single_server().await;
+    let encrypted = include_bytes!("../../../sealdex-text/tests/fixtures/password.pdf");
+    let query = "\"merger plan\" acqui* matter:a date:2020 -reviewed:yes";
+    api.request("POST /v1/holds").json(&json!({"name": "h", "query": query})).expect_json().await;
+    for is_compacted in [false, true] {
+        let cases = [("x:y", true), ("date:2020-05-01", true), ("date:2019-05-01", false)];
+        for (id, (label, _)) in cases.iter().enumerate() {
+            api.upload_file(&format!("{is_compacted}{id}"), encrypted, label).expect_json().await;
+            let request = api.request(&format!("PATCH /v1/documents/{is_compacted}{id}"));
+            request.json(&json!({"add_keywords": ["matter:a"]})).expect_json().await;
+        }
+        api.upload_file("other", encrypted, "matter:b").expect_json().await;
+        api.upload_file("readable", b"lease", "matter:a").expect_json().await;
+        if is_compacted {
+            api.request("POST /v1/compact").expect_json().await;
+        }
+        for (id, (_, is_held)) in cases.into_iter().enumerate() {
+            let id = format!("{is_compacted}{id}");
+            let delete = api.request(&format!("DELETE /v1/documents/{id}"));
+            if is_held {
+                delete.expect_error(409, "not fully indexed").await;
+                api.upload_file(&id, b"lease", "matter:a").expect_error(409, "an admin").await;
+            } else {
+                delete.expect_json().await;
+            }
+        }
+        api.request("DELETE /v1/documents/other").expect_json().await;
+        api.request("DELETE /v1/documents/readable").expect_json().await;
+    }
+    let add_label =
+        |label| api.request("PATCH /v1/documents/true0").json(&json!({"add_keywords": [label]}));
+    add_label("reviewed:yes").expect_error(409, "not fully indexed").await;
+    add_label("exempt:yes").expect_json().await;
+    let narrower = json!({"name": "h2", "query": format!("{query} -exempt:yes")});
+    api.request("POST /v1/holds").json(&narrower).expect_json().await;
+    api.request("DELETE /v1/holds/h").expect_json().await;
+    api.request("DELETE /v1/documents/true0").expect_json().await;
+}

@@ -68,3 +68,28 @@ async fn refused_removal_by_query_changes_no_document() {
     let search = admin.request("POST /v1/search").json(&json!({ "query": "draft", "limit": 1 }));
     assert_eq!(search.expect_json().await["count"], document_count);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn denied_label_ignores_accents_and_a_required_one_does_not() {
+    let (_system, admin) = start_single_server().await;
+    let labels = ["client:cafe", "client:café", "Client: CAFE\u{301}", "client:cafè", "client:x"];
+    for (id, label) in labels.iter().enumerate() {
+        admin.put_document(&id.to_string(), json!({ "keywords": ["lease", label] })).await;
+    }
+    let writer = admin.create_key(json!({ "name": "writer", "scope": "write" })).await;
+    let walled = admin.create_key(json!({ "name": "walled", "scope": "read" })).await;
+    let denied = json!({ "name": "denied", "scope": "read", "deny": ["client:cafe"] });
+    let denied = admin.create_key(denied).await;
+    let limited = json!({ "name": "limited", "scope": "read", "require": ["client:cafe"] });
+    let limited = admin.create_key(limited).await;
+    for label in &labels[..4] {
+        let wall = json!({ "deny": [label], "people": ["walled"] });
+        admin.request("PUT /v1/walls/w").json(&wall).expect_json().await;
+        assert_eq!(walled.search_ids("lease").await, ["4"], "{label}");
+        assert_eq!(denied.search_ids("lease").await, ["4"]);
+        assert_eq!(limited.search_ids("lease").await, ["0"]);
+        let put = writer.request("PUT /v1/documents/3").json(&json!({ "keywords": ["lease"] }));
+        put.expect_error(403, "removing the label").await;
+        admin.request("POST /v1/compact").expect_json().await;
+    }
+}

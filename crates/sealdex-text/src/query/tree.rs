@@ -103,7 +103,7 @@ impl Query {
     }
 
     /// `replace_leaf` gets each leaf, and whether an even number of negations applies to it.
-    pub(crate) fn replace_leaves(&self, replace_leaf: &impl Fn(&Self, bool) -> Self) -> Self {
+    pub fn replace_leaves(&self, replace_leaf: &impl Fn(&Self, bool) -> Self) -> Self {
         self.replace_leaves_under(replace_leaf, true)
     }
 

@@ -245,3 +245,31 @@ fn file_of_a_deleted_or_hidden_document_needs_the_labels_that_no_rule_gives() {
     run_commands(&cluster, &["add d/renamed d/edited d/late -k client:acme"]);
     assert_eq!(cluster.search_ids("lease -client:acme"), ["d/open"]);
 }
+
+#[test]
+fn moved_file_of_a_deleted_document_is_refused_under_a_later_wall() {
+    let cluster = start_with_files(&["d/a/moved", "d/a/edited", "d/late", "d/late2", "d/open"]);
+    run_commands(
+        &cluster,
+        &[
+            "add d/a/moved d/a/edited -k client:acme",
+            "add d/open -k client:open",
+            "add --sync d",
+            "label d/late d/late2 --add client:acme",
+            "delete --query client:acme --expected-count 4",
+            "wall set w --deny client:acme --person ann",
+        ],
+    );
+    write_files(&cluster, &["e/edited", "d/b/late2", "d/b/open", "e/open"]);
+    for (old, new) in [("d/a/moved", "e/renamed"), ("d/late", "d/b/renamed")] {
+        fs::rename(cluster.get_path(old), cluster.get_path(new)).unwrap();
+    }
+    for path in ["d/a/edited", "d/late2"] {
+        fs::remove_file(cluster.get_path(path)).unwrap();
+    }
+    cluster.run_command("add e").assert_failure(&["failed: e/renamed", "failed: e/edited"]);
+    let expected = ["failed: d/b/renamed", "failed: d/b/late2", "--keyword"];
+    cluster.run_command("add --sync d").assert_failure(&expected);
+    run_commands(&cluster, &["add e/renamed e/edited d/b/renamed d/b/late2 -k client:acme"]);
+    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/b/open", "d/open", "e/open"]);
+}

@@ -3,10 +3,10 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
-use aws_lc_rs::digest::{SHA256, digest};
 use futures::{StreamExt, TryStreamExt};
 use reqwest::Method;
-use sealdex_api::{AddedFiles, FileFingerprint, iter_source_directories};
+use sealdex_api::{AddedFiles, FileFingerprint, hash_label, hash_text, iter_source_directories};
+use sealdex_text::list_deniable_labels;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::client::GatewayClient;
@@ -14,18 +14,37 @@ use crate::client::GatewayClient;
 const MAX_REQUEST_FINGERPRINTS: usize = 25_000;
 const MAX_CONCURRENT_BUCKETS: usize = 16;
 
-fn hash_text(text: &str) -> u64 {
-    u64::from_be_bytes(*digest(&SHA256, text.as_bytes()).as_ref().first_chunk().expect("32 bytes"))
+/// Returns the identity that all files with the file name of `source` share.
+pub(super) fn build_name_identity(source: &str) -> String {
+    format!("name {}", source.rsplit('/').next().unwrap_or(source))
 }
 
-/// The upper 16 bits depend only on the label's name.
-fn hash_label(label: &str) -> u64 {
-    hash_text(label.split(':').next().unwrap_or(label)) << 48 | hash_text(label) >> 16
-}
-
-/// `identity` is a file's source or its SHA-256.
+/// `identity` is a file's source, its SHA-256 or its [`build_name_identity`].
 fn build_label_key(identity: &str) -> u64 {
     hash_text(&format!("labels of {identity}"))
+}
+
+fn build_origin_key(identity: &str) -> u64 {
+    hash_text(&format!("origins of {identity}"))
+}
+
+pub(super) fn hash_source(source: &str) -> u32 {
+    hash_text(source) as u32
+}
+
+fn hash_labels(labels: &[String]) -> HashSet<u64> {
+    labels
+        .iter()
+        .flat_map(|label| list_deniable_labels(label))
+        .map(|label| hash_label(&label))
+        .collect()
+}
+
+/// Where an earlier command found a file, as two results of [`hash_source`].
+pub(super) struct Origin {
+    /// The directory that the command added.
+    pub directory: u32,
+    pub source: u32,
 }
 
 /// The second halves of the cluster's fingerprints, by their first half.
@@ -41,17 +60,37 @@ impl FileHistory {
         self.0.get(&hash_text(source)).is_some_and(|hashes| hashes.contains(&hash_text(sha256)))
     }
 
+    pub fn iter_origins(&self, identity: &str) -> impl Iterator<Item = Origin> {
+        let values = self.0.get(&build_origin_key(identity)).into_iter().flatten();
+        values.map(|&value| Origin { directory: (value >> 32) as u32, source: value as u32 })
+    }
+
+    pub fn list_values(&self) -> HashSet<u64> {
+        self.0.values().flatten().copied().collect()
+    }
+
+    pub fn retain_values(&mut self, kept: &HashSet<u64>) {
+        self.0.values_mut().for_each(|values| values.retain(|value| kept.contains(value)));
+    }
+
+    /// Whether none of `labels` has the name of some label that was recorded for `identity`.
+    pub fn has_missing_label_name(&self, identity: &str, labels: &[String]) -> bool {
+        let mut recorded = self.0.get(&build_label_key(identity)).into_iter().flatten();
+        let current = hash_labels(labels);
+        recorded.any(|old| current.iter().all(|new| new >> 48 != old >> 48))
+    }
+
     /// Whether `labels` neither has nor replaces a label that was recorded for `identity`.
     pub fn has_missing_label(&self, identity: &str, labels: &[String]) -> bool {
         let Some(recorded) = self.0.get(&build_label_key(identity)) else { return false };
-        let current = labels.iter().map(|label| hash_label(label)).collect::<HashSet<_>>();
+        let current = hash_labels(labels);
         let is_replaced =
             |old: &u64| current.difference(recorded).any(|new| new >> 48 == old >> 48);
         !recorded.difference(&current).all(is_replaced)
     }
 }
 
-/// Fingerprints by bucket. The files of a directory share one, so a small `add` rewrites few.
+/// Fingerprints by bucket. Those of the sources in one directory share a bucket.
 #[derive(Default)]
 pub(super) struct FileSet(HashMap<u8, Vec<FileFingerprint>>);
 
@@ -62,6 +101,14 @@ impl FileSet {
 
     pub fn add_label(&mut self, identity: &str, label: &str) {
         self.add_fingerprint(identity, build_label_key(identity), hash_label(label));
+    }
+
+    /// Records, for its name and for its bytes, that adding `directory` found the file `source`.
+    pub fn add_origin(&mut self, directory: &str, source: &str, sha256: Option<&str>) {
+        let value = u64::from(hash_source(directory)) << 32 | u64::from(hash_source(source));
+        for identity in sha256.into_iter().chain([&*build_name_identity(source)]) {
+            self.add_fingerprint(identity, build_origin_key(identity), value);
+        }
     }
 
     fn add_fingerprint(&mut self, identity: &str, key: u64, value: u64) {

@@ -102,7 +102,7 @@ pub(super) async fn find_directory_labels<'a>(
         let body = DirectoryLabelsBody {
             directories: queries.collect(),
             rules: roots.map(|root| build_rule(root, options)).collect(),
-            labels: Vec::new(),
+            ..Default::default()
         };
         let reply: DirectoryLabelsResponse =
             gateway.send_json(Method::POST, "/v1/directory-labels", &body).await?;

@@ -6,11 +6,12 @@ use anyhow::{Context, Result, bail};
 use reqwest::Method;
 use sealdex_api::{
     DirectoryLabels, DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryRule, DocumentResponse,
-    get_source_directory, is_label_replaced,
+    get_source_directory, is_label_replaced, iter_source_directories,
 };
+use sealdex_text::list_deniable_labels;
 use tokio::sync::OnceCell;
 
-use super::added_files::{FileHistory, FileSet};
+use super::added_files::{FileHistory, FileSet, Origin, build_name_identity, hash_source};
 use super::directory_rules::{LabelsByDirectory, find_directory_labels, list_vanished_rules};
 use super::input::{Input, InputFile};
 use super::options::AddOptions;
@@ -37,6 +38,14 @@ pub(super) struct Labeler<'a> {
     /// Whether any wall or hold names a label.
     has_protected_labels: bool,
     pub history: FileHistory,
+    /// The recorded labels that a wall denies or a hold selects now.
+    label_history: FileHistory,
+    /// The sources of the directories that are being added.
+    roots: HashSet<&'a str>,
+    /// The hashes of those, and of their subdirectories that have files.
+    scanned_directories: HashSet<u32>,
+    /// The hashes of the sources that have a file or a listed document.
+    known_sources: HashSet<u32>,
 }
 
 /// Stored files with the same bytes.
@@ -105,7 +114,7 @@ impl<'a> Labeler<'a> {
         options: &'a AddOptions,
         input: &'a Input,
         stored_files: &'a StoredFiles<'a>,
-        history: FileHistory,
+        (history, mut label_history): (FileHistory, FileHistory),
     ) -> Result<Self> {
         let directories = find_directory_labels(gateway, input, stored_files, options).await?;
         let vanished_rules = list_vanished_rules(gateway, input).await?;
@@ -147,6 +156,13 @@ impl<'a> Labeler<'a> {
         let protected_labels = find_protected_labels(gateway, labels).await?;
         let has_protected_labels = query_labels(gateway, &[]).await?.has_protected_labels;
         vanished_files.retain(|label, _| protected_labels.contains(*label));
+        label_history
+            .retain_values(&find_protected_hashes(gateway, label_history.list_values()).await?);
+        let roots: HashSet<_> = input.directories.iter().map(|root| &*root.source).collect();
+        let sources = input.files.iter().map(|file| &*file.source);
+        let mut scanned: HashSet<_> = sources.clone().flat_map(iter_source_directories).collect();
+        scanned.retain(|path| iter_source_directories(path).any(|parent| roots.contains(parent)));
+        let sources = sources.chain(stored_files.values().map(StoredFile::get_source));
         Ok(Self {
             options,
             directories,
@@ -159,6 +175,10 @@ impl<'a> Labeler<'a> {
             protected_labels,
             has_protected_labels,
             history,
+            label_history,
+            scanned_directories: scanned.union(&roots).copied().map(hash_source).collect(),
+            known_sources: sources.map(hash_source).collect(),
+            roots,
         })
     }
 
@@ -250,13 +270,31 @@ impl<'a> Labeler<'a> {
         if self.options.allow_missing_labels || !self.has_protected_labels {
             return Ok(());
         }
-        let identities = [&file.source, &file.compute_sha256().await?];
-        let cause = if identities.iter().any(|key| self.history.has_missing_label(key, labels)) {
+        let sha256 = &file.compute_sha256().await?;
+        let name = &build_name_identity(&file.source);
+        let is_unknown = |origin: &Origin| !self.known_sources.contains(&origin.source);
+        let has_vanished = |identity| {
+            let mut origins = self.history.iter_origins(identity).filter(is_unknown);
+            origins.any(|origin| self.scanned_directories.contains(&origin.directory))
+        };
+        // A label that was given after the last `add` is not recorded.
+        let is_unprotected = self.options.keywords.is_empty()
+            && !labels.iter().any(|label| self.protected_labels.contains(label));
+        let identities = [&file.source, sha256];
+        let cause = if identities
+            .iter()
+            .any(|key| self.label_history.has_missing_label(key, labels))
+        {
             "it would lack a walled or held label that a document with its path or its bytes had"
-        } else if self.history.has_source(&file.source)
-            && !self.listed_sources.contains(&*file.source)
-            && self.options.keywords.is_empty()
-            && !labels.iter().any(|label| self.protected_labels.contains(label))
+        } else if self.label_history.has_missing_label_name(name, labels)
+            && self.history.iter_origins(name).any(|origin| is_unknown(&origin))
+        {
+            "it would lack a walled or held label that a document with its file name had"
+        } else if is_unprotected
+            && (self.history.has_source(&file.source)
+                && !self.listed_sources.contains(&*file.source)
+                || has_vanished(sha256)
+                || labels.is_empty() && has_vanished(name))
         {
             "its former document is deleted or hidden, and may have had a walled or held label"
         } else {
@@ -268,8 +306,9 @@ impl<'a> Labeler<'a> {
         )
     }
 
-    /// Adds the walled and held labels of `file` to `fingerprints`, which outlast its document.
-    pub async fn record_labels(
+    /// Adds the origin and all labels of `file` to `fingerprints`, which outlast its document. A
+    /// later wall or hold may name any label.
+    pub async fn record_history(
         &self,
         file: &InputFile,
         stored_files: &StoredFiles<'_>,
@@ -277,12 +316,17 @@ impl<'a> Labeler<'a> {
     ) -> Result<()> {
         let stored = stored_files.get(&*file.path.to_string_lossy());
         let labels = self.choose_labels(file, stored.map(|stored| &stored.document)).await?;
-        for label in labels.iter().filter(|label| self.protected_labels.contains(*label)) {
-            fingerprints.add_label(&file.source, label);
-            if file.length > 0 {
-                fingerprints.add_label(&file.compute_sha256().await?, label);
+        let sha256 = file.compute_sha256().await?;
+        let sha256 = (file.length > 0).then_some(&*sha256);
+        let name = build_name_identity(&file.source);
+        for label in labels.iter().flat_map(|label| list_deniable_labels(label)) {
+            for identity in sha256.into_iter().chain([&*file.source, &*name]) {
+                fingerprints.add_label(identity, &label);
             }
         }
+        let root = iter_source_directories(&file.source).find(|parent| self.roots.contains(parent));
+        let directory = root.unwrap_or_else(|| get_source_directory(&file.source));
+        fingerprints.add_origin(directory, &file.source, sha256);
         Ok(())
     }
 
@@ -318,6 +362,23 @@ async fn find_protected_labels(
     let mut protected = HashSet::new();
     for chunk in Vec::from_iter(labels.into_iter().cloned()).chunks(MAX_REQUEST_LABELS) {
         protected.extend(query_labels(gateway, chunk).await?.protected);
+    }
+    Ok(protected)
+}
+
+async fn find_protected_hashes(
+    gateway: &GatewayClient,
+    hashes: HashSet<u64>,
+) -> Result<HashSet<u64>> {
+    let mut protected = HashSet::new();
+    for chunk in Vec::from_iter(hashes).chunks(MAX_REQUEST_LABELS) {
+        let label_hashes = chunk.iter().map(|hash| format!("{hash:016x}")).collect();
+        let body = DirectoryLabelsBody { label_hashes, ..Default::default() };
+        let reply: DirectoryLabelsResponse =
+            gateway.send_json(Method::POST, "/v1/directory-labels", &body).await?;
+        for hash in reply.protected_hashes {
+            protected.insert(u64::from_str_radix(&hash, 16)?);
+        }
     }
     Ok(protected)
 }

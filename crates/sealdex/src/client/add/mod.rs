@@ -20,7 +20,7 @@ use reqwest::Method;
 use sealdex_api::ErrorCode;
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 
-use self::added_files::{FileHistory, FileSet};
+use self::added_files::{FileHistory, FileSet, build_name_identity};
 use self::directory_rules::store_rules;
 use self::input::Input;
 pub(super) use self::input::build_directory_source;
@@ -74,7 +74,7 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
         match result {
             Ok(outcome) => {
                 added_files.add_file(&file.source, &file.compute_sha256().await?);
-                labeler.record_labels(file, stored_files, &mut added_files).await?;
+                labeler.record_history(file, stored_files, &mut added_files).await?;
                 report.record_outcome(&file.path, outcome);
             }
             Err(error) if affects_all_files(gateway, &error).await => {
@@ -97,12 +97,13 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     deletion.and(summary)
 }
 
-/// Returns what earlier commands recorded about the files that have no listed document.
+/// Returns what earlier commands recorded about the files that have no listed document: their
+/// versions and origins, and then their labels.
 async fn find_file_history(
     gateway: &GatewayClient,
     input: &Input,
     stored_files: &StoredFiles<'_>,
-) -> Result<FileHistory> {
+) -> Result<(FileHistory, FileHistory)> {
     let sources: HashSet<_> = stored_files.values().map(StoredFile::get_source).collect();
     let files = input
         .files
@@ -112,15 +113,18 @@ async fn find_file_history(
         .map(async |file| (file, file.compute_sha256().await))
         .buffer_unordered(MAX_CONCURRENT_REQUESTS);
     let mut candidates = FileSet::default();
+    let mut labels = FileSet::default();
     while let Some((file, result)) = hashes.next().await {
         // The upload reports an unreadable file.
         if let Ok(sha256) = result {
             candidates.add_file(&file.source, &sha256);
-            candidates.add_label(&file.source, "");
-            candidates.add_label(&sha256, "");
+            candidates.add_origin("", &file.source, Some(&sha256));
+            for identity in [&file.source, &sha256, &build_name_identity(&file.source)] {
+                labels.add_label(identity, "");
+            }
         }
     }
-    candidates.find_in_cluster(gateway).await
+    tokio::try_join!(candidates.find_in_cluster(gateway), labels.find_in_cluster(gateway))
 }
 
 /// Returns the stored versions of the files that have changed.
