@@ -63,7 +63,11 @@ after its document was deleted still loses the labels that no rule gives, becaus
 ## Deleted files, unread text and accents
 
 `add` recorded only labels that were walled at the time, so a later wall missed a moved file. It now records all labels by path, bytes and
-name, and the gateway says which hashes are protected. That is 3 + 3 fingerprints a label for each file, in scattered buckets. Not measured.
+name, and the gateway says which hashes are protected. That is 3 + 3 fingerprints a label for each file, in scattered buckets.
+
+My first version matched a name across all directories. It refused every unlabelled `notes.txt` once a walled client had one, and let a
+writer test which file names exist behind a wall. A name now counts only with the directory that was added, and only if that file has
+vanished. The price: a deleted document's file that is both edited and moved out of that directory is a new file.
 
 A hold treats words as unknown for a document with a warning. Checking only that wider query let an import drop a held word of such a
 document, which an existing test caught, so a replacement must keep both queries. An accented label gets one more term in its own field, which only a deny names.

@@ -260,16 +260,20 @@ fn moved_file_of_a_deleted_document_is_refused_under_a_later_wall() {
             "wall set w --deny client:acme --person ann",
         ],
     );
-    write_files(&cluster, &["e/edited", "d/b/late2", "d/b/open", "e/open"]);
+    write_files(&cluster, &["e/edited", "d/b/late2", "d/b/open"]);
     for (old, new) in [("d/a/moved", "e/renamed"), ("d/late", "d/b/renamed")] {
         fs::rename(cluster.get_path(old), cluster.get_path(new)).unwrap();
     }
     for path in ["d/a/edited", "d/late2"] {
         fs::remove_file(cluster.get_path(path)).unwrap();
     }
-    cluster.run_command("add e").assert_failure(&["failed: e/renamed", "failed: e/edited"]);
+    cluster.run_command("add e").assert_failure(&["failed: e/renamed"]);
+    // A file name alone is no evidence outside the directory that had it.
+    assert_eq!(cluster.search_ids("name:edited"), ["e/edited"]);
     let expected = ["failed: d/b/renamed", "failed: d/b/late2", "--keyword"];
     cluster.run_command("add --sync d").assert_failure(&expected);
-    run_commands(&cluster, &["add e/renamed e/edited d/b/renamed d/b/late2 -k client:acme"]);
-    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/b/open", "d/open", "e/open"]);
+    run_commands(&cluster, &["add e/renamed d/b/renamed d/b/late2 -k client:acme"]);
+    write_files(&cluster, &["d/b/edited"]);
+    cluster.run_command("add --sync d -k year:2020").assert_failure(&["d/b/edited", "file name"]);
+    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/b/open", "d/open", "e/edited"]);
 }

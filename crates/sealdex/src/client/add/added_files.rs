@@ -14,9 +14,17 @@ use crate::client::GatewayClient;
 const MAX_REQUEST_FINGERPRINTS: usize = 25_000;
 const MAX_CONCURRENT_BUCKETS: usize = 16;
 
-/// Returns the identity that all files with the file name of `source` share.
-pub(super) fn build_name_identity(source: &str) -> String {
-    format!("name {}", source.rsplit('/').next().unwrap_or(source))
+/// Returns the identity of all files at any depth of `directory` with the file name of `source`.
+/// Without `directory`, a writer could test whether any walled file has a name.
+pub(super) fn build_name_identity(directory: &str, source: &str) -> String {
+    format!("name {directory}{}", source.rsplit('/').next().unwrap_or(source))
+}
+
+/// Returns the [`build_name_identity`] for each directory of `source` that is within `roots`.
+pub(super) fn list_name_identities(roots: &HashSet<&str>, source: &str) -> Vec<String> {
+    let directories = Vec::from_iter(iter_source_directories(source));
+    let scanned = directories.into_iter().rev().skip_while(|directory| !roots.contains(directory));
+    scanned.map(|directory| build_name_identity(directory, source)).collect()
 }
 
 /// `identity` is a file's source, its SHA-256 or its [`build_name_identity`].
@@ -47,6 +55,14 @@ pub(super) struct Origin {
     pub source: u32,
 }
 
+pub(super) struct IdentitySet(HashSet<u64>);
+
+impl IdentitySet {
+    pub fn contains_identity(&self, identity: &str) -> bool {
+        self.0.contains(&build_origin_key(identity))
+    }
+}
+
 /// The second halves of the cluster's fingerprints, by their first half.
 #[derive(Default)]
 pub(super) struct FileHistory(HashMap<u64, HashSet<u64>>);
@@ -60,9 +76,13 @@ impl FileHistory {
         self.0.get(&hash_text(source)).is_some_and(|hashes| hashes.contains(&hash_text(sha256)))
     }
 
-    pub fn iter_origins(&self, identity: &str) -> impl Iterator<Item = Origin> {
-        let values = self.0.get(&build_origin_key(identity)).into_iter().flatten();
-        values.map(|&value| Origin { directory: (value >> 32) as u32, source: value as u32 })
+    /// Returns the identities with an origin for which `is_selected` holds.
+    pub fn select_origins(&self, is_selected: impl Fn(Origin) -> bool) -> IdentitySet {
+        let decode =
+            |&value: &u64| Origin { directory: (value >> 32) as u32, source: value as u32 };
+        let entries =
+            self.0.iter().filter(|(_, values)| values.iter().map(decode).any(&is_selected));
+        IdentitySet(entries.map(|(&key, _)| key).collect())
     }
 
     pub fn list_values(&self) -> HashSet<u64> {
@@ -90,29 +110,35 @@ impl FileHistory {
     }
 }
 
-/// Fingerprints by bucket. Those of the sources in one directory share a bucket.
+/// Fingerprints by bucket. The versions of the files in one directory share a bucket.
 #[derive(Default)]
 pub(super) struct FileSet(HashMap<u8, Vec<FileFingerprint>>);
 
 impl FileSet {
     pub fn add_file(&mut self, source: &str, sha256: &str) {
-        self.add_fingerprint(source, hash_text(source), hash_text(sha256));
+        let bucket = hash_text(iter_source_directories(source).next().unwrap_or(source)) as u8;
+        self.add_fingerprint(bucket, hash_text(source), hash_text(sha256));
     }
 
     pub fn add_label(&mut self, identity: &str, label: &str) {
-        self.add_fingerprint(identity, build_label_key(identity), hash_label(label));
+        let key = build_label_key(identity);
+        self.add_fingerprint(key as u8, key, hash_label(label));
     }
 
     /// Records, for its name and for its bytes, that adding `directory` found the file `source`.
-    pub fn add_origin(&mut self, directory: &str, source: &str, sha256: Option<&str>) {
+    pub fn add_origins(&mut self, directory: &str, source: &str, sha256: Option<&str>) {
         let value = u64::from(hash_source(directory)) << 32 | u64::from(hash_source(source));
-        for identity in sha256.into_iter().chain([&*build_name_identity(source)]) {
-            self.add_fingerprint(identity, build_origin_key(identity), value);
+        for identity in sha256.into_iter().chain([&*build_name_identity(directory, source)]) {
+            self.add_origin(identity, value);
         }
     }
 
-    fn add_fingerprint(&mut self, identity: &str, key: u64, value: u64) {
-        let bucket = hash_text(iter_source_directories(identity).next().unwrap_or(identity)) as u8;
+    pub fn add_origin(&mut self, identity: &str, value: u64) {
+        let key = build_origin_key(identity);
+        self.add_fingerprint(key as u8, key, value);
+    }
+
+    fn add_fingerprint(&mut self, bucket: u8, key: u64, value: u64) {
         let bytes = (u128::from(key) << 64 | u128::from(value)).to_be_bytes();
         self.0.entry(bucket).or_default().push(FileFingerprint(bytes));
     }

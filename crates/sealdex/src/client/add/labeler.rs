@@ -11,7 +11,9 @@ use sealdex_api::{
 use sealdex_text::list_deniable_labels;
 use tokio::sync::OnceCell;
 
-use super::added_files::{FileHistory, FileSet, Origin, build_name_identity, hash_source};
+use super::added_files::{
+    FileHistory, FileSet, IdentitySet, build_name_identity, hash_source, list_name_identities,
+};
 use super::directory_rules::{LabelsByDirectory, find_directory_labels, list_vanished_rules};
 use super::input::{Input, InputFile};
 use super::options::AddOptions;
@@ -42,10 +44,8 @@ pub(super) struct Labeler<'a> {
     label_history: FileHistory,
     /// The sources of the directories that are being added.
     roots: HashSet<&'a str>,
-    /// The hashes of those, and of their subdirectories that have files.
-    scanned_directories: HashSet<u32>,
-    /// The hashes of the sources that have a file or a listed document.
-    known_sources: HashSet<u32>,
+    /// The names and bytes of the files in `roots` that have vanished and have no listed document.
+    vanished_identities: IdentitySet,
 }
 
 /// Stored files with the same bytes.
@@ -163,6 +163,11 @@ impl<'a> Labeler<'a> {
         let mut scanned: HashSet<_> = sources.clone().flat_map(iter_source_directories).collect();
         scanned.retain(|path| iter_source_directories(path).any(|parent| roots.contains(parent)));
         let sources = sources.chain(stored_files.values().map(StoredFile::get_source));
+        let scanned: HashSet<_> = scanned.union(&roots).copied().map(hash_source).collect();
+        let sources: HashSet<_> = sources.map(hash_source).collect();
+        let vanished_identities = history.select_origins(|origin| {
+            scanned.contains(&origin.directory) && !sources.contains(&origin.source)
+        });
         Ok(Self {
             options,
             directories,
@@ -176,8 +181,7 @@ impl<'a> Labeler<'a> {
             has_protected_labels,
             history,
             label_history,
-            scanned_directories: scanned.union(&roots).copied().map(hash_source).collect(),
-            known_sources: sources.map(hash_source).collect(),
+            vanished_identities,
             roots,
         })
     }
@@ -271,12 +275,8 @@ impl<'a> Labeler<'a> {
             return Ok(());
         }
         let sha256 = &file.compute_sha256().await?;
-        let name = &build_name_identity(&file.source);
-        let is_unknown = |origin: &Origin| !self.known_sources.contains(&origin.source);
-        let has_vanished = |identity| {
-            let mut origins = self.history.iter_origins(identity).filter(is_unknown);
-            origins.any(|origin| self.scanned_directories.contains(&origin.directory))
-        };
+        let mut vanished_names = list_name_identities(&self.roots, &file.source);
+        vanished_names.retain(|name| self.vanished_identities.contains_identity(name));
         // A label that was given after the last `add` is not recorded.
         let is_unprotected = self.options.keywords.is_empty()
             && !labels.iter().any(|label| self.protected_labels.contains(label));
@@ -286,15 +286,16 @@ impl<'a> Labeler<'a> {
             .any(|key| self.label_history.has_missing_label(key, labels))
         {
             "it would lack a walled or held label that a document with its path or its bytes had"
-        } else if self.label_history.has_missing_label_name(name, labels)
-            && self.history.iter_origins(name).any(|origin| is_unknown(&origin))
+        } else if vanished_names
+            .iter()
+            .any(|name| self.label_history.has_missing_label_name(name, labels))
         {
-            "it would lack a walled or held label that a document with its file name had"
+            "it would lack a walled or held label that a vanished file with its file name had"
         } else if is_unprotected
             && (self.history.has_source(&file.source)
                 && !self.listed_sources.contains(&*file.source)
-                || has_vanished(sha256)
-                || labels.is_empty() && has_vanished(name))
+                || self.vanished_identities.contains_identity(sha256)
+                || labels.is_empty() && !vanished_names.is_empty())
         {
             "its former document is deleted or hidden, and may have had a walled or held label"
         } else {
@@ -318,15 +319,15 @@ impl<'a> Labeler<'a> {
         let labels = self.choose_labels(file, stored.map(|stored| &stored.document)).await?;
         let sha256 = file.compute_sha256().await?;
         let sha256 = (file.length > 0).then_some(&*sha256);
-        let name = build_name_identity(&file.source);
+        let root = iter_source_directories(&file.source).find(|parent| self.roots.contains(parent));
+        let directory = root.unwrap_or_else(|| get_source_directory(&file.source));
+        let name = build_name_identity(directory, &file.source);
         for label in labels.iter().flat_map(|label| list_deniable_labels(label)) {
             for identity in sha256.into_iter().chain([&*file.source, &*name]) {
                 fingerprints.add_label(identity, &label);
             }
         }
-        let root = iter_source_directories(&file.source).find(|parent| self.roots.contains(parent));
-        let directory = root.unwrap_or_else(|| get_source_directory(&file.source));
-        fingerprints.add_origin(directory, &file.source, sha256);
+        fingerprints.add_origins(directory, &file.source, sha256);
         Ok(())
     }
 

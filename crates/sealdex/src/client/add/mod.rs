@@ -20,7 +20,7 @@ use reqwest::Method;
 use sealdex_api::ErrorCode;
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 
-use self::added_files::{FileHistory, FileSet, build_name_identity};
+use self::added_files::{FileHistory, FileSet, list_name_identities};
 use self::directory_rules::store_rules;
 use self::input::Input;
 pub(super) use self::input::build_directory_source;
@@ -114,12 +114,14 @@ async fn find_file_history(
         .buffer_unordered(MAX_CONCURRENT_REQUESTS);
     let mut candidates = FileSet::default();
     let mut labels = FileSet::default();
+    let roots = input.directories.iter().map(|root| &*root.source).collect();
     while let Some((file, result)) = hashes.next().await {
         // The upload reports an unreadable file.
         if let Ok(sha256) = result {
             candidates.add_file(&file.source, &sha256);
-            candidates.add_origin("", &file.source, Some(&sha256));
-            for identity in [&file.source, &sha256, &build_name_identity(&file.source)] {
+            labels.add_label(&file.source, "");
+            for identity in list_name_identities(&roots, &file.source).iter().chain([&sha256]) {
+                candidates.add_origin(identity, 0);
                 labels.add_label(identity, "");
             }
         }

@@ -41,7 +41,7 @@ pub(super) async fn process_vanished_files(
         let mut files = FileSet::default();
         for file in &vanished {
             files.add_file(file.get_source(), file.document.sha256.as_deref().unwrap_or_default());
-            files.add_origin(
+            files.add_origins(
                 &file.directory.source,
                 file.get_source(),
                 file.document.sha256.as_deref(),
