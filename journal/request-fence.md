@@ -11,8 +11,7 @@ checked for a finished retry only beforehand. A pause of 60 ms between that chec
 | Number a request's commands, so that a retry takes the next number | A request that outlasts the deduplication window loses its first numbers |
 | **Each step names the final command's ID, and servers reject it once that has applied** | Chosen. Gateways run the same check on the chain |
 
-The log takes only a `FencedProposal`, from an `Attempt` or from the closed `Maintenance` enum. Two gaps are not closed by type:
-`send_proposal` takes a raw proposal, and a publication is maintenance if its caller says so. Clippy keeps the gateway from
+The log takes only a `FencedProposal`, from an `Attempt` or from the closed `Maintenance` enum. Clippy keeps the gateway from
 beginning a second attempt.
 
 ## Without one
@@ -42,3 +41,29 @@ Walls and holds go in first. Removals leave tombstones, which backups carry. Thr
 The route test fails if steps lose their fence, and if repeats are ignored. The tests of suspension, restore order, tombstones
 and the backup's snapshot each failed with that fix switched off. The HTTP test of a held file's import did not: imports now
 extract the text first. Only a put through the Rust client reaches that rule, and such a test did fail without it.
+
+## Imports of several chunks
+
+The fence compared whole inputs, which an import does not have when it publishes an early chunk. Two tests showed the result. Without a
+shared key, a late chunk brought back a deleted document. Even with one, a late chunk put an ID's first line over its last, between the retry's last
+publication and its acknowledgment.
+
+| Option | Verdict |
+|---|---|
+| Hashes of the input's prefixes at powers of two | Up to 49 KB in the setting, to spare a rare 503 |
+| Compare only with finished imports | Misses the second fault |
+| **Register the first document before publishing; the later import wins** | Chosen. It costs one more command for each import |
+
+Two different imports with the same first document, one of them in chunks, now conflict, and the earlier must run again.
+
+## The type's two gaps
+
+The log's key now authenticates only a `FencedProposal`, so no route to the leader takes another. A publication is maintenance only
+if the replica shows a seal or a merge as its session's task.
+
+## The stall of 42 s
+
+It was seen with six loops of imports while gateways were killed or paused, and its record is gone, so this cause comes from reading. An update waits for
+an import's publication, that for a seal, and the next import for the update's session. Each dead owner costs the session timeout of 10 s, in series.
+The writer's own retries end after 5 s, and cannot add up to that. Those three sessions now expire after 3 s while they block a request. Closing them at once is as
+safe, but would discard the builds of a gateway that is merely busy. An update also has one deadline, which covers its waits for locks.

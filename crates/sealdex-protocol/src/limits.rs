@@ -28,6 +28,10 @@ pub const MAX_MATCH_BATCH_DOCUMENTS: usize = 2000;
 pub const MAX_MATCH_BATCH_BYTES: usize = 8 << 20;
 /// How long a conditional update is repeated while other updates overtake it.
 pub const CONTENTION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
+/// How long an update takes in all, besides the time for its size at [`MIN_UPDATE_BYTES_PER_SECOND`].
+pub const UPDATE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(70);
+/// See [`UPDATE_TIMEOUT`].
+pub const MIN_UPDATE_BYTES_PER_SECOND: usize = 1 << 18;
 /// How long an update waits for the search of the holds, before it reads the records instead.
 pub const HOLD_COVERAGE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 /// Bytes in the name of a hold.
@@ -61,8 +65,10 @@ pub const DEPOSITION_PERIOD: std::time::Duration = std::time::Duration::from_sec
 pub const SEGMENT_REPLICAS: usize = 3;
 /// The leader closes a session that was not renewed for this long.
 pub const SESSION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+/// Replaces [`SESSION_TIMEOUT`] for a session that users' requests are waiting for.
+pub const BLOCKING_SESSION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
 /// How often the owner of a session renews it.
-pub const SESSION_RENEWAL_INTERVAL: std::time::Duration = std::time::Duration::from_secs(2);
+pub const SESSION_RENEWAL_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
 /// Gateways in the membership, revoked ones included.
 pub const MAX_GATEWAYS: usize = 4096;
 /// Bytes in the name of a zone.

@@ -1,14 +1,19 @@
-//! The only proposals that the log accepts from this client.
+//! The only proposals that this client can authenticate.
 //!
 //! A command either belongs to a request, and then only its [`Attempt`](crate::Attempt) can wrap it,
 //! or is [`Maintenance`], which changes no document, hold, access rule or server list.
 
+use bytes::Bytes;
 use sealdex_protocol::catalog::{Envelope, SegmentLayout};
+use sealdex_protocol::chain::ChainHead;
 use sealdex_protocol::command::{
-    Command, LayoutVerification, MembershipCommand, Publication, Task,
+    Checkpoint, Command, LayoutVerification, MembershipCommand, Publication, Task,
 };
 use sealdex_protocol::proposal::Proposal;
+use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{KeyFingerprint, SegmentId, SessionId};
+
+use crate::{Error, Result};
 
 /// Lists the indexes of the sealed updates that readers refused.
 pub(crate) const REFUSALS_SETTING: &str = "refused-updates";
@@ -19,8 +24,12 @@ pub(crate) enum Maintenance {
     RenewSession(SessionId),
     CloseSession(SessionId),
     BeginImportPublication(SessionId),
-    /// Publishes a seal or a merge.
-    Reorganize(Publication),
+    Reorganize(Reorganization),
+    Checkpoint(Checkpoint),
+    Restore {
+        invalid: ChainHead,
+        log: Bytes,
+    },
     ReplaceSegment {
         session: SessionId,
         previous: SegmentId,
@@ -42,7 +51,24 @@ pub(crate) enum Maintenance {
     Unfenced(Command),
 }
 
+/// The publication of a seal or a merge.
+pub(crate) struct Reorganization(Publication);
+
+impl Reorganization {
+    /// Fails if the session of `publication` has another task in `state`, which includes its opening.
+    pub fn new(publication: Publication, state: &ClusterState) -> Result<Self> {
+        match state.sessions.get(&publication.session).map(|session| &session.task) {
+            // The servers reject the publication of a closed session.
+            Some(Task::Seal | Task::Merge(_)) | None => Ok(Self(publication)),
+            Some(task) => Err(Error::Internal {
+                cause: format!("a publication of the task {task:?} needs its request's fence"),
+            }),
+        }
+    }
+}
+
 /// A proposal that carries its request's fence, or needs none.
+#[derive(Clone)]
 pub(crate) struct FencedProposal(pub(super) Proposal);
 
 impl FencedProposal {
@@ -53,7 +79,9 @@ impl FencedProposal {
             Maintenance::RenewSession(id) => Command::RenewSession(id),
             Maintenance::CloseSession(id) => Command::CloseSession(id),
             Maintenance::BeginImportPublication(id) => Command::BeginImportPublication(id),
-            Maintenance::Reorganize(publication) => Command::Publish(publication),
+            Maintenance::Reorganize(Reorganization(publication)) => Command::Publish(publication),
+            Maintenance::Checkpoint(checkpoint) => Command::Checkpoint(checkpoint),
+            Maintenance::Restore { invalid, log } => Command::Restore { invalid, log },
             Maintenance::ReplaceSegment { session, previous, segment } => {
                 Command::ReplaceSegment { session, previous, segment }
             }
@@ -74,14 +102,15 @@ impl FencedProposal {
         Self(Proposal::new(command, index))
     }
 
-    /// Wraps the proposal of a [`Command::Checkpoint`].
-    pub fn from_checkpoint(proposal: Proposal) -> Self {
-        assert!(matches!(*proposal.command, Command::Checkpoint(_)), "`proposal` is no checkpoint");
-        Self(proposal)
+    pub fn get_proposal(&self) -> &Proposal {
+        &self.0
     }
+}
 
-    pub fn into_inner(self) -> Proposal {
-        self.0
+#[cfg(test)]
+impl From<Proposal> for FencedProposal {
+    fn from(proposal: Proposal) -> Self {
+        Self(proposal)
     }
 }
 

@@ -14,7 +14,7 @@ use super::Indexer;
 use super::build::BuiltRun;
 use super::import::fence::ImportFence;
 use crate::Result;
-use crate::attempt::proposal::Maintenance;
+use crate::attempt::proposal::{Maintenance, Reorganization};
 use crate::cluster::{
     ObjectWriter, POLL_INTERVAL, Payload, SessionGuard, retry_operation, run_blocking,
 };
@@ -112,11 +112,12 @@ impl Indexer {
             }
             let result = match &pending.fence {
                 Some(fence) => fence.commit_publication(publication, required_setting).await?,
-                None => self
-                    .cluster
-                    .propose_command(Maintenance::Reorganize(publication))
-                    .await?
-                    .map(drop),
+                None => {
+                    let cluster = &self.cluster;
+                    let checked =
+                        cluster.read_state(|state| Reorganization::new(publication, state));
+                    cluster.propose_command(Maintenance::Reorganize(checked?)).await?.map(drop)
+                }
             };
             match result {
                 Err(Rejection::Conflict) => continue,

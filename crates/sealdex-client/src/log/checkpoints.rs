@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sealdex_protocol::chain::{ChainHead, CheckpointedLog};
+use sealdex_protocol::chain::{ChainHead, CheckpointedLog, LogState};
 use sealdex_protocol::codec;
-use sealdex_protocol::command::{Command, Rejection};
-use sealdex_protocol::proposal::Proposal;
+use sealdex_protocol::command::Rejection;
 use tokio::time::{Instant, sleep};
 
 use crate::Result;
-use crate::attempt::proposal::FencedProposal;
+use crate::attempt::proposal::{FencedProposal, Maintenance};
 use crate::cluster::{Cluster, OPERATION_TIMEOUT, run_blocking};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,8 +23,8 @@ const MAX_AGE: Duration = Duration::from_secs(60);
 impl Cluster {
     /// Makes the last checkpoint include every command that the replica has.
     pub async fn commit_checkpoint(self: &Arc<Self>) -> Result<()> {
-        let checkpoint = self.export_log().await?.proposals.remove(0);
-        match self.submit_proposal(FencedProposal::from_checkpoint(checkpoint)).await? {
+        let (_, checkpoint) = self.export_replica().await?;
+        match self.submit_proposal(checkpoint).await? {
             // Another gateway has committed this index or a later one.
             Ok(_) | Err(Rejection::Conflict) => Ok(()),
             Err(rejection) => Err(rejection.into()),
@@ -59,12 +58,15 @@ impl Cluster {
     /// Replaces the state of the servers whose chain has `invalid` with the replica, which must end
     /// just before it. No gateway has applied or acknowledged anything later in that chain.
     pub(super) async fn restore_log(self: &Arc<Self>, invalid: ChainHead) -> Result<()> {
-        let log = self.export_log().await?;
-        if log.base.index + 1 != invalid.index {
+        let (base, checkpoint) = self.export_replica().await?;
+        if base.index + 1 != invalid.index {
             return Ok(());
         }
+        let proposals = vec![self.log.key.authenticate_proposal(&checkpoint, base.get_head())];
+        let log = CheckpointedLog { base, proposals };
         let log = run_blocking(usize::MAX, move || codec::encode(&log).into()).await?;
-        let proposal = Proposal::new(Command::Restore { invalid, log }, invalid.index);
+        let proposal =
+            FencedProposal::from_maintenance(Maintenance::Restore { invalid, log }, invalid.index);
         if self.send_proposal(&proposal, false, Instant::now() + OPERATION_TIMEOUT).await?.is_ok() {
             let index = invalid.index;
             tracing::warn!(index, "removed an invalid command from the servers' log");
@@ -73,11 +75,12 @@ impl Cluster {
     }
 
     /// Returns a copy of the replica with its checkpoint.
-    async fn export_log(self: &Arc<Self>) -> Result<CheckpointedLog> {
+    async fn export_replica(self: &Arc<Self>) -> Result<(LogState, FencedProposal)> {
         let cluster = self.clone();
         self.run_in_foreground(run_blocking(usize::MAX, move || {
             let base = cluster.log.replica.read().clone();
-            CheckpointedLog { proposals: vec![cluster.log.key.create_checkpoint(&base)], base }
+            let checkpoint = cluster.log.key.compute_checkpoint(&base);
+            (base, checkpoint)
         }))
         .await
     }

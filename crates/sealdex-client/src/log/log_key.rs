@@ -1,10 +1,12 @@
 //! Creates and checks the authenticators of gateways' commands.
 
 use sealdex_protocol::chain::{ChainHead, Digest, HashedProposal, LogState};
-use sealdex_protocol::command::{Checkpoint, Command};
+use sealdex_protocol::command::Checkpoint;
 use sealdex_protocol::message::Role;
 use sealdex_protocol::proposal::{Authenticator, Origin, Proposal};
 use sealdex_scheme::keys::{Keys, Purpose, SecretKey};
+
+use crate::attempt::proposal::{FencedProposal, Maintenance};
 
 #[derive(Clone)]
 pub(crate) struct LogKey {
@@ -22,9 +24,10 @@ impl LogKey {
     }
 
     /// Makes `proposal` valid in the chains that contain `seen`.
-    pub fn authenticate_proposal(&self, proposal: Proposal, seen: ChainHead) -> Proposal {
+    pub fn authenticate_proposal(&self, proposal: &FencedProposal, seen: ChainHead) -> Proposal {
         let authenticator = Authenticator { author: self.author, seen, tag: Digest::default() };
-        let untagged = Proposal { origin: Origin::Gateway(authenticator), ..proposal };
+        let origin = Origin::Gateway(authenticator);
+        let untagged = Proposal { origin, ..proposal.get_proposal().clone() };
         let tag = self.compute_tag(&HashedProposal::new(untagged.clone())).into();
         Proposal { origin: Origin::Gateway(Authenticator { tag, ..authenticator }), ..untagged }
     }
@@ -41,15 +44,19 @@ impl LogKey {
     }
 
     /// Returns the checkpoint of `state`. Blocks.
-    pub fn create_checkpoint(&self, state: &LogState) -> Proposal {
+    pub fn compute_checkpoint(&self, state: &LogState) -> FencedProposal {
         let checkpoint = Checkpoint {
             index: state.index,
             state_hash: state.compute_hash(),
             key_id: self.id,
             is_adoption: state.get_checkpoint().is_none(),
         };
-        let proposal = Proposal::new(Command::Checkpoint(checkpoint), state.index);
-        self.authenticate_proposal(proposal, state.get_head())
+        FencedProposal::from_maintenance(Maintenance::Checkpoint(checkpoint), state.index)
+    }
+
+    /// Like [`Self::compute_checkpoint`], and authenticates it for `state`.
+    pub fn create_checkpoint(&self, state: &LogState) -> Proposal {
+        self.authenticate_proposal(&self.compute_checkpoint(state), state.get_head())
     }
 
     fn compute_tag(&self, hashed: &HashedProposal) -> blake3::Hash {

@@ -46,17 +46,18 @@ impl Cluster {
         &self,
         proposal: FencedProposal,
     ) -> Result<Result<u64, Rejection>> {
-        let proposal = proposal.into_inner();
         let deadline = Instant::now() + OPERATION_TIMEOUT;
         let mut may_apply = false;
         loop {
-            let claim = match self.send_proposal(&proposal, may_apply, deadline).await? {
+            let result = self.send_proposal(&proposal, may_apply, deadline).await?;
+            let proposal = proposal.get_proposal();
+            let claim = match result {
                 Ok(claim) => claim,
-                Err(Rejection::RequestIdReused) => return self.confirm_reuse(&proposal).await,
+                Err(Rejection::RequestIdReused) => return self.confirm_reuse(proposal).await,
                 Err(rejection) => return Ok(Err(rejection)),
             };
             let Ok(found) =
-                timeout(OPERATION_TIMEOUT, self.find_proposal(&proposal, claim.index)).await
+                timeout(OPERATION_TIMEOUT, self.find_proposal(proposal, claim.index)).await
             else {
                 return Err(Error::OutcomeUnknown {
                     reason: "no majority confirmed the commit".into(),
@@ -79,15 +80,14 @@ impl Cluster {
     /// attempt is undecided.
     pub async fn send_proposal(
         &self,
-        proposal: &Proposal,
+        proposal: &FencedProposal,
         mut may_apply: bool,
         deadline: Instant,
     ) -> Result<Result<CommitClaim, Rejection>> {
         let mut fenced_rejection = None;
         loop {
             let seen = self.log.replica.read().get_head();
-            let request =
-                Request::Propose(self.log.key.authenticate_proposal(proposal.clone(), seen));
+            let request = Request::Propose(self.log.key.authenticate_proposal(proposal, seen));
             let error = match self.call_leader(&request, deadline).await {
                 Ok((server_number, Response::Committed { index })) => {
                     return Ok(Ok(CommitClaim { server_number, index }));
@@ -112,7 +112,7 @@ impl Cluster {
                 }
                 CallError::Server(ServerError::Rejected(rejection)) if may_apply => {
                     if fenced_rejection.is_some()
-                        || !self.fence_update(&proposal.command, rejection).await
+                        || !self.fence_update(&proposal.get_proposal().command, rejection).await
                     {
                         return Err(Error::OutcomeUnknown { reason: error.to_string() });
                     }

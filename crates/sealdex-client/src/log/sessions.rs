@@ -5,11 +5,10 @@ use std::sync::Arc;
 use sealdex_protocol::SessionId;
 use sealdex_protocol::command::{Command, Rejection, Task, Upload};
 use sealdex_protocol::limits::SESSION_RENEWAL_INTERVAL;
-use sealdex_protocol::proposal::Proposal;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use crate::attempt::proposal::Maintenance;
+use crate::attempt::proposal::{FencedProposal, Maintenance};
 use crate::cluster::{Cluster, OPERATION_TIMEOUT};
 use crate::{Error, Result};
 
@@ -53,7 +52,10 @@ impl Cluster {
         let Command::Update(update) = command else { return false };
         let is_rejected = |upload: &&Upload| *rejection == Rejection::NotDurable(upload.object);
         let Some(upload) = update.uploads.iter().find(is_rejected) else { return false };
-        let close = Proposal::new(Command::CloseSession(upload.session), self.get_index());
+        let close = FencedProposal::from_maintenance(
+            Maintenance::CloseSession(upload.session),
+            self.get_index(),
+        );
         let deadline = Instant::now() + OPERATION_TIMEOUT;
         let result = Box::pin(self.send_proposal(&close, false, deadline)).await;
         matches!(result, Ok(Ok(_) | Err(Rejection::SessionClosed(_))))

@@ -237,15 +237,44 @@ async fn label_changes_finish_during_continuous_imports_of_their_document() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn label_change_waits_for_the_expiry_of_an_abandoned_import_publication() {
+async fn abandoned_import_publication_that_blocks_a_label_change_expires_before_other_sessions() {
     let (_servers, client) = start_cluster(1).await;
     client.put_document(create_document("d", "old")).await.unwrap();
     let cluster = &client.0.cluster;
-    let index = cluster.propose_command(Command::OpenSession(Task::Import)).await.unwrap().unwrap();
-    let command = Command::BeginImportPublication(sealdex_protocol::SessionId(index));
-    cluster.propose_command(command).await.unwrap().unwrap();
+    let open_session = async |task| {
+        let index = cluster.propose_command(Command::OpenSession(task)).await.unwrap().unwrap();
+        sealdex_protocol::SessionId(index)
+    };
+    let unrelated = open_session(Task::Upload).await;
+    let mut blocking = Vec::new();
+    for task in [Task::Seal, Task::ConditionalUpdate, Task::Import] {
+        blocking.push(open_session(task).await);
+    }
+    cluster.propose_command(Command::BeginImportPublication(blocking[2])).await.unwrap().unwrap();
     change_labels(&client, "key", "signed", "").await.unwrap();
+    let is_closed = |id| cluster.read_state(|state| state.is_session_closed(id));
+    assert!(blocking.into_iter().all(is_closed) && !is_closed(unrelated));
     assert_eq!(get_labels(&client).await, ["old", "signed"]);
+}
+
+#[tokio::test]
+async fn update_that_waits_for_a_lock_ends_at_its_deadline() {
+    let (_servers, client) = start_cluster(1).await;
+    client.put_document(create_document("d", "old")).await.unwrap();
+    assert_eq!(get_labels(&client).await, ["old"]);
+    let _snapshot = client.0.snapshots.lock_cached_snapshot().await;
+    let count_updates = || client.0.cluster.read_state(|state| state.tail.len());
+    let skip_time = async {
+        wait_until(async || count_updates() == 2).await;
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(120)).await;
+    };
+    tokio::select! {
+        result = change_labels(&client, "key", "signed", "") => {
+            assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
+        }
+        () = skip_time => panic!("the update has no deadline"),
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

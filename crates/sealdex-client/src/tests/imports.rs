@@ -171,3 +171,17 @@ async fn batch_does_not_erase_protected_content_in_the_tail_or_in_a_run() {
         client.seal().await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn publication_of_an_import_session_cannot_commit_without_its_fence() {
+    let (_servers, client) = start_cluster(1).await;
+    client.put_document(create_document("a", "all")).await.unwrap();
+    let mut pending = client.0.indexer.prepare_seal().await.unwrap().unwrap();
+    let _seal = std::mem::replace(
+        &mut pending.session,
+        client.0.cluster.open_session(Task::Import).await.unwrap(),
+    );
+    let result = client.0.indexer.publish_if_claimed(Some(pending)).await;
+    assert!(matches!(result, Err(Error::Internal { .. })), "{result:?}");
+    assert!(client.0.cluster.read_state(|state| state.catalog.runs.is_empty()));
+}

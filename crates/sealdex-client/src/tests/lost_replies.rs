@@ -94,7 +94,7 @@ async fn submit_command(
         Default::default(),
     )?;
     let deadline = tokio::time::Instant::now() + OPERATION_TIMEOUT;
-    let claim = cluster.send_proposal(&Proposal::new(command, 0), false, deadline).await?;
+    let claim = cluster.send_proposal(&Proposal::new(command, 0).into(), false, deadline).await?;
     Ok(claim.map(|claim| claim.index))
 }
 

@@ -131,3 +131,66 @@ async fn key_cannot_be_reused_for_a_file_with_other_words_or_another_media_type(
         assert!(matches!(put_file(media_type, words).await, Err(Error::IdempotencyKeyReused)));
     }
 }
+
+/// Starts an import that publishes each document by itself.
+async fn begin_chunked_import(servers: &InProcessCluster, key: Option<&str>) -> Importer {
+    let mut config = create_config(servers);
+    config.indexer.import_chunk_bytes = 1;
+    let client = Client::connect(config).await.unwrap();
+    let attempt = client.begin_attempt(key, None);
+    client.begin_import_attempt(attempt, std::env::temp_dir()).await.unwrap()
+}
+
+async fn add_document(importer: &mut Importer, id: &str, keywords: &str) -> Result<()> {
+    let mut encoded = EncodedDocuments::default();
+    encoded.push(create_document(id, keywords))?;
+    importer.add_documents(encoded).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn chunk_of_an_import_that_its_retry_overtook_does_not_undo_a_later_delete() {
+    for published_count in 0..2 {
+        let (servers, client) = start_cluster(1).await;
+        let ids = ["a", "b", "c"];
+        let mut paused = begin_chunked_import(&servers, None).await;
+        for id in &ids[..published_count] {
+            add_document(&mut paused, id, "all").await.unwrap();
+        }
+        import_documents(&client, ids.map(|id| create_document(id, "all")).into()).await;
+        let id = ids[published_count];
+        delete_and_seal(&client, id).await;
+        let result = add_document(&mut paused, id, "all").await;
+        assert_eq!(client.get_document(id).await.unwrap().map(drop), None);
+        assert!(matches!(result, Err(Error::Superseded | Error::OutcomeUnknown { .. })));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn chunk_of_one_attempt_does_not_override_a_later_line_of_another() {
+    for (key, is_stale_attempt_first) in [(None, true), (Some("key"), true), (Some("key"), false)] {
+        let (servers, client) = start_cluster(1).await;
+        let first = begin_chunked_import(&servers, key).await;
+        let second = begin_chunked_import(&servers, key).await;
+        let (mut stale, mut awaited) =
+            if is_stale_attempt_first { (first, second) } else { (second, first) };
+        for keyword in ["old", "new"] {
+            add_document(&mut awaited, "d", keyword).await.unwrap();
+        }
+        assert!(awaited.publish_documents().await.unwrap());
+        _ = add_document(&mut stale, "d", "old").await;
+        let is_acknowledged = awaited.finish().await.is_ok();
+        assert_eq!(is_acknowledged, search_ids(&client, "new").await == ["d"]);
+        assert_eq!(is_acknowledged, is_stale_attempt_first);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn chunked_import_is_not_stopped_by_an_import_of_other_documents() {
+    let (servers, client) = start_cluster(1).await;
+    let mut importer = begin_chunked_import(&servers, None).await;
+    add_document(&mut importer, "a", "all").await.unwrap();
+    import_corpus(&client, None, 1).await.unwrap();
+    add_document(&mut importer, "b", "all").await.unwrap();
+    importer.finish().await.unwrap();
+    assert_eq!(search_ids(&client, "all").await, ["a", "b", "d0"]);
+}

@@ -6,10 +6,13 @@
 //! retry of the request follows the same rounds.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sealdex_protocol::command::Task;
-use sealdex_protocol::limits::CONTENTION_TIMEOUT;
-use tokio::time::{Instant, sleep};
+use sealdex_protocol::limits::{
+    CONTENTION_TIMEOUT, MAX_MATCH_BATCH_BYTES, MIN_UPDATE_BYTES_PER_SECOND, UPDATE_TIMEOUT,
+};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::commit::Commit;
 use super::request::{Dependency, Records, UpdateRequest};
@@ -32,6 +35,25 @@ impl Client {
     /// read. Returns `None` if an earlier attempt applied and `decide` now fails. A step of several
     /// documents also returns `None` if readers refuse it, so that its caller can divide it.
     pub(crate) async fn modify_records<T: Send + 'static>(
+        &self,
+        update: UpdateRequest<'_>,
+        decide: impl Fn(&Records) -> Result<(Vec<LoggedOperation>, T)> + Send + Sync + 'static,
+    ) -> Result<Option<T>> {
+        let byte_count = match update.dependency {
+            Dependency::Request(operations) => {
+                let records = operations.iter().flat_map(|operation| &operation.record);
+                records.map(|record| record.0.len()).sum()
+            }
+            Dependency::Records | Dependency::Analysis => MAX_MATCH_BATCH_BYTES,
+        };
+        let size_seconds = byte_count / MIN_UPDATE_BYTES_PER_SECOND;
+        let limit = UPDATE_TIMEOUT + Duration::from_secs(size_seconds as u64);
+        timeout(limit, self.repeat_rounds(update, decide)).await.unwrap_or_else(|_| {
+            Err(Error::OutcomeUnknown { reason: format!("it did not finish within {limit:?}") })
+        })
+    }
+
+    async fn repeat_rounds<T: Send + 'static>(
         &self,
         update: UpdateRequest<'_>,
         decide: impl Fn(&Records) -> Result<(Vec<LoggedOperation>, T)> + Send + Sync + 'static,

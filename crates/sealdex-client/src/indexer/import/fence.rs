@@ -3,6 +3,10 @@
 //! A publication is a compare-and-swap on a catalog version that was read before the check here.
 //! So an update that follows the retry is either in the tail, which overrides every run, or its
 //! seal makes the publication repeat the check.
+//!
+//! An import that publishes a chunk before its input has ended cannot compare its whole input with
+//! another's. So every import registers its first document before it publishes, and a chunk of
+//! one cannot follow a publication of a later import with the same first document.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,16 +23,26 @@ use crate::settings::{decode_setting, get_setting};
 use crate::snapshot::HashedRecord;
 use crate::{BodyKind, ContentCheck, Error, Result};
 
-const FINISHED_IMPORTS_SETTING: &str = "finished-imports";
-const MAX_FINISHED_IMPORTS: usize = 256;
+const IMPORTS_SETTING: &str = "recent-imports";
+const MAX_RECENT_IMPORTS: usize = 256;
 
 /// A hash of a sequence of documents.
 pub(super) type Fingerprint = [u8; 16];
 
 #[derive(Serialize, Deserialize)]
-struct FinishedImport {
+struct RecentImport {
     start_index: u64,
-    fingerprint: Fingerprint,
+    first_document: Option<Fingerprint>,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Phase {
+    /// It may have published a version that a later document of its input replaces.
+    PublishingChunks,
+    /// It began to publish after its input had ended.
+    PublishingWholeInput,
+    Finished(Fingerprint),
 }
 
 pub(in crate::indexer) struct ImportFence {
@@ -39,6 +53,7 @@ pub(in crate::indexer) struct ImportFence {
     /// Set if the request was delayed between its arrival and the start of `session`. An
     /// import that started after this index may be an earlier one or a retry.
     index_before_delay: Option<u64>,
+    pub(super) first_document: OnceLock<Fingerprint>,
     /// Set once the input has ended.
     pub(super) fingerprint: OnceLock<Fingerprint>,
     /// Set if the request has other steps than the import.
@@ -57,6 +72,7 @@ impl ImportFence {
             index_before_delay: attempt.get_index_before_delay(),
             attempt,
             session,
+            first_document: OnceLock::new(),
             fingerprint: OnceLock::new(),
             request_digest: OnceLock::new(),
             may_have_published: AtomicBool::new(false),
@@ -66,19 +82,66 @@ impl ImportFence {
 
     /// Whether another attempt has done this import's work. Call it after a barrier.
     pub(super) async fn is_superseded(&self) -> Result<bool> {
-        let (_, finished) = self.list_finished_imports()?;
-        let equal =
-            finished.iter().filter(|other| Some(&other.fingerprint) == self.fingerprint.get());
-        let latest_start = equal.map(|other| other.start_index).max();
+        self.is_superseded_by(&self.list_recent_imports()?.1).await
+    }
+
+    async fn is_superseded_by(&self, imports: &VecDeque<RecentImport>) -> Result<bool> {
+        let start_index = self.session.id.0;
+        let min_index = self.index_before_delay.unwrap_or(start_index);
+        let retries = Vec::from_iter(imports.iter().filter(|other| {
+            other.start_index > min_index
+                && other.start_index != start_index
+                && other.first_document.as_ref() == self.first_document.get()
+        }));
+        let finished = self.fingerprint.get().copied().map(Phase::Finished);
+        let is_equal = |other: &RecentImport| Some(other.phase) == finished;
         // An equal import that began later has replaced every version that this one must replace.
-        if latest_start > Some(self.session.id.0) || self.attempt.is_applied().await? {
+        if retries.iter().any(|other| is_equal(other) && other.start_index > start_index)
+            || self.attempt.is_applied().await?
+        {
             return Ok(true);
         }
         self.check_session()?;
-        if self.index_before_delay.is_some_and(|index| latest_start > Some(index)) {
+        if retries.iter().any(|other| {
+            is_equal(other) || finished.is_none() || other.phase == Phase::PublishingChunks
+        }) {
             return Err(Error::Superseded);
         }
         Ok(false)
+    }
+
+    /// Call this before the first publication.
+    pub(super) async fn register_import(&self) -> Result<()> {
+        let phase = match self.fingerprint.get() {
+            Some(_) => Phase::PublishingWholeInput,
+            None => Phase::PublishingChunks,
+        };
+        // Unlike a publication, a registration that applies late changes no document.
+        self.record_phase(phase).await.map_err(|error| match error {
+            Error::OutcomeUnknown { reason } => Error::Unavailable { reason },
+            error => error,
+        })
+    }
+
+    /// A superseded import replaces no version, so it records nothing that would supersede others.
+    async fn record_phase(&self, phase: Phase) -> Result<()> {
+        let start_index = self.session.id.0;
+        loop {
+            let (version, mut imports) = self.list_recent_imports()?;
+            if self.is_superseded_by(&imports).await? {
+                return Ok(());
+            }
+            let first_document = self.first_document.get().copied();
+            imports.retain(|other| other.start_index != start_index);
+            imports.push_front(RecentImport { start_index, first_document, phase });
+            imports.truncate(MAX_RECENT_IMPORTS);
+            let step = self.attempt.begin_step(None);
+            match step.put_setting(&[], IMPORTS_SETTING, version, &codec::encode(&imports)).await {
+                Ok(true) => return Ok(()),
+                Err(error) if !self.attempt.is_applied().await? => return Err(error),
+                _ => {}
+            }
+        }
     }
 
     /// See [`Importer::begin_step`](super::Importer::begin_step).
@@ -134,19 +197,7 @@ impl ImportFence {
 
     /// Records that the import is complete, which fences its other attempts.
     pub(super) async fn record_completion(&self, fingerprint: Fingerprint) -> Result<()> {
-        // A replay replaces no version, so it must not supersede other imports.
-        while !self.attempt.is_applied().await? {
-            let (version, mut finished) = self.list_finished_imports()?;
-            finished.push_front(FinishedImport { start_index: self.session.id.0, fingerprint });
-            finished.truncate(MAX_FINISHED_IMPORTS);
-            let value = codec::encode(&finished);
-            let step = self.attempt.begin_step(None);
-            match step.put_setting(&[], FINISHED_IMPORTS_SETTING, version, &value).await {
-                Ok(true) => break,
-                Err(error) if !self.attempt.is_applied().await? => return Err(error),
-                _ => {}
-            }
-        }
+        self.record_phase(Phase::Finished(fingerprint)).await?;
         let digest = *self.request_digest.get_or_init(|| self.attempt.hash_request(&fingerprint));
         let command = Command::CloseSession(self.session.id);
         self.attempt.commit_command(command, (digest, Guard::Absent), None).await??;
@@ -168,8 +219,8 @@ impl ImportFence {
     }
 
     /// Returns the setting's version and the imports, newest first.
-    fn list_finished_imports(&self) -> Result<(u64, VecDeque<FinishedImport>)> {
-        decode_setting(get_setting(&self.cluster, FINISHED_IMPORTS_SETTING)?)
+    fn list_recent_imports(&self) -> Result<(u64, VecDeque<RecentImport>)> {
+        decode_setting(get_setting(&self.cluster, IMPORTS_SETTING)?)
     }
 
     pub(super) fn may_have_published(&self) -> bool {

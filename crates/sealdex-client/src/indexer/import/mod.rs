@@ -118,6 +118,9 @@ impl Importer {
         assert!(self.fence.fingerprint.get().is_none(), "`publish_documents` ends the input");
         self.document_count += documents.records.len() as u64;
         self.hasher.update(&documents.hashes);
+        if let Some(&hash) = documents.hashes.first_chunk() {
+            _ = self.fence.first_document.set(hash);
+        }
         self.pending.records.extend(documents.records);
         self.pending.streamed.extend(documents.streamed);
         self.pending.byte_count += documents.byte_count;
@@ -198,6 +201,9 @@ impl Importer {
         })
         .await?;
         if !has_room {
+            if !self.has_earlier_chunk {
+                self.fence.register_import().await?;
+            }
             let empty = Spool::new(self.indexer.cluster.keys.clone(), self.spool_directory.clone());
             let chunk = Chunk {
                 indexer: self.indexer.clone(),

@@ -76,7 +76,7 @@ impl Chains {
     }
 
     fn authenticate_command(&self, command: Command, seen: ChainHead) -> Proposal {
-        self.key.authenticate_proposal(Proposal::new(command, 0), seen)
+        self.key.authenticate_proposal(&Proposal::new(command, 0).into(), seen)
     }
 
     fn add_point(&mut self, parent: PointIndex, proposal: Proposal) -> PointIndex {

@@ -47,7 +47,7 @@ fn create_log(key: &LogKey) -> (Vec<LogState>, Vec<Proposal>) {
         };
         let request_id = sealdex_protocol::ids::RequestId([state.index as u8; 16]);
         let proposal = key.authenticate_proposal(
-            Proposal::with_request_id(command, 0, request_id, 0),
+            &Proposal::with_request_id(command, 0, request_id, 0).into(),
             state.get_head(),
         );
         state.append_proposal(&HashedProposal::new(proposal.clone())).unwrap();
@@ -156,7 +156,7 @@ fn second_adoption_shares_no_command_with_the_true_chain() {
     edit_proposals(&mut reply, |_| ());
     assert!(VerifiedSync::verify_reply(&key, 0, None, reply).is_err());
 
-    let early = key.authenticate_proposal(history[1].clone(), base.get_head());
+    let early = key.authenticate_proposal(&history[1].clone().into(), base.get_head());
     base.append_proposal(&HashedProposal::new(second.clone())).unwrap();
     assert!(base.append_proposal(&HashedProposal::new(early)).is_err());
 
@@ -165,6 +165,6 @@ fn second_adoption_shares_no_command_with_the_true_chain() {
     };
     checkpoint.index = 3;
     let proposal = Proposal::new(Command::Checkpoint(checkpoint), 0);
-    let proposal = key.authenticate_proposal(proposal, states[3].get_head());
+    let proposal = key.authenticate_proposal(&proposal.into(), states[3].get_head());
     assert!(states[3].append_proposal(&HashedProposal::new(proposal)).is_err());
 }

@@ -112,7 +112,7 @@ impl StoredObject {
         (0..self.servers.seeds().len())
             .for_each(|index| self.servers.set_interceptor(index, Some(interceptor.clone())));
         let deadline = tokio::time::Instant::now() + CALL_TIMEOUT;
-        self.cluster.send_proposal(&carrier, false, deadline).await.unwrap().unwrap().index
+        self.cluster.send_proposal(&carrier.into(), false, deadline).await.unwrap().unwrap().index
     }
 
     async fn set_layout(

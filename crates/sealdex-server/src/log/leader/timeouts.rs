@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use sealdex_protocol::command::{Command, MembershipCommand};
-use sealdex_protocol::limits::SESSION_TIMEOUT;
+use sealdex_protocol::command::{Command, MembershipCommand, Task};
+use sealdex_protocol::limits::{BLOCKING_SESSION_TIMEOUT, SESSION_TIMEOUT};
 use sealdex_protocol::membership::Member;
 
 use super::group_commit::commit_command;
@@ -42,11 +42,20 @@ pub(super) async fn run_timeouts(replica: Arc<Replica>) {
 fn expire_sessions(replica: &Replica, start_time: Instant) -> Vec<Command> {
     let now = Instant::now();
     let applied = replica.machine.applied.read();
-    let expired = applied.state.sessions.keys().filter(|session| {
-        let renewal_time = applied.renewal_times.get(session).unwrap_or(&start_time);
-        now.duration_since(start_time.max(*renewal_time)) > SESSION_TIMEOUT
+    let state = &applied.state;
+    // Updates wait for an import's publication, which may wait for a seal, and imports for updates.
+    let has_waiting_update =
+        state.has_task(&Task::ConditionalUpdate) && state.has_task(&Task::PublishImport);
+    let expired = state.sessions.iter().filter(|(id, session)| {
+        let timeout = match session.task {
+            Task::ConditionalUpdate => BLOCKING_SESSION_TIMEOUT,
+            Task::PublishImport | Task::Seal if has_waiting_update => BLOCKING_SESSION_TIMEOUT,
+            _ => SESSION_TIMEOUT,
+        };
+        let renewal_time = applied.renewal_times.get(id).unwrap_or(&start_time);
+        now.duration_since(start_time.max(*renewal_time)) > timeout
     });
-    expired.copied().map(Command::CloseSession).collect()
+    expired.map(|(&id, _)| Command::CloseSession(id)).collect()
 }
 
 fn update_liveness(replica: &Replica, start_time: Instant) -> Option<Command> {
