@@ -87,17 +87,22 @@ impl RequestContext {
     /// Begins the attempt under the request's `Idempotency-Key`, before it waits in a queue.
     #[expect(clippy::disallowed_methods, reason = "this is the request's only attempt")]
     pub fn begin_attempt(&mut self, request: &Request) -> Result<(), ApiError> {
-        let key = match request.headers().get("idempotency-key").map(|value| value.as_bytes()) {
+        let key = self.read_idempotency_key(request)?;
+        let arrival = request.extensions().get().copied();
+        self.attempt = Some(self.state.client.begin_attempt(key.as_deref(), arrival));
+        Ok(())
+    }
+
+    /// Returns the request's `Idempotency-Key`, scoped to the caller.
+    pub fn read_idempotency_key(&self, request: &Request) -> Result<Option<String>, ApiError> {
+        Ok(match request.headers().get("idempotency-key").map(|value| value.as_bytes()) {
             None => None,
             Some([]) => return Err(ApiError::invalid_input("Idempotency-Key must not be empty")),
             Some(key) if key.len() > MAX_IDEMPOTENCY_KEY_BYTES => {
                 return Err(ApiError::too_large("Idempotency-Key", MAX_IDEMPOTENCY_KEY_BYTES));
             }
             Some(key) => Some(self.caller.scope_idempotency_key(key)),
-        };
-        let arrival = request.extensions().get().copied();
-        self.attempt = Some(self.state.client.begin_attempt(key.as_deref(), arrival));
-        Ok(())
+        })
     }
 
     pub fn get_attempt(&self) -> &Attempt {

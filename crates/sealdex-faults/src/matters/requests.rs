@@ -28,7 +28,7 @@ impl Matter {
         gateways: &[GatewayClient],
         source_options: ClusterOptions,
     ) -> Result<Self> {
-        // The secret in a lost reply cannot be requested again, so each attempt has a new name.
+        // These requests have no idempotency key, so each attempt has a new name.
         let (name, user_secret) = retry_until_success("a new API key", || async {
             let name = format!("{PLAINTEXT_MARKER}{:016x}", rand::random::<u64>());
             let secret =

@@ -1,8 +1,21 @@
 //! The secrets of API keys, of which only hashes are kept.
 
+const SECRET_BYTES: usize = 24;
+
 /// Returns a new secret with 192 random bits, for use as a bearer token.
 pub fn generate_api_key() -> String {
-    format!("sdx_{}", hex::encode(rand::random::<[u8; 24]>()))
+    format_api_key(&rand::random::<[u8; SECRET_BYTES]>())
+}
+
+/// Returns the secret that every attempt with the caller's scoped `idempotency_key` can compute
+/// from the stored random `salt`.
+pub(super) fn derive_api_key(salt: &Salt, idempotency_key: &str) -> String {
+    let input = [salt, idempotency_key.as_bytes()].concat();
+    format_api_key(&blake3::derive_key("sealdex API key secret 1", &input)[..SECRET_BYTES])
+}
+
+fn format_api_key(secret: &[u8]) -> String {
+    format!("sdx_{}", hex::encode(secret))
 }
 
 /// Secrets are random, so a fast hash without salt resists guessing, and the time that a
@@ -12,3 +25,4 @@ pub(super) fn hash_secret(secret: &[u8]) -> SecretHash {
 }
 
 pub(super) type SecretHash = [u8; 32];
+pub(super) type Salt = [u8; SECRET_BYTES];

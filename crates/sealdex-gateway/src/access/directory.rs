@@ -82,13 +82,35 @@ impl DirectoryStore {
         }
     }
 
-    /// Adds `entry`, and returns `false` instead if its ID is taken.
+    /// Adds `entry` unless another attempt has, and returns `false` instead if its ID is taken.
     pub async fn add_entry(
         &self,
         entry: DirectoryEntry,
         attempt: &Attempt,
     ) -> Result<bool, ApiError> {
         self.apply_change(&entry.get_id(), Change::Add(entry.into()), attempt).await
+    }
+
+    /// Returns the secret of the API key `name`, which a request with `idempotency_key` has created.
+    pub async fn recover_secret(
+        &self,
+        name: &str,
+        idempotency_key: &str,
+    ) -> Result<String, ApiError> {
+        let id = DirectoryEntryId::ApiKey(name.to_owned());
+        let find_secret =
+            || self.read_index(|index| index.entries.get(&id)?.recover_secret(idempotency_key));
+        if let Some(secret) = find_secret()? {
+            return Ok(secret);
+        }
+        self.client.synchronize().await.map_err(|error| ApiError::from(error).qualify(true))?;
+        find_secret()?.ok_or_else(|| {
+            let message = format!(
+                "this Idempotency-Key created the {id}, which has been revoked since; send a new \
+                 Idempotency-Key to create another"
+            );
+            ApiError::new(ErrorCode::IdempotencyKeyReused, message)
+        })
     }
 
     /// Like [`Self::add_entry`], but also returns `false` if an admin has removed `entry`.
@@ -204,8 +226,10 @@ impl DirectoryStore {
             Change::Put(entry) if let DirectoryEntry::SignOn { settings, .. } = &**entry => {
                 serde_json::to_vec(settings)
             }
-            // Each attempt generates another secret. With a key, that must fail the retry.
-            Change::Add(_) if !attempt.has_key() => serde_json::to_vec(&(id, "add")),
+            // Each attempt generates another secret.
+            Change::Add(entry) if let DirectoryEntry::ApiKey { description, .. } = &**entry => {
+                serde_json::to_vec(&(id, "add", attempt.has_key().then_some(description)))
+            }
             change => serde_json::to_vec(&(id, change)),
         };
         let request = request.expect("a change serializes");
@@ -228,7 +252,8 @@ impl DirectoryStore {
             _ => self.encode_change(directory, id, &change),
         };
         Ok(self.write_bucket(&request, attempt, encode_write).await?
-            || (matches!(change, Change::Remove) && attempt.is_replay(&request).await?))
+            || (matches!(change, Change::Add(_) | Change::Remove)
+                && attempt.is_replay(&request).await?))
     }
 
     /// Repeats `encode_write` until its write applies. Returns `false` if it has none.

@@ -6,7 +6,7 @@ use sealdex_api::access::{ApiKeyDescription, Group, Scope, SignOnSettings, Wall}
 use sealdex_client::Tombstone;
 use serde::{Deserialize, Serialize};
 
-use super::api_key::{SecretHash, hash_secret};
+use super::api_key::{Salt, SecretHash, derive_api_key, generate_api_key, hash_secret};
 use super::person::Person;
 use super::rule::{normalize_rule, normalize_single_keywords};
 use crate::error::ApiError;
@@ -23,6 +23,9 @@ pub(crate) enum DirectoryEntry {
         description: ApiKeyDescription,
         #[serde(with = "hex")]
         secret_hash: SecretHash,
+        /// Set if the key was created with an idempotency key. See [`derive_api_key`].
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        salt: Option<Salt>,
     },
     SignOn {
         settings: SignOnSettings,
@@ -66,15 +69,16 @@ impl From<Format1Key> for DirectoryEntry {
             expires: None,
             export: None,
         };
-        Self::ApiKey { description, secret_hash }
+        Self::ApiKey { description, secret_hash, salt: None }
     }
 }
 
 impl DirectoryEntry {
-    pub fn from_api_key(
+    /// Returns a new API key and its secret.
+    pub fn create_api_key(
         mut description: ApiKeyDescription,
-        secret: &str,
-    ) -> Result<Self, ApiError> {
+        idempotency_key: Option<&str>,
+    ) -> Result<(Self, String), ApiError> {
         check_name("name", &description.name)?;
         if !description.name.starts_with(char::is_alphanumeric) {
             return Err(ApiError::invalid_input("name must start with a letter or a digit"));
@@ -98,7 +102,21 @@ impl DirectoryEntry {
             }
             *expires = humantime::format_rfc3339_seconds(time).to_string();
         }
-        Ok(Self::ApiKey { description, secret_hash: hash_secret(secret.as_bytes()) })
+        let salt = rand::random();
+        let secret =
+            idempotency_key.map_or_else(generate_api_key, |key| derive_api_key(&salt, key));
+        let secret_hash = hash_secret(secret.as_bytes());
+        Ok((
+            Self::ApiKey { description, secret_hash, salt: idempotency_key.and(Some(salt)) },
+            secret,
+        ))
+    }
+
+    /// Returns the secret of this API key, if a request with `idempotency_key` created it.
+    pub fn recover_secret(&self, idempotency_key: &str) -> Option<String> {
+        let Self::ApiKey { secret_hash, salt: Some(salt), .. } = self else { return None };
+        let secret = derive_api_key(salt, idempotency_key);
+        (hash_secret(secret.as_bytes()) == *secret_hash).then_some(secret)
     }
 
     pub fn from_group(mut group: Group) -> Result<Self, ApiError> {

@@ -52,7 +52,7 @@ impl DirectoryIndex {
 
     fn add_to_tables(&mut self, entry: &Arc<DirectoryEntry>) {
         match &**entry {
-            DirectoryEntry::ApiKey { description: key, secret_hash } => {
+            DirectoryEntry::ApiKey { description: key, secret_hash, .. } => {
                 let names = key.person.clone().into_iter().chain([normalize_name(&key.name)]);
                 self.keys_by_name.insert_entry(names, &key.name);
                 let key = IndexedKey { entry: entry.clone(), restriction: OnceLock::new() };
@@ -72,7 +72,7 @@ impl DirectoryIndex {
 
     fn remove_from_tables(&mut self, entry: &DirectoryEntry) {
         match entry {
-            DirectoryEntry::ApiKey { description: key, secret_hash } => {
+            DirectoryEntry::ApiKey { description: key, secret_hash, .. } => {
                 let names = key.person.clone().into_iter().chain([normalize_name(&key.name)]);
                 self.keys_by_name.remove_entry(names, &key.name);
                 self.keys_by_secret.remove(secret_hash);

@@ -6,9 +6,7 @@ use serde::Serialize;
 use serde_json::json;
 use utoipa::ToSchema;
 
-use crate::access::{
-    BUILT_IN_KEY_NAME, DirectoryEntry, DirectoryEntryId, generate_api_key, normalize_name,
-};
+use crate::access::{BUILT_IN_KEY_NAME, DirectoryEntry, DirectoryEntryId, normalize_name};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
@@ -61,26 +59,30 @@ pub(crate) async fn list_api_keys(context: &mut RequestContext, _: Request) -> H
 
 /// Create an API key
 #[utoipa::path(post, path = "/v1/api-keys", request_body = ApiKeyDescription,
+    params(("Idempotency-Key" = Option<String>, Header)),
     responses((status = 200, description = "Every gateway accepts it", body = CreatedApiKey)))]
 pub(crate) async fn create_api_key(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
+    let idempotency_key = context.read_idempotency_key(&request)?;
     let description: ApiKeyDescription = read_json(context, request.into_body()).await?;
     context.set_audit_target(&description);
-    let created = CreatedApiKey { name: description.name.clone(), key: generate_api_key() };
-    let entry = DirectoryEntry::from_api_key(description, &created.key)?;
+    let name = description.name.clone();
+    let (entry, mut key) = DirectoryEntry::create_api_key(description, idempotency_key.as_deref())?;
+    let directory = &context.state.access.directory;
     if let DirectoryEntry::ApiKey { description, .. } = &entry {
-        let directory = &context.state.access.directory;
         directory.read_index(|index| context.caller.check_new_key(index, description))??;
     }
-    if created.name == BUILT_IN_KEY_NAME
-        || !context.state.access.directory.add_entry(entry, context.get_attempt()).await?
-    {
-        let message = format!("an API key with the name {:?} exists", created.name);
+    if name == BUILT_IN_KEY_NAME || !directory.add_entry(entry, context.get_attempt()).await? {
+        let message = format!("an API key with the name {name:?} exists");
         return Err(ApiError::new(ErrorCode::AlreadyExists, message));
     }
-    Ok(respond_with_json(&created))
+    if let Some(idempotency_key) = idempotency_key {
+        // The stored entry may be that of another attempt.
+        key = directory.recover_secret(&name, &idempotency_key).await?;
+    }
+    Ok(respond_with_json(&CreatedApiKey { name, key }))
 }
 
 /// Revoke an API key

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::harness::{
-    ADMIN_KEY, Api, ExpectResponse, read_audit_records, start_single_server, wait_until,
+    ADMIN_KEY, Api, ExpectResponse, TestSystem, read_audit_records, start_single_server, wait_until,
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -194,4 +194,25 @@ async fn audit_log_records_who_did_what_without_secrets() {
     }
     let text = json!(records).to_string();
     assert!([ADMIN_KEY, "sdx_", "confidential"].iter().all(|secret| !text.contains(secret)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retried_key_creation_returns_the_same_secret_until_the_key_is_revoked() {
+    let system = TestSystem::start(1).await;
+    let [first, second] = [system.start_gateway("a").await, system.start_gateway("b").await];
+    let create_key = |api: &Api, idempotency_key: &str, scope: &str| {
+        let request = api.request("POST /v1/api-keys").header("Idempotency-Key", idempotency_key);
+        request.json(&json!({"name": "k", "scope": scope}))
+    };
+    let created = create_key(&first, "1", "read").expect_json().await;
+    assert_eq!(create_key(&second, "1", "read").expect_json().await, created);
+    let secret = created["key"].as_str().unwrap();
+    first.with_key(secret).request("GET /v1/identity").expect_json().await;
+    create_key(&second, "1", "admin").expect_error(409, "idempotency").await;
+    create_key(&second, "2", "read").expect_error(409, "exists").await;
+
+    first.request("DELETE /v1/api-keys/k").expect_json().await;
+    create_key(&second, "1", "read").expect_error(409, "revoked").await;
+    assert_ne!(create_key(&first, "3", "read").expect_json().await, created);
+    create_key(&second, "1", "read").expect_error(409, "revoked").await;
 }

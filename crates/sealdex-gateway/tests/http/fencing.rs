@@ -360,9 +360,8 @@ impl Scenario {
             response = build_attempt(&other, &retry).send().await.unwrap();
         }
         // Without a key, a name that the first attempt has taken or removed is an error. No retry can
-        // return a new key's secret, or authenticate with a revoked token.
-        let is_repeatable =
-            key.is_some() && !["create_api_key", "sign_out"].contains(&self.operation);
+        // authenticate with a revoked token.
+        let is_repeatable = key.is_some() && self.operation != "sign_out";
         let must_succeed = is_repeatable || point.is_multiple_of(2);
         let statuses: &[u16] = if must_succeed { &[200] } else { &[200, 400, 401, 404, 409] };
         assert!(
