@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use sealdex_api::access::SignOnSettings;
-use sealdex_client::{Attempt, Client, SettingsSnapshot};
+use sealdex_client::{Attempt, Client, SettingsSnapshot, Tombstone};
 
 use super::entry::{DirectoryEntry, DirectoryEntryId, Format1Key};
 use super::index::DirectoryIndex;
@@ -17,7 +17,9 @@ use crate::limits::{MAX_DIRECTORY_BYTES, MAX_DIRECTORY_ENTRIES};
 
 const HASHED_BUCKET_COUNT: usize = 1024;
 /// The first byte of a bucket. A JSON list of entries follows; in format 1, a postcard list of keys.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
+/// The layout of format 3, in a directory that a release without tombstones has written to.
+const UPGRADED_FORMAT_VERSION: u8 = 2;
 
 /// The last bucket is the whole table of format 1. It only loses entries.
 static BUCKET_NAMES: LazyLock<Vec<String>> = LazyLock::new(|| {
@@ -39,6 +41,8 @@ pub(super) struct Directory {
     pub version: u64,
     pub index: DirectoryIndex,
     buckets: Vec<Bucket>,
+    /// Whether a bucket has format 1 or 2.
+    is_upgraded: bool,
 }
 
 #[derive(Default)]
@@ -120,6 +124,21 @@ impl DirectoryStore {
         step: &Attempt,
     ) -> Result<bool, ApiError> {
         self.apply_change(&entry.get_id(), Change::Restore(entry.into()), step).await
+    }
+
+    /// Returns the tombstone that stands for all removals of releases without tombstones.
+    pub fn get_unrecorded_tombstone() -> Tombstone {
+        Tombstone::new("unrecorded removals", &())
+    }
+
+    /// Whether a release without tombstones may have removed entries from this directory.
+    pub fn is_upgraded(&self) -> Result<bool, ApiError> {
+        Ok(self.load_directory()?.is_upgraded)
+    }
+
+    /// Whether an entry has `id`, as of the last read barrier.
+    pub fn contains_id(&self, id: &DirectoryEntryId) -> Result<bool, ApiError> {
+        self.read_index(|index| index.entries.contains_key(id))
     }
 
     /// Whether exactly `entry` is stored, as of the last read barrier.
@@ -299,7 +318,8 @@ impl DirectoryStore {
         let entries = Vec::from_iter(
             bucket.entries.iter().filter(|entry| !is_previous(entry)).chain(new_entry),
         );
-        let mut value = vec![FORMAT_VERSION];
+        let format = if directory.is_upgraded { UPGRADED_FORMAT_VERSION } else { FORMAT_VERSION };
+        let mut value = vec![format];
         serde_json::to_writer(&mut value, &entries).expect("entries serialize");
 
         let total_bytes: usize = directory.buckets.iter().map(|bucket| bucket.byte_count).sum();
@@ -324,6 +344,7 @@ impl Directory {
             }
             let Some(setting) = client.get_setting(name)? else { continue };
             let entries = decode_bucket(name, &setting.value)?;
+            self.is_upgraded |= setting.value[0] != FORMAT_VERSION;
             // An unchanged entry keeps its parsed keywords.
             for entry in &entries {
                 match self.index.entries.get_mut(&entry.get_id()) {
@@ -362,7 +383,7 @@ pub(crate) fn list_snapshot_entries(
 
 fn decode_bucket(name: &str, value: &[u8]) -> Result<Vec<Arc<DirectoryEntry>>, ApiError> {
     decode_entries(value).ok_or_else(|| {
-        let message = format!("the setting {name} is not in format 1 or {FORMAT_VERSION}");
+        let message = format!("the setting {name} is not in format 1 to {FORMAT_VERSION}");
         ApiError::new(ErrorCode::Corrupt, message)
     })
 }
@@ -373,7 +394,7 @@ fn decode_entries(value: &[u8]) -> Option<Vec<Arc<DirectoryEntry>>> {
             let keys: Vec<Format1Key> = postcard::from_bytes(keys).ok()?;
             Some(keys.into_iter().map(|key| Arc::new(key.into())).collect())
         }
-        (&FORMAT_VERSION, json) => serde_json::from_slice(json).ok(),
+        (&(UPGRADED_FORMAT_VERSION | FORMAT_VERSION), json) => serde_json::from_slice(json).ok(),
         _ => None,
     }
 }

@@ -4,7 +4,7 @@ use axum::extract::Request;
 use futures::TryStreamExt;
 use sealdex_client::{BodyKind, StoredDocument};
 
-use crate::access::list_snapshot_entries;
+use crate::access::{DirectoryStore, list_snapshot_entries};
 use crate::backup_format::{BackupReader, BackupWriter, Entry, EntryKind, FRAME_BYTES};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -69,7 +69,11 @@ async fn stream_backup(
     let produce = async move |mut writer: BodyWriter| {
         let mut backup = BackupWriter::start(&state.master_key, &mut writer.buffer);
         backup.write_entry(&Entry::Generation(generation), &mut writer.buffer);
-        backup.write_entry(&Entry::Tombstones(settings.list_tombstones()?), &mut writer.buffer);
+        let mut tombstones = settings.list_tombstones()?;
+        if state.access.directory.is_upgraded()? {
+            tombstones.push(DirectoryStore::get_unrecorded_tombstone());
+        }
+        backup.write_entry(&Entry::Tombstones(tombstones), &mut writer.buffer);
         for hold in settings.list_holds()? {
             backup.write_entry(&Entry::Hold(hold), &mut writer.buffer);
         }

@@ -85,7 +85,8 @@ pub(crate) async fn restore_backup(
     result.map_err(|error| error.qualify(has_changes))?;
     let restored = restore.importer.finish().await;
     let restored = restored.map_err(|error| ApiError::from(error).qualify(has_changes))?;
-    let response = RestoreResponse { restored, api_keys: restore.settings.added_key_names };
+    let RestoredSettings { added_key_names: api_keys, warnings, .. } = restore.settings;
+    let response = RestoreResponse { restored, api_keys, warnings };
     context.set_audit_target(&response);
     Ok(respond_with_json(&response))
 }

@@ -8,7 +8,7 @@ use sealdex_api::access::Wall;
 use sealdex_client::{Attempt, Hold, RESTORED_SUFFIX, SetChange, Tombstone};
 use tempfile::SpooledTempFile;
 
-use crate::access::{DirectoryEntry, DirectoryEntryId};
+use crate::access::{DirectoryEntry, DirectoryEntryId, DirectoryStore};
 use crate::backup_format::{Entry, FRAME_BYTES, build_error};
 use crate::context::GatewayState;
 use crate::error::ApiError;
@@ -17,7 +17,8 @@ use crate::error::ApiError;
 pub(super) struct RestoredSettings {
     state: Arc<GatewayState>,
     step: Attempt,
-    tombstones: Vec<Tombstone>,
+    /// `None` for a backup of a release without tombstones.
+    tombstones: Option<Vec<Tombstone>>,
     holds: Vec<Hold>,
     directory_entries: Vec<DirectoryEntry>,
     /// The fingerprints of the added files, in the order of their buckets.
@@ -27,6 +28,7 @@ pub(super) struct RestoredSettings {
     /// Whether anything may have been stored.
     pub has_changes: bool,
     pub added_key_names: Vec<String>,
+    pub warnings: Vec<String>,
 }
 
 impl RestoredSettings {
@@ -36,12 +38,13 @@ impl RestoredSettings {
             bucket_lengths: BTreeMap::new(),
             state,
             step,
-            tombstones: Vec::new(),
+            tombstones: None,
             holds: Vec::new(),
             directory_entries: Vec::new(),
             has_pending_protections: false,
             has_changes: false,
             added_key_names: Vec::new(),
+            warnings: Vec::new(),
         }
     }
 
@@ -49,8 +52,11 @@ impl RestoredSettings {
     /// the backup are installed.
     pub async fn consume_entry(&mut self, entry: Entry) -> Result<Option<Entry>, ApiError> {
         match entry {
-            Entry::Tombstones(tombstones) if tombstones.is_empty() => return Ok(None),
-            Entry::Tombstones(tombstones) => self.tombstones.extend(tombstones),
+            Entry::Tombstones(tombstones) => {
+                self.has_pending_protections |= !tombstones.is_empty();
+                self.tombstones.get_or_insert_default().extend(tombstones);
+                return Ok(None);
+            }
             Entry::LegacyHold(hold) => self.holds.push(hold.into()),
             Entry::Hold(hold) => self.holds.push(hold),
             Entry::ApiKeys(keys) => self.directory_entries.extend(keys.into_iter().map(Into::into)),
@@ -79,8 +85,35 @@ impl RestoredSettings {
     /// Adds the groups, the API keys and the sign-on provider.
     pub async fn install_access(&mut self) -> Result<(), ApiError> {
         let entries = std::mem::take(&mut self.directory_entries);
-        let result = self.install_entries(entries).await;
+        let result = match self.tombstones {
+            Some(_) => self.install_entries(entries).await,
+            None => self.install_legacy_access(entries).await,
+        };
         self.ignore_error_after_retry(result).await
+    }
+
+    /// The release that wrote `entries` may have removed them later without a tombstone. So they
+    /// are installed only if the cluster has no other state of such a release, which may be newer.
+    async fn install_legacy_access(
+        &mut self,
+        entries: Vec<DirectoryEntry>,
+    ) -> Result<(), ApiError> {
+        let (directory, tombstone) =
+            (&self.state.access.directory, DirectoryStore::get_unrecorded_tombstone());
+        if !directory.is_upgraded()? && !self.step.has_tombstone(tombstone)? {
+            self.has_changes = true;
+            self.install_entries(entries).await?;
+            return Ok(self.step.add_tombstones(&[tombstone]).await?);
+        }
+        for id in entries.iter().map(DirectoryEntry::get_id) {
+            if !directory.contains_id(&id)? {
+                self.warnings.push(format!(
+                    "the {id} was not restored, because the release that wrote the backup did not \
+                     record removals; create it again if it is still needed"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Call this once the documents are published, or their files would count as deleted.
@@ -105,7 +138,8 @@ impl RestoredSettings {
         self.has_changes = true;
         let holds = std::mem::take(&mut self.holds);
         // An entry has a tombstone if it was added again, or if its removal was interrupted.
-        let mut tombstones = std::collections::BTreeSet::from_iter(self.tombstones.drain(..));
+        let mut tombstones =
+            std::collections::BTreeSet::from_iter(self.tombstones.iter().flatten().copied());
         let live = self.directory_entries.iter().filter_map(DirectoryEntry::get_tombstone);
         for tombstone in live.chain(holds.iter().map(Hold::get_tombstone)) {
             tombstones.remove(&tombstone);

@@ -91,8 +91,12 @@ impl Fixture {
         }
     }
 
+    pub fn get_path(&self, name: &str) -> std::path::PathBuf {
+        self.directory.path().join(name)
+    }
+
     pub fn read_file(&self, name: &str) -> String {
-        fs::read_to_string(self.directory.path().join(name)).unwrap()
+        fs::read_to_string(self.get_path(name)).unwrap()
     }
 
     pub fn build_command(&self, arguments: &[&str]) -> Command {

@@ -194,3 +194,34 @@ fn first_released_backup_restores_into_a_new_cluster() {
 fn second_released_backup_restores_into_a_new_cluster() {
     check_restore(Release::Second);
 }
+
+#[test]
+fn released_backup_revives_no_key_that_was_revoked_before_the_upgrade() {
+    // The released cluster, and new ones that know of the revocation only from a backup.
+    let mut upgraded_backup = Vec::new();
+    for earlier_files in [&[][..], &["upgraded.backup"], &["base.backup", "cluster.backup"]] {
+        let mut fixture = Fixture::unpack(Release::Second);
+        if !earlier_files.is_empty() {
+            fixture.replace_with_empty_cluster();
+        }
+        fixture.start_processes();
+        fixture.wait_for_gateway();
+        let backup_path = fixture.get_path("upgraded.backup");
+        if earlier_files.is_empty() {
+            fixture.run_command(&["backup", "upgraded.backup"]);
+            upgraded_backup = std::fs::read(backup_path).unwrap();
+        } else {
+            std::fs::write(backup_path, &upgraded_backup).unwrap();
+            fixture.run_command(&[&["restore"], earlier_files].concat());
+        }
+        // A hold stops a restore that would replace a later version.
+        for hold in ["labels", "lower-case-or", "lower-case-not"] {
+            fixture.run_command(&["hold", "release", hold]);
+        }
+        let keys = fixture.run_command(&["api-key", "list"]);
+        let output = fixture.run_command(&["restore", "base.backup"]);
+        assert_eq!(fixture.run_command(&["api-key", "list"]), keys, "{earlier_files:?}");
+        assert!(keys.contains("walled") && !keys.contains("revoked"), "{keys}");
+        assert!(output.contains("API key with the name \"revoked\""), "{output}");
+    }
+}
