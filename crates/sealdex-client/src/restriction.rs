@@ -144,6 +144,12 @@ struct LabelCounts {
 }
 
 impl WallLabels {
+    pub(crate) fn from_labels(labels: &[String]) -> Self {
+        let accented = labels.iter().filter_map(|label| build_accented_term(label));
+        let counts = labels.iter().cloned().chain(accented).map(|label| (label, 1)).collect();
+        Self(Arc::new(RwLock::new(LabelCounts { counts, terms: OnceLock::new() })))
+    }
+
     /// Replaces the keywords of one wall atomically. `None` stands for an absent wall.
     pub fn replace_wall(&self, old: Option<&KeywordSet>, new: Option<&KeywordSet>) {
         let LabelCounts { counts, terms } = &mut *self.0.write();
@@ -163,7 +169,7 @@ impl WallLabels {
     }
 
     /// Whether `index` shows that the documents in `old` have none of the labels that `new` lacks.
-    fn are_certainly_kept(
+    pub(crate) fn are_certainly_kept(
         &self,
         keys: &Keys,
         index: &ResidentIndex,
@@ -180,14 +186,17 @@ impl WallLabels {
         })
     }
 
-    fn find_removed_label(&self, old: &Record, new: &Record) -> Option<String> {
-        let mut labels = Vec::from_iter(iter_label_meanings(old));
-        labels.retain(|label| self.0.read().counts.contains_key(&**label));
-        if labels.is_empty() {
-            return None;
-        }
-        let kept = HashSet::from_iter(iter_label_meanings(new));
-        labels.into_iter().find(|label| !kept.contains(label))
+    /// Returns each label of `old` that has a protected meaning which `new` lacks, and that meaning.
+    pub(crate) fn list_removed_labels(&self, old: &Record, new: &Record) -> Vec<(String, String)> {
+        let kept = std::cell::LazyCell::new(|| HashSet::from_iter(iter_label_meanings(new)));
+        let is_removed = |meaning: &String| {
+            self.0.read().counts.contains_key(meaning) && !kept.contains(meaning)
+        };
+        let find_meaning = |label: &str| {
+            let meaning = list_deniable_labels(label).into_iter().find(is_removed)?;
+            Some((label.to_owned(), meaning))
+        };
+        old.list_labels().into_iter().filter_map(find_meaning).collect()
     }
 }
 
@@ -416,7 +425,7 @@ impl Restriction {
         }
         if let Some(labels) = self.get_protected_labels()
             && let Some((old, new)) = old.zip(new)
-            && let Some(label) = labels.find_removed_label(old, new)
+            && let Some((_, label)) = labels.list_removed_labels(old, new).into_iter().next()
         {
             return Err(Error::ProtectedLabel { id: old.get_id(), label });
         }

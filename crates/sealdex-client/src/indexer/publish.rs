@@ -13,6 +13,7 @@ use sealdex_scheme::keys::{DocumentHash, Purpose};
 use super::Indexer;
 use super::build::BuiltRun;
 use super::import::fence::ImportFence;
+use super::import::label_keeper::LabelKeeper;
 use crate::Result;
 use crate::attempt::proposal::{Maintenance, Reorganization};
 use crate::cluster::{
@@ -37,6 +38,7 @@ pub(crate) struct PendingPublication {
     pub(super) fence: Option<Arc<ImportFence>>,
     /// An import's records in ascending order of hash, for the check of holds.
     pub(super) imported_records: Vec<HashedRecord>,
+    pub(super) label_keeper: Option<LabelKeeper>,
 }
 
 pub(super) enum Replaced {
@@ -55,13 +57,14 @@ impl PendingPublication {
             replaces,
             fence: None,
             imported_records: Vec::new(),
+            label_keeper: None,
         }
     }
 }
 
 impl Indexer {
     /// Commits `pending`. If another publication comes first, only the deletions are recomputed.
-    pub(super) async fn publish_runs(&self, pending: PendingPublication) -> Result<()> {
+    pub(super) async fn publish_runs(&self, mut pending: PendingPublication) -> Result<()> {
         let (mut superseded, mut failure_count) = (HashMap::default(), 0);
         let mut hold_check = ImportHoldCheck::default();
         let mut excludes_conditional_updates = false;
@@ -90,6 +93,9 @@ impl Indexer {
                     }))
                 }
             };
+            if let Some(keeper) = &mut pending.label_keeper {
+                keeper.check_labels(&catalog, &pending.imported_records).await?;
+            }
             let mut required_setting = None;
             if let Some(fence) = &pending.fence {
                 if deletions.iter().any(|(_, ordinals)| !ordinals.is_empty()) {

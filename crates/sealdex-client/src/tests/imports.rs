@@ -185,3 +185,23 @@ async fn publication_of_an_import_session_cannot_commit_without_its_fence() {
     assert!(matches!(result, Err(Error::Internal { .. })), "{result:?}");
     assert!(client.0.cluster.read_state(|state| state.catalog.runs.is_empty()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_keeps_a_label_that_became_protected_while_its_part_was_built() {
+    let (_servers, client) = start_cluster(1).await;
+    let body = Body::Text(format!("lease{}", " ".repeat(1 << 20)));
+    for labels in ["walled other", "restored"] {
+        let mut importer = client.begin_import().await.unwrap();
+        let is_protected = std::sync::Mutex::new(false);
+        importer.keep_labels(move || {
+            let is_protected = std::mem::replace(&mut *is_protected.lock().unwrap(), true);
+            Ok(Vec::from_iter(is_protected.then(|| "walled".into())))
+        });
+        let mut encoded = EncodedDocuments::default();
+        encoded.push(Document { body: body.clone(), ..create_document("a", labels) }).unwrap();
+        importer.add_documents(encoded).await.unwrap();
+        importer.finish().await.unwrap();
+    }
+    assert_eq!(search_ids(&client, "walled restored lease").await, ["a"]);
+    assert!(search_ids(&client, "other").await.is_empty());
+}

@@ -176,7 +176,10 @@ impl State {
                 // No document precedes its protections.
                 self.has_wall = true;
                 self.hold.restore_from_backup();
-                self.documents[index] = Some(get_backup_document(index));
+                // The wall protects the label of the stored version.
+                let mut document = get_backup_document(index);
+                document.has_label |= self.documents[index].is_some_and(|old| old.has_label);
+                self.documents[index] = Some(document);
             }
             Action::Restore(None) => {
                 let parts = action.list_atomic_parts().into_iter();

@@ -73,6 +73,11 @@ impl DirectoryStore {
     /// Returns the latest entries, sorted by ID.
     pub async fn list_entries(&self) -> Result<Vec<DirectoryEntry>, ApiError> {
         self.client.synchronize().await?;
+        self.list_replica_entries()
+    }
+
+    /// Returns the entries as of the last read barrier, sorted by ID.
+    pub fn list_replica_entries(&self) -> Result<Vec<DirectoryEntry>, ApiError> {
         Ok(self.load_directory()?.index.entries.values().map(|entry| (**entry).clone()).collect())
     }
 

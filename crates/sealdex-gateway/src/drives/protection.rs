@@ -44,6 +44,12 @@ impl ProtectedLabels {
         }
     }
 
+    pub fn into_sorted(self) -> Vec<String> {
+        let mut labels = Vec::from_iter(self.0);
+        labels.sort_unstable();
+        labels
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

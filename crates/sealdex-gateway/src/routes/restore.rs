@@ -19,6 +19,7 @@ use super::restored_settings::RestoredSettings;
 use crate::admission::UserShare;
 use crate::backup_format::{BackupReader, Entry, EntryKind, FRAME_BYTES, build_error};
 use crate::context::{GatewayState, RequestContext};
+use crate::drives::ProtectedLabels;
 use crate::endpoint::HandlerResult;
 use crate::error::ApiError;
 use crate::limits::{MAX_CONTENT_UPLOAD_MEMORY_BYTES, MEMORY_PER_FILE_BYTE, MEMORY_PER_TEXT_BYTE};
@@ -68,6 +69,8 @@ pub(crate) async fn restore_backup(
     context.attempt.iter_mut().for_each(Attempt::enable_repeat_detection);
     context.get_attempt().synchronize().await?;
     let importer = context.begin_import().await?;
+    let label_state = state.clone();
+    importer.keep_labels(move || list_protected_labels(&label_state));
     let mut restore = Restore {
         settings: RestoredSettings::new(state.clone(), importer.begin_step(reader.get_backup_id())),
         user: context.get_user_share(),
@@ -89,6 +92,14 @@ pub(crate) async fn restore_backup(
     let response = RestoreResponse { restored, api_keys, warnings };
     context.set_audit_target(&response);
     Ok(respond_with_json(&response))
+}
+
+/// Returns the labels that a wall denies or a hold selects, as of the last read barrier.
+fn list_protected_labels(state: &GatewayState) -> sealdex_client::Result<Vec<String>> {
+    let entries = state.access.directory.list_replica_entries();
+    let entries =
+        entries.map_err(|error| sealdex_client::Error::Corrupt { reason: error.message })?;
+    Ok(ProtectedLabels::new(&entries, &state.client.get_hold_query()?).into_sorted())
 }
 
 impl Restore {

@@ -96,3 +96,37 @@ async fn added_files_are_restored_only_with_their_documents() {
         assert_eq!(&find_files(files).await, files);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_keeps_the_walled_and_held_labels_that_were_added_after_the_backup() {
+    let (_system, admin) = start_single_server().await;
+    let ann = admin.create_key(json!({"name": "ann", "scope": "read"})).await;
+    let create = |id| json!({"id": id, "keywords": ["old"], "text": "lease"});
+    admin
+        .import_lines(["free", "walled", "implied", "accented", "held"].map(create))
+        .expect_json()
+        .await;
+    let backup = admin.request("GET /v1/backup").expect_bytes().await;
+    let wall = json!({"deny": ["client:acme"], "people": ["ann"]});
+    admin.request("PUT /v1/walls/w").json(&wall).expect_json().await;
+    place_hold(&admin, "h", "matter:a").await;
+    for (id, label, text) in [
+        ("free", "client:other", "edited"),
+        ("walled", "client:acme", "edited"),
+        ("implied", "client: acme", "edited"),
+        ("accented", "client:acmé", "edited"),
+        ("held", "matter:a", "lease"),
+    ] {
+        admin.put_document(id, json!({"keywords": [label, "new"], "text": text})).await;
+    }
+    for _ in 0..2 {
+        restore_backup(&admin, &backup).await;
+        assert_eq!(ann.search_ids("lease").await, ["free", "held"]);
+        admin.request("DELETE /v1/documents/held").expect_error(409, "h").await;
+        let documents = admin.export_documents().await;
+        assert_eq!(documents["free"]["keywords"], json!(["old"]));
+        assert_eq!(documents["walled"]["keywords"], json!(["client:acme", "old"]));
+        assert_eq!(documents["accented"]["keywords"], json!(["client:acmé", "old"]));
+        assert_eq!(documents["walled"]["text"], "lease");
+    }
+}

@@ -8,6 +8,7 @@ use rand::seq::SliceRandom;
 use sealdex_protocol::command::Task;
 
 use super::fence::ImportFence;
+use super::label_keeper::LabelKeeper;
 use super::plan::{MAX_SHARED_BYTES, Part, plan_parts};
 use super::spool::Spool;
 use crate::cluster::{ObjectWriter, run_blocking};
@@ -72,7 +73,7 @@ impl Chunk {
         let mut writer = ObjectWriter::new(cluster, session.id);
         let spills = self.read_spills(part, &mut writer).await?;
         let content_uploads = writer.finish_uploads().await?;
-        let (hashes, records) = run_blocking(part.size.record_bytes as usize, move || {
+        let (hashes, mut records) = run_blocking(part.size.record_bytes as usize, move || {
             // The stable sort keeps the last duplicate of an ID in front of the others.
             let mut records = Vec::from_iter(spills.into_iter().flatten().rev());
             records.sort_by_key(|record| record.hash);
@@ -80,6 +81,11 @@ impl Chunk {
             (records.iter().map(|record| record.hash).collect(), records)
         })
         .await?;
+        let source = self.fence.kept_labels.get().cloned();
+        let mut label_keeper = source.map(|source| LabelKeeper::new(cluster.clone(), source));
+        if let Some(keeper) = &mut label_keeper {
+            keeper.add_labels(&*self.indexer.load_latest_catalog().await?, &mut records).await?;
+        }
         let mut pending = self
             .indexer
             .prepare_new_versions(session, hashes, records.clone(), Some(part.depth))
@@ -91,6 +97,7 @@ impl Chunk {
             .other_uploads
             .extend(streamed.filter(|upload| objects.contains(&upload.object)).cloned());
         pending.imported_records = records;
+        pending.label_keeper = label_keeper;
         pending.fence = Some(self.fence.clone());
         self.indexer.publish_runs(pending).await
     }

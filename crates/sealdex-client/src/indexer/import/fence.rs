@@ -17,6 +17,7 @@ use sealdex_protocol::command::{Command, Publication, Rejection, Task};
 use sealdex_protocol::proposal::SettingVersion;
 use serde::{Deserialize, Serialize};
 
+use super::label_keeper::LabelSource;
 use crate::attempt::{Attempt, Guard, RequestDigest};
 use crate::cluster::{Cluster, SessionGuard};
 use crate::settings::{decode_setting, get_setting};
@@ -61,6 +62,8 @@ pub(in crate::indexer) struct ImportFence {
     may_have_published: AtomicBool,
     /// Set if documents without content must not erase content.
     pub(super) content_check: OnceLock<Arc<ContentCheck>>,
+    /// Set if documents keep some labels of the versions that they replace.
+    pub(super) kept_labels: OnceLock<LabelSource>,
 }
 
 impl ImportFence {
@@ -77,6 +80,7 @@ impl ImportFence {
             request_digest: OnceLock::new(),
             may_have_published: AtomicBool::new(false),
             content_check: OnceLock::new(),
+            kept_labels: OnceLock::new(),
         })
     }
 

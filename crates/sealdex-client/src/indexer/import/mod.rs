@@ -2,6 +2,7 @@
 
 mod chunk;
 pub(super) mod fence;
+pub(super) mod label_keeper;
 mod plan;
 mod spool;
 
@@ -111,6 +112,15 @@ impl Importer {
     /// Makes a publication fail if a document without content would replace one that `check` finds.
     pub fn protect_content(&self, check: Arc<crate::ContentCheck>) {
         _ = self.fence.content_check.set(check);
+    }
+
+    /// Makes each document keep those labels of the version that it replaces which `list_labels`
+    /// returns, in ascending order. It is called after a read barrier, before each publication.
+    pub fn keep_labels(
+        &self,
+        list_labels: impl Fn() -> Result<Vec<String>> + Send + Sync + 'static,
+    ) {
+        _ = self.fence.kept_labels.set(Arc::new(list_labels));
     }
 
     /// Adds `documents`. If the spool is full, this publishes all documents so far.

@@ -1,0 +1,107 @@
+//! Carries protected labels from the stored versions to the imported records that replace them.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use sealdex_protocol::RunId;
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_transport::Lane;
+
+use crate::cluster::{Cluster, run_concurrently};
+use crate::snapshot::{CatalogView, HashedRecord, find_ordinals};
+use crate::{Error, Result, WallLabels};
+
+const MAX_CONCURRENT_READS: usize = 64;
+
+/// Returns the protected labels in ascending order, as of the last read barrier.
+pub(super) type LabelSource = Arc<dyn Fn() -> Result<Vec<String>> + Send + Sync>;
+
+/// Serves one publication. Only runs matter, because the tail overrides every run.
+pub(in crate::indexer) struct LabelKeeper {
+    cluster: Arc<Cluster>,
+    source: LabelSource,
+    labels: Vec<String>,
+    /// The runs that were compared with the records under `labels`.
+    checked_runs: HashSet<RunId>,
+}
+
+impl LabelKeeper {
+    pub(super) fn new(cluster: Arc<Cluster>, source: LabelSource) -> Self {
+        Self { cluster, source, labels: Vec::new(), checked_runs: HashSet::default() }
+    }
+
+    /// Adds to the ascending `records` the protected labels of their versions in `catalog`.
+    pub(super) async fn add_labels(
+        &mut self,
+        catalog: &CatalogView,
+        records: &mut [HashedRecord],
+    ) -> Result<()> {
+        for (index, mut labels) in self.find_missing_labels(catalog, records).await? {
+            let record = &mut records[index].record;
+            labels.extend(record.list_labels().into_iter().map(str::to_owned));
+            *record = record.replace_labels(&labels)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if a version has gained a protected label since [`Self::add_labels`], so that the
+    /// part is built again. `catalog` must have the version that the publication expects.
+    pub async fn check_labels(
+        &mut self,
+        catalog: &CatalogView,
+        records: &[HashedRecord],
+    ) -> Result<()> {
+        match self.find_missing_labels(catalog, records).await?.is_empty() {
+            true => Ok(()),
+            false => Err(Error::Unavailable {
+                reason: "a document gained a protected label while it was being replaced".into(),
+            }),
+        }
+    }
+
+    /// Returns the index of each record that lacks protected labels, with those labels.
+    async fn find_missing_labels(
+        &mut self,
+        catalog: &CatalogView,
+        records: &[HashedRecord],
+    ) -> Result<Vec<(usize, Vec<String>)>> {
+        let (cluster, labels) = (&self.cluster, (self.source)()?);
+        if labels != self.labels {
+            self.labels = labels;
+            self.checked_runs.clear();
+        }
+        let runs =
+            Vec::from_iter(catalog.runs.iter().filter(|run| self.checked_runs.insert(run.run.id)));
+        if self.labels.is_empty() || runs.is_empty() {
+            return Ok(Vec::new());
+        }
+        let protected = &WallLabels::from_labels(&self.labels);
+        let hashes = Arc::new(Vec::from_iter(records.iter().map(|record| record.hash)));
+        let mut missing = Vec::new();
+        for (run, versions) in runs.iter().zip(find_ordinals(cluster, &runs, &hashes).await?) {
+            let mut reads = Vec::new();
+            for (hash, ordinal) in versions {
+                tokio::task::coop::consume_budget().await;
+                let index = hashes.binary_search(&hash).expect("it is one of the hashes");
+                let new = &records[index].record;
+                let are_kept = |resident| {
+                    let old = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
+                    protected.are_certainly_kept(&cluster.keys, resident, &old, new)
+                };
+                if run.deleted.contains(ordinal as usize)
+                    || run.get_resident_index().is_some_and(are_kept)
+                {
+                    continue;
+                }
+                reads.push(async move {
+                    let old = run.read_record(cluster, ordinal, Lane::Bulk).await?;
+                    let removed = protected.list_removed_labels(&old, new).into_iter();
+                    Ok((index, Vec::from_iter(removed.map(|(label, _)| label))))
+                });
+            }
+            let results = run_concurrently(MAX_CONCURRENT_READS, reads).await?;
+            missing.extend(results.into_iter().filter(|(_, labels)| !labels.is_empty()));
+        }
+        Ok(missing)
+    }
+}
