@@ -125,8 +125,8 @@ async fn restore_keeps_the_walled_and_held_labels_that_were_added_after_the_back
         admin.request("DELETE /v1/documents/held").expect_error(409, "h").await;
         let documents = admin.export_documents().await;
         assert_eq!(documents["free"]["keywords"], json!(["old"]));
-        assert_eq!(documents["walled"]["keywords"], json!(["client:acme", "old"]));
-        assert_eq!(documents["accented"]["keywords"], json!(["client:acmé", "old"]));
+        assert_eq!(documents["walled"]["keywords"], json!(["old", "client:acme"]));
+        assert_eq!(documents["accented"]["keywords"], json!(["old", "client:acmé"]));
         assert_eq!(documents["walled"]["text"], "lease");
     }
 }

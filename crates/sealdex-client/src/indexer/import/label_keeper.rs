@@ -36,10 +36,10 @@ impl LabelKeeper {
         catalog: &CatalogView,
         records: &mut [HashedRecord],
     ) -> Result<()> {
-        for (index, mut labels) in self.find_missing_labels(catalog, records).await? {
+        for (index, missing) in self.find_missing_labels(catalog, records).await? {
             let record = &mut records[index].record;
-            labels.extend(record.list_labels().into_iter().map(str::to_owned));
-            *record = record.replace_labels(&labels)?;
+            let labels = record.list_labels().into_iter().map(str::to_owned).chain(missing);
+            *record = record.replace_labels(&Vec::from_iter(labels))?;
         }
         Ok(())
     }
