@@ -1,8 +1,8 @@
 //! Sets of the ordinals of one run. A typical search has a few in each run, and allocates nothing.
 
+use fearless_simd::{Level, dispatch};
 use fixedbitset::{Block, FixedBitSet};
 use rayon::iter::Either;
-
 use smallvec::SmallVec;
 
 /// From one document in this many, filling a bitmap takes less time than sorting the ordinals.
@@ -26,6 +26,12 @@ pub struct OrdinalUnion {
     document_count: u32,
     /// If it is sparse, it is not sorted yet.
     set: OrdinalSet,
+}
+
+/// Runs `work`, which must be inlined, with the widest vector instructions of this processor.
+#[inline(always)]
+pub(crate) fn run_vectorized<T>(work: impl FnOnce() -> T) -> T {
+    dispatch!(Level::new(), _ => work())
 }
 
 impl Default for OrdinalSet {
@@ -59,7 +65,10 @@ impl OrdinalSet {
     pub fn count_ordinals(&self) -> usize {
         match self {
             Self::Sparse(ordinals) => ordinals.len(),
-            Self::Dense(bits) => bits.count_ones(..),
+            Self::Dense(bits) => run_vectorized(
+                #[inline(always)]
+                || bits.as_slice().iter().fold(0, |sum, block| sum + block.count_ones() as usize),
+            ),
         }
     }
 
@@ -162,7 +171,7 @@ impl OrdinalSet {
                 let dense = std::mem::replace(self, other.clone());
                 self.intersect_with(&dense);
             }
-            (Self::Sparse(_), _) => self.retain_ordinals(|ordinal| other.contains(ordinal)),
+            (Self::Sparse(_), _) => self.retain_by_membership(other, true),
         }
     }
 
@@ -174,7 +183,24 @@ impl OrdinalSet {
             (Self::Dense(bits), Self::Sparse(ordinals)) => {
                 ordinals.iter().for_each(|&ordinal| bits.remove(ordinal as usize));
             }
-            (set, _) => set.retain_ordinals(|ordinal| !other.contains(ordinal)),
+            (set, _) => set.retain_by_membership(other, false),
+        }
+    }
+
+    /// Keeps the ordinals for which being in `other` equals `is_member`.
+    fn retain_by_membership(&mut self, other: &Self, is_member: bool) {
+        match other {
+            Self::Sparse(ordinals) if !self.is_smaller_than(ordinals.len()) => {
+                let mut later = ordinals.iter().copied();
+                let mut next = later.next().unwrap_or(u32::MAX);
+                self.retain_ordinals(|ordinal| {
+                    while next < ordinal {
+                        next = later.next().unwrap_or(u32::MAX);
+                    }
+                    (next == ordinal) == is_member
+                });
+            }
+            _ => self.retain_ordinals(|ordinal| other.contains(ordinal) == is_member),
         }
     }
 
@@ -183,7 +209,14 @@ impl OrdinalSet {
     pub fn remove_bits(&mut self, removed: &FixedBitSet) {
         match self {
             Self::Sparse(_) => self.retain_ordinals(|ordinal| !removed.contains(ordinal as usize)),
-            Self::Dense(bits) => bits.difference_with(removed),
+            Self::Dense(bits) => run_vectorized(
+                #[inline(always)]
+                || {
+                    for (block, removed) in bits.as_mut_slice().iter_mut().zip(removed.as_slice()) {
+                        *block &= !removed;
+                    }
+                },
+            ),
         }
     }
 }

@@ -2,15 +2,15 @@
 
 use std::cmp::Reverse;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use super::field::{KeywordList, LabelField, get_field_name};
+use super::field::{KeywordList, LabelField, SECTION_COUNT, get_field_name};
 use super::list::ResidentList;
 use super::samples::KeywordSamples;
 
 /// The label fields of a run take at most this many bytes for each document, plus the constant.
-const FIELD_BYTES_PER_DOCUMENT: usize = 16;
+const FIELD_BYTES_PER_DOCUMENT: usize = 24;
 const FIELD_BYTES_PER_RUN: usize = 256 << 10;
 /// The most field names in an index. With more, no field is known to be absent.
 const MAX_NAMED_FIELDS: usize = 256;
@@ -32,7 +32,7 @@ pub(super) struct Directory<'a> {
     pub data_bytes: u32,
 }
 
-type FieldSections = [[u32; 2]; 3];
+type FieldSections = [[u32; 2]; SECTION_COUNT];
 
 /// Encodes the index of a run with the keywords `lists`, of which the first `resident_count` keep
 /// their lists.
@@ -47,7 +47,8 @@ pub fn encode_resident_index<'a>(
         ResidentList::encode(list.ordinals, document_count, &mut data);
         (list.digest.0, list.ordinals.len() as u32, offset)
     });
-    let resident_lists = resident_lists.collect();
+    let resident_lists = Vec::from_iter(resident_lists);
+    let resident_digests = HashSet::from_iter(resident_lists.iter().map(|&(digest, ..)| digest));
     let mut append_section = |section: Vec<u8>| {
         data.extend_from_slice(&section);
         [data.len() - section.len(), data.len()].map(|offset| offset as u32)
@@ -58,7 +59,9 @@ pub fn encode_resident_index<'a>(
     let mut free_bytes = FIELD_BYTES_PER_RUN + FIELD_BYTES_PER_DOCUMENT * document_count as usize;
     let mut encode_field = |labels: &[KeywordList]| {
         free_bytes.checked_sub(LabelField::count_min_bytes(labels.len(), document_count))?;
-        let sections = LabelField::encode(labels, document_count);
+        let resident_count =
+            labels.partition_point(|label| resident_digests.contains(&label.digest.0));
+        let sections = LabelField::encode(labels, resident_count, document_count);
         free_bytes = free_bytes.checked_sub(sections.iter().map(Vec::len).sum())?;
         Some(sections.map(&mut append_section))
     };

@@ -1,4 +1,4 @@
-//! A label field, such as `client`: an array from each ordinal to its label.
+//! A label field, such as `client`: an array from each ordinal to its label, and its inverse.
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
@@ -40,7 +40,15 @@ pub(crate) struct LabelField {
     entry_bytes: usize,
     /// The ascending ordinal and entry of each label of the documents that have several.
     side_list: Bytes,
+    /// The index in `members` of each slot's first ordinal, then their number.
+    member_starts: Bytes,
+    /// The ascending ordinals of each label that has no resident list.
+    members: Bytes,
 }
+
+/// The number of byte strings in the encoding of a field.
+pub(super) const SECTION_COUNT: usize = 5;
+const ORDINAL_BYTES: usize = 3;
 
 const SEVERAL_LABELS: usize = 1;
 const FIRST_SLOT_ENTRY: usize = 2;
@@ -73,13 +81,22 @@ impl LabelField {
         slot_count * DIGEST_BYTES + count_entry_bytes(slot_count) * document_count as usize
     }
 
-    /// Returns the sections that [`Self::open`] takes.
-    pub fn encode(labels: &[KeywordList], document_count: u32) -> [Vec<u8>; 3] {
+    /// Returns the sections that [`Self::open`] takes. The first `resident_count` of `labels` have
+    /// resident lists.
+    pub fn encode(
+        labels: &[KeywordList],
+        resident_count: usize,
+        document_count: u32,
+    ) -> [Vec<u8>; SECTION_COUNT] {
         let mut slots = vec![UNUSED_SLOT; count_slots(labels.len())];
         let mut entries = vec![0; document_count as usize];
         let mut side_list = Vec::new();
-        for label in labels {
+        let mut members_by_slot = vec![&[][..]; slots.len()];
+        for (rank, label) in labels.iter().enumerate() {
             let (Ok(slot) | Err(slot)) = find_slot(&slots, label.digest);
+            if rank >= resident_count {
+                members_by_slot[slot] = label.ordinals;
+            }
             slots[slot] = label.digest.0;
             let new_entry = (slot + FIRST_SLOT_ENTRY) as u32;
             for &ordinal in label.ordinals {
@@ -93,6 +110,16 @@ impl LabelField {
         }
         side_list.sort_unstable();
         let entry_bytes = count_entry_bytes(slots.len());
+        let mut members = Vec::new();
+        let mut member_starts = vec![0; size_of::<u32>()];
+        for ordinals in members_by_slot {
+            members.extend(
+                ordinals
+                    .iter()
+                    .flat_map(|ordinal| ordinal.to_le_bytes().into_iter().take(ORDINAL_BYTES)),
+            );
+            member_starts.extend(((members.len() / ORDINAL_BYTES) as u32).to_le_bytes());
+        }
         [
             slots.into_flattened(),
             entries
@@ -100,16 +127,33 @@ impl LabelField {
                 .flat_map(|entry| entry.to_le_bytes().into_iter().take(entry_bytes))
                 .collect(),
             side_list.into_iter().flatten().flat_map(u32::to_le_bytes).collect(),
+            member_starts,
+            members,
         ]
     }
 
-    pub fn open([slots, entries, side_list]: [Bytes; 3]) -> Self {
+    pub fn open(
+        [slots, entries, side_list, member_starts, members]: [Bytes; SECTION_COUNT],
+    ) -> Self {
         Self {
             entry_bytes: count_entry_bytes(slots.len() / DIGEST_BYTES),
             slots,
             entries,
             side_list,
+            member_starts,
+            members,
         }
+    }
+
+    /// Iterates over the documents with `label`, unless that has a resident list.
+    #[inline]
+    pub fn iter_members(&self, label: KeywordDigest) -> impl ExactSizeIterator<Item = u32> {
+        let starts = self.member_starts.as_chunks().0;
+        let get_start = |slot: usize| u32::from_le_bytes(starts[slot]) as usize;
+        let slot = find_slot(self.slots.as_chunks().0, label);
+        let range = slot.map_or(0..0, |slot| get_start(slot)..get_start(slot + 1));
+        let members = &self.members.as_chunks::<ORDINAL_BYTES>().0[range];
+        members.iter().map(|&ordinal| decode_integer(ordinal) as u32)
     }
 
     /// Keeps the ordinals of `set` for which having any of `labels` equals `is_labeled`. `labels`

@@ -95,6 +95,12 @@ impl ResidentIndex {
         self.samples.is_none() || self.lists.contains_key(&keyword.to_integer())
     }
 
+    /// Returns the number of documents in the resident list of `keyword`, or 0.
+    #[inline]
+    pub(crate) fn count_listed_documents(&self, keyword: KeywordDigest) -> usize {
+        self.lists.get(&keyword.to_integer()).map_or(0, |&(length, _)| length as usize)
+    }
+
     /// Returns the list of `keyword`, if it is resident and not empty.
     #[inline]
     pub(crate) fn get_list(&self, keyword: KeywordDigest) -> Option<ResidentList<'_>> {

@@ -2,9 +2,10 @@
 
 use bitpacking::{BitPacker, BitPacker4x};
 use bytemuck::cast_slice_mut;
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, i32x8, i32x16};
 use fixedbitset::FixedBitSet;
 use smallvec::smallvec;
-use wide::i32x4;
 
 use crate::ordinals::{OrdinalSet, Ordinals};
 
@@ -99,17 +100,25 @@ impl<'a> ResidentList<'a> {
 
     /// Removes the ordinals of `set` that are not in the list.
     pub fn retain_members(self, set: &mut OrdinalSet) {
+        dispatch!(Level::new(), simd => self.retain_with_vectors(simd, set));
+    }
+
+    #[inline(always)]
+    fn retain_with_vectors(self, simd: impl Simd, set: &mut OrdinalSet) {
         match (self, &mut *set) {
             (Self::Bitmap(bytes), OrdinalSet::Dense(bits)) => {
                 let own_bytes: &mut [u8] = cast_slice_mut(bits.as_mut_slice());
-                own_bytes.iter_mut().zip(bytes).for_each(|(byte, members)| *byte &= members);
+                for (byte, members) in own_bytes.iter_mut().zip(bytes) {
+                    *byte &= members;
+                }
             }
-            (Self::Bitmap(bytes), OrdinalSet::Sparse(_)) => {
-                set.retain_ordinals(|ordinal| {
-                    bytes[ordinal as usize / 8] >> (ordinal % 8) & 1 == 1
-                });
+            (Self::Bitmap(bytes), OrdinalSet::Sparse(_)) => set.retain_ordinals(
+                #[inline(always)]
+                |ordinal| bytes[ordinal as usize / 8] >> (ordinal % 8) & 1 == 1,
+            ),
+            (Self::Blocks(blocks), OrdinalSet::Sparse(ordinals)) => {
+                blocks.retain_members(simd, ordinals);
             }
-            (Self::Blocks(blocks), OrdinalSet::Sparse(ordinals)) => blocks.retain_members(ordinals),
             (Self::Blocks(_), OrdinalSet::Dense(bits)) => {
                 let mut members = self.decode_ordinals(bits.len() as u32);
                 members.intersect_with(set);
@@ -137,9 +146,10 @@ impl Blocks<'_> {
     }
 
     /// Decodes only the blocks that cover one of the ascending `candidates`.
-    fn retain_members(&self, candidates: &mut Ordinals) {
+    #[inline(always)]
+    fn retain_members(&self, simd: impl Simd, candidates: &mut Ordinals) {
         let ordinals = &mut candidates[..];
-        let mut groups = [[i32x4::ZERO; GROUP_LENGTH / 4]; BLOCK_LENGTH / GROUP_LENGTH];
+        let mut groups = [[0_i32; GROUP_LENGTH]; BLOCK_LENGTH / GROUP_LENGTH];
         let mut block_index = 0;
         let mut tested_count = 0;
         let mut kept_count = 0;
@@ -155,15 +165,11 @@ impl Blocks<'_> {
             self.decode_block(block_index, block);
             block_index += 1;
             let last = block[BLOCK_LENGTH - 1];
-            let group_ends: [u32; 8] =
-                std::array::from_fn(|group| block[(group + 1) * GROUP_LENGTH - 1]);
-            let group_ends: [i32x4; 2] = bytemuck::cast(group_ends);
+            let group_ends = i32x8::load_array(simd, groups.map(|group| group[GROUP_LENGTH - 1]));
             while let Some(&ordinal) = ordinals.get(tested_count).filter(|&&next| next <= last) {
-                let lanes = i32x4::splat(ordinal as i32);
-                let [low, high] = group_ends.map(|ends| ends.simd_lt(lanes).to_bitmask());
-                let group = &groups[(low | high << 4).trailing_ones() as usize % groups.len()];
-                let hits = group.iter().fold(i32x4::ZERO, |hits, part| hits | part.simd_eq(lanes));
-                if hits.any() {
+                let earlier_groups = group_ends.simd_lt(ordinal as i32).to_bitmask();
+                let group = &groups[earlier_groups.trailing_ones() as usize % groups.len()];
+                if i32x16::load_array_ref(simd, group).simd_eq(ordinal as i32).any_true() {
                     ordinals[kept_count] = ordinal;
                     kept_count += 1;
                 }

@@ -11,6 +11,6 @@ mod samples;
 
 pub use self::encode::encode_resident_index;
 pub use self::field::KeywordList;
-pub(crate) use self::field::{FieldName, get_field_name};
+pub(crate) use self::field::{FieldName, LabelField, get_field_name};
 pub(crate) use self::index::FieldCoverage;
 pub use self::index::ResidentIndex;

@@ -4,13 +4,16 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::keys::{Keys, KeywordDigest};
 use crate::ordinals::{OrdinalSet, OrdinalUnion};
-use crate::resident::{FieldCoverage, FieldName, ResidentIndex, get_field_name};
+use crate::resident::{FieldCoverage, FieldName, LabelField, ResidentIndex, get_field_name};
 
 /// More labels of one field are listed from its array, which costs less than a scan of each.
 const MAX_SCANNED_LABELS: usize = 32;
 
 /// Fewer ordinals are tested for a resident label in its array, which costs less than a block each.
 const MIN_LIST_TESTS: usize = 32;
+
+/// With fewer ordinals for each label, testing them costs less than locating the labels' documents.
+const MIN_ORDINALS_PER_LISTED_LABEL: usize = 16;
 
 /// Matches a document that has any of some keywords: labels of one field, or keywords of none.
 #[derive(Clone, Debug)]
@@ -128,12 +131,24 @@ impl Terms {
 
     /// Returns the matches, given the `fetched` documents of the remote keywords.
     pub(super) fn list_matches(&self, index: &ResidentIndex, fetched: &[u32]) -> OrdinalSet {
-        let document_count = index.document_count();
         if self.is_listed_from_array(index) {
-            let mut matches = OrdinalSet::from_all_documents(document_count);
-            self.retain_ordinals(index, fetched, &mut matches, true);
-            return matches;
+            return match self.get_field(index) {
+                Some(FieldCoverage::Array(field)) => self.list_labeled(index, field),
+                _ => OrdinalSet::default(),
+            };
         }
+        self.unite_lists(index, fetched)
+    }
+
+    /// Returns the documents of `field` with any of the labels.
+    fn list_labeled(&self, index: &ResidentIndex, field: &LabelField) -> OrdinalSet {
+        let members = self.digests.iter().flat_map(|&digest| field.iter_members(digest));
+        self.unite_lists(index, &Vec::from_iter(members))
+    }
+
+    /// Returns the union of `ordinals` and the resident lists.
+    fn unite_lists(&self, index: &ResidentIndex, ordinals: &[u32]) -> OrdinalSet {
+        let document_count = index.document_count();
         let mut union = OrdinalUnion::new(document_count);
         for list in self.digests.iter().filter_map(|&digest| index.get_list(digest)) {
             let members = list.decode_ordinals(document_count);
@@ -142,8 +157,17 @@ impl Terms {
             }
             union.add_set(&members);
         }
-        union.add_ordinals(fetched);
+        union.add_ordinals(ordinals);
         union.into_set()
+    }
+
+    /// Whether listing the documents of `field` with the labels costs less than testing `set`.
+    fn is_rarer_than(&self, index: &ResidentIndex, field: &LabelField, set: &OrdinalSet) -> bool {
+        let count_documents =
+            |&digest| index.count_listed_documents(digest) + field.iter_members(digest).len();
+        let set_count = set.count_ordinals();
+        set_count >= MIN_ORDINALS_PER_LISTED_LABEL * self.digests.len()
+            && self.digests.iter().map(count_documents).sum::<usize>() < set_count
     }
 
     /// Keeps the ordinals of `set` for which matching equals `is_match`, given those `fetched` of
@@ -163,24 +187,28 @@ impl Terms {
         {
             return list.retain_members(set);
         }
-        let mut matches = OrdinalUnion::new(index.document_count());
-        match self.get_field(index) {
+        let matches = match self.get_field(index) {
+            Some(FieldCoverage::Array(field)) if self.is_rarer_than(index, field, set) => {
+                self.list_labeled(index, field)
+            }
             Some(FieldCoverage::Array(field)) => {
                 return field.retain_ordinals(set, &self.digests, is_match);
             }
-            Some(FieldCoverage::Absent) => {}
+            Some(FieldCoverage::Absent) => OrdinalSet::default(),
             None => {
+                let mut matches = OrdinalUnion::new(index.document_count());
                 matches.add_ordinals(fetched);
                 for list in self.digests.iter().filter_map(|&digest| index.get_list(digest)) {
                     let mut members = set.clone();
                     list.retain_members(&mut members);
                     matches.add_set(&members);
                 }
+                matches.into_set()
             }
-        }
+        };
         match is_match {
-            true => set.intersect_with(&matches.into_set()),
-            false => set.remove_set(&matches.into_set()),
+            true => set.intersect_with(&matches),
+            false => set.remove_set(&matches),
         }
     }
 

@@ -19,6 +19,8 @@ pub(super) struct Summary {
     pub overflow_bytes: usize,
     /// The offset of the text lists' directory in the resident index.
     pub text_directory_start: usize,
+    /// The size of the resident index without its padding.
+    pub unpadded_resident_bytes: usize,
 }
 
 /// The padded sizes of a file. [`Header`] describes them.

@@ -98,13 +98,20 @@ pub fn build_segment(
     let mut file = vec![0; layout.get_file_length()];
     text_lists.write_blocks(text_ciphers, &mut file[layout.text_blocks.clone()]);
     cross_tags.write_buckets(ciphers, &mut file[layout.cross_tags.clone()]);
+    let unpadded_resident_bytes = resident.len();
     resident.resize(dimensions.resident_bytes as usize, 0);
     encrypt_parts(keys, &segment_id, &resident, &mut file[layout.attachment.clone()]);
     drop(resident);
     heap::write_lists(ciphers, &index, &classes, &list_lengths, &layout, &mut file);
     drop((classes, index));
 
-    let summary = Summary { document_count, dimensions, overflow_bytes, text_directory_start };
+    let summary = Summary {
+        document_count,
+        dimensions,
+        overflow_bytes,
+        text_directory_start,
+        unpadded_resident_bytes,
+    };
     file[..layout.summary.start].copy_from_slice(&header.encode());
     file[layout.summary].copy_from_slice(&summary.encrypt(keys, &segment_id));
     convert_to_blocks(&mut file);

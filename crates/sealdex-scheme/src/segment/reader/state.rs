@@ -41,19 +41,20 @@ impl SegmentReader {
         TextIndex::open(keys, &self.segment_id, &resident[self.summary.text_directory_start..])
     }
 
-    /// Returns the size of the segment's resident index, padding included.
+    /// Returns the size of the segment's resident index, without its padding.
     pub fn count_resident_bytes(&self) -> usize {
-        self.summary.dimensions.resident_bytes as usize
+        self.summary.unpadded_resident_bytes
     }
 
-    /// Returns the number of parts whose concatenation is the resident index.
+    /// Returns the number of parts whose concatenation is the resident index. A client must read
+    /// those that hold only padding too, or servers would learn the size.
     pub fn count_resident_parts(&self) -> usize {
-        self.count_resident_bytes().div_ceil(PART_BYTES)
+        (self.summary.dimensions.resident_bytes as usize).div_ceil(PART_BYTES)
     }
 
     /// Returns the request for the part of the resident index at `part_index`.
     pub fn create_resident_request(&self, part_index: usize) -> Vec<u8> {
-        let range = locate_part(self.count_resident_bytes(), part_index);
+        let range = locate_part(self.summary.dimensions.resident_bytes as usize, part_index);
         let mut request = vec![opcode::READ];
         write_varint(range.start as u32, &mut request);
         write_varint(range.len() as u32, &mut request);
@@ -67,6 +68,8 @@ impl SegmentReader {
         part_index: usize,
         reply: &[u8],
     ) -> Result<Vec<u8>, SchemeError> {
-        Ok(decrypt_part(keys, &self.segment_id, part_index, reply)?)
+        let mut part = decrypt_part(keys, &self.segment_id, part_index, reply)?;
+        part.truncate(self.count_resident_bytes().saturating_sub(part_index * PART_BYTES));
+        Ok(part)
     }
 }
