@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::HashMap;
 use futures::future::try_join;
+use itertools::Itertools;
 use sealdex_protocol::catalog::Catalog;
 use sealdex_protocol::{RunId, Shard};
 use sealdex_scheme::keys::{KeywordDigest, Purpose};
@@ -31,6 +32,8 @@ pub(crate) struct CatalogView {
     pub shard_order: Vec<usize>,
     /// The runs from which counts are estimated.
     sample_indexes: Vec<usize>,
+    /// The runs with a segment and at least half of the documents of the largest.
+    large_indexes: Vec<usize>,
     is_loaded: AtomicBool,
     run_indexes: HashMap<RunId, usize>,
 }
@@ -68,6 +71,10 @@ impl CatalogView {
             run.has_segment()
                 && run.shard.prefix >> run.shard.depth.saturating_sub(SAMPLE_DEPTH) == 0
         }));
+        let max_document_count = runs.iter().map(|run| run.descriptor.document_count).max();
+        let large_indexes = Vec::from_iter(runs.iter().positions(|run| {
+            run.run.has_segment() && Some(2 * run.descriptor.document_count) >= max_document_count
+        }));
         let mut shard_order = Vec::from_iter(0..runs.len());
         shard_order.sort_by_key(|&index| {
             let Shard { depth, prefix } = source.runs[index].shard;
@@ -80,6 +87,7 @@ impl CatalogView {
             stored_document_count,
             leaf_depth,
             sample_indexes,
+            large_indexes,
             is_loaded,
             run_indexes,
         };
@@ -105,6 +113,13 @@ impl CatalogView {
                 << run.run.shard.depth.min(SAMPLE_DEPTH)
         })
         .sum()
+    }
+
+    /// Whether any large run, which must be loaded, leaves the list of `keyword` to servers. Small
+    /// runs do not count, because the commonest keywords of one may be unusual.
+    pub fn is_remote_in_large_run(&self, keyword: KeywordDigest) -> bool {
+        let mut runs = self.large_indexes.iter().map(|&index| &self.runs[index]);
+        runs.any(|run| !run.get_index().resident.is_resident(keyword))
     }
 
     pub fn get_run_index(&self, run: RunId) -> Option<usize> {

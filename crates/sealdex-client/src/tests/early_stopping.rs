@@ -41,17 +41,6 @@ async fn import_texts(client: &Client, count: usize, get_text: impl Fn(usize) ->
     import_documents(client, documents.collect()).await;
 }
 
-/// Merges all runs into those at `depth`, and waits until searches use them.
-async fn merge_runs(client: &Client, depth: u8) {
-    client.0.indexer.merge_runs(&plan_full_merge(client, depth).await).await.unwrap();
-    let version = client.0.indexer.load_latest_catalog().await.unwrap().source.version;
-    wait_until(async || {
-        search_ids(client, "absent").await;
-        client.0.snapshots.get_cached_catalog().source.version == version
-    })
-    .await;
-}
-
 /// Returns in page order the IDs of the documents whose numbers are multiples of `divisor`.
 fn list_multiples(client: &Client, count: usize, divisor: usize) -> Vec<String> {
     let mut ids = Vec::from_iter((0..count).step_by(divisor).map(|number| format!("d{number}")));
@@ -154,4 +143,27 @@ async fn page_reads_a_part_of_long_lists_and_a_count_ignores_deletions_and_walls
     let mut expected = list_multiples(&client, DOCUMENT_COUNT, 6);
     expected.retain(|id| id.len() == "d1000".len());
     assert_eq!(fetch_page(&client, &mut request).await, expected[..100]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn counted_pages_are_exact_with_runs_at_several_depths() {
+    const DOCUMENT_COUNT: usize = 400;
+    let (_servers, client) = start_cluster(1).await;
+    let mut documents = create_corpus(DOCUMENT_COUNT);
+    let unmerged = documents.split_off(DOCUMENT_COUNT - 60);
+    import_documents(&client, documents).await;
+    merge_runs(&client, 3).await;
+    import_documents(&client, unmerged).await;
+    let expected = list_multiples(&client, DOCUMENT_COUNT, 2);
+    for limit in [1, 7, 21, 60] {
+        let mut request = SearchRequest { limit: Some(limit), ..create_search("half0") };
+        for page in expected.chunks(limit) {
+            assert_eq!(
+                client.search(request.clone()).await.unwrap().count(),
+                expected.len() as u64
+            );
+            assert_eq!(fetch_page(&client, &mut request).await, page);
+        }
+        assert_eq!(request.cursor, None);
+    }
 }

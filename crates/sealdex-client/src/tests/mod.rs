@@ -13,6 +13,7 @@ mod lying_replicas;
 mod memory_runs;
 mod model;
 mod preconditions;
+mod probes;
 mod purges;
 mod queries;
 mod races;
@@ -95,6 +96,17 @@ async fn finish_import(mut importer: Importer, documents: Vec<Document>) {
     documents.into_iter().for_each(|document| encoded.push(document).unwrap());
     importer.add_documents(encoded).await.unwrap();
     importer.finish().await.unwrap();
+}
+
+/// Merges all runs into those at `depth`, and waits until searches use them.
+async fn merge_runs(client: &Client, depth: u8) {
+    client.0.indexer.merge_runs(&plan_full_merge(client, depth).await).await.unwrap();
+    let version = client.0.indexer.load_latest_catalog().await.unwrap().source.version;
+    wait_until(async || {
+        search_ids(client, "absent").await;
+        client.0.snapshots.get_cached_catalog().source.version == version
+    })
+    .await;
 }
 
 /// Follows the cursors, and checks the counts, the page sizes and that no ID repeats.
