@@ -13,6 +13,7 @@ use hyper::header::{ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE, HOST, HeaderVa
 use hyper::{HeaderMap, Method, StatusCode, Uri};
 use hyper_rustls::ConfigBuilderExt;
 use hyper_util::client::legacy::connect::HttpConnector;
+use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
@@ -25,6 +26,8 @@ use crate::error::BoxError;
 use crate::{BenchError, RequestError};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How long a gateway is the last choice after a connection to it has failed.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(1);
 const PRECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -87,6 +90,7 @@ pub(crate) struct Gateway {
     headers: HeaderMap,
     connections: ConnectionPool,
     connection_permits: Semaphore,
+    avoided_until: Mutex<Instant>,
 }
 
 impl GatewayPool {
@@ -118,13 +122,29 @@ impl GatewayPool {
         _ = tokio::time::timeout(PRECONNECT_TIMEOUT, futures::future::join_all(openings)).await;
     }
 
-    /// Returns the gateway with the fewest requests in flight, as a load balancer would. Ties rotate.
+    /// Returns the reachable gateway with the fewest requests in flight, as a load balancer would.
+    /// Ties rotate.
     pub fn select_gateway(&self) -> &Gateway {
         let start = self.next_index.fetch_add(1, Ordering::Relaxed) % self.gateways.len();
         let rotated = self.gateways[start..].iter().chain(&self.gateways[..start]);
-        rotated
-            .max_by_key(|gateway| gateway.connection_permits.available_permits())
-            .expect("there is a gateway")
+        let now = Instant::now();
+        let get_rank = |gateway: &&Gateway| {
+            (*gateway.avoided_until.lock() <= now, gateway.connection_permits.available_permits())
+        };
+        rotated.max_by_key(get_rank).expect("there is a gateway")
+    }
+
+    /// Calls `send` with a gateway, and once more with another if the connection fails.
+    pub async fn send_with_failover<'a, T, F: Future<Output = Result<T, RequestError>>>(
+        &'a self,
+        send: impl Fn(&'a Gateway) -> F,
+    ) -> Result<T, RequestError> {
+        match send(self.select_gateway()).await {
+            Err(RequestError::Connection(_)) if self.gateways.len() > 1 => {
+                Box::pin(send(self.select_gateway())).await
+            }
+            result => result,
+        }
     }
 
     /// Sends `request` to each gateway in turn while it fails transiently, until `deadline`.
@@ -182,6 +202,7 @@ impl Gateway {
             headers,
             connections: ConnectionPool::new(uri, connector),
             connection_permits: Semaphore::new(connection_limit),
+            avoided_until: Mutex::new(Instant::now()),
         })
     }
 
@@ -221,10 +242,10 @@ impl Gateway {
             StatusCode::OK => receive_chunk(chunk),
             _ => error_body.extend_from_slice(chunk),
         };
-        let describe_failure = |error: BoxError| self.describe_failure(&*error);
-        let request = self.build_request(request, body).map_err(describe_failure)?;
+        let record_failure = |error: BoxError| self.record_failure(&*error);
+        let request = self.build_request(request, body).map_err(record_failure)?;
         let status = self.connections.send_request(request, route_chunk).await;
-        match status.map_err(describe_failure)? {
+        match status.map_err(record_failure)? {
             StatusCode::OK => Ok(()),
             status => {
                 let message = String::from_utf8_lossy(&error_body).into_owned();
@@ -252,7 +273,8 @@ impl Gateway {
         Ok(request)
     }
 
-    fn describe_failure(&self, error: &dyn Error) -> RequestError {
+    fn record_failure(&self, error: &dyn Error) -> RequestError {
+        *self.avoided_until.lock() = Instant::now() + AVOIDANCE_PERIOD;
         let root_cause = successors(Some(error), |&error| error.source()).last().unwrap_or(error);
         RequestError::Connection(format!("{}: {root_cause}", self.url))
     }

@@ -201,9 +201,11 @@ impl Step {
     ) -> bool {
         // Keeps the generator's searches off the cores of builds, and its own imports on them.
         sealdex_transport::priority::record_read();
-        let (gateway, start) = (self.context.search_pool.select_gateway(), Instant::now());
-        let deadline = scheduled + self.context.arguments.timeout;
-        let answers = fetch_answers(gateway, &*self.context.model, &searches, deadline).await;
+        let RunContext { search_pool, model, arguments, .. } = &*self.context;
+        let (start, deadline) = (Instant::now(), scheduled + arguments.timeout);
+        let answers = search_pool
+            .send_with_failover(|gateway| fetch_answers(gateway, &**model, &searches, deadline))
+            .await;
         let end = Instant::now();
         let (mut answers, error) = match answers {
             Ok(answers) => (answers.into_iter(), None),

@@ -113,6 +113,19 @@ async fn failed_updates_count_as_errors_and_keep_the_model_exact() {
 }
 
 #[tokio::test]
+async fn requests_fail_over_from_a_gateway_that_refuses_connections() {
+    let mut gateway = start_loaded_gateway().await;
+    // A bound socket that does not listen refuses connections, and keeps its port reserved.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    gateway.settings.urls.push(format!("http://{}", socket.local_addr().unwrap()));
+    let report = tempfile::NamedTempFile::new().unwrap();
+    run_command(&gateway, &format!("{SHORT_RUN} --report"), &[report.path()]).await.unwrap();
+    let errors = &read_report(report.path())["steps"][0]["measurements"]["errors"];
+    assert_eq!(*errors, serde_json::json!({}));
+}
+
+#[tokio::test]
 async fn run_completes_the_reserved_updates_of_an_interrupted_run() {
     let gateway = start_loaded_gateway().await;
     let mut keywords = gateway.store.lock().documents[STATE_DOCUMENT_ID].clone();
