@@ -23,11 +23,12 @@ const USER_TO_FREE_RATIO: usize = 3;
 #[derive(Clone, Copy)]
 pub enum MemoryShare {
     /// The tables and resident lists of runs.
-    Tables = 45,
+    Tables = 30,
     /// Bodies, replies, parser processes and extracted text.
     Requests = 25,
-    /// Seals, merges and import builds, which requests may be waiting for.
-    Background = 21,
+    /// Seals, merges and import builds, which requests may be waiting for. With 32 GiB it holds two
+    /// of the largest builds, so that one is built while the other is uploaded.
+    Background = 36,
     /// tesseract processes.
     Ocr = 6,
     /// The cached walls of users.
