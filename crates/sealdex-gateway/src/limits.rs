@@ -90,6 +90,10 @@ pub const USER_ACTIVITY_PERIOD: Duration = Duration::from_secs(1);
 pub const BURST_QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a request waits in a queue that has not drained in that time.
 pub const OVERLOAD_QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How many requests wait in such a queue for each one that runs.
+pub const WAITING_PER_RUNNING_REQUEST: usize = 2;
+/// How many may wait in it however few run.
+pub const MIN_OVERLOAD_QUEUE_LENGTH: usize = 512;
 /// The least time between the barriers of `/health`, and between those of unknown API keys.
 pub const SHARED_BARRIER_INTERVAL: Duration = Duration::from_millis(50);
 

@@ -23,6 +23,13 @@ pub(crate) enum RequestClass {
     Computation,
 }
 
+impl RequestClass {
+    /// Requests are shed, but not their later steps.
+    pub(super) fn is_shed_under_overload(self) -> bool {
+        matches!(self, Self::Read | Self::TextSearch | Self::Update)
+    }
+}
+
 pub(super) const CLASS_COUNT: usize = 11;
 
 /// The limits of a lone user. All users together have at most twice as much.

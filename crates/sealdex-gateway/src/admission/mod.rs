@@ -73,17 +73,14 @@ impl UserShare {
         &self.resources.memory
     }
 
-    /// Waits for a slot. Under overload, requests are shed, but not their later steps.
+    /// Waits for a slot, or fails if the request is shed.
     pub async fn acquire_slot(&self, class: RequestClass) -> Result<Slot, ApiError> {
         let (ticket, turn) = self.queues.lock().insert_ticket(&self.resources.name, class)?;
         let mut slot = Slot { user: self.clone(), class, ticket, start_time: None };
         if let Some(Turn { receiver, shedding_time }) = turn {
-            if !matches!(
-                class,
-                RequestClass::Read | RequestClass::TextSearch | RequestClass::Update
-            ) {
+            if !class.is_shed_under_overload() {
                 _ = receiver.await;
-            } else if Box::pin(timeout_at(shedding_time, receiver)).await.is_err() {
+            } else if Box::pin(timeout_at(shedding_time, receiver)).await != Ok(Ok(())) {
                 let name = self.queues.lock().get_class_name(class);
                 let message = format!(
                     "{name} arrive faster than the cluster completes them, and this user is above its share"

@@ -3,7 +3,7 @@
 //! The next request is that of the user with the fewest running, and then with the least recent
 //! usage. A user may hold only as many slots as remain free, so some are left for a newcomer.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,10 @@ use tokio::time::Instant;
 use super::class::{CLASS_COUNT, ClassLimits, RequestClass};
 use super::limit::AdaptiveLimit;
 use crate::error::{ApiError, ErrorCode};
-use crate::limits::{self, BURST_QUEUE_TIMEOUT, OVERLOAD_QUEUE_TIMEOUT, USAGE_DECAY_PERIOD};
+use crate::limits::{
+    self, BURST_QUEUE_TIMEOUT, MIN_OVERLOAD_QUEUE_LENGTH, OVERLOAD_QUEUE_TIMEOUT,
+    USAGE_DECAY_PERIOD, WAITING_PER_RUNNING_REQUEST,
+};
 
 pub(super) struct Queues {
     users: HashMap<Arc<str>, UserEntry>,
@@ -58,12 +61,17 @@ struct ClassQueue {
     admitted_count: usize,
     running_count: usize,
     waiting_users: BTreeSet<Priority>,
+    /// The same users by their usage and name. The greatest is shed first.
+    waiting_usages: BTreeSet<(u64, Arc<str>)>,
+    /// Tickets that were shed, until their owners remove them.
+    shed_tickets: HashSet<u64>,
     /// Since when `waiting_users` has not been empty.
     busy_since: Instant,
 }
 
 /// The turn of a ticket that has to wait.
 pub(super) struct Turn {
+    /// Fails if the ticket is shed.
     pub receiver: oneshot::Receiver<()>,
     /// A burst or a change of leader fills a queue briefly, and those requests should wait. A queue
     /// that does not drain means overload, and waiting longer would only add latency.
@@ -91,6 +99,8 @@ impl Queues {
             admitted_count: 0,
             running_count: 0,
             waiting_users: BTreeSet::new(),
+            waiting_usages: BTreeSet::new(),
+            shed_tickets: HashSet::new(),
             busy_since: start_time,
         });
         Self {
@@ -154,6 +164,9 @@ impl Queues {
     ) -> Result<(u64, Option<Turn>), ApiError> {
         self.ticket_count += 1;
         let ticket = self.ticket_count;
+        if class.is_shed_under_overload() {
+            self.shed_waiters(class);
+        }
         self.update_share(name, class, |queue, share| {
             let ClassLimits { name, max_admitted, .. } = queue.limit.class;
             let count = share.running_count + share.waiters.len();
@@ -191,6 +204,9 @@ impl Queues {
     ) {
         let weight = self.start_time.elapsed().div_duration_f64(USAGE_DECAY_PERIOD);
         self.update_share(name, class, |queue, share| {
+            if queue.shed_tickets.remove(&ticket) {
+                return;
+            }
             queue.admitted_count -= 1;
             if share.waiters.remove(&ticket).is_some() {
                 return;
@@ -204,6 +220,23 @@ impl Queues {
             share.running_count -= 1;
         });
         self.start_waiters(class);
+    }
+
+    /// Shortens a queue that does not drain. A request that waited for its timeout instead would
+    /// occupy one of its client's connections, and the others would queue in the client.
+    fn shed_waiters(&mut self, class: RequestClass) {
+        while let queue = &self.classes[class as usize]
+            && queue.admitted_count - queue.running_count
+                >= MIN_OVERLOAD_QUEUE_LENGTH.max(WAITING_PER_RUNNING_REQUEST * queue.running_count)
+            && queue.busy_since.elapsed() > BURST_QUEUE_TIMEOUT
+            && let Some((_, name)) = queue.waiting_usages.last().cloned()
+        {
+            self.update_share(&name, class, |queue, share| {
+                let (ticket, _) = share.waiters.pop_first().expect("a waiting user has a waiter");
+                queue.shed_tickets.insert(ticket);
+                queue.admitted_count -= 1;
+            });
+        }
     }
 
     fn start_waiters(&mut self, class: RequestClass) {
@@ -238,9 +271,13 @@ impl Queues {
         let share = &mut entry.shares[class as usize];
         if let Some(priority) = share.get_priority(name) {
             queue.waiting_users.remove(&priority);
+            queue.waiting_usages.remove(&(priority.1, priority.2));
         }
         let output = update(queue, share);
-        queue.waiting_users.extend(share.get_priority(name));
+        if let Some(priority) = share.get_priority(name) {
+            queue.waiting_usages.insert((priority.1, name.clone()));
+            queue.waiting_users.insert(priority);
+        }
         output
     }
 

@@ -76,6 +76,31 @@ async fn many_users_share_one_limit_and_the_lightest_runs_first() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn long_queue_that_does_not_drain_sheds_the_heaviest_user_at_once() {
+    let admission = Admission::new(MemoryBudget::new(0), 2);
+    let [heavy, light] = ["heavy", "light"].map(|name| admission.get_user_share(name));
+    let slot = heavy.acquire_slot(RequestClass::Read).await.unwrap();
+    tokio::time::advance(Duration::from_millis(20)).await;
+    drop(slot);
+    // The light user has more running requests, so it is the last to be served.
+    let slots = ["light", "a", "b", "c", "d", "e", "f", "g", "h"]
+        .map(|name| take_free_slots(&admission, name, RequestClass::Read));
+    let mut first = light.acquire_slot(RequestClass::Read).boxed();
+    assert!((&mut first).now_or_never().is_none());
+    tokio::time::advance(BURST_QUEUE_TIMEOUT + Duration::from_millis(1)).await;
+
+    let users = [&light].into_iter().chain([&heavy; limits::MIN_OVERLOAD_QUEUE_LENGTH]);
+    let mut waiters =
+        Vec::from_iter(users.map(|user| user.acquire_slot(RequestClass::Read).boxed()));
+    assert!(waiters.iter_mut().all(|waiter| waiter.now_or_never().is_none()));
+    let is_shed = |index: &usize| matches!((&mut waiters[*index]).now_or_never(), Some(Err(_)));
+    assert_eq!(Vec::from_iter((0..=limits::MIN_OVERLOAD_QUEUE_LENGTH).filter(is_shed)), [1, 2]);
+
+    drop((first, waiters, slots));
+    assert!(!take_free_slots(&admission, "heavy", RequestClass::Read).is_empty());
+}
+
 #[tokio::test]
 async fn abandoned_waiters_release_their_slots() {
     let admission = Admission::new(MemoryBudget::new(0), 2);
