@@ -17,7 +17,7 @@ pub use object_check::{Fragments, read_fragments};
 pub use object_reader::read_object;
 pub use object_writer::{get_data_fragment_count, rewrite_object, write_object};
 use sealdex_protocol::message::{Request, Response, ServerError};
-use sealdex_protocol::storage_message::{FileKey, StorageRequest, StorageResponse};
+use sealdex_protocol::storage_message::{ChunkSource, FileKey, StorageRequest, StorageResponse};
 use sealdex_protocol::{ObjectId, SegmentId, ServerAddress};
 use sealdex_transport::{CallError, Connections, Lane};
 pub use segment_writer::write_segment;
@@ -73,7 +73,9 @@ pub async fn read_file(
     let length = range.end - range.start;
     let (lane, timeout) = choose_lane(length, large_lane);
     let request = Request::Storage(StorageRequest::Read { key, range });
-    match connections.call(server, lane, &request, timeout).await? {
+    let call = connections.call(server, lane, &request, timeout);
+    let bulk_bytes = if lane == Lane::Bulk { length } else { 0 };
+    match connections.get_download_window().run_transfer(bulk_bytes, call).await? {
         Response::Storage(StorageResponse::Data(data)) if data.len() as u64 == length => Ok(data),
         _ => {
             let reason = format!("the response does not hold the {length} requested bytes");
@@ -90,7 +92,14 @@ async fn call_storage(
     byte_count: u64,
 ) -> Result<Response, CallError> {
     let (lane, timeout) = choose_lane(byte_count, Lane::Bulk);
-    connections.call(server, lane, &Request::Storage(request), timeout).await
+    let sent_bytes = match &request {
+        StorageRequest::WriteFragment { data, .. }
+        | StorageRequest::WriteChunk { source: ChunkSource::Inline(data), .. } => data.len() as u64,
+        _ => 0,
+    };
+    let request = Request::Storage(request);
+    let call = connections.call(server, lane, &request, timeout);
+    connections.get_upload_window().run_transfer(sent_bytes, call).await
 }
 
 /// Returns the lane and the timeout for a transfer of `byte_count` bytes.

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsConnector;
 
 use super::caller::RpcCaller;
-use super::{CallError, Lane};
+use super::{BulkWindow, CallError, Lane};
 use crate::tls::{TlsError, TlsIdentity};
 
 /// Time after a failed connection attempt in which calls fail without another attempt.
@@ -53,6 +53,8 @@ struct Pool {
     /// Runs the connections of the lanes that have no runtime of their own.
     runtime: Handle,
     endpoints: RwLock<HashMap<ServerAddress, [Arc<Endpoint>; LANE_COUNT]>>,
+    upload_window: BulkWindow,
+    download_window: BulkWindow,
 }
 
 impl Connections {
@@ -67,7 +69,19 @@ impl Connections {
             key_lookup: OnceLock::new(),
             runtime: Handle::current(),
             endpoints: RwLock::default(),
+            upload_window: BulkWindow::default(),
+            download_window: BulkWindow::default(),
         })))
+    }
+
+    /// Returns the window of large requests on [`Lane::Bulk`].
+    pub fn get_upload_window(&self) -> &BulkWindow {
+        &self.0.upload_window
+    }
+
+    /// Returns the window of large responses on [`Lane::Bulk`].
+    pub fn get_download_window(&self) -> &BulkWindow {
+        &self.0.download_window
     }
 
     /// Makes each later handshake require the key that `lookup` returns for the server's number.

@@ -3,6 +3,7 @@
 //! [`Connections`] sends requests and [`serve`] answers them. One task owns each end of a
 //! connection. It writes all frames that are ready with one system call, and takes no lock.
 
+mod bulk_window;
 mod caller;
 mod channel;
 mod connections;
@@ -16,6 +17,7 @@ pub mod traffic;
 
 use std::time::Duration;
 
+pub use bulk_window::BulkWindow;
 pub use connections::Connections;
 pub use listener::{Handler, Peer, serve};
 pub use ports::ReservedPort;

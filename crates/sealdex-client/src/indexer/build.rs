@@ -196,8 +196,7 @@ impl Indexer {
         };
         let _memory = self.workers.reserve_memory(weight * options.get_size_factor()).await?;
         let build = move || build_segment(&keys, id.0, &records, &options);
-        let bytes =
-            self.workers.run_build(weight, self.snapshots.has_recent_search(), build).await?;
+        let bytes = self.workers.run_build(weight, self.is_throttled(), build).await?;
         let _upload = self.workers.reserve_upload(weight).await?;
         self.cluster.upload_segment(session, id, shard, bytes).await
     }

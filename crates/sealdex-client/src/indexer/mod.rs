@@ -170,6 +170,13 @@ impl Indexer {
             && !self.cluster.has_usable_replica(&run.run.segment)
     }
 
+    /// Whether builds and transfers yield to searches. Without a segment, searches wait for them.
+    fn is_throttled(&self) -> bool {
+        let is_blocking = |run: &RunView| run.is_outdated() || self.is_segment_lost(run);
+        self.snapshots.has_recent_search()
+            && !self.snapshots.get_cached_catalog().runs.iter().any(is_blocking)
+    }
+
     fn get_merge_permits(&self, weight: u64) -> &Arc<Semaphore> {
         &self.merge_permits[usize::from(weight > workers::MAX_SMALL_WEIGHT)]
     }

@@ -51,6 +51,9 @@ impl Indexer {
         let mut oldest = (None, Instant::now());
         loop {
             sleep(POLL_INTERVAL).await;
+            let is_throttled = self.is_throttled();
+            self.cluster.connections.get_upload_window().set_enabled(is_throttled);
+            self.cluster.connections.get_download_window().set_enabled(is_throttled);
             let (first_index, tail_bytes, is_sealing) = self.cluster.read_state(|state| {
                 (
                     state.tail.front().map(|entry| entry.index),

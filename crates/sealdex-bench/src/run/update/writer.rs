@@ -94,7 +94,8 @@ impl UpdateWriter {
         let (sequence, update) = self.start_next_update().await;
         let mut request = self.build_request(update).with_idempotency_key();
         request.authorization = self.choose_user(update).map(|user| user.authorization.clone());
-        match self.pool.send_with_failover(|gateway| gateway.send_request(&request, deadline)).await {
+        match self.pool.send_with_failover(|gateway| gateway.send_request(&request, deadline)).await
+        {
             Ok(_) => {
                 self.tracker.close_window(sequence);
                 report_result(None);
