@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
-use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::membership::{Member, Membership};
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::segment_trailer::TRAILER_BYTES;
@@ -29,7 +28,7 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// How long a replica waits for a chunk from another replica before the writer sends it directly.
 const PEER_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Stores `data` on [`SEGMENT_REPLICAS`] servers and returns them. It substitutes servers that
+/// Stores `data` on `replica_count` servers and returns them. It substitutes servers that
 /// fail or stall, and returns fewer, but at least one, only when no substitute is left.
 pub async fn write_segment(
     connections: &Connections,
@@ -38,10 +37,11 @@ pub async fn write_segment(
     segment: SegmentId,
     shard: Shard,
     data: Bytes,
+    replica_count: usize,
 ) -> Result<Vec<ServerId>, StorageError> {
     let length = data.len() as u64;
     let chunks = vec![Chunk::default(); length.div_ceil(CHUNK_BYTES) as usize];
-    let stripes = Default::default();
+    let stripes = Vec::from_iter((0..replica_count).map(|_| CancellationToken::new()));
     let writer = &SegmentWriter { connections, session, segment, data, chunks, stripes };
     let mut ranking = placement::rank_servers(membership, shard);
     ranking.sort_by_cached_key(|member| !health::is_writable(connections, member));
@@ -54,8 +54,8 @@ pub async fn write_segment(
     // The servers whose upload has started and is not overdue.
     let mut awaited = BTreeMap::new();
     let (mut replicas, mut cause) = (Vec::new(), Failures::default());
-    while replicas.len() < SEGMENT_REPLICAS {
-        while replicas.len() + awaited.len() < SEGMENT_REPLICAS
+    while replicas.len() < replica_count {
+        while replicas.len() + awaited.len() < replica_count
             && let Some((stripe, member)) = candidates.next()
         {
             awaited.insert(member.id, member);
@@ -91,7 +91,7 @@ struct SegmentWriter<'a> {
     data: Bytes,
     chunks: Vec<Chunk>,
     /// Replica `i` is the first recipient of stripe `i`, until it stalls or ends and that is cancelled.
-    stripes: [CancellationToken; SEGMENT_REPLICAS],
+    stripes: Vec<CancellationToken>,
 }
 
 #[derive(Clone, Default)]
@@ -137,7 +137,7 @@ impl SegmentWriter<'_> {
         let uses_peers = &AtomicBool::new(uses_peers);
         futures::stream::iter(0..file.count_chunks())
             .map(|chunk_index| async move {
-                if chunk_index as usize % SEGMENT_REPLICAS != stripe
+                if chunk_index as usize % self.stripes.len() != stripe
                     && uses_peers.load(Ordering::Relaxed)
                 {
                     self.wait_for_recipient(chunk_index as usize).await;
@@ -170,7 +170,7 @@ impl SegmentWriter<'_> {
 
     /// Waits until the chunk's first recipient has stored it, or has given up its stripe.
     async fn wait_for_recipient(&self, chunk_index: usize) {
-        let stripe = &self.stripes[chunk_index % SEGMENT_REPLICAS];
+        let stripe = &self.stripes[chunk_index % self.stripes.len()];
         let stored = stripe.run_until_cancelled(self.chunks[chunk_index].stored.wait());
         if tokio::time::timeout(PEER_TIMEOUT / 2, stored).await.is_err() {
             stripe.cancel();

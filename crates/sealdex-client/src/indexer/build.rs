@@ -5,6 +5,7 @@ use futures::{StreamExt, TryStreamExt};
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::command::Upload;
+use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{BuildOptions, SegmentSource, SourceText, build_segment};
@@ -163,8 +164,15 @@ impl Indexer {
         let write_segment = async move {
             match needs_segment {
                 true => {
-                    self.write_segment(session, id, shard, located, sections.weighted_pair_count)
-                        .await
+                    self.write_segment(
+                        session,
+                        id,
+                        shard,
+                        located,
+                        sections.weighted_pair_count,
+                        SEGMENT_REPLICAS,
+                    )
+                    .await
                 }
                 false => Ok(SegmentLayout::ABSENT),
             }
@@ -178,7 +186,7 @@ impl Indexer {
         Ok(BuiltRun { id, shard, descriptor, segment, manifest, objects, uploads })
     }
 
-    /// Builds the segment of `records` under a new ID and stores its replicas.
+    /// Builds the segment of `records` under a new ID and stores `replica_count` replicas.
     pub(super) async fn write_segment(
         &self,
         session: SessionId,
@@ -186,6 +194,7 @@ impl Indexer {
         shard: Shard,
         records: LocatedRecords,
         weighted_pair_count: u64,
+        replica_count: usize,
     ) -> Result<SegmentLayout> {
         let weight = policy::get_weight(records.0.len() as u64, weighted_pair_count);
 
@@ -198,7 +207,7 @@ impl Indexer {
         let build = move || build_segment(&keys, id.0, &records, &options);
         let bytes = self.workers.run_build(weight, self.is_throttled(), build).await?;
         let _upload = self.workers.reserve_upload(weight).await?;
-        self.cluster.upload_segment(session, id, shard, bytes).await
+        self.cluster.upload_segment(session, id, shard, bytes, replica_count).await
     }
 }
 

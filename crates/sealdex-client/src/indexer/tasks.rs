@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use sealdex_protocol::RunId;
 use sealdex_protocol::command::{Rejection, Task};
+use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_transport::Lane;
 
@@ -11,6 +12,7 @@ use super::build::{LocatedRecords, count_weighted_pairs};
 use super::contents::Repacking;
 use super::policy::{self, MergePlan};
 use super::publish::{PendingPublication, Replaced};
+use super::workers::MAX_SMALL_WEIGHT;
 use super::{Indexer, get_purge_point};
 use crate::Result;
 use crate::attempt::proposal::Maintenance;
@@ -165,6 +167,8 @@ impl Indexer {
 
     pub async fn replace_segment(&self, session: &SessionGuard, run: &RunView) -> Result<()> {
         let records = LocatedRecords(run.read_records(&self.cluster).await?);
+        // Searches wait for a large upload, so servers make the other replicas afterwards.
+        let is_large = run.descriptor.pair_count > MAX_SMALL_WEIGHT;
         let segment = self
             .write_segment(
                 session.id,
@@ -172,6 +176,7 @@ impl Indexer {
                 run.run.shard,
                 records,
                 run.descriptor.count_weighted_pairs(),
+                if is_large { 1 } else { SEGMENT_REPLICAS },
             )
             .await?;
         let command = Maintenance::ReplaceSegment {

@@ -20,21 +20,30 @@ use crate::cluster::{Cluster, run_blocking};
 const SCRUB_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Cluster {
-    /// Appends the trailer to the segment `bytes`, and stores its replicas.
+    /// Appends the trailer to the segment `bytes`, and stores `replica_count` replicas.
     pub async fn upload_segment(
         &self,
         session: SessionId,
         id: SegmentId,
         shard: Shard,
         bytes: Vec<u8>,
+        replica_count: usize,
     ) -> Result<SegmentLayout> {
         let (hash, mut bytes) = run_blocking(bytes.len(), || (blake3::hash(&bytes), bytes)).await?;
         bytes.reserve_exact(TRAILER_BYTES);
         bytes.extend(self.encode_trailer(id, hash.into()));
         let length = bytes.len() as u64;
         let membership = self.get_upload_membership();
-        let replicas =
-            write_segment(&self.connections, &membership, session, id, shard, bytes.into()).await?;
+        let replicas = write_segment(
+            &self.connections,
+            &membership,
+            session,
+            id,
+            shard,
+            bytes.into(),
+            replica_count,
+        )
+        .await?;
         Ok(SegmentLayout { id, length, replicas })
     }
 

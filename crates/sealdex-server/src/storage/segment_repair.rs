@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use rand::seq::IndexedRandom;
 use sealdex_protocol::catalog::{Run, SegmentLayout};
-use sealdex_protocol::command::{Command, RepairCommand};
+use sealdex_protocol::command::{Command, RepairCommand, Task};
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{CHUNKS_IN_FLIGHT, ChunkSource, FileKey, NewFile};
@@ -26,6 +26,8 @@ const COPY_BYTES_PER_SECOND: f64 = 100e6;
 const SUBSTITUTION_DELAY: Duration = Duration::from_secs(3);
 /// The least time that each fallback server leaves to the servers ranked before it.
 const FALLBACK_DELAY: Duration = Duration::from_secs(20);
+/// Searches wait for rebuilds, so a copy leaves the links to them for this multiple of its duration.
+const REBUILD_DELAY_FACTOR: u32 = 8;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// A segment that this server should copy.
@@ -61,6 +63,9 @@ impl Storage {
     ) -> Option<(Arc<Run>, u16)> {
         let (membership, catalog) =
             self.log.read_state(|state| (state.membership.clone(), state.catalog.clone()));
+        let is_rebuilding = self.log.read_state(|state| {
+            state.sessions.values().any(|session| matches!(session.task, Task::Rebuild(_)))
+        });
         let (server, now) = (self.log.server_id(), Instant::now());
         let previous = std::mem::take(pending);
         let mut due = Vec::new();
@@ -71,7 +76,10 @@ impl Storage {
                     let new_copy = PendingCopy { needed_since: now, next_attempt: now };
                     let copy = *previous.get(&segment).unwrap_or(&new_copy);
                     pending.insert(segment, copy);
-                    let delay = get_copy_delay(&membership, &run.segment, fallback_rank);
+                    let mut delay = get_copy_delay(&membership, &run.segment, fallback_rank);
+                    if is_rebuilding {
+                        delay += get_copy_time(run.segment.length) * REBUILD_DELAY_FACTOR;
+                    }
                     if now >= copy.next_attempt.max(copy.needed_since + delay) {
                         due.push((run, list_replicas(&membership, &run.segment, false)));
                     }

@@ -55,7 +55,7 @@ impl Fixture {
             let data = create_segment(id, length as u32);
             let length = data.len() as u64;
             let replicas =
-                write_segment(&fixture.connections, &membership, session, id, shard, data);
+                write_segment(&fixture.connections, &membership, session, id, shard, data, 3);
             let segment = SegmentLayout { id, length, replicas: replicas.await.unwrap() };
             runs.push(Arc::new(Run {
                 id: RunId::generate(),

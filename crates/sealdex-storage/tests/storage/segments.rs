@@ -8,10 +8,25 @@ const LARGE_LENGTH: usize = CHUNK_BYTES as usize * 2 + 1000;
 
 /// Writes a segment, checks every replica's copy and returns their server numbers in order.
 async fn write_and_check(cluster: &MockCluster, length: usize) -> Result<Vec<u16>, StorageError> {
+    write_and_check_replicas(cluster, length, 3).await
+}
+
+async fn write_and_check_replicas(
+    cluster: &MockCluster,
+    length: usize,
+    replica_count: usize,
+) -> Result<Vec<u16>, StorageError> {
     let MockCluster { connections, membership, servers } = cluster;
     let (segment, data) = (SegmentId::generate(), generate_bytes(length));
-    let replicas =
-        write_segment(connections, membership, SessionId(1), segment, Shard::ROOT, data.clone());
+    let replicas = write_segment(
+        connections,
+        membership,
+        SessionId(1),
+        segment,
+        Shard::ROOT,
+        data.clone(),
+        replica_count,
+    );
     let mut numbers: Vec<u16> = replicas.await?.iter().map(|replica| replica.number).collect();
     for &number in &numbers {
         assert!(
@@ -29,6 +44,16 @@ async fn the_writer_sends_a_large_segment_once() {
     let sent_bytes: usize =
         cluster.servers.lock().iter().map(|server| server.inline_chunk_bytes).sum();
     assert_eq!(sent_bytes, LARGE_LENGTH);
+}
+
+#[tokio::test]
+async fn single_replica_moves_to_a_substitute_if_its_server_fails() {
+    let cluster = MockCluster::start(6).await;
+    let preferred = write_and_check_replicas(&cluster, LARGE_LENGTH, 1).await.unwrap();
+    assert_eq!(preferred.len(), 1);
+    cluster.set_fault(&preferred, Fault::Refuse);
+    let substitute = write_and_check_replicas(&cluster, LARGE_LENGTH, 1).await.unwrap();
+    assert!(substitute.len() == 1 && substitute != preferred, "substitute = {substitute:?}");
 }
 
 #[tokio::test]
