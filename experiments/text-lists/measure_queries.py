@@ -64,7 +64,8 @@ def build_searches(texts: list[list[str]]) -> dict[str, list[Json]]:
         "w/5 of prefixes": [f"{words[0][:7]}* w/5 {words[3][:7]}*" for words in draw_sample(4)],
         "prefix of 5 letters": [words[0][:5] + "*" for words in draw_sample(1)],
     }
-    for query in ("co*", "indemnif*", '"of the"', '"of the united states"', "the w/5 of"):
+    proximities = ("the w/5 of", "court w/5 state", "court w/5 federal", "the w/5 contract")
+    for query in ("co*", "indemnif*", '"of the"', '"of the united states"', *proximities):
         queries[query] = [query] * 20
     searches = {name: [{"query": query} for query in sample] for name, sample in queries.items()}
     searches["phrase of 3, by date"] = [

@@ -132,6 +132,14 @@ fn generate_query(rng: &mut StdRng, depth: u32) -> String {
     format!("({} {operator} {})", generate_query(rng, depth - 1), generate_query(rng, depth - 1))
 }
 
+/// Returns the proximity of two common words, of which some also occur as several tokens.
+fn generate_word_proximity(rng: &mut StdRng) -> String {
+    let words = ["the", "of", "court", "courts", "usc", "u", "s", "c", "500", "合", "indemn30"];
+    let [left, right] = [(); 2].map(|()| words.choose(rng).unwrap());
+    let operator = ["w", "pre"].choose(rng).unwrap();
+    format!("{left} {operator}/{} {right}", [1, 2, 3, 9, 63, 64, 65].choose(rng).unwrap())
+}
+
 /// Returns the prefixes and checks of `query`, its last check last.
 fn list_text_leaves(query: &str) -> Vec<(Query, TextQuery)> {
     let mut leaves = Vec::new();
@@ -196,9 +204,10 @@ fn random_queries_equal_the_check_of_each_document() {
             "indemnify1*",
             "\"court's court's court's court's\"",
         ];
-        for query in
-            Vec::from_iter((0..300).map(|_| generate_query(rng, 2)).chain(fixed.map(String::from)))
-        {
+        let mut sources = Vec::from_iter(fixed.map(String::from));
+        sources.extend((0..300).map(|_| generate_query(rng, 2)));
+        sources.extend((0..150).map(|_| generate_word_proximity(rng)));
+        for query in sources {
             let (leaves, queries): (Vec<_>, Vec<_>) = list_text_leaves(&query).into_iter().unzip();
             let search = &mut TextSearch::new(queries.len(), document_count);
             let start = [0, rng.random_range(0..document_count)][rng.random_range(0..2)];
@@ -241,12 +250,14 @@ fn open_repetitive_searcher(segment_number: u8) -> Searcher {
 #[test]
 fn long_lists_are_read_only_where_a_short_one_selects() {
     let searcher = &open_repetitive_searcher(1);
-    assert!(count_bytes(&count_matches(searcher, "of w/2 the").1) > 100_000);
+    assert!(count_bytes(&count_matches(searcher, "of w/65 the").1) > 100_000);
     for (query, expected_count, max_round_count, max_bytes) in [
         ("\"of the\"", 2000, 2, 2000),
         ("\"of the court of\"", 2000, 2, 2000),
         ("\"of the rare\"", 4, 1, 256),
         ("\"rare of the\"", 0, 1, 256),
+        ("of w/64 the", 2000, 2, 10_000),
+        ("the pre/1 of", 0, 2, 10_000),
         ("cou*", 2000, 2, 2000),
         ("rare w/2 of", 4, 3, 12_000),
         ("absent w/2 of", 0, 1, 512),

@@ -71,6 +71,10 @@ impl BlockCache {
         }
     }
 
+    pub fn count_bytes(&self) -> usize {
+        self.plaintext.len()
+    }
+
     /// Returns a request for up to `max_count` of the missing blocks, and forgets the others.
     pub fn take_request(&mut self, max_count: usize) -> Option<BlockRequest> {
         let mut indexes = std::mem::take(&mut self.missing);

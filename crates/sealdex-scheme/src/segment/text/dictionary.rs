@@ -39,6 +39,8 @@ pub enum ListKind {
     PrefixDocuments,
     /// The words that start with a stem, without it.
     Expansions,
+    /// How near two very common words are in each document.
+    Distances,
 }
 
 /// Returns the digest of a list's name, which is the same in every segment.

@@ -23,7 +23,8 @@ pub(in crate::segment) struct TextDirectory {
     pub document_count: u32,
     /// For each block of the dictionary, a value from its last hash to the next block's first.
     pub hash_bounds: Vec<u32>,
-    /// The ascending digests of the position lists of the common phrases.
+    /// The ascending digests of the position lists of the common phrases, and those of the words
+    /// that have lists of distances.
     pub common_phrases: Vec<u128>,
     /// The position after each part.
     pub part_ends: Vec<u32>,

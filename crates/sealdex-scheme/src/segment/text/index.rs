@@ -11,6 +11,7 @@ use super::dictionary::{
     find_entry, get_prefix,
 };
 use super::directory::{DateKind, TextDirectory};
+use super::distances::VALUES_PER_DOCUMENT;
 use super::list::{List, ListSource};
 use super::partition::ListFormat;
 use crate::keys::Keys;
@@ -57,6 +58,11 @@ impl TextIndex {
             && self.directory.is_common_phrase(self.digest_name(ListKind::Positions, words))
     }
 
+    /// Whether `word` has a list of distances to each other such word that is ever near it.
+    pub(super) fn has_distances(&self, word: &Term) -> bool {
+        self.directory.is_common_phrase(self.digest_name(ListKind::Distances, &[word]))
+    }
+
     /// Returns the list of `kind` and `word_count` words whose name has `digest`, if it exists.
     pub(super) fn find_list(
         &self,
@@ -68,6 +74,7 @@ impl TextIndex {
         let key = self.ciphers.derive_entry_key(digest);
         let value_bound = match kind {
             ListKind::Positions => self.directory.count_positions(),
+            ListKind::Distances => self.directory.document_count * VALUES_PER_DOCUMENT,
             _ => self.directory.document_count,
         };
         for block_index in self.directory.locate_entry(key.hash) {

@@ -6,7 +6,8 @@ use std::ops::Range;
 
 use super::blocks::BlockCache;
 use super::directory::count_leading;
-use super::partition::{ListFormat, Posting};
+use super::partition::ListFormat;
+use super::postings::Postings;
 
 pub const OFFSET_BYTES: usize = size_of::<u32>();
 
@@ -61,31 +62,36 @@ impl List {
         is_complete
     }
 
-    /// Calls `visit` with the ascending postings in `ranges`, which must have been requested.
-    #[inline]
-    pub fn visit_postings(
-        &self,
-        cache: &BlockCache,
-        mut ranges: &Ranges,
-        mut visit: impl FnMut(Posting),
-    ) {
-        let [mut table_buffer, mut buffer] = [Vec::new(), Vec::new()];
-        for index in self.select_partitions(ranges).into_iter().flatten() {
-            let bytes = match &self.source {
-                ListSource::Loaded(bytes) if self.format.count_partitions() == 1 => bytes,
-                _ => {
-                    let table = locate_offsets(&(index..index + 1));
-                    let table = self.read_range(cache, table, &mut table_buffer);
-                    self.read_range(cache, get_offset(table, 0)..get_offset(table, 1), &mut buffer)
-                }
-            };
-            self.format.decode_partition(index, bytes, |posting| {
-                ranges = &ranges[count_leading(ranges, |range| range.end <= posting.value)..];
-                if ranges.first().is_some_and(|range| range.start <= posting.value) {
-                    visit(posting);
-                }
-            });
+    /// Requests the offsets of the partitions of `ranges`, if all offsets are at most `max_bytes`.
+    pub fn prefetch_offsets(&self, cache: &mut BlockCache, ranges: &Ranges, max_bytes: usize) {
+        if let ListSource::Remote(offset) = self.source
+            && locate_offsets(&(0..self.format.count_partitions())).end <= max_bytes
+        {
+            for table in self.select_partitions(ranges).iter().map(locate_offsets) {
+                cache.request_range(offset + table.start..offset + table.end);
+            }
         }
+    }
+
+    /// Returns the postings in `ranges`, which must have been requested.
+    pub fn decode_postings(&self, cache: &BlockCache, ranges: &Ranges) -> Postings {
+        let mut postings = Postings::default();
+        let [mut table_buffer, mut buffer] = [Vec::new(), Vec::new()];
+        for group in self.select_partitions(ranges) {
+            if let (ListSource::Loaded(bytes), 1) = (&self.source, self.format.count_partitions()) {
+                self.format.decode_partition(0, bytes, &mut postings);
+                break;
+            }
+            let table = self.read_range(cache, locate_offsets(&group), &mut table_buffer);
+            let [start, end] = [0, group.len()].map(|index| get_offset(table, index));
+            let bytes = self.read_range(cache, start..end, &mut buffer);
+            for (index, partition_index) in group.enumerate() {
+                let bytes = &bytes[get_offset(table, index) - start..];
+                self.format.decode_partition(partition_index, bytes, &mut postings);
+            }
+        }
+        postings.retain_windows(ranges, Range::clone);
+        postings
     }
 
     /// Returns the groups of adjacent partitions that cover `ranges`.

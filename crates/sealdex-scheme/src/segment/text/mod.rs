@@ -6,10 +6,12 @@
 pub(super) mod blocks;
 pub(super) mod dictionary;
 pub(super) mod directory;
+pub(super) mod distances;
 mod index;
 pub(super) mod list;
 mod operands;
 pub(super) mod partition;
+mod postings;
 mod query;
 mod search;
 mod step;

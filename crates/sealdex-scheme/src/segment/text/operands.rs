@@ -9,6 +9,7 @@ use sealdex_text::term::Term;
 
 use super::blocks::BlockCache;
 use super::dictionary::{ListKind, MAX_PHRASE_WORDS, MAX_PREFIX_CHARACTERS};
+use super::distances::WordProximity;
 use super::index::TextIndex;
 use super::list::List;
 use super::query::{Form, Selection, TextQuery};
@@ -21,6 +22,8 @@ pub(super) struct Operand {
     pub digest: Keyword,
     pub list: List,
     pub role: Role,
+    /// Whether the list is selecting, but also confirms another.
+    pub has_both_roles: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,10 +59,20 @@ impl OperandFinder<'_> {
                     false => self.find_lists(ListKind::Documents, words, Some(0), Role::Deciding),
                 }
             }
-            Form::Pattern(_, selection) => self.find_selection(selection, true),
+            Form::Pattern(pattern, selection) => match WordProximity::from_pattern(pattern) {
+                Some(pair) if pair.words.iter().all(|word| self.index.has_distances(word)) => {
+                    self.find_lists(ListKind::Distances, &pair.words, None, Role::Deciding)
+                }
+                _ => self.find_selection(selection, true),
+            },
         });
         operands.sort_unstable_by_key(|operand| (operand.digest.0, operand.role));
-        operands.dedup_by_key(|operand| (operand.digest.0, operand.role == Role::Deciding));
+        operands.dedup_by(|next, kept| {
+            let is_duplicate = { next.digest.0 } == { kept.digest.0 }
+                && (next.role == Role::Deciding) == (kept.role == Role::Deciding);
+            kept.has_both_roles |= is_duplicate && next.role != kept.role;
+            is_duplicate
+        });
         Poll::Ready(operands)
     }
 
@@ -160,7 +173,14 @@ impl OperandFinder<'_> {
             words[prefix_index.unwrap_or(0)] = expansion;
             let digest = self.index.digest_name(kind, &words);
             let list = ready!(self.index.find_list(self.cache, kind, words.len(), digest));
-            Poll::Ready(list.map(|list| Operand { kind, words, digest, list, role }))
+            Poll::Ready(list.map(|list| Operand {
+                kind,
+                words,
+                digest,
+                list,
+                role,
+                has_both_roles: false,
+            }))
         }));
         operands.map(|operands| operands.into_iter().flatten().collect())
     }

@@ -1,14 +1,20 @@
 //! Encodes the postings of a list that are in one range of values.
 //!
 //! ```text
-//! partition = varint(2 * count + has_shapes) [varint(length) shapes] Rice-coded differences
+//! partition = varint(2 * count + has_shapes) [varint(length) shapes] low_bits unary_codes
 //! shapes    = for each posting whose shape is not plain: varint(skipped postings) varint[words]
 //! ```
+//!
+//! The differences are Rice-coded. With all low bits first, decoding one waits for no other.
 
 use sealdex_segment::format::bits::read_word;
 use sealdex_segment::format::wire::{take_varint, write_varint};
 
 use super::dictionary::{MAX_PHRASE_WORDS, WELL_FORMED};
+use super::postings::Postings;
+
+/// This many bits follow any offset in the word that starts at its byte.
+const BITS_PER_READ: usize = 56;
 
 /// An ordinal, or the position at which a phrase starts.
 #[derive(Clone, Copy, Default)]
@@ -88,61 +94,72 @@ impl ListFormat {
         }
         let Some(first) = postings.first() else { return };
         let low_bits = self.count_low_bits(postings.len() as u32);
-        let low_mask = (1 << low_bits) - 1;
-        let mut previous = first.value >> self.partition_bits << self.partition_bits;
+        let base = first.value >> self.partition_bits << self.partition_bits;
+        let differences = postings.iter().scan(base, |previous, posting| {
+            Some(posting.value - std::mem::replace(previous, posting.value))
+        });
+        let low_codes = differences.clone().map(|value| (0, value % (1 << low_bits), low_bits));
+        let unary_codes = differences.map(|value| (value >> low_bits, 1, 1));
         let mut pending = 0_u64;
         let mut pending_bits = 0;
-        for posting in postings {
-            let difference = posting.value - std::mem::replace(&mut previous, posting.value);
-            pending_bits += difference >> low_bits;
+        low_codes.chain(unary_codes).for_each(|(zero_count, code, code_bits)| {
+            pending_bits += zero_count;
             while pending_bits >= u32::BITS {
                 output.extend_from_slice(&(pending as u32).to_le_bytes());
                 pending >>= u32::BITS;
                 pending_bits -= u32::BITS;
             }
-            pending |= (u64::from(difference & low_mask) << 1 | 1) << pending_bits;
-            pending_bits += low_bits + 1;
-        }
+            pending |= u64::from(code) << pending_bits;
+            pending_bits += code_bits;
+        });
         output.extend_from_slice(&pending.to_le_bytes()[..pending_bits.div_ceil(8) as usize]);
     }
 
-    /// Calls `visit` with each posting of the partition at `partition_index`, which may be padded.
-    #[inline]
-    pub fn decode_partition(
-        self,
-        partition_index: usize,
-        mut bytes: &[u8],
-        mut visit: impl FnMut(Posting),
-    ) {
+    /// Appends the postings of the partition at `partition_index`, with which `bytes` starts.
+    pub fn decode_partition(self, partition_index: usize, mut bytes: &[u8], output: &mut Postings) {
         let header = take_varint(&mut bytes).expect(WELL_FORMED);
         let shape_bytes = match header & 1 {
             0 => 0,
             _ => take_varint(&mut bytes).expect(WELL_FORMED),
         };
         let (mut shapes, bytes) = bytes.split_at(shape_bytes as usize);
-        let mut shaped_index = take_varint(&mut shapes).ok();
-        let low_bits = self.count_low_bits(header >> 1);
-        let mut value = (partition_index as u32) << self.partition_bits;
-        let low_mask = (1 << low_bits) - 1;
-        let read_bits = |offset: usize| (read_word(bytes, offset / 8) >> (offset % 8)) as u32;
-        let mut bit_offset = 0;
-        for index in 0..header >> 1 {
-            let start = bit_offset;
-            while read_bits(bit_offset) == 0 {
-                bit_offset += u32::BITS as usize;
-                assert!(bit_offset < 8 * bytes.len(), "{WELL_FORMED}");
+        let count = (header >> 1) as usize;
+        let low_bits = self.count_low_bits(count as u32) as usize;
+        let read_bits = |offset: usize| read_word(bytes, offset / 8) >> (offset % 8);
+        let start = output.plain.len();
+        let mut low_sum = (partition_index as u32) << self.partition_bits;
+        output.plain.extend((0..count).map(|index| {
+            low_sum += read_bits(index * low_bits) as u32 & ((1 << low_bits) - 1);
+            low_sum
+        }));
+        let mut values = &mut output.plain[start..];
+        let mut offset = count * low_bits;
+        let mut zero_count = 0;
+        while !values.is_empty() {
+            assert!(offset < 8 * bytes.len(), "{WELL_FORMED}");
+            let mut word = read_bits(offset) % (1 << BITS_PER_READ);
+            let one_count = word.count_ones();
+            let decoded;
+            (decoded, values) = values.split_at_mut(values.len().min(one_count as usize));
+            for (index, value) in (0..).zip(decoded) {
+                *value += (zero_count + word.trailing_zeros() - index) << low_bits;
+                word &= word - 1;
             }
-            bit_offset += read_bits(bit_offset).trailing_zeros() as usize;
-            value +=
-                ((bit_offset - start) as u32) << low_bits | read_bits(bit_offset + 1) & low_mask;
-            bit_offset += 1 + low_bits as usize;
-            let mut posting = Posting::from_value(value);
-            if shaped_index == Some(index) {
-                posting.read_shapes(self.word_count, &mut shapes);
-                shaped_index = take_varint(&mut shapes).ok().map(|skipped| index + 1 + skipped);
-            }
-            visit(posting);
+            zero_count += BITS_PER_READ as u32 - one_count;
+            offset += BITS_PER_READ;
         }
+
+        let [mut read_index, mut write_index] = [start; 2];
+        while let Ok(skipped_count) = take_varint(&mut shapes) {
+            let shaped_index = read_index + skipped_count as usize;
+            let mut posting = Posting::from_value(output.plain[shaped_index]);
+            posting.read_shapes(self.word_count, &mut shapes);
+            output.shaped.push(posting);
+            output.plain.copy_within(read_index..shaped_index, write_index);
+            write_index += skipped_count as usize;
+            read_index = shaped_index + 1;
+        }
+        output.plain.drain(write_index..read_index);
     }
 
     /// Returns the Rice parameter. With it, the unary codes have under 3 bits a posting in all.

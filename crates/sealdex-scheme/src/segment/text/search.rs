@@ -16,6 +16,8 @@ use crate::ordinals::OrdinalSet;
 
 /// Documents are searched in steps that read about this much, which bounds a search's memory.
 const MAX_STEP_BYTES: usize = 1 << 20;
+/// A step keeps the blocks of earlier ones up to this size, because it may need their offsets.
+const MAX_RETAINED_BYTES: usize = 128 << 10;
 /// The partition of a list that covers one candidate, with the rest of its blocks.
 const BYTES_PER_CANDIDATE: usize = 640;
 /// Denser candidates leave no partition unread.
@@ -45,6 +47,7 @@ struct QueryState {
 
 struct StepState {
     ordinals: Range<u32>,
+    candidates: Vec<Range<u32>>,
     positions: Vec<Range<u32>>,
 }
 
@@ -131,8 +134,9 @@ impl TextSearch {
             return false;
         }
         loop {
-            if let Some(StepState { ordinals, positions }) = &self.step {
-                let mut step = Step { index, cache: &mut self.cache, ordinals, positions };
+            if let Some(StepState { ordinals, candidates, positions }) = &self.step {
+                let mut step =
+                    Step { index, cache: &mut self.cache, ordinals, candidates, positions };
                 for (state, query) in self.queries.iter_mut().zip(queries) {
                     let operands = state.operands.as_mut().expect("the lists were found");
                     if let Some(matches) = step.advance_query(query, operands, &mut state.progress)
@@ -143,7 +147,9 @@ impl TextSearch {
                 if !self.queries.iter().all(|state| matches!(state.progress, Progress::Complete)) {
                     return false;
                 }
-                self.cache = BlockCache::default();
+                if self.cache.count_bytes() > MAX_RETAINED_BYTES {
+                    self.cache = BlockCache::default();
+                }
             }
             self.step = self.begin_step(index, ordinals.clone());
             if self.step.is_none() {
@@ -174,18 +180,19 @@ impl TextSearch {
         let start = self.next_ordinal.max(ordinals.start);
         let end = ordinals.end.min(start + self.document_count.div_ceil(step_count as u32));
         let ordinals = (start < end).then(|| self.claim_documents(start..end))?;
-        let locate_documents = |ordinals| index.directory.locate_documents(ordinals);
-        let mut positions = match &self.candidates {
+        let candidates = match &self.candidates {
             // Only a list of several partitions can be read in part.
             Some(candidates) if candidates.is_empty() || self.has_long_list() => {
                 let candidates = candidates.iter_from(start).take_while(|&ordinal| ordinal < end);
-                candidates.map(|ordinal| locate_documents(ordinal..ordinal + 1)).collect()
+                candidates.map(|ordinal| ordinal..ordinal + 1).collect()
             }
-            _ => vec![locate_documents(ordinals.clone())],
+            _ => vec![ordinals.clone()],
         };
-        positions.retain(|range| !range.is_empty());
+        let positions =
+            candidates.iter().map(|range| index.directory.locate_documents(range.clone()));
+        let positions = positions.filter(|range| !range.is_empty()).collect();
         self.queries.iter_mut().for_each(|state| state.progress = Progress::default());
-        Some(StepState { ordinals, positions })
+        Some(StepState { ordinals, candidates, positions })
     }
 
     fn has_long_list(&self) -> bool {

@@ -1,20 +1,25 @@
 //! Evaluates one query on a range of a segment's documents.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use sealdex_text::query::{PART_DISTANCE, Pattern, Span};
 
 use super::blocks::BlockCache;
 use super::dictionary::ListKind;
+use super::distances::{VALUES_PER_DOCUMENT, WordProximity};
 use super::index::TextIndex;
 use super::list::{ListSource, Ranges};
 use super::operands::{Operand, Role, count_bytes};
 use super::partition::Posting;
+use super::postings::Postings;
 use super::query::{Form, TextQuery};
 use crate::segment::ciphers::visit_encrypted;
 
 /// For each byte of a selecting list, about this many bytes of a much longer list are read.
 pub(super) const CONFIRMING_BYTES_PER_BYTE: usize = 128;
+/// Offsets of at most this size are read whole, which saves a round in each later step.
+const MAX_SMALL_OFFSETS_BYTES: usize = 4 << 10;
 /// The size of a posting in a short list.
 const SPARSE_POSTING_BYTES: f64 = 3.0;
 
@@ -33,7 +38,8 @@ pub(super) struct Step<'a> {
     pub index: &'a TextIndex,
     pub cache: &'a mut BlockCache,
     pub ordinals: &'a Range<u32>,
-    /// The positions of the candidates among `ordinals`.
+    /// The candidates among `ordinals`, and their positions.
+    pub candidates: &'a Ranges,
     pub positions: &'a Ranges,
 }
 
@@ -56,59 +62,81 @@ impl<'a> Step<'a> {
             let mut is_complete = true;
             for operand in operands.iter_mut().filter(|operand| !is_deferred(operand)) {
                 let ranges = self.get_ranges(operand);
-                is_complete &= operand.list.request_postings(self.cache, ranges);
+                is_complete &= operand.list.request_postings(self.cache, &ranges);
             }
-            let needs_padding = operands.iter().any(is_deferred);
-            let parts = is_complete.then(|| self.select_parts(operands, needs_padding))?;
-            *progress = Progress::Confirming(parts);
+            if !is_complete {
+                for operand in operands.iter().filter(|_| !self.positions.is_empty()) {
+                    let all_values = 0..operand.list.format.value_bound;
+                    operand.list.prefetch_offsets(
+                        self.cache,
+                        &[all_values],
+                        MAX_SMALL_OFFSETS_BYTES,
+                    );
+                    if is_deferred(operand) {
+                        operand.list.prefetch_offsets(
+                            self.cache,
+                            self.positions,
+                            max_early_bytes / 2,
+                        );
+                    }
+                }
+                return None;
+            }
+            *progress = Progress::Confirming(match operands.iter().any(is_deferred) {
+                true => self.select_parts(operands),
+                false => self.positions.to_vec(),
+            });
         }
         let Progress::Confirming(parts) = progress else { return None };
         let mut is_complete = true;
         for operand in operands.iter_mut().filter(|operand| is_deferred(operand)) {
             is_complete &= operand.list.request_postings(self.cache, parts);
         }
-        let mut matches = is_complete.then(|| self.list_decided_matches(operands))?;
-        if let (Form::Pattern(pattern, _), false) = (&query.0, parts.is_empty()) {
+        let mut matches = is_complete.then(|| self.list_decided_matches(query, operands))?;
+        if let (Form::Pattern(pattern, _), true) = (&query.0, max_early_bytes > 0) {
             self.append_pattern_matches(pattern, operands, parts, &mut matches);
         }
         *progress = Progress::Complete;
         Some(matches)
     }
 
-    fn get_ranges(&self, operand: &Operand) -> &'a Ranges {
+    fn get_ranges(&self, operand: &Operand) -> Cow<'a, Ranges> {
+        let scale_range = |ordinals: &Range<u32>| {
+            ordinals.start * VALUES_PER_DOCUMENT..ordinals.end * VALUES_PER_DOCUMENT
+        };
         match operand.kind {
-            ListKind::Positions => self.positions,
-            _ => std::slice::from_ref(self.ordinals),
+            ListKind::Positions => self.positions.into(),
+            ListKind::Distances => self.candidates.iter().map(scale_range).collect(),
+            _ => std::slice::from_ref(self.ordinals).into(),
         }
     }
 
-    /// Calls `visit` with each position of `operand` in `ranges`, and the index of its part.
+    /// Calls `visit` with each of the `postings` of positions, and the index of its part.
     #[inline]
-    fn visit_positions(
-        &self,
-        operand: &Operand,
-        ranges: &Ranges,
-        mut visit: impl FnMut(Posting, usize),
-    ) {
+    fn visit_positions(&self, postings: &Postings, mut visit: impl FnMut(Posting, usize)) {
         let mut part_index = 0;
-        operand.list.visit_postings(self.cache, ranges, |posting| {
+        for &value in &postings.plain {
+            part_index = self.index.directory.find_part(value, part_index);
+            visit(Posting::from_value(value), part_index);
+        }
+        part_index = 0;
+        for &posting in &postings.shaped {
             part_index = self.index.directory.find_part(posting.value, part_index);
             visit(posting, part_index);
-        });
+        }
     }
 
-    /// Returns the parts with a posting of a selecting list.
-    fn select_parts(&self, operands: &[Operand], needs_padding: bool) -> Vec<Range<u32>> {
+    /// Returns the parts with a posting of a selecting list, and those of its padding.
+    fn select_parts(&self, operands: &[Operand]) -> Vec<Range<u32>> {
         let mut part_indexes = Vec::new();
         for operand in operands.iter().filter(|operand| operand.role == Role::Selecting) {
-            self.visit_positions(operand, self.positions, |_, index| {
+            let postings = operand.list.decode_postings(self.cache, self.positions);
+            self.visit_positions(&postings, |_, index| {
                 if part_indexes.last() != Some(&index) {
                     part_indexes.push(index);
                 }
             });
-            if needs_padding {
-                self.append_padding_parts(operand, &mut part_indexes);
-            }
+            self.append_padding_parts(operand, &mut part_indexes);
         }
         part_indexes.sort();
         part_indexes.dedup();
@@ -132,17 +160,21 @@ impl<'a> Step<'a> {
         });
     }
 
-    fn list_decided_matches(&self, operands: &[Operand]) -> Vec<u32> {
+    fn list_decided_matches(&self, query: &TextQuery, operands: &[Operand]) -> Vec<u32> {
         let mut matches = Vec::new();
         for operand in operands.iter().filter(|operand| operand.role == Role::Deciding) {
-            let ranges = self.get_ranges(operand);
-            if operand.kind == ListKind::Positions {
-                let ordinals = &self.index.directory.part_ordinals;
-                self.visit_positions(operand, ranges, |_, index| matches.push(ordinals[index]));
-            } else {
-                operand
-                    .list
-                    .visit_postings(self.cache, ranges, |posting| matches.push(posting.value));
+            let postings = operand.list.decode_postings(self.cache, &self.get_ranges(operand));
+            match (operand.kind, &query.0) {
+                (ListKind::Positions, _) => {
+                    let ordinals = &self.index.directory.part_ordinals;
+                    self.visit_positions(&postings, |_, index| matches.push(ordinals[index]));
+                }
+                (ListKind::Distances, Form::Pattern(pattern, _)) => {
+                    let pair = WordProximity::from_pattern(pattern).expect("it chose this list");
+                    matches
+                        .extend(postings.iter_values().filter_map(|value| pair.match_value(value)));
+                }
+                _ => matches.extend(postings.plain),
             }
         }
         matches
@@ -157,13 +189,25 @@ impl<'a> Step<'a> {
         parts: &Ranges,
         matches: &mut Vec<u32>,
     ) {
+        let operands = operands.iter().filter(|operand| operand.role != Role::Deciding);
+        let mut lists = Vec::from_iter(
+            operands.map(|operand| (operand, operand.list.decode_postings(self.cache, parts))),
+        );
+        let word_tokens = lists.iter().map(|(_, postings)| postings.count_max_tokens()).max();
+        let match_tokens = count_max_tokens(pattern, word_tokens.unwrap_or(1));
+        retain_near_postings(&mut lists, match_tokens, |operand| operand.role == Role::Selecting);
+        if let Pattern::Near { .. } = pattern {
+            retain_near_postings(&mut lists, match_tokens, |operand| {
+                operand.role == Role::Confirming || operand.has_both_roles
+            });
+        }
         let mut occurrences = Vec::new();
         let mut gaps = Vec::new();
-        for operand in operands.iter().filter(|operand| operand.role != Role::Deciding) {
+        for (operand, postings) in lists {
             let first_index = occurrences.len();
             occurrences.extend(operand.words.iter().map(|word| (word.as_str(), Vec::new())));
             let words = &mut occurrences[first_index..];
-            self.visit_positions(operand, parts, |posting, part_index| {
+            self.visit_positions(&postings, |posting, part_index| {
                 let mut start = part_index as u64 * PART_DISTANCE + u64::from(posting.value);
                 for ((_, spans), shape) in words.iter_mut().zip(posting.shapes) {
                     let end = start + u64::from(shape.count_tokens());
@@ -178,5 +222,35 @@ impl<'a> Step<'a> {
         let ordinals = &self.index.directory.part_ordinals;
         matches
             .extend(pattern.find_parts(occurrences, gaps).into_iter().map(|index| ordinals[index]));
+    }
+}
+
+/// Returns the most tokens of a match of `pattern`, if a word has at most `word_tokens`.
+fn count_max_tokens(pattern: &Pattern, word_tokens: u32) -> u32 {
+    let counts = pattern.get_parts().iter().map(|part| count_max_tokens(part, word_tokens));
+    match *pattern {
+        Pattern::Any(_) => counts.max().unwrap_or(0),
+        Pattern::Sequence(_) => counts.fold(0, u32::saturating_add),
+        Pattern::Near { distance, .. } => counts.fold(distance, u32::saturating_add),
+        _ => word_tokens,
+    }
+}
+
+/// Every match has a posting in a list for which `is_anchor` holds. Keeps of the other lists only
+/// the postings within `match_tokens` of one, because the matcher is far slower than this filter.
+fn retain_near_postings(
+    lists: &mut [(&Operand, Postings)],
+    match_tokens: u32,
+    is_anchor: impl Fn(&Operand) -> bool,
+) {
+    let mut anchors = Vec::new();
+    for (_, postings) in lists.iter().filter(|(operand, _)| is_anchor(operand)) {
+        anchors.extend(postings.iter_values());
+    }
+    anchors.sort();
+    for (_, postings) in lists.iter_mut().filter(|(operand, _)| !is_anchor(operand)) {
+        postings.retain_windows(&anchors, |anchor| {
+            anchor.saturating_sub(match_tokens)..anchor.saturating_add(match_tokens)
+        });
     }
 }

@@ -1,5 +1,6 @@
 //! Builds the text lists of a segment.
 
+mod distances;
 mod encoder;
 mod phrases;
 mod prefixes;
@@ -25,7 +26,13 @@ pub(super) fn build_text_lists(
         || tokens.invert_words(),
         || prefixes::encode_prefixes(ciphers, &directory, &tokens.words, document_words),
     );
-    let (mut encoders, expansions) = {
+    let (mut encoders, other_lists) = {
+        let common_words = distances::select_words(
+            &directory,
+            &tokens.words,
+            &word_positions,
+            min_common_phrase_count,
+        );
         let has_positions = Vec::from_iter(word_positions.iter().map(|list| list.count > 0));
         let phrases = phrases::Phrases {
             ciphers,
@@ -33,13 +40,20 @@ pub(super) fn build_text_lists(
             tokens: &tokens,
             min_common_count: min_common_phrase_count,
         };
-        rayon::join(
+        // The serial tasks start first, and the other threads take the phrases.
+        let (other_lists, encoders) = rayon::join(
+            || {
+                [
+                    distances::encode_distances(ciphers, &directory, &tokens, &common_words),
+                    prefixes::encode_expansions(ciphers, &tokens.words, &has_positions),
+                ]
+            },
             || phrases.encode_lists(word_positions),
-            || prefixes::encode_expansions(ciphers, &tokens.words, &has_positions),
-        )
+        );
+        (encoders, other_lists)
     };
     drop(tokens);
-    encoders.extend([prefix_lists, expansions]);
+    encoders.extend(other_lists.into_iter().chain([prefix_lists]));
     let store = TextStore::new(encoders, &mut directory);
     (postcard::to_stdvec(&directory).expect("a directory is serializable"), store)
 }
