@@ -126,7 +126,7 @@ class Cluster:
 def count_text_bytes(segment: Path) -> float:
     """Return the size of the text blocks with their checksums, from the header."""
     with segment.open("rb") as file:
-        return int.from_bytes(file.read(60)[-4:], "little") * 256 * 64 / 60
+        return int.from_bytes(file.read(56)[-4:], "little") * 256 * 64 / 60
 
 
 def load_documents(cluster: Cluster, directory: Path, arguments: argparse.Namespace) -> None:

@@ -114,11 +114,13 @@ impl SearchContext {
         Ok(outcomes.collect())
     }
 
-    /// Executes one search of any size. A barrier must have run since it started.
+    /// Executes one search, of any size unless `lane` is interactive. A barrier must have run since
+    /// it started.
     pub(super) async fn execute_unbatched(
         self: &Arc<Self>,
         search: &Arc<PreparedSearch>,
         scope: Scope,
+        lane: Lane,
     ) -> Result<ExecutedSearch> {
         let context = self.clone();
         let shared_search = search.clone();
@@ -128,7 +130,7 @@ impl SearchContext {
         let keys = &self.snapshots.cluster.keys;
         catalog.load_runs(&self.snapshots.cluster).await?;
         let plan = SearchPlan::new(keys, convert_query(keys, &search.query), scope, &catalog);
-        let executor = self.create_executor(vec![plan.clone()], Lane::Large, search.is_traced);
+        let executor = self.create_executor(vec![plan.clone()], lane, search.is_traced);
         for replies in executor.search_runs(&catalog, 0..catalog.runs.len()).await? {
             distribute_replies(&mut views, replies);
         }

@@ -33,8 +33,8 @@ struct PageGoal {
     /// The hash prefix of the cursor, or 0.
     cursor: u64,
     limit: u64,
-    /// The width of the previous scope, which did not fill the page.
-    searched_width: u64,
+    /// The least width of the first step. It is 0 in the first scope.
+    min_step_width: u64,
 }
 
 impl Scope {
@@ -53,7 +53,7 @@ impl Scope {
                     && !search.is_traced =>
             {
                 let cursor = page.after.map_or(0, |after| get_hash_prefix(after.hash).into());
-                let page = Some(PageGoal { cursor, limit: page.limit as u64, searched_width: 0 });
+                let page = Some(PageGoal { cursor, limit: page.limit as u64, min_step_width: 0 });
                 let start = cursor - cursor % width;
                 Self { start, end: start + width, page }
             }
@@ -61,37 +61,47 @@ impl Scope {
         }
     }
 
-    /// Returns the next scope of a page of `limit` IDs, which found only `match_count` in this one.
-    pub fn widen(self, match_count: u64, limit: usize) -> Option<Self> {
-        let end = match match_count * GROWTH_FACTOR > limit as u64 {
+    /// Returns the next scope of a page that found only `match_count` IDs in this one, where the
+    /// text lists had `text_match_count` matches.
+    pub fn widen(self, match_count: u64, text_match_count: u64) -> Option<Self> {
+        let page = self.page.filter(|_| self.end < PREFIX_COUNT)?;
+        let end = match match_count * GROWTH_FACTOR > page.limit {
             true => self.start + (self.end - self.start) * GROWTH_FACTOR,
             false => PREFIX_COUNT,
         };
-        let page = self.page.map(|page| PageGoal { searched_width: self.end - self.start, ..page });
-        (self.end < PREFIX_COUNT).then_some(Self { end: end.min(PREFIX_COUNT), page, ..self })
+        let factor = match text_match_count {
+            0 => MAX_STEP_FACTOR * DEFAULT_STEP_FACTOR,
+            _ => self.select_step_factor(text_match_count),
+        };
+        let page = Some(PageGoal { min_step_width: (self.end - self.start) * factor, ..page });
+        Some(Self { end: end.min(PREFIX_COUNT), page, ..self })
     }
 
     /// Returns the first step of a search that would read `total_bytes` for all hashes.
     pub fn select_first_step(self, total_bytes: u64) -> Self {
-        let Some(PageGoal { cursor, limit, searched_width }) = self.page else { return self };
+        let Some(PageGoal { cursor, limit, min_step_width }) = self.page else { return self };
         let step_count = total_bytes.div_ceil(FIRST_STEP_BYTES + limit * STEP_BYTES_PER_ID);
         let width = (PREFIX_COUNT / step_count.next_power_of_two()).max(1);
         // An unaligned start would show servers the ordinal of the previous page's last match.
         let start = self.start.max(cursor - cursor % width);
-        let end = start + width.max(searched_width * DEFAULT_STEP_FACTOR);
+        let end = start + width.max(min_step_width);
         Self { start, end: end.min(self.end), ..self }
     }
 
     /// Returns the step after `step`, in which the text lists had `match_count` matches. That count
     /// includes deleted and walled documents, so the size of the next reads does not reveal those.
     pub fn select_next_step(self, step: Self, match_count: u64) -> Self {
+        let end = step.start + (step.end - step.start) * self.select_step_factor(match_count);
+        Self { end: end.min(self.end), ..step }
+    }
+
+    fn select_step_factor(self, match_count: u64) -> u64 {
         let limit = self.page.map_or(0, |page| page.limit);
         let factor = match match_count > limit {
             true => DEFAULT_STEP_FACTOR,
             false => ((limit + limit / 2 + 2) / (match_count + 1)).next_power_of_two(),
         };
-        let end = step.start + (step.end - step.start) * factor.clamp(2, MAX_STEP_FACTOR);
-        Self { end: end.min(self.end), ..step }
+        factor.clamp(2, MAX_STEP_FACTOR)
     }
 
     /// Returns a start of this step that probably fills the page, given its `match_count`.

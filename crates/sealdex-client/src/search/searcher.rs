@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use sealdex_transport::Lane;
 use sealdex_transport::runtimes::get_large_runtime;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 use tokio::time::timeout;
@@ -18,6 +19,7 @@ use super::request::PreparedSearch;
 use super::results::SearchResults;
 use super::scope::Scope;
 use super::tail::check_tail_candidates;
+use super::text::count_matches;
 use crate::cluster::OPERATION_TIMEOUT;
 use crate::formula::convert_query;
 use crate::snapshot::Snapshots;
@@ -27,6 +29,14 @@ const MAX_QUEUED_CALLS: usize = 4096;
 const MAX_CONCURRENT_LARGE_SEARCHES: usize = 32;
 /// A page that may sort more candidates is not selected on the threads of small searches.
 const MAX_FOREGROUND_SORTED_CANDIDATES: u64 = 16_384;
+
+/// What a search has found in one scope.
+struct ScopeOutcome {
+    results: SearchResults,
+    /// Set if the page is not full and more shards follow.
+    next_scope: Option<Scope>,
+    has_used_servers: bool,
+}
 
 pub(crate) struct Searcher {
     context: Arc<SearchContext>,
@@ -96,22 +106,28 @@ impl Searcher {
         };
         // Each wider scope includes the previous one, so that a page comes from one snapshot.
         loop {
-            let foreground_results =
+            let foreground_outcome =
                 match batched.take_if(|executed| fits_foreground(search, executed)) {
                     Some(executed) => self.build_results(search, executed).await.ok(),
                     None => None,
                 };
             // If the search of a wall has failed, a large search retries it.
-            let results = match foreground_results {
-                Some(results) => results,
+            let outcome = match foreground_outcome {
+                Some(outcome) => outcome,
                 None => Box::pin(self.finish_large_search(search.clone(), scope, batched)).await?,
             };
-            let unfilled_page = search.page.filter(|_| results.cursor().is_none());
-            match unfilled_page.and_then(|page| scope.widen(results.count(), page.limit)) {
-                Some(wider_scope) => scope = wider_scope,
-                None => return Ok(results),
-            }
-            batched = Box::pin(self.try_batch(search, Some(scope))).await?;
+            let Some(next_scope) = outcome.next_scope else { return Ok(outcome.results) };
+            scope = next_scope;
+            batched = match search.is_batchable && !outcome.has_used_servers {
+                // Resident keywords share no message with a batch, and its barrier has already run.
+                true => {
+                    let execution =
+                        self.context.execute_unbatched(search, scope, Lane::Interactive);
+                    let executed = Box::pin(execution).await.ok();
+                    executed.filter(|executed| !executed.plan.is_too_large.load(Ordering::Relaxed))
+                }
+                false => Box::pin(self.try_batch(search, Some(scope))).await?,
+            };
         }
     }
 
@@ -131,7 +147,7 @@ impl Searcher {
         search: Arc<PreparedSearch>,
         scope: Scope,
         mut batched: Option<ExecutedSearch>,
-    ) -> Result<SearchResults> {
+    ) -> Result<ScopeOutcome> {
         let caller_permits = search.caller_permits.clone();
         let _caller_permit = match &caller_permits {
             Some(permits) => Some(acquire_permit(permits, "this caller").await?),
@@ -153,7 +169,9 @@ impl Searcher {
                     }
                     let executed = match batched {
                         Some(executed) => executed,
-                        None => searcher.context.execute_unbatched(search, scope).await?,
+                        None => {
+                            searcher.context.execute_unbatched(search, scope, Lane::Large).await?
+                        }
                     };
                     searcher.build_results(search, executed).await
                 }
@@ -167,8 +185,9 @@ impl Searcher {
         &self,
         search: &Arc<PreparedSearch>,
         mut executed: ExecutedSearch,
-    ) -> Result<SearchResults> {
-        if executed.plan.has_used_servers.load(Ordering::Relaxed) {
+    ) -> Result<ScopeOutcome> {
+        let has_used_servers = executed.plan.has_used_servers.load(Ordering::Relaxed);
+        if has_used_servers {
             self.server_search_count.fetch_add(1, Ordering::Relaxed);
         }
         let mut previous_step = None;
@@ -186,8 +205,13 @@ impl Searcher {
                 Some(page) => select_page(&self.context.snapshots.cluster.keys, page, matches)?,
                 None => SearchResults::from_matches(matches)?,
             };
-            if results.cursor().is_some() || step.ends_with_scope(executed.plan.scope) {
-                return Ok(results);
+            let ExecutedSearch { plan, snapshot, .. } = &executed;
+            if results.cursor().is_some() {
+                return Ok(ScopeOutcome { results, next_scope: None, has_used_servers });
+            } else if step.ends_with_scope(plan.scope) {
+                let next_scope =
+                    plan.scope.widen(results.count(), count_matches(plan, &snapshot.fetched));
+                return Ok(ScopeOutcome { results, next_scope, has_used_servers });
             }
             previous_step = Some(step);
         }

@@ -1,12 +1,16 @@
 //! Completes the search of prefixes and patterns, in rounds that no other search waits for.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::future::{Either, try_join, try_join_all};
 use sealdex_scheme::search::{FetchedLists, RunSearch};
 use sealdex_scheme::segment::TextSearch;
 use sealdex_transport::Lane;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::execute::{Executor, RunGroup};
 use super::plan::SearchPlan;
@@ -16,13 +20,48 @@ use super::text_plan::MAX_INTERACTIVE_BYTES;
 use crate::Result;
 use crate::snapshot::{CatalogView, run_on_large_runtime};
 
-/// A round of one group takes no further run once it reads this much, nor more from one run.
-const MAX_ROUND_BYTES: usize = 2 << 20;
+/// One search awaits at most this much. More would queue on the gateway's link, ahead of the
+/// replies to small searches (`journal/text-lists-at-full-size.md`).
+const WINDOW_BYTES: usize = 2 << 20;
+/// A round leaves the window after this long, so that slow or distant servers do not empty the link.
+const WINDOW_TIMEOUT: Duration = Duration::from_millis(30);
+/// At most this many full rounds share the window.
+const MAX_FULL_ROUNDS: usize = 4;
 /// Checking more bytes of records would delay small searches.
 const MAX_FOREGROUND_RECORD_BYTES: usize = 256 << 10;
 
 /// A run index, and the search of that run.
 type RunText = (usize, Box<TextSearch>);
+
+/// Bounds the reads of all groups of one search.
+struct ReadWindow {
+    /// One for each byte.
+    permits: Semaphore,
+    max_round_bytes: usize,
+}
+
+impl ReadWindow {
+    fn new(group_count: usize) -> Self {
+        let max_round_bytes = WINDOW_BYTES / group_count.clamp(1, MAX_FULL_ROUNDS);
+        Self { permits: Semaphore::new(WINDOW_BYTES), max_round_bytes }
+    }
+
+    /// Starts `round` once its `reply_bytes` fit the window.
+    async fn run_round(
+        &self,
+        reply_bytes: usize,
+        round: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let permits = self.permits.acquire_many(reply_bytes as u32).await?;
+        let mut round = pin!(round);
+        let outcome = timeout(WINDOW_TIMEOUT, &mut round).await;
+        drop(permits);
+        match outcome {
+            Ok(result) => result,
+            Err(_) => round.await,
+        }
+    }
+}
 
 /// Returns the total matches so far of each prefix and pattern of `plan`.
 pub(super) fn count_matches(plan: &SearchPlan, fetched: &[FetchedLists]) -> u64 {
@@ -71,16 +110,18 @@ pub(super) async fn search_text(
         let search = fetched[index].text.take();
         (index, search.unwrap_or_else(|| plan.text.create_search(&catalog.runs[index])))
     }));
-    let groups =
-        Vec::from_iter(executor.partition_runs(catalog, run_indexes).into_iter().map(|group| {
-            let runs = group.run_indexes.iter().filter_map(|index| searches.remove_entry(index));
-            let runs = runs.collect();
-            let search = search_segments(executor.clone(), catalog.clone(), group, step, runs);
-            match executor.lane {
-                Lane::Interactive => Either::Left(search),
-                _ => Either::Right(run_on_large_runtime(search)),
-            }
-        }));
+    let groups = executor.partition_runs(catalog, run_indexes);
+    let window = Arc::new(ReadWindow::new(groups.len()));
+    let groups = Vec::from_iter(groups.into_iter().map(|group| {
+        let runs = group.run_indexes.iter().filter_map(|index| searches.remove_entry(index));
+        let runs = runs.collect();
+        let search =
+            search_segments(executor.clone(), catalog.clone(), window.clone(), group, step, runs);
+        match executor.lane {
+            Lane::Interactive => Either::Left(search),
+            _ => Either::Right(run_on_large_runtime(search)),
+        }
+    }));
     let others =
         Vec::from_iter(searches.into_iter().map(|run| search_records(plan, catalog, step, run)));
     let (groups, others) = try_join(try_join_all(groups), try_join_all(others)).await?;
@@ -93,6 +134,7 @@ pub(super) async fn search_text(
 async fn search_segments(
     executor: Arc<Executor>,
     catalog: Arc<CatalogView>,
+    window: Arc<ReadWindow>,
     group: RunGroup,
     step: Option<Scope>,
     mut searches: Vec<RunText>,
@@ -113,11 +155,11 @@ async fn search_segments(
                 }
                 None => search.find_lists(index, queries),
             };
-            if let Some(request) = search.take_request(MAX_ROUND_BYTES) {
+            if let Some(request) = search.take_request(window.max_round_bytes - reply_bytes) {
                 reply_bytes += request.count_reply_bytes();
                 round.add_read(search_index, run, request);
             }
-            if reply_bytes >= MAX_ROUND_BYTES {
+            if reply_bytes >= window.max_round_bytes {
                 break;
             } else if executor.lane != Lane::Interactive {
                 // An abandoned search stops here, and other searches get their turn.
@@ -131,7 +173,7 @@ async fn search_segments(
             Reply::Blocks(blocks) => searches[search_index].1.add_blocks(blocks),
             Reply::Postings(_) | Reply::Declined => unreachable!("the round has only reads"),
         });
-        sent.await?;
+        window.run_round(reply_bytes, sent).await?;
     }
 }
 
@@ -175,5 +217,43 @@ async fn search_records(
     match record_bytes <= MAX_FOREGROUND_RECORD_BYTES {
         true => check_records.await,
         false => run_on_large_runtime(check_records).await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::pending;
+    use parking_lot::Mutex;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    /// Returns when each of 9 full rounds starts, if each lasts for `round_time` or forever.
+    async fn list_start_times(round_time: Option<Duration>) -> Vec<Duration> {
+        let window = ReadWindow::new(9);
+        let start_time = Instant::now();
+        let start_times = Mutex::new(Vec::new());
+        let run_round = |_| {
+            window.run_round(window.max_round_bytes, async {
+                start_times.lock().push(start_time.elapsed());
+                match round_time {
+                    Some(duration) => sleep(duration).await,
+                    None => pending().await,
+                }
+                Ok(())
+            })
+        };
+        let outcome = timeout(10 * WINDOW_TIMEOUT, try_join_all((0..9).map(run_round))).await;
+        assert_eq!(outcome.is_ok(), round_time.is_some());
+        start_times.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn round_waits_until_an_earlier_one_ends_or_times_out() {
+        let short_time = Duration::from_millis(5);
+        for (round_time, interval) in [(Some(short_time), short_time), (None, WINDOW_TIMEOUT)] {
+            let expected = [0, 0, 0, 0, 1, 1, 1, 1, 2].map(|count| count * interval);
+            assert_eq!(list_start_times(round_time).await, expected);
+        }
     }
 }

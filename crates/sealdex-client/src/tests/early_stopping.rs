@@ -119,7 +119,8 @@ async fn page_reads_a_part_of_long_lists_and_a_count_ignores_deletions_and_walls
     search_ids(&client, "absent").await;
     let traffic = record_traffic(&servers);
     let take_reply_bytes = || std::mem::take(&mut *traffic.lock()).reply_bytes;
-    let mut request = create_request("a w/2 b", 20);
+    // With an alternative, the search reads positions instead of the distances of two common words.
+    let mut request = create_request("(a OR absent) w/2 b", 20);
     let counted = SearchRequest { skip_count: false, ..request.clone() };
     let expected = list_multiples(&client, DOCUMENT_COUNT, 3);
     assert_eq!(client.search(counted.clone()).await.unwrap().count(), expected.len() as u64);
