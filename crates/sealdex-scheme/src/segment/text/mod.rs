@@ -11,7 +11,7 @@ mod index;
 pub(super) mod list;
 mod operands;
 pub(super) mod partition;
-mod postings;
+pub(super) mod postings;
 mod query;
 mod search;
 mod step;

@@ -10,56 +10,11 @@
 use sealdex_segment::format::bits::read_word;
 use sealdex_segment::format::wire::{take_varint, write_varint};
 
-use super::dictionary::{MAX_PHRASE_WORDS, WELL_FORMED};
-use super::postings::Postings;
+use super::dictionary::WELL_FORMED;
+use super::postings::{Posting, Postings};
 
 /// This many bits follow any offset in the word that starts at its byte.
 const BITS_PER_READ: usize = 56;
-
-/// An ordinal, or the position at which a phrase starts.
-#[derive(Clone, Copy, Default)]
-pub struct Posting {
-    pub value: u32,
-    /// Of each word of the phrase.
-    pub shapes: [WordShape; MAX_PHRASE_WORDS],
-}
-
-/// How a word occurs. The default is plain: it is one token, and follows no gap.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct WordShape(pub u32);
-
-impl WordShape {
-    pub fn new(token_count: u32, follows_gap: bool) -> Self {
-        Self((token_count - 1) << 1 | u32::from(follows_gap))
-    }
-
-    pub fn count_tokens(self) -> u32 {
-        (self.0 >> 1) + 1
-    }
-
-    pub fn follows_gap(self) -> bool {
-        self.0 & 1 == 1
-    }
-}
-
-impl Posting {
-    pub fn from_value(value: u32) -> Self {
-        Self { value, ..Self::default() }
-    }
-
-    #[inline]
-    pub fn is_plain(&self) -> bool {
-        self.shapes == [WordShape::default(); MAX_PHRASE_WORDS]
-    }
-
-    pub fn write_shapes(&self, word_count: usize, output: &mut Vec<u8>) {
-        self.shapes[..word_count].iter().for_each(|shape| write_varint(shape.0, output));
-    }
-
-    pub fn read_shapes(&mut self, word_count: usize, input: &mut &[u8]) {
-        self.shapes[..word_count].fill_with(|| WordShape(take_varint(input).expect(WELL_FORMED)));
-    }
-}
 
 /// What the builder and the reader of a list agree on.
 #[derive(Clone, Copy)]

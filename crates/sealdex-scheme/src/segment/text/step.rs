@@ -11,8 +11,7 @@ use super::distances::{VALUES_PER_DOCUMENT, WordProximity};
 use super::index::TextIndex;
 use super::list::{ListSource, Ranges};
 use super::operands::{Operand, Role, count_bytes};
-use super::partition::Posting;
-use super::postings::Postings;
+use super::postings::{Posting, Postings};
 use super::query::{Form, TextQuery};
 use crate::segment::ciphers::visit_encrypted;
 

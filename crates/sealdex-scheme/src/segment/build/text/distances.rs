@@ -7,7 +7,8 @@ use super::tokens::{Side, Tokens};
 use crate::segment::text::dictionary::{ListKind, TextCiphers, digest_name};
 use crate::segment::text::directory::TextDirectory;
 use crate::segment::text::distances::{MAX_DISTANCE, VALUES_PER_DOCUMENT};
-use crate::segment::text::partition::{ListFormat, Posting};
+use crate::segment::text::partition::ListFormat;
+use crate::segment::text::postings::Posting;
 
 /// The lists grow with the square of this.
 const MAX_WORD_COUNT: usize = 32;

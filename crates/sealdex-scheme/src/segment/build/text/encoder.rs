@@ -5,7 +5,8 @@ use sealdex_segment::format::wire::{take_varint, write_varint};
 use crate::segment::ciphers::Keyword;
 use crate::segment::text::dictionary::{EntryKey, MAX_PHRASE_WORDS, TextCiphers};
 use crate::segment::text::list::{locate_offsets, set_offset};
-use crate::segment::text::partition::{ListFormat, Posting};
+use crate::segment::text::partition::ListFormat;
+use crate::segment::text::postings::Posting;
 
 /// A list of at most about this padded size has one partition, and is read in one round.
 const MAX_UNDIVIDED_BYTES: f64 = 4096.0;

@@ -9,7 +9,7 @@ use super::encoder::{ListEncoder, PostingBuffer};
 use super::tokens::{Side, Tokens};
 use crate::segment::text::dictionary::{ListKind, MAX_PHRASE_WORDS, TextCiphers, digest_name};
 use crate::segment::text::directory::TextDirectory;
-use crate::segment::text::partition::Posting;
+use crate::segment::text::postings::Posting;
 
 /// The neighbors of this many postings are loaded together, so that their cache misses overlap.
 const BATCH_POSTINGS: usize = 64;

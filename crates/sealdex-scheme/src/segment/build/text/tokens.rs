@@ -12,7 +12,8 @@ use crate::segment::build::partition::{Rows, split_slice};
 use crate::segment::build::source::SegmentSource;
 use crate::segment::build::vocabulary::{divide_documents, pack_short_keyword};
 use crate::segment::text::directory::TextDirectory;
-use crate::segment::text::partition::{ListFormat, Posting, WordShape};
+use crate::segment::text::partition::ListFormat;
+use crate::segment::text::postings::{Posting, WordShape};
 
 const FOLLOWS_GAP: u32 = 1 << 31;
 const STARTS_JOINED_WORD: u32 = 1 << 30;
