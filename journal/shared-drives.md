@@ -76,3 +76,11 @@ Folding the labels themselves would have widened grants.
 Four earlier fixes were disabled, to see their tests fail: the history check, the import's content check at publication and in a batch
 (so a concurrent put is no longer overwritten), and the replaced admin key on a running gateway. Each test failed, as did those of
 the three fixes above.
+
+## Walled bytes at a stored path
+
+A model audit ran 23 changes on four layouts. Only new IDs were compared with other files, so a walled file that was copied over a stored
+path left its wall with exit status 0, as did one that a walled key saw moved there. Now every file with new bytes is compared. Its path and
+name are not, or an admin's removal of a label would refuse each later edit. The cost is that all files are hashed before the first upload.
+Two more cases lost a label that was given after the last `add`: `--sync --delete` now records the labels of what it deletes, and the bytes of
+a deleted document count even if its file still exists.

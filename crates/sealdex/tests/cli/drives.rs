@@ -277,3 +277,48 @@ fn moved_file_of_a_deleted_document_is_refused_under_a_later_wall() {
     cluster.run_command("add --sync d -k year:2020").assert_failure(&["d/b/edited", "file name"]);
     assert_eq!(cluster.search_ids("lease -client:acme"), ["d/b/open", "d/open", "e/edited"]);
 }
+
+#[test]
+fn walled_content_is_refused_at_a_stored_path() {
+    let cluster = start_with_files(&["d/a/seen", "d/a/late", "d/first", "d/second", "d/third"]);
+    let writer = create_writer(&cluster, "writer");
+    run_commands(
+        &cluster,
+        &[
+            "add d",
+            "add d/a/seen -k client:acme",
+            "label d/a/late --add client:acme",
+            "wall set w --deny client:acme --person writer",
+        ],
+    );
+    cluster.write_file("d/first", "lease d/a/seen");
+    cluster.write_file("d/second", "lease d/a/late");
+    cluster.write_file("d/third", "amended lease");
+    for options in [&*writer, ""] {
+        let output = cluster.run_command(&format!("add --sync d {options}"));
+        output.assert_failure(&["failed: d/first", "failed: d/second", "--keyword"]);
+    }
+    cluster.run_command("add d/first").assert_failure(&["failed: d/first", "its bytes"]);
+    assert_eq!(cluster.search_ids("seen|late"), ["d/a/late", "d/a/seen"]);
+    assert_eq!(cluster.search_ids("amended"), ["d/third"]);
+}
+
+#[test]
+fn content_of_a_deleted_document_needs_a_label_that_it_got_after_the_last_add() {
+    let cluster = start_with_files(&["d/copied", "d/returned", "d/open"]);
+    run_commands(
+        &cluster,
+        &[
+            "add d",
+            "label d/copied d/returned --add client:acme",
+            "wall set w --deny client:acme --person ann",
+            "delete d/copied",
+        ],
+    );
+    fs::remove_file(cluster.get_path("d/returned")).unwrap();
+    run_commands(&cluster, &["add --sync --delete d"]);
+    cluster.write_file("d/first", "lease d/copied");
+    cluster.write_file("d/second", "lease d/returned");
+    cluster.run_command("add --sync d").assert_failure(&["failed: d/first", "failed: d/second"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/open"]);
+}

@@ -125,6 +125,13 @@ impl FileSet {
         self.add_fingerprint(key as u8, key, hash_label(label));
     }
 
+    /// Records each meaning of `labels` that a wall could deny.
+    pub fn add_labels(&mut self, identity: &str, labels: &[String]) {
+        for label in labels.iter().flat_map(|label| list_deniable_labels(label)) {
+            self.add_label(identity, &label);
+        }
+    }
+
     /// Records, for its name and for its bytes, that adding `directory` found the file `source`.
     pub fn add_origins(&mut self, directory: &str, source: &str, sha256: Option<&str>) {
         let value = u64::from(hash_source(directory)) << 32 | u64::from(hash_source(source));

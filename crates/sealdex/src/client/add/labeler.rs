@@ -8,11 +8,11 @@ use sealdex_api::{
     DirectoryLabels, DirectoryLabelsBody, DirectoryLabelsResponse, DirectoryRule, DocumentResponse,
     get_source_directory, is_label_replaced, iter_source_directories,
 };
-use sealdex_text::list_deniable_labels;
 use tokio::sync::OnceCell;
 
 use super::added_files::{
-    FileHistory, FileSet, IdentitySet, build_name_identity, hash_source, list_name_identities,
+    FileHistory, FileSet, IdentitySet, Origin, build_name_identity, hash_source,
+    list_name_identities,
 };
 use super::directory_rules::{LabelsByDirectory, find_directory_labels, list_vanished_rules};
 use super::input::{Input, InputFile};
@@ -44,15 +44,17 @@ pub(super) struct Labeler<'a> {
     label_history: FileHistory,
     /// The sources of the directories that are being added.
     roots: HashSet<&'a str>,
-    /// The names and bytes of the files in `roots` that have vanished and have no listed document.
-    vanished_identities: IdentitySet,
+    /// The names of the files in `roots` that have vanished and have no listed document.
+    vanished_names: IdentitySet,
+    /// The bytes of the files in `roots` that have no listed document, vanished or not.
+    unlisted_contents: IdentitySet,
 }
 
 /// Stored files with the same bytes.
 #[derive(Default)]
 struct EqualFiles<'a> {
     files: Vec<&'a StoredFile<'a>>,
-    /// One ID for each of their sets of labels, if a new file has the same length.
+    /// One ID for each of their sets of labels, if a new or changed file has the same length.
     ids_by_labels: BTreeMap<&'a [String], &'a str>,
     moved_labels: OnceCell<BTreeSet<Vec<String>>>,
 }
@@ -114,15 +116,12 @@ impl<'a> Labeler<'a> {
         options: &'a AddOptions,
         input: &'a Input,
         stored_files: &'a StoredFiles<'a>,
+        changed_files: &[&InputFile],
         (history, mut label_history): (FileHistory, FileHistory),
     ) -> Result<Self> {
         let directories = find_directory_labels(gateway, input, stored_files, options).await?;
         let vanished_rules = list_vanished_rules(gateway, input).await?;
-        let new_files = input
-            .files
-            .iter()
-            .filter(|file| !stored_files.contains_key(&*file.path.to_string_lossy()));
-        let new_lengths: HashSet<_> = new_files.map(|file| file.length).collect();
+        let new_lengths: HashSet<_> = changed_files.iter().map(|file| file.length).collect();
         let mut labels: HashSet<_> =
             vanished_rules.iter().flat_map(|rule| &rule.keywords).collect();
         let mut files_by_source = HashMap::<_, Vec<_>>::new();
@@ -162,16 +161,21 @@ impl<'a> Labeler<'a> {
         let sources = input.files.iter().map(|file| &*file.source);
         let mut scanned: HashSet<_> = sources.clone().flat_map(iter_source_directories).collect();
         scanned.retain(|path| iter_source_directories(path).any(|parent| roots.contains(parent)));
-        let sources = sources.chain(stored_files.values().map(StoredFile::get_source));
+        let listed_sources: HashSet<_> =
+            stored_files.values().map(StoredFile::get_source).collect();
         let scanned: HashSet<_> = scanned.union(&roots).copied().map(hash_source).collect();
-        let sources: HashSet<_> = sources.map(hash_source).collect();
-        let vanished_identities = history.select_origins(|origin| {
-            scanned.contains(&origin.directory) && !sources.contains(&origin.source)
-        });
+        let existing: HashSet<_> = sources.map(hash_source).collect();
+        let listed: HashSet<_> = listed_sources.iter().copied().map(hash_source).collect();
+        let is_unlisted = |origin: &Origin| {
+            scanned.contains(&origin.directory) && !listed.contains(&origin.source)
+        };
+        let vanished_names = history
+            .select_origins(|origin| is_unlisted(&origin) && !existing.contains(&origin.source));
+        let unlisted_contents = history.select_origins(|origin| is_unlisted(&origin));
         Ok(Self {
             options,
             directories,
-            listed_sources: stored_files.values().map(StoredFile::get_source).collect(),
+            listed_sources,
             files_by_source,
             files_by_sha256,
             sibling_labels,
@@ -181,7 +185,8 @@ impl<'a> Labeler<'a> {
             has_protected_labels,
             history,
             label_history,
-            vanished_identities,
+            vanished_names,
+            unlisted_contents,
             roots,
         })
     }
@@ -252,12 +257,7 @@ impl<'a> Labeler<'a> {
                 return refuse_file(label, &format!("the vanished file {id:?} had"));
             }
         }
-        let copies = self.files_by_sha256.get(identity[0]).into_iter();
-        for (other_labels, id) in copies.flat_map(|files| &files.ids_by_labels) {
-            if let Some(label) = self.find_missing_label(other_labels, labels) {
-                return refuse_file(label, &format!("the identical file {id:?} has"));
-            }
-        }
+        self.check_copies(identity[0], labels)?;
         for DirectoryRule { directory, keywords, .. } in &self.vanished_rules {
             if let Some(label) = self.find_missing_label(keywords, labels) {
                 return refuse_file(
@@ -269,22 +269,37 @@ impl<'a> Labeler<'a> {
         Ok(())
     }
 
-    /// Fails if a new file may lack a label of its deleted, hidden or unlisted former document.
-    pub async fn check_history(&self, file: &InputFile, labels: &[String]) -> Result<()> {
+    fn check_copies(&self, sha256: &str, labels: &[String]) -> Result<()> {
+        let copies = self.files_by_sha256.get(sha256).into_iter();
+        for (other_labels, id) in copies.flat_map(|files| &files.ids_by_labels) {
+            if let Some(label) = self.find_missing_label(other_labels, labels) {
+                return refuse_file(label, &format!("the identical file {id:?} has"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a file with new bytes may lack a label of another document that has or had them. If
+    /// `is_new`, its path and its name also identify a deleted, hidden or unlisted former document.
+    pub async fn check_history(
+        &self,
+        file: &InputFile,
+        labels: &[String],
+        is_new: bool,
+    ) -> Result<()> {
         if self.options.allow_missing_labels || !self.has_protected_labels {
             return Ok(());
         }
         let sha256 = &file.compute_sha256().await?;
+        self.check_copies(sha256, labels)?;
+        let source = is_new.then_some(&file.source);
         let mut vanished_names = list_name_identities(&self.roots, &file.source);
-        vanished_names.retain(|name| self.vanished_identities.contains_identity(name));
+        vanished_names.retain(|name| is_new && self.vanished_names.contains_identity(name));
         // A label that was given after the last `add` is not recorded.
         let is_unprotected = self.options.keywords.is_empty()
             && !labels.iter().any(|label| self.protected_labels.contains(label));
-        let identities = [&file.source, sha256];
-        let cause = if identities
-            .iter()
-            .any(|key| self.label_history.has_missing_label(key, labels))
-        {
+        let mut identities = source.into_iter().chain([sha256]);
+        let cause = if identities.any(|key| self.label_history.has_missing_label(key, labels)) {
             "it would lack a walled or held label that a document with its path or its bytes had"
         } else if vanished_names
             .iter()
@@ -292,9 +307,9 @@ impl<'a> Labeler<'a> {
         {
             "it would lack a walled or held label that a vanished file with its file name had"
         } else if is_unprotected
-            && (self.history.has_source(&file.source)
-                && !self.listed_sources.contains(&*file.source)
-                || self.vanished_identities.contains_identity(sha256)
+            && (source.is_some_and(|source| {
+                self.history.has_source(source) && !self.listed_sources.contains(&**source)
+            }) || self.unlisted_contents.contains_identity(sha256)
                 || labels.is_empty() && !vanished_names.is_empty())
         {
             "its former document is deleted or hidden, and may have had a walled or held label"
@@ -322,10 +337,8 @@ impl<'a> Labeler<'a> {
         let root = iter_source_directories(&file.source).find(|parent| self.roots.contains(parent));
         let directory = root.unwrap_or_else(|| get_source_directory(&file.source));
         let name = build_name_identity(directory, &file.source);
-        for label in labels.iter().flat_map(|label| list_deniable_labels(label)) {
-            for identity in sha256.into_iter().chain([&*file.source, &*name]) {
-                fingerprints.add_label(identity, &label);
-            }
+        for identity in sha256.into_iter().chain([&*file.source, &*name]) {
+            fingerprints.add_labels(identity, &labels);
         }
         fingerprints.add_origins(directory, &file.source, sha256);
         Ok(())

@@ -22,8 +22,8 @@ use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 
 use self::added_files::{FileHistory, FileSet, list_name_identities};
 use self::directory_rules::store_rules;
-use self::input::Input;
 pub(super) use self::input::build_directory_source;
+use self::input::{Input, InputFile};
 use self::labeler::Labeler;
 use self::options::AddOptions;
 pub(super) use self::options::parse_keyword;
@@ -59,8 +59,10 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let mut report = Report::new(options.dry_run);
     let input = Input::list_paths(&arguments.paths, &mut report);
     let stored_files = &list_stored_files(gateway, &input).await?;
-    let history = find_file_history(gateway, &input, stored_files).await?;
-    let labeler = &Labeler::new(gateway, options, &input, stored_files, history).await?;
+    let changed_files = &list_changed_files(&input, stored_files).await;
+    let history = find_file_history(gateway, &input, stored_files, changed_files).await?;
+    let labeler =
+        &Labeler::new(gateway, options, &input, stored_files, changed_files, history).await?;
     store_rules(gateway, &input, options).await?;
     let mut added_files = FileSet::default();
     let mut uploads = futures::stream::iter(input.files.iter().enumerate())
@@ -97,33 +99,43 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     deletion.and(summary)
 }
 
-/// Returns what earlier commands recorded about the files that have no listed document: their
-/// versions and origins, and then their labels.
+/// Returns the readable files whose bytes the listed document with their ID does not have.
+async fn list_changed_files<'a>(
+    input: &'a Input,
+    stored_files: &StoredFiles<'_>,
+) -> Vec<&'a InputFile> {
+    let select_changed = async |file: &'a InputFile| {
+        // The upload reports an unreadable file.
+        let sha256 = file.compute_sha256().await.ok()?;
+        let stored = stored_files.get(&*file.path.to_string_lossy());
+        stored.is_none_or(|stored| stored.document.sha256 != Some(sha256)).then_some(file)
+    };
+    let files = input.files.iter().filter(|file| file.length <= MAX_CONTENT_BYTES);
+    let results = futures::stream::iter(files).map(select_changed);
+    results.buffer_unordered(MAX_CONCURRENT_REQUESTS).filter_map(std::future::ready).collect().await
+}
+
+/// Returns what earlier commands recorded about `files`: their versions and origins, and then their
+/// labels.
 async fn find_file_history(
     gateway: &GatewayClient,
     input: &Input,
     stored_files: &StoredFiles<'_>,
+    files: &[&InputFile],
 ) -> Result<(FileHistory, FileHistory)> {
     let sources: HashSet<_> = stored_files.values().map(StoredFile::get_source).collect();
-    let files = input
-        .files
-        .iter()
-        .filter(|file| file.length <= MAX_CONTENT_BYTES && !sources.contains(&*file.source));
-    let mut hashes = futures::stream::iter(files)
-        .map(async |file| (file, file.compute_sha256().await))
-        .buffer_unordered(MAX_CONCURRENT_REQUESTS);
     let mut candidates = FileSet::default();
     let mut labels = FileSet::default();
     let roots = input.directories.iter().map(|root| &*root.source).collect();
-    while let Some((file, result)) = hashes.next().await {
-        // The upload reports an unreadable file.
-        if let Ok(sha256) = result {
+    for file in files {
+        let sha256 = file.compute_sha256().await?;
+        if !sources.contains(&*file.source) {
             candidates.add_file(&file.source, &sha256);
             labels.add_label(&file.source, "");
-            for identity in list_name_identities(&roots, &file.source).iter().chain([&sha256]) {
-                candidates.add_origin(identity, 0);
-                labels.add_label(identity, "");
-            }
+        }
+        for identity in list_name_identities(&roots, &file.source).iter().chain([&sha256]) {
+            candidates.add_origin(identity, 0);
+            labels.add_label(identity, "");
         }
     }
     tokio::try_join!(candidates.find_in_cluster(gateway), labels.find_in_cluster(gateway))

@@ -73,7 +73,7 @@ impl FileUpload<'_> {
                 return Ok(Outcome::PreviouslyDeleted);
             }
             labeler.check_labels(file, &labels, true).await?;
-            labeler.check_history(file, &labels).await?;
+            labeler.check_history(file, &labels, true).await?;
             return self.put_file(id, &labels, None).await;
         };
         let is_same_source = stored.source.as_ref() == Some(&file.source);
@@ -90,7 +90,12 @@ impl FileUpload<'_> {
             Some(_) if is_equal && (is_same_source || !options.replace) => {
                 self.patch_labels(stored, &labels).await
             }
-            _ => self.put_file(id, &labels, Some(&stored.etag)).await,
+            _ => {
+                if !is_equal && stored.sha256 != Some(file.compute_sha256().await?) {
+                    labeler.check_history(file, &labels, false).await?;
+                }
+                self.put_file(id, &labels, Some(&stored.etag)).await
+            }
         }
     }
 

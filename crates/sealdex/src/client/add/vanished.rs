@@ -38,15 +38,17 @@ pub(super) async fn process_vanished_files(
     }
     if !options.dry_run {
         // This comes first, so that a file that returns is stored again even after an interruption.
-        let mut files = FileSet::default();
+        let (mut files, mut labels) = (FileSet::default(), FileSet::default());
         for file in &vanished {
-            files.add_file(file.get_source(), file.document.sha256.as_deref().unwrap_or_default());
-            files.add_origins(
-                &file.directory.source,
-                file.get_source(),
-                file.document.sha256.as_deref(),
-            );
+            let DocumentResponse { sha256, content_length, keywords, .. } = &file.document;
+            let content = sha256.as_deref().filter(|_| *content_length > 0);
+            for identity in content.into_iter().chain([file.get_source()]) {
+                labels.add_labels(identity, keywords);
+            }
+            files.add_file(file.get_source(), sha256.as_deref().unwrap_or_default());
+            files.add_origins(&file.directory.source, file.get_source(), sha256.as_deref());
         }
+        labels.insert_into_cluster(gateway).await?;
         files.remove_from_cluster(gateway).await?;
     }
     let mut results = futures::stream::iter(vanished)
