@@ -1,6 +1,8 @@
 //! Sets of the ordinals of one run. A typical search has a few in each run, and allocates nothing.
 
-use fearless_simd::{Level, dispatch};
+use bytemuck::{cast_slice, cast_slice_mut};
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u32x16};
 use fixedbitset::{Block, FixedBitSet};
 use rayon::iter::Either;
 use smallvec::SmallVec;
@@ -11,6 +13,9 @@ const MIN_DENSE_ORDINALS: usize = 32;
 
 /// A sequence of ordinals. A short one needs no allocation.
 pub type Ordinals = SmallVec<[u32; 8]>;
+
+/// The bits of 32 consecutive ordinals, in little-endian order and at any alignment.
+pub(crate) type BitmapWord = [u8; 4];
 
 /// Some documents of a run.
 #[derive(Clone, Debug)]
@@ -26,12 +31,6 @@ pub struct OrdinalUnion {
     document_count: u32,
     /// If it is sparse, it is not sorted yet.
     set: OrdinalSet,
-}
-
-/// Runs `work`, which must be inlined, with the widest vector instructions of this processor.
-#[inline(always)]
-pub(crate) fn run_vectorized<T>(work: impl FnOnce() -> T) -> T {
-    dispatch!(Level::new(), _ => work())
 }
 
 impl Default for OrdinalSet {
@@ -65,10 +64,7 @@ impl OrdinalSet {
     pub fn count_ordinals(&self) -> usize {
         match self {
             Self::Sparse(ordinals) => ordinals.len(),
-            Self::Dense(bits) => run_vectorized(
-                #[inline(always)]
-                || bits.as_slice().iter().fold(0, |sum, block| sum + block.count_ones() as usize),
-            ),
+            Self::Dense(bits) => dispatch!(Level::new(), _ => count_set_bits(bits.as_slice())),
         }
     }
 
@@ -166,7 +162,7 @@ impl OrdinalSet {
     /// Keeps the ordinals that are in `other`.
     pub fn intersect_with(&mut self, other: &Self) {
         match (&mut *self, other) {
-            (Self::Dense(left), Self::Dense(right)) => left.intersect_with(right),
+            (_, Self::Dense(bits)) => self.retain_by_bitmap(cast_slice(bits.as_slice()), true),
             (Self::Dense(_), Self::Sparse(_)) => {
                 let dense = std::mem::replace(self, other.clone());
                 self.intersect_with(&dense);
@@ -207,18 +203,77 @@ impl OrdinalSet {
     /// Removes the ordinals whose bits are set in `removed`.
     #[inline]
     pub fn remove_bits(&mut self, removed: &FixedBitSet) {
+        self.retain_by_bitmap(cast_slice(removed.as_slice()), false);
+    }
+
+    /// Keeps the ordinals whose bit in `bitmap` equals `is_set`. The bits after its end are 0.
+    pub(crate) fn retain_by_bitmap(&mut self, bitmap: &[BitmapWord], is_set: bool) {
+        let inversion = if is_set { 0 } else { u32::MAX };
         match self {
-            Self::Sparse(_) => self.retain_ordinals(|ordinal| !removed.contains(ordinal as usize)),
-            Self::Dense(bits) => run_vectorized(
-                #[inline(always)]
-                || {
-                    for (block, removed) in bits.as_mut_slice().iter_mut().zip(removed.as_slice()) {
-                        *block &= !removed;
-                    }
-                },
-            ),
+            Self::Sparse(ordinals) => {
+                dispatch!(Level::new(), simd => filter_ordinals(simd, ordinals, bitmap, inversion));
+            }
+            Self::Dense(bits) => {
+                let words = cast_slice_mut(bits.as_mut_slice());
+                dispatch!(Level::new(), _ => filter_words(words, bitmap, inversion));
+            }
         }
     }
+}
+
+#[inline(always)]
+fn count_set_bits(blocks: &[Block]) -> usize {
+    blocks.iter().fold(0, |sum, block| sum + block.count_ones() as usize)
+}
+
+#[inline(always)]
+fn filter_words(words: &mut [u32], bitmap: &[BitmapWord], inversion: u32) {
+    let (covered, rest) = words.split_at_mut(bitmap.len().min(words.len()));
+    for (word, &mask) in covered.iter_mut().zip(bitmap) {
+        *word &= u32::from_le_bytes(mask) ^ inversion;
+    }
+    rest.iter_mut().for_each(|word| *word &= inversion);
+}
+
+#[inline(always)]
+fn filter_ordinals(
+    simd: impl Simd,
+    ordinals: &mut Ordinals,
+    bitmap: &[BitmapWord],
+    inversion: u32,
+) {
+    const LANES: usize = 16;
+    /// All words of this many ordinals are loaded first, so that their cache misses overlap.
+    const CHUNK_LENGTH: usize = 16 * LANES;
+    let load_word = |ordinal: u32| {
+        bitmap.get((ordinal / u32::BITS) as usize).map_or(0, |&word| u32::from_le_bytes(word))
+    };
+    let values = &mut ordinals[..];
+    let vector_end = values.len() - values.len() % LANES;
+    let mut kept_count = 0;
+    for start in (0..vector_end).step_by(CHUNK_LENGTH) {
+        let end = vector_end.min(start + CHUNK_LENGTH);
+        let mut words = [0; CHUNK_LENGTH];
+        for (word, &ordinal) in words.iter_mut().zip(&values[start..end]) {
+            *word = load_word(ordinal);
+        }
+        for (offset, words) in (start..end).step_by(LANES).zip(words.as_chunks::<LANES>().0) {
+            let lanes = u32x16::from_slice(simd, &values[offset..][..LANES]);
+            let bits =
+                (u32x16::load_array_ref(simd, words) ^ inversion) >> (lanes & (u32::BITS - 1));
+            let is_kept = (bits & 1).simd_eq(1);
+            lanes.compress(is_kept).store_slice(&mut values[kept_count..][..LANES]);
+            kept_count += is_kept.to_bitmask().count_ones() as usize;
+        }
+    }
+    for index in vector_end..values.len() {
+        let ordinal = values[index];
+        if (load_word(ordinal) ^ inversion) >> (ordinal % u32::BITS) & 1 == 1 {
+            values[kept_count] = ordinal;
+            kept_count += 1;
+        }
+    }
+    ordinals.truncate(kept_count);
 }
 
 impl OrdinalUnion {
@@ -274,13 +329,15 @@ mod tests {
 
     #[test]
     fn operations_on_sparse_and_dense_sets_equal_the_model() {
-        const DOCUMENT_COUNT: u32 = 333;
+        const DOCUMENT_COUNT: u32 = 39_999;
         let rng = &mut StdRng::seed_from_u64(1);
-        for _ in 0..500 {
+        for _ in 0..200 {
             let [(left, left_model), (right, right_model)] = [(); 2].map(|()| {
-                let count = rng.random_range(0..2 * MIN_DENSE_ORDINALS);
+                let count = rng
+                    .random_range(0..2 * DOCUMENT_COUNT as usize / MAX_DOCUMENTS_PER_DENSE_ORDINAL);
+                let start = rng.random_range(DOCUMENT_COUNT - 3000..DOCUMENT_COUNT - 500);
                 let ordinals =
-                    Vec::from_iter((0..count).map(|_| rng.random_range(0..DOCUMENT_COUNT)));
+                    Vec::from_iter((0..count).map(|_| rng.random_range(start..DOCUMENT_COUNT)));
                 (
                     OrdinalSet::from_ordinals(&ordinals, DOCUMENT_COUNT),
                     BTreeSet::from_iter(ordinals),
@@ -290,7 +347,7 @@ mod tests {
             difference.remove_set(&right);
             let mut intersection = left.clone();
             intersection.intersect_with(&right);
-            let start = rng.random_range(0..DOCUMENT_COUNT + 100);
+            let start = rng.random_range(DOCUMENT_COUNT - 3000..DOCUMENT_COUNT + 100);
             for (actual, expected) in [
                 (difference, &left_model - &right_model),
                 (intersection, &left_model & &right_model),

@@ -7,7 +7,7 @@ use fearless_simd::{Level, dispatch, i32x8, i32x16};
 use fixedbitset::FixedBitSet;
 use smallvec::smallvec;
 
-use crate::ordinals::{OrdinalSet, Ordinals};
+use crate::ordinals::{BitmapWord, OrdinalSet, Ordinals};
 
 const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 /// A test compares an ordinal with the end of each group of a block, then with one whole group.
@@ -19,7 +19,7 @@ const MAX_DOCUMENTS_PER_BITMAP_POSTING: usize = 32;
 /// The ordinals of the documents that have one keyword.
 #[derive(Clone, Copy)]
 pub(crate) enum ResidentList<'a> {
-    Bitmap(&'a [u8]),
+    Bitmap(&'a [BitmapWord]),
     Blocks(Blocks<'a>),
 }
 
@@ -36,12 +36,16 @@ fn is_bitmap(length: usize, document_count: u32) -> bool {
     length > 0 && length * MAX_DOCUMENTS_PER_BITMAP_POSTING >= document_count as usize
 }
 
+fn count_bitmap_words(document_count: u32) -> usize {
+    document_count.div_ceil(u32::BITS) as usize
+}
+
 impl<'a> ResidentList<'a> {
     /// Appends the encoding of the ascending `ordinals` to `output`.
     pub fn encode(ordinals: &[u32], document_count: u32, output: &mut Vec<u8>) {
         let start = output.len();
         if is_bitmap(ordinals.len(), document_count) {
-            output.resize(start + document_count.div_ceil(8) as usize, 0);
+            output.resize(start + count_bitmap_words(document_count) * size_of::<BitmapWord>(), 0);
             for &ordinal in ordinals {
                 output[start + ordinal as usize / 8] |= 1 << (ordinal % 8);
             }
@@ -68,7 +72,7 @@ impl<'a> ResidentList<'a> {
     #[inline]
     pub fn open(bytes: &'a [u8], length: usize, document_count: u32) -> Self {
         if is_bitmap(length, document_count) {
-            return Self::Bitmap(&bytes[..document_count.div_ceil(8) as usize]);
+            return Self::Bitmap(&bytes.as_chunks().0[..count_bitmap_words(document_count)]);
         }
         let (ends, rest) = bytes.split_at(8 * (length / BLOCK_LENGTH));
         let (remainder, packed) = rest.split_at(4 * (length % BLOCK_LENGTH));
@@ -82,9 +86,9 @@ impl<'a> ResidentList<'a> {
 
     pub fn decode_ordinals(self, document_count: u32) -> OrdinalSet {
         match self {
-            Self::Bitmap(bytes) => {
+            Self::Bitmap(words) => {
                 let mut bits = FixedBitSet::with_capacity(document_count as usize);
-                cast_slice_mut(bits.as_mut_slice())[..bytes.len()].copy_from_slice(bytes);
+                cast_slice_mut(bits.as_mut_slice())[..words.len()].copy_from_slice(words);
                 OrdinalSet::Dense(bits)
             }
             Self::Blocks(blocks) => {
@@ -100,24 +104,10 @@ impl<'a> ResidentList<'a> {
 
     /// Removes the ordinals of `set` that are not in the list.
     pub fn retain_members(self, set: &mut OrdinalSet) {
-        dispatch!(Level::new(), simd => self.retain_with_vectors(simd, set));
-    }
-
-    #[inline(always)]
-    fn retain_with_vectors(self, simd: impl Simd, set: &mut OrdinalSet) {
         match (self, &mut *set) {
-            (Self::Bitmap(bytes), OrdinalSet::Dense(bits)) => {
-                let own_bytes: &mut [u8] = cast_slice_mut(bits.as_mut_slice());
-                for (byte, members) in own_bytes.iter_mut().zip(bytes) {
-                    *byte &= members;
-                }
-            }
-            (Self::Bitmap(bytes), OrdinalSet::Sparse(_)) => set.retain_ordinals(
-                #[inline(always)]
-                |ordinal| bytes[ordinal as usize / 8] >> (ordinal % 8) & 1 == 1,
-            ),
+            (Self::Bitmap(words), _) => set.retain_by_bitmap(words, true),
             (Self::Blocks(blocks), OrdinalSet::Sparse(ordinals)) => {
-                blocks.retain_members(simd, ordinals);
+                dispatch!(Level::new(), simd => blocks.retain_members(simd, ordinals));
             }
             (Self::Blocks(_), OrdinalSet::Dense(bits)) => {
                 let mut members = self.decode_ordinals(bits.len() as u32);
