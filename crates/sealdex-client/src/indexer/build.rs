@@ -201,6 +201,10 @@ impl Indexer {
         let (id, keys) = (SegmentId::generate(), self.cluster.keys.derive_run_keys(run.0));
         let options = BuildOptions {
             resident_keyword_count: self.config.resident_keyword_count,
+            common_residents: match self.snapshots.get_cached_catalog().find_typical_index() {
+                Some(index) => self.common_residents.follow_index(index),
+                None => self.common_residents.clone(),
+            },
             ..BuildOptions::default()
         };
         let _memory = self.workers.reserve_memory(weight * options.get_size_factor()).await?;

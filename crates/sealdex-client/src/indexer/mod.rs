@@ -22,6 +22,7 @@ pub use import::{EncodedDocuments, Importer};
 pub(crate) use policy::MergePlan;
 use policy::RunSummary;
 use sealdex_protocol::RunId;
+use sealdex_scheme::segment::CommonResidents;
 use tokio::sync::Semaphore;
 pub use watchdog::StalledTask;
 
@@ -36,6 +37,7 @@ pub(crate) struct Indexer {
     config: IndexerConfig,
     pub hold_coverage: CoverageCache,
     workers: workers::BuildWorkers,
+    common_residents: CommonResidents,
     pub watchdog: watchdog::Watchdog,
     /// Bound the concurrent merges and rebuilds: the small ones, and the large ones.
     merge_permits: [Arc<Semaphore>; 2],
@@ -53,6 +55,7 @@ impl Indexer {
                 snapshots.cluster.memory.get_background_account().get_max_bytes(),
             )?,
             snapshots,
+            common_residents: CommonResidents::default(),
             hold_coverage: CoverageCache::default(),
             watchdog: watchdog::Watchdog::default(),
             merge_permits: [3, 2].map(|count| Arc::new(Semaphore::new(count))),

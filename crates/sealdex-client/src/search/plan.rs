@@ -38,12 +38,9 @@ impl SearchPlan {
         scope: Scope,
         catalog: &CatalogView,
     ) -> Arc<Self> {
-        let text = TextPlan::new(keys, &mut formula);
-        let mut formula = Plan::new(formula, |keyword| catalog.estimate_count(keyword));
-        formula.probe_in_all_runs(|keyword| catalog.is_remote_in_large_run(keyword));
         Arc::new(Self {
-            text,
-            formula,
+            text: TextPlan::new(keys, &mut formula),
+            formula: Plan::new(formula, |keyword| catalog.estimate_count(keyword)),
             scope,
             is_too_large: false.into(),
             has_used_servers: false.into(),

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::HashMap;
 use futures::future::try_join;
-use itertools::Itertools;
 use sealdex_protocol::catalog::Catalog;
 use sealdex_protocol::{RunId, Shard};
 use sealdex_scheme::keys::{KeywordDigest, Purpose};
+use sealdex_scheme::resident::ResidentIndex;
 use sealdex_transport::Lane;
 
 use super::deletions::DeletionDelta;
@@ -32,8 +32,6 @@ pub(crate) struct CatalogView {
     pub shard_order: Vec<usize>,
     /// The runs from which counts are estimated.
     sample_indexes: Vec<usize>,
-    /// The runs with a segment and at least half of the documents of the largest.
-    large_indexes: Vec<usize>,
     is_loaded: AtomicBool,
     run_indexes: HashMap<RunId, usize>,
 }
@@ -71,10 +69,6 @@ impl CatalogView {
             run.has_segment()
                 && run.shard.prefix >> run.shard.depth.saturating_sub(SAMPLE_DEPTH) == 0
         }));
-        let max_document_count = runs.iter().map(|run| run.descriptor.document_count).max();
-        let large_indexes = Vec::from_iter(runs.iter().positions(|run| {
-            run.run.has_segment() && Some(2 * run.descriptor.document_count) >= max_document_count
-        }));
         let mut shard_order = Vec::from_iter(0..runs.len());
         shard_order.sort_by_key(|&index| {
             let Shard { depth, prefix } = source.runs[index].shard;
@@ -87,7 +81,6 @@ impl CatalogView {
             stored_document_count,
             leaf_depth,
             sample_indexes,
-            large_indexes,
             is_loaded,
             run_indexes,
         };
@@ -115,11 +108,13 @@ impl CatalogView {
         .sum()
     }
 
-    /// Whether any large run, which must be loaded, leaves the list of `keyword` to servers. Small
-    /// runs do not count, because the commonest keywords of one may be unusual.
-    pub fn is_remote_in_large_run(&self, keyword: KeywordDigest) -> bool {
-        let mut runs = self.large_indexes.iter().map(|&index| &self.runs[index]);
-        runs.any(|run| !run.get_index().resident.is_resident(keyword))
+    /// Returns the first loaded index of a segment with at least half the documents of the largest.
+    pub fn find_typical_index(&self) -> Option<&ResidentIndex> {
+        let mut runs = self.runs.iter().filter(|run| run.run.has_segment());
+        let min_count = runs.clone().map(|run| run.descriptor.document_count).max()? / 2;
+        runs.find_map(|run| {
+            run.get_resident_index().filter(|index| index.document_count() >= min_count)
+        })
     }
 
     pub fn get_run_index(&self, run: RunId) -> Option<usize> {

@@ -95,6 +95,11 @@ impl ResidentIndex {
         self.samples.is_none() || self.lists.contains_key(&keyword.to_integer())
     }
 
+    /// Iterates over the digests of the keywords with resident lists.
+    pub(crate) fn iter_resident_digests(&self) -> impl Iterator<Item = u128> {
+        self.lists.keys().copied()
+    }
+
     /// Returns the number of documents in the resident list of `keyword`, or 0.
     #[inline]
     pub(crate) fn count_listed_documents(&self, keyword: KeywordDigest) -> usize {

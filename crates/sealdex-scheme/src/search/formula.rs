@@ -43,8 +43,6 @@ pub struct Plan<C> {
     /// Whether every match is in the list of one of its terms.
     pub(super) is_bounded: bool,
     max_match_count: Option<u64>,
-    /// The ascending digests of the keywords that are probed in a run even if they are resident.
-    always_probed: SmallVec<[u128; 4]>,
 }
 
 pub(super) enum Node<C> {
@@ -106,28 +104,7 @@ impl<C> Plan<C> {
             Cost::Bounded { has_many_labels: false, posting_count, .. } => Some(posting_count),
             _ => None,
         };
-        Self {
-            root,
-            is_bounded: cost != Cost::Unbounded,
-            max_match_count,
-            always_probed: SmallVec::new(),
-        }
-    }
-
-    /// Makes every run probe the x-terms that satisfy `is_remote`, also where they are resident.
-    /// Otherwise the set of runs that probe a keyword near the last resident rank would identify it.
-    pub fn probe_in_all_runs(&mut self, is_remote: impl Fn(KeywordDigest) -> bool) {
-        self.root.has_terms(&mut |_, terms| {
-            let remote = terms.digests.iter().filter(|&&digest| is_remote(digest));
-            self.always_probed.extend(remote.map(|digest| digest.to_integer()));
-            false
-        });
-        self.always_probed.sort_unstable();
-    }
-
-    #[inline]
-    pub(super) fn is_always_probed(&self, keyword: KeywordDigest) -> bool {
-        self.always_probed.binary_search(&keyword.to_integer()).is_ok()
+        Self { root, is_bounded: cost != Cost::Unbounded, max_match_count }
     }
 
     /// Whether every match has a label of the field of `labels` that is none of them.

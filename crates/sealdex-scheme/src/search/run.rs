@@ -223,11 +223,12 @@ impl<'a, C> RunSearch<'a, C> {
             parts.iter().enumerate().filter(|&(index, _)| index != source_index)
         {
             part.has_terms(&mut |leaf_index, terms| {
-                if !terms.is_in_field(self.index) {
-                    let probed = terms.digests.iter().filter(|&&keyword| {
-                        self.plan.is_always_probed(keyword) || !self.index.is_resident(keyword)
-                    });
-                    open_terms.extend(probed.map(|&keyword| (part_index, leaf_index, keyword)));
+                if !terms.is_testable(self.index) {
+                    open_terms.extend(
+                        terms
+                            .iter_remote(self.index)
+                            .map(|keyword| (part_index, leaf_index, keyword)),
+                    );
                 }
                 false
             });
@@ -256,9 +257,7 @@ impl<'a, C> RunSearch<'a, C> {
                 && posting_count <= candidate_count * POSTINGS_PER_PROBE
             {
                 let clauses = &add_clauses(clauses, parts, part_index);
-                if !self.index.is_resident(keyword) {
-                    visit(leaf_index, Operation::Scan { s_term: keyword, clauses });
-                }
+                visit(leaf_index, Operation::Scan { s_term: keyword, clauses });
             } else {
                 visit(leaf_index, Operation::Probe { keyword, candidates });
             }

@@ -80,13 +80,7 @@ impl Terms {
     /// Whether `index` can tell for any document whether it matches.
     #[inline]
     pub fn is_testable(&self, index: &ResidentIndex) -> bool {
-        self.is_in_field(index) || self.iter_remote(index).next().is_none()
-    }
-
-    /// Whether the terms are labels of a field that `index` has for every document.
-    #[inline]
-    pub(super) fn is_in_field(&self, index: &ResidentIndex) -> bool {
-        self.get_field(index).is_some()
+        self.get_field(index).is_some() || self.iter_remote(index).next().is_none()
     }
 
     /// Removes the matches from `set`. The terms must be [testable](Self::is_testable).
@@ -189,7 +183,7 @@ impl Terms {
             && let Some(list) = index.get_list(digest)
             && (list.is_bitmap()
                 || !set.is_smaller_than(MIN_LIST_TESTS)
-                || !self.is_in_field(index))
+                || self.get_field(index).is_none())
         {
             return list.retain_members(set);
         }
@@ -220,7 +214,7 @@ impl Terms {
 
     #[inline]
     fn is_listed_from_array(&self, index: &ResidentIndex) -> bool {
-        self.has_many_labels() && self.is_in_field(index)
+        self.has_many_labels() && self.get_field(index).is_some()
     }
 
     #[inline]

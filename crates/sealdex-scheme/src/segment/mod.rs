@@ -18,8 +18,8 @@ mod tags;
 mod text;
 
 pub use build::{
-    BuildOptions, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, MIN_LONG_DOCUMENT_KEYWORDS, SegmentSource,
-    SourceText, build_segment,
+    BuildOptions, CommonResidents, MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, MIN_LONG_DOCUMENT_KEYWORDS,
+    SegmentSource, SourceText, build_segment,
 };
 pub use error::{FailedCheck, SchemeError};
 pub use reader::{Operation, POSTINGS_PER_PROBE, PendingOperation, Postings, SegmentReader};

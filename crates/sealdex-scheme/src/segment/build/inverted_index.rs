@@ -5,15 +5,16 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 use super::partition::{Rows, split_slice};
-use super::source::{MIN_LONG_DOCUMENT_KEYWORDS, SegmentSource};
-use super::vocabulary::rank_keywords;
+use super::residents::CommonResidents;
+use super::source::SegmentSource;
+use super::vocabulary::{Ranking, has_long_documents, rank_keywords};
 use crate::keys::Keys;
 use crate::resident::{KeywordList, encode_resident_index};
 use crate::segment::ciphers::Keyword;
 
 const TASK_DOCUMENTS: usize = 1024;
 
-/// A keyword's rank is 0 if it is in the most documents.
+/// The resident keywords have the lowest ranks.
 pub(super) struct InvertedIndex<'a> {
     /// The digest of each rank.
     pub keywords: Vec<Keyword>,
@@ -28,21 +29,21 @@ pub(super) struct InvertedIndex<'a> {
 }
 
 impl<'a> InvertedIndex<'a> {
-    pub fn new(keys: &Keys, source: &'a impl SegmentSource, max_resident_count: usize) -> Self {
-        let (ranked, documents) = rank_keywords(keys, source);
+    pub fn new(
+        keys: &Keys,
+        source: &'a impl SegmentSource,
+        target_resident_count: usize,
+        common: &CommonResidents,
+    ) -> Self {
+        let Ranking { ranked, documents, resident_count } =
+            rank_keywords(keys, source, target_resident_count, common);
         let postings = invert_documents(&documents, ranked.iter().map(|keyword| keyword.count));
         let (keywords, texts) = ranked.iter().map(|keyword| (keyword.digest, keyword.text)).unzip();
-        let mut index = Self { keywords, texts, postings, documents, resident_count: 0 };
-        let factor = if index.has_long_documents() { 2 } else { 1 };
-        index.resident_count = max_resident_count.saturating_mul(factor).min(ranked.len());
-        index
+        Self { keywords, texts, postings, documents, resident_count }
     }
 
     pub fn has_long_documents(&self) -> bool {
-        let lengths = self.documents.iter_lengths();
-        let pair_count: usize =
-            lengths.filter(|&length| length >= MIN_LONG_DOCUMENT_KEYWORDS).sum();
-        2 * pair_count > self.postings.values.len()
+        has_long_documents(&self.documents)
     }
 
     pub fn count_documents(&self) -> u32 {

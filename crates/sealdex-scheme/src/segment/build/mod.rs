@@ -8,6 +8,7 @@ mod inverted_index;
 mod lists;
 mod mapped_array;
 mod partition;
+mod residents;
 mod source;
 mod text;
 mod vocabulary;
@@ -19,6 +20,7 @@ use sealdex_segment::format::layout::Layout;
 
 use self::cross_tag_table::CrossTagTable;
 use self::inverted_index::InvertedIndex;
+pub use self::residents::CommonResidents;
 pub use self::source::{
     MAX_DOCUMENT_COUNT, MAX_PAIR_COUNT, MIN_LONG_DOCUMENT_KEYWORDS, SegmentSource, SourceText,
 };
@@ -30,10 +32,12 @@ use crate::keys::Keys;
 use crate::resident::ResidentIndex;
 
 /// Settings of [`build_segment`]. A reader needs none of them.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone)]
 pub struct BuildOptions {
-    /// The number of commonest keywords whose lists clients hold, and servers never search.
+    /// About how many of the commonest keywords have lists that clients hold, and servers never search.
     pub resident_keyword_count: usize,
+    /// Which those are, near the last rank.
+    pub common_residents: CommonResidents,
     /// A phrase with this many occurrences has text lists for the words that extend it.
     pub min_common_phrase_count: u32,
 }
@@ -42,6 +46,7 @@ impl Default for BuildOptions {
     fn default() -> Self {
         Self {
             resident_keyword_count: dimensions::DEFAULT_RESIDENT_COUNT,
+            common_residents: CommonResidents::default(),
             min_common_phrase_count: 1 << 15,
         }
     }
@@ -72,7 +77,8 @@ pub fn build_segment(
     let text_ciphers = &TextCiphers::new(keys, &segment_id);
     let (text_directory, text_lists) =
         text::build_text_lists(text_ciphers, source, options.min_common_phrase_count);
-    let mut index = InvertedIndex::new(keys, source, options.resident_keyword_count);
+    let mut index =
+        InvertedIndex::new(keys, source, options.resident_keyword_count, &options.common_residents);
     let resident = Bytes::from(index.encode_resident_index());
     let table_shape = dimensions::choose_table_shape(&index);
     let (cross_tags, overflow_list) =

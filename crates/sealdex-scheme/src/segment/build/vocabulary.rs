@@ -1,4 +1,4 @@
-//! Replaces keywords by their ranks: 0 is the keyword in the most documents.
+//! Replaces keywords by their ranks: first the resident ones, then the others, each by descending count.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -8,7 +8,8 @@ use rayon::prelude::*;
 use sealdex_segment::format::bits::{decode_integer, read_word};
 
 use super::partition::{Rows, divide_range, split_slice};
-use super::source::{MAX_PAIR_COUNT, SegmentSource};
+use super::residents::CommonResidents;
+use super::source::{MAX_PAIR_COUNT, MIN_LONG_DOCUMENT_KEYWORDS, SegmentSource};
 use crate::keys::Keys;
 use crate::segment::ciphers::Keyword;
 
@@ -31,6 +32,14 @@ pub(super) struct RankedKeyword<'a> {
     pub text: &'a [u8],
     pub digest: Keyword,
     pub count: u32,
+}
+
+pub(super) struct Ranking<'a> {
+    /// The keyword of each rank.
+    pub ranked: Vec<RankedKeyword<'a>>,
+    /// The ascending ranks of each document's keywords.
+    pub documents: Rows<u32>,
+    pub resident_count: usize,
 }
 
 struct InternedKeyword {
@@ -100,12 +109,19 @@ pub(super) fn divide_documents(source: &impl SegmentSource) -> Vec<Range<usize>>
     divide_range(document_count, (document_count / MIN_TASK_DOCUMENTS).clamp(1, max_tasks))
 }
 
-/// Returns the keywords by descending count, which defines the ranks, and the
-/// ascending ranks of each document's keywords.
+/// Whether most pairs are in long `documents`.
+pub(super) fn has_long_documents(documents: &Rows<u32>) -> bool {
+    let lengths = documents.iter_lengths().filter(|&length| length >= MIN_LONG_DOCUMENT_KEYWORDS);
+    2 * lengths.sum::<usize>() > documents.values.len()
+}
+
+/// Makes about `target_resident_count` keywords resident, or twice as many for long documents.
 pub(super) fn rank_keywords<'a>(
     keys: &Keys,
     source: &'a impl SegmentSource,
-) -> (Vec<RankedKeyword<'a>>, Rows<u32>) {
+    target_resident_count: usize,
+    common: &CommonResidents,
+) -> Ranking<'a> {
     let locals: Vec<_> = divide_documents(source)
         .into_par_iter()
         .map(|ordinals| LocalVocabulary::new(keys, source, ordinals))
@@ -113,8 +129,10 @@ pub(super) fn rank_keywords<'a>(
     let pair_count: usize = locals.iter().map(|local| local.numbers.len()).sum();
     assert!(pair_count <= MAX_PAIR_COUNT, "{pair_count} pairs exceed a segment");
 
-    let (ranked, ranks_by_task) = merge_vocabularies(&locals);
     let mut documents = Rows::new(locals.iter().flat_map(|local| &local.document_lengths).copied());
+    let factor = if has_long_documents(&documents) { 2 } else { 1 };
+    let (ranked, ranks_by_task, resident_count) =
+        merge_vocabularies(&locals, target_resident_count.saturating_mul(factor), common);
     let parts = split_slice(&mut documents.values, locals.iter().map(|local| local.numbers.len()));
     (locals, ranks_by_task, parts).into_par_iter().for_each(|(local, ranks, part)| {
         for (rank, &number) in part.iter_mut().zip(&local.numbers) {
@@ -124,13 +142,16 @@ pub(super) fn rank_keywords<'a>(
         let rows = split_slice(part, lengths).into_par_iter().with_min_len(MIN_TASK_DOCUMENTS);
         rows.for_each(|row| row.sort_unstable());
     });
-    (ranked, documents)
+    Ranking { ranked, documents, resident_count }
 }
 
-/// Returns the ranked keywords, and the rank of each keyword number of each of `locals`.
+/// Returns the ranked keywords, the rank of each keyword number of each of `locals`, and the number
+/// of resident keywords.
 fn merge_vocabularies<'a>(
     locals: &[LocalVocabulary<'a>],
-) -> (Vec<RankedKeyword<'a>>, Vec<Vec<u32>>) {
+    target_resident_count: usize,
+    common: &CommonResidents,
+) -> (Vec<RankedKeyword<'a>>, Vec<Vec<u32>>, usize) {
     let mut occurrences = Vec::with_capacity(locals.iter().map(|local| local.counts.len()).sum());
     for (task, local) in (0_u32..).zip(locals) {
         let entries = (0_u32..).zip(&local.keywords).zip(&local.counts);
@@ -143,6 +164,8 @@ fn merge_vocabularies<'a>(
         .map(|group| (group.iter().map(|&(_, count, ..)| count).sum::<u32>(), group))
         .collect();
     groups.sort_by_key(|&(count, _)| Reverse(count));
+    let resident_count =
+        common.choose_residents(&mut groups, |(_, group)| group[0].0.into(), target_resident_count);
 
     let mut ranks_by_task: Vec<_> =
         locals.iter().map(|local| vec![0; local.counts.len()]).collect();
@@ -155,7 +178,7 @@ fn merge_vocabularies<'a>(
         let (digest, _, task, number) = group[0];
         RankedKeyword { text: locals[task as usize].texts[number as usize], digest, count }
     });
-    (ranked.collect(), ranks_by_task)
+    (ranked.collect(), ranks_by_task, resident_count)
 }
 
 #[cfg(test)]
