@@ -228,7 +228,7 @@ Reading every change to the crates since 66ca380 found no wrong answer, data los
 
 - The only new `unsafe` is a `prefetchw` instruction, which changes no memory.
 - Every pair token now has a selector. So a server can also open the column of an alternative or an exclusion
-  that it does not apply, which the [leakage table](../docs/scheme.md#leakage) covers.
+  that it does not apply, which the [leakage table](../docs/internals/scheme.md#leakage) covers.
 - `aes` went from 0.8 to 0.9, and a search of the crates found no known-answer test for it. As a check, the current build
   answered 1,500 queries exactly from a segment of 40,000 documents that a build with 0.8 had written.
 - No changed test is weaker. The three planted bugs that the previous audit's tests missed now each fail a test,
@@ -340,7 +340,7 @@ Each ran once, on new seeds, sharing 20 cores. **No promise was broken.**
 
 For a power loss, a preloaded library recorded each chunk's synced length, and the rest was truncated or zeroed from a random
 offset. A control on an earlier commit dropped synced bytes too, and the check reported the lost puts. By reading, a
-last record with a hole counts as corruption; [the log's documentation](../docs/storage.md#the-log) now says so.
+last record with a hole counts as corruption; [the log's documentation](../docs/internals/storage.md#the-log) now says so.
 
 ### Tests that changed since d532339
 

@@ -2,7 +2,7 @@
 //!
 //! [`build_segment`] produces the file that `sealdex_segment::Segment` evaluates. A
 //! [`SegmentReader`] writes requests for that file, and verifies and decrypts the replies.
-//! `docs/scheme.md` describes the format, the protocol and the leakage.
+//! `docs/internals/scheme.md` describes the format, the protocol and the leakage.
 
 mod attachment;
 mod build;

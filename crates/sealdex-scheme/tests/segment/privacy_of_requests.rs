@@ -1,4 +1,4 @@
-//! Requests reveal no more than `docs/scheme.md` states. Each check is also run on a planted leak.
+//! Requests reveal no more than `docs/internals/scheme.md` states. Each check is also run on a planted leak.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;

@@ -1,6 +1,6 @@
 //! The replicated log: one Raft group in which every server votes.
 //!
-//! `docs/consistency.md` states its guarantees. No openraft type leaves this module.
+//! `docs/internals/consistency.md` states its guarantees. No openraft type leaves this module.
 //!
 //! | Module | Job |
 //! |---|---|

@@ -1,6 +1,6 @@
 //! A server's fragments and segments: storing, evaluating, repairing and deleting them.
 //!
-//! `docs/storage.md` describes the formats and the policies.
+//! `docs/internals/storage.md` describes the formats and the policies.
 
 mod directory;
 mod evaluation;

@@ -93,7 +93,7 @@ async fn recorded_tokens_find_nothing_in_later_data() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn object_sizes_do_not_reveal_keyword_frequencies() -> Result<()> {
-    // The padded sizes of a segment do depend on them, as `docs/scheme.md` states.
+    // The padded sizes of a segment do depend on them, as `docs/internals/scheme.md` states.
     // Both corpora have 1,000 documents of 8 keywords, out of 800 distinct ones.
     let uniform = measure_files(|document| document % 100, false).await?;
     let skewed = measure_files(|document| document.min(99), false).await?;
