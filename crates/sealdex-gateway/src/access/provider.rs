@@ -6,16 +6,17 @@ use axum::http;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use http_body_util::{BodyExt, Limited};
-use openidconnect::core::{CoreAuthPrompt, CoreAuthenticationFlow, CoreClient};
+use openidconnect::core::{self, CoreAuthPrompt, CoreAuthenticationFlow, CoreClient};
 use openidconnect::url::Url;
 use openidconnect::{
-    AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet, EndpointNotSet,
-    EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce, OAuth2TokenResponse,
-    PkceCodeChallenge, PkceCodeVerifier, ProviderMetadataWithLogout, RedirectUrl, Scope,
+    AdditionalProviderMetadata, AuthorizationCode, ClientId, ClientSecret, CsrfToken,
+    EndpointMaybeSet, EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce,
+    OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier, ProviderMetadata, RedirectUrl, Scope,
     TokenResponse,
 };
 use sealdex_api::access::SignOnSettings;
 use sealdex_api::is_loopback_host;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::entry::normalize_name;
@@ -29,6 +30,29 @@ const GROUPS_SCOPE: &str = "groups";
 const GROUPS_SCOPE_SUFFIX: &str = "-groups";
 
 type Claims = serde_json::Map<String, Value>;
+
+/// The library's own type rejects all metadata if this optional endpoint is not an absolute URL.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct LogoutMetadata {
+    end_session_endpoint: Option<String>,
+}
+
+impl AdditionalProviderMetadata for LogoutMetadata {}
+
+type MetadataWithLogout = ProviderMetadata<
+    LogoutMetadata,
+    core::CoreAuthDisplay,
+    core::CoreClientAuthMethod,
+    core::CoreClaimName,
+    core::CoreClaimType,
+    core::CoreGrantType,
+    core::CoreJweContentEncryptionAlgorithm,
+    core::CoreJweKeyManagementAlgorithm,
+    core::CoreJsonWebKey,
+    core::CoreResponseMode,
+    core::CoreResponseType,
+    core::CoreSubjectIdentifierType,
+>;
 
 /// An identity provider whose metadata and signing keys have just been fetched.
 pub(crate) struct Provider {
@@ -85,7 +109,7 @@ impl Provider {
         let redirect_url = parse_secure_url(&redirect_url)
             .map_err(|error| ApiError::invalid_input(error).with_location("public_url"))?;
         let issuer = IssuerUrl::new(settings.issuer.clone()).map_err(ApiError::invalid_input)?;
-        let metadata = ProviderMetadataWithLogout::discover_async(issuer, &send_request).await;
+        let metadata = MetadataWithLogout::discover_async(issuer, &send_request).await;
         let metadata =
             metadata.map_err(|error| describe_failure(ErrorCode::Unavailable, &error))?;
         let has_groups_scope =

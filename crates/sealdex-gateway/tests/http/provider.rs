@@ -23,6 +23,8 @@ pub async fn start_provider() -> Value {
             "issuer": url, "authorization_endpoint": url, "token_endpoint": url, "jwks_uri": url,
             "response_types_supported": ["code"], "subject_types_supported": ["public"],
             "id_token_signing_alg_values_supported": ["HS256"], "keys": [],
+            // An invalid optional endpoint must not prevent a sign-in.
+            "end_session_endpoint": "",
             "access_token": "a", "token_type": "bearer",
             "id_token": create_id_token(&url, &find_parameter(&body, "code")),
         }))
