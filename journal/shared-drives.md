@@ -84,3 +84,4 @@ path left its wall with exit status 0, as did one that a walled key saw moved th
 name are not, or an admin's removal of a label would refuse each later edit. The cost is that all files are hashed before the first upload.
 Two more cases lost a label that was given after the last `add`: `--sync --delete` now records the labels of what it deletes, and the bytes of
 a deleted document count even if its file still exists.
+A directory whose documents were all deleted required no label of a new file, so the recorded labels of its files are now intersected.

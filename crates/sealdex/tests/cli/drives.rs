@@ -322,3 +322,20 @@ fn content_of_a_deleted_document_needs_a_label_that_it_got_after_the_last_add() 
     cluster.run_command("add --sync d").assert_failure(&["failed: d/first", "failed: d/second"]);
     assert_eq!(cluster.search_ids("lease"), ["d/open"]);
 }
+
+#[test]
+fn directory_requires_its_label_after_all_its_documents_were_deleted() {
+    let cluster = start_with_files(&["d/acme/a", "d/acme/b", "d/mixed/c", "d/mixed/e"]);
+    run_commands(
+        &cluster,
+        &[
+            "add d/acme/a d/acme/b d/mixed/c -k client:acme",
+            "add --sync d",
+            "wall set w --deny client:acme --person ann",
+            "delete d/acme/a d/acme/b d/mixed/c d/mixed/e",
+        ],
+    );
+    write_files(&cluster, &["d/acme/f", "d/acme/new/g", "d/mixed/h", "d/new/i"]);
+    cluster.run_command("add --sync d").assert_failure(&["failed: d/acme/f", "nearest directory"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/mixed/h", "d/new/i"]);
+}

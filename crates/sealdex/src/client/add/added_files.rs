@@ -100,13 +100,25 @@ impl FileHistory {
         recorded.any(|old| current.iter().all(|new| new >> 48 != old >> 48))
     }
 
-    /// Whether `labels` neither has nor replaces a label that was recorded for `identity`.
-    pub fn has_missing_label(&self, identity: &str, labels: &[String]) -> bool {
-        let Some(recorded) = self.0.get(&build_label_key(identity)) else { return false };
+    pub fn get_labels(&self, identity: &str) -> RecordedLabels {
+        RecordedLabels(self.0.get(&build_label_key(identity)).cloned().unwrap_or_default())
+    }
+}
+
+/// The hashes of labels that an earlier command saw.
+#[derive(Clone, Default)]
+pub(super) struct RecordedLabels(HashSet<u64>);
+
+impl RecordedLabels {
+    pub fn retain_common(&mut self, other: &Self) {
+        self.0.retain(|label| other.0.contains(label));
+    }
+
+    /// Whether `labels` neither has nor replaces one of these.
+    pub fn has_missing_label(&self, labels: &[String]) -> bool {
         let current = hash_labels(labels);
-        let is_replaced =
-            |old: &u64| current.difference(recorded).any(|new| new >> 48 == old >> 48);
-        !recorded.difference(&current).all(is_replaced)
+        let is_replaced = |old: &u64| current.difference(&self.0).any(|new| new >> 48 == old >> 48);
+        !self.0.difference(&current).all(is_replaced)
     }
 }
 

@@ -11,7 +11,7 @@ use sealdex_api::{
 use tokio::sync::OnceCell;
 
 use super::added_files::{
-    FileHistory, FileSet, IdentitySet, Origin, build_name_identity, hash_source,
+    FileHistory, FileSet, IdentitySet, Origin, RecordedLabels, build_name_identity, hash_source,
     list_name_identities,
 };
 use super::directory_rules::{LabelsByDirectory, find_directory_labels, list_vanished_rules};
@@ -48,6 +48,9 @@ pub(super) struct Labeler<'a> {
     vanished_names: IdentitySet,
     /// The bytes of the files in `roots` that have no listed document, vanished or not.
     unlisted_contents: IdentitySet,
+    /// For each directory with a file that was added, the protected labels that were recorded for all
+    /// such files under it. None remain if one of them has a listed document.
+    directory_history: HashMap<&'a str, RecordedLabels>,
 }
 
 /// Stored files with the same bytes.
@@ -163,6 +166,18 @@ impl<'a> Labeler<'a> {
         scanned.retain(|path| iter_source_directories(path).any(|parent| roots.contains(parent)));
         let listed_sources: HashSet<_> =
             stored_files.values().map(StoredFile::get_source).collect();
+        let mut directory_history = HashMap::new();
+        for source in sources.clone().chain(listed_sources.iter().copied()) {
+            if listed_sources.contains(source) || history.has_source(source) {
+                let recorded = label_history.get_labels(source);
+                for parent in iter_source_directories(source).filter(|path| scanned.contains(path))
+                {
+                    let common =
+                        directory_history.entry(parent).or_insert_with(|| recorded.clone());
+                    common.retain_common(&recorded);
+                }
+            }
+        }
         let scanned: HashSet<_> = scanned.union(&roots).copied().map(hash_source).collect();
         let existing: HashSet<_> = sources.map(hash_source).collect();
         let listed: HashSet<_> = listed_sources.iter().copied().map(hash_source).collect();
@@ -187,6 +202,7 @@ impl<'a> Labeler<'a> {
             label_history,
             vanished_names,
             unlisted_contents,
+            directory_history,
             roots,
         })
     }
@@ -299,13 +315,23 @@ impl<'a> Labeler<'a> {
         let is_unprotected = self.options.keywords.is_empty()
             && !labels.iter().any(|label| self.protected_labels.contains(label));
         let mut identities = source.into_iter().chain([sha256]);
-        let cause = if identities.any(|key| self.label_history.has_missing_label(key, labels)) {
+        let cause = if identities
+            .any(|key| self.label_history.get_labels(key).has_missing_label(labels))
+        {
             "it would lack a walled or held label that a document with its path or its bytes had"
         } else if vanished_names
             .iter()
             .any(|name| self.label_history.has_missing_label_name(name, labels))
         {
             "it would lack a walled or held label that a vanished file with its file name had"
+        } else if source
+            .and_then(|source| {
+                iter_source_directories(source)
+                    .find_map(|parent| self.directory_history.get(parent))
+            })
+            .is_some_and(|common| common.has_missing_label(labels))
+        {
+            "it would lack a walled or held label that all former documents of its nearest directory had"
         } else if is_unprotected
             && (source.is_some_and(|source| {
                 self.history.has_source(source) && !self.listed_sources.contains(&**source)
