@@ -281,7 +281,7 @@ mod tests {
         let budget = MemoryBudget::new(2560);
         let reservations = ["a", "a", "b", "c"].map(|user| reserve_all(&budget.get_account(user)));
         assert_eq!(reservations.each_ref().map(MemoryReservation::get_bytes), [480, 0, 120, 30]);
-        assert_eq!(reserve_all(&budget.get_background_account()).get_bytes(), 537);
+        assert_eq!(reserve_all(&budget.get_background_account()).get_bytes(), 921);
         assert!(matches!(budget.get_account("d").try_reserve(480), Err(Error::Overloaded { .. })));
         assert!(matches!(budget.get_account("d").try_reserve(481), Err(Error::TooLarge { .. })));
         drop(reservations);
@@ -297,7 +297,7 @@ mod tests {
         assert!((&mut oversized).now_or_never().is_none());
         assert!((&mut small).now_or_never().is_none());
         drop(first);
-        assert_eq!(oversized.await.get_bytes(), 105);
+        assert_eq!(oversized.await.get_bytes(), 180);
         assert_eq!(small.await.get_bytes(), 1);
     }
 

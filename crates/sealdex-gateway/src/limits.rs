@@ -52,7 +52,7 @@ pub const MIN_RUNNING_READS: usize = 8;
 /// The same for searches with phrases, proximity or prefixes, which have their own queue.
 pub const MIN_RUNNING_TEXT_SEARCHES: usize = 4;
 /// The least target for the time until a response head. The target is twice the unloaded latency.
-pub const MIN_TARGET_LATENCY: Duration = Duration::from_millis(50);
+pub const MIN_TARGET_LATENCY: Duration = Duration::from_millis(100);
 /// The greatest such target.
 pub const MAX_TARGET_LATENCY: Duration = Duration::from_millis(500);
 /// The time from the head of a read to the head of its response, in all queues and retries.

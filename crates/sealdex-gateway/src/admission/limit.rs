@@ -5,8 +5,7 @@ use std::time::Duration;
 use super::class::ClassLimits;
 use crate::limits::{MAX_TARGET_LATENCY, MIN_TARGET_LATENCY};
 
-/// The factor by which one sample moves the estimate of a median. It doubles in 28 samples,
-/// before a rising limit has left the range in which they are taken.
+/// The factor by which one sample moves the estimate of a median. It doubles in 28 samples.
 const MEDIAN_STEP: f64 = 1.025;
 /// A slow request lowers the limit by less than it frees, so a falling limit still admits some.
 const LIMIT_STEP: f64 = 0.25;
@@ -35,6 +34,7 @@ impl AdaptiveLimit {
     /// the requests meet the target.
     pub fn record_latency(&mut self, latency: Duration, running_count: usize) {
         let ClassLimits { min_running, max_running, .. } = self.class;
+        let previous_base_latency = self.base_latency;
         if running_count <= 2 * min_running {
             let step = if latency > self.base_latency { MEDIAN_STEP } else { MEDIAN_STEP.recip() };
             self.base_latency = self
@@ -44,7 +44,10 @@ impl AdaptiveLimit {
         }
         if latency >= 2 * self.base_latency {
             self.current = (self.current - LIMIT_STEP).max(min_running as f64);
-        } else if self.get_current() < (2 * running_count).max(HEADROOM * min_running) {
+        } else if self.base_latency <= previous_base_latency
+            && self.get_current() < (2 * running_count).max(HEADROOM * min_running)
+        {
+            // While the estimate rises, the limit must stay in the range in which it is sampled.
             self.current = (self.current + LIMIT_STEP).min(max_running as f64);
         }
     }
@@ -57,9 +60,13 @@ mod tests {
     #[test]
     fn limit_falls_with_queueing_delay_but_not_with_distance() {
         let class = ClassLimits { name: "", max_admitted: 0, max_running: 512, min_running: 8 };
-        for (distance_millis, service_millis, expected) in
-            [(0, 0, 512..=512), (0, 100, 8..=8), (150, 0, 512..=512), (100, 1, 100..=200)]
-        {
+        for (distance_millis, service_millis, expected) in [
+            (0, 0, 512..=512),
+            (0, 100, 8..=8),
+            (150, 0, 512..=512),
+            (100, 1, 100..=200),
+            (300, 0, 512..=512),
+        ] {
             let mut limit = AdaptiveLimit::new(class);
             for _ in 0..20_000 {
                 let millis = distance_millis + service_millis * limit.get_current() as u64;
