@@ -1,6 +1,6 @@
 //! The hash chain over the accepted commands, and the state that protects it against replays.
 //!
-//! `docs/security.md` gives the argument. Gateways compute and check the authenticators.
+//! `docs/internals/integrity.md` gives the argument. Gateways compute and check the authenticators.
 
 mod authors;
 mod deduplication;
