@@ -120,6 +120,25 @@ def test_paging_lists_every_result_once(page, cluster):
     expect(page.locator("#results a")).to_have_text(ids[12:24])
 
 
+def test_hits_are_listed_before_the_count_arrives(page):
+    # Delays each request for a count until the test calls `sendCountRequests`.
+    page.evaluate("""() => {
+        const { promise, resolve } = Promise.withResolvers();
+        const fetchNow = fetch;
+        window.sendCountRequests = resolve;
+        window.fetch = async (url, options) => {
+            if (String(url).endsWith("search") && JSON.parse(options.body).count !== false)
+                await promise;
+            return fetchNow(url, options);
+        };
+    }""")
+    submit_search(page, '"litigation notes"')
+    expect(page.locator("#results a")).to_have_count(12)
+    expect(page.locator("#result-count")).to_have_text("Counting…")
+    page.evaluate("sendCountRequests()")
+    expect(page.locator("#result-count")).to_have_text("30 documents")
+
+
 def test_failed_search_replaces_results_and_trace(page):
     submit_search(page, "litigation year:2003..2005 -year:2004")
     expect(page.locator("#result-count")).to_have_text("2 documents")
