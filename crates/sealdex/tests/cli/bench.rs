@@ -40,8 +40,10 @@ fn text_mix_checks_and_reports_every_class() {
     let cluster = Cluster::start(1);
     let text = String::from_iter((0..4000).map(|index| format!("w{:04}x ", index * index % 2003)));
     cluster.write_file("texts.jsonl", json!({ "text": text }).to_string());
-    cluster.run_command("bench load --documents 1000 --text-file texts.jsonl").assert_success();
+    // These have enough pairs for a segment. Checking their records instead would take over 2 cores.
+    cluster.run_command("bench load --documents 1500 --text-file texts.jsonl").assert_success();
     let step = run_step(&cluster, "--mix text --text-file texts.jsonl --rate 200 --update-rate 5");
+    assert!(step["search_cost"]["bytes"].as_f64().unwrap() > 2000.0, "{}", step["search_cost"]);
     for class in ["words", "phrase", "prefix", "proximity", "rare", "empty", "unrelated", "sorted"]
     {
         assert!(step["measurements"]["latencies"][class].is_object(), "{class}");
