@@ -625,3 +625,59 @@ Test changes, by reading:
 | Import failover, lying servers, storage, log and transitions | Not weaker. Four memory tests doubled their budgets, as the requests' share halved |
 
 Not covered: lying servers, partitions, power loss, membership changes, overload, prefix limits at 500,000 documents, the page, generated scans and false segments.
+
+## Model audit of issue 19 at its close
+
+A model that wrote none of the product used HTTP and the CLI on local clusters, with its own scripts, recorder, checker and mock
+identity provider. The first pass ran a release binary of f5d69f9 on a machine with a load of 60 to 80 on 32 cores.
+
+| Promise | Evidence | Result |
+|---|---|---|
+| Nothing applies after its retry (19.1-3) | 40 paused changes by query of 4,500 documents; 14 paused restores; 10 paused imports of several chunks; a 13 s pause hidden from the monotonic clock | held |
+| Updates are durable and atomic, and reads are exact and current | campaigns; the recorder | held |
+| The model check finds 19.4 | both fixes were reverted: "a minority has forked a gateway", and "a read lacks a head that its gateway knew" | held |
+| A starting gateway reports a rollback (19.5) | an old disk under a one-server cluster | held |
+| False replicas are replaced (19.6) | only the project's `false_files` tests | passed |
+| A restore installs protections first, keeps walled and held labels, and revives no key or hold (19.2, 19.7) | nine forms of labels, in the tail and in runs; reads and deletes during a restore; 16 walls created during one; a backup of fab3d6f | held |
+| A held file stays held (19.8) | imports without its words through 18 routes and forms; unread files, also after an upgrade, an export and a restore | held |
+| A file stays behind its wall (19.9) | 23 changes on 4 layouts; a lost mount; 189 runs of `--sync --delete` under 68 faults | **failed**, findings 1 and 2 |
+| An import erases no content (19.10) | 18 forms; 90 races with a put. The page's case was not tried | held |
+| Only an admin removes a wall's label (19.11) | 15 spellings on 11 routes, in the tail, a run and a segment; 24 requests that were in progress at a wall, hold or revocation | held |
+| Walls follow people (19.11) | a rename, `--person` keys, grants, `/firm/tax` | held, but for finding 3 |
+| Prefix refusals, `monitor`, a replaced admin key, `protect-key` (19.12) | one schedule each | held |
+| A retried creation of a key returns the same secret | 20 races of four attempts; the recorder | held |
+
+The recorder has five writers with three documents each, beside 20,000 others, on five servers and three gateways. They use every changing route
+but those of walls, and retry on another gateway while the first attempt is open. Each reply must be the model's, and each read, with or without
+a wall, must equal a state between its start and its end. Faults pause or kill up to four processes at once, or kill all servers.
+
+### Findings
+
+| | Fault | State |
+|--:|---|---|
+| 1 | A walled file that was copied over a stored path, or moved there and added by a walled key, left its wall. So did the bytes of a deleted document whose label no `add` had recorded | fixed in 2857d45 |
+| 2 | A new file in a directory whose documents were all deleted got no label and no refusal | fixed in 74f76c6, if an `add` saw the label |
+| 3 | Since 3047c29, an empty or relative `end_session_endpoint` prevented every sign-in | fixed |
+| 4 | A restore got 504 in 3 of 3 runs while its documents gained a walled label, with a seal after every fifth. Each part is built again only a few times | open: a refusal, now documented |
+
+### Limits that remain
+
+| Limit | Judgment |
+|---|---|
+| A deleted document's file that is edited and also leaves the directory that `add` was given is stored without its label | Neither path nor bytes identify it. A leak, unless the parent was synchronized before |
+| Under `--path-labels`, a file that moves to another client's directory gets that client's label | The rule decides |
+| A label that no `add` saw, in a directory whose documents are all deleted, is not required of a new file | Nothing records it |
+| A document that was walled after a backup and then deleted returns without that label. So does one that only a key's `--deny` hid | By an admin's action |
+| A newer backup does not revoke a key that an older one installed | A restore only adds. The manual implied otherwise |
+| Denying `cafe` does not hide the label `café`, nor `client:"acme corp"` one with two spaces | A leak after a typing error |
+| A rollback is undetected while every witness is down | Beyond a minority |
+
+### Tests
+
+| Test | Judgment, by reading |
+|---|---|
+| The matters' model (038531b) | As strict: it still allows one state after a restore, which now must keep the label. f686c0a changed the product, not the harness |
+| Import failover | Restored: 1,000 documents, with an exited and a surviving gateway and a pipe. It asserts that the request is not atomic, and replays it after a delete and a compaction |
+| Restart without a reported head; garbage on a stopped server with a real client | Both exist |
+| `fencing.rs` (ddd8f5a) | Stricter: a retried creation of a key must succeed |
+| `drives.rs` (4e6c2f0) | **Weaker,** as the product is: a file name is no evidence outside its directory |
