@@ -110,12 +110,7 @@ fn open_input(path: &Path) -> Result<(Input, Option<u64>)> {
             return Ok((Input::File(path), length));
         }
         Some(path) => Box::new(File::open(path)?),
-        None => {
-            // With the default of 64 KiB, the writer and the reader mostly wait for each other.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::pipe::fcntl_setpipe_size(io::stdin(), 1 << 20);
-            Box::new(io::stdin())
-        }
+        None => Box::new(io::stdin()),
     };
     let decoded = DecodeReaderBytesBuilder::new().utf8_passthru(true).build(input);
     Ok((Input::Stream(Box::new(BufReader::with_capacity(BLOCK_BYTES, decoded))), length))
