@@ -54,3 +54,22 @@ The shares of the budget added up to more than all of it, and omitted parsers an
 charges for a parser (32 MiB and 4 times its file) and for tesseract (128 MiB) are estimates that I did not calibrate, and
 are not enforced: a hostile file can still take 4 GiB. The text of an archive is charged only once it is extracted. If it
 does not fit, it waits on disk, because uploads that waited while holding memory would deadlock.
+
+## At full size
+
+One gateway, 50,000,000 documents, `day` from 600 or 1,000 users; single steps of 10 or 12 s on contended hosts.
+
+An earlier run at three times capacity had a median of 8 s. The requests waited in the generator: each refusal held one of its connections
+for half a second, so even 12,000 connections were too few. Any client with a bounded pool would suffer alike.
+
+| | Refused at 4,000 a second | Peak goodput | At 18,000 to 20,000: goodput | Median of the answered, after the first 4 s |
+|---|--:|--:|--:|--:|
+| Refusal after 500 ms (126 segments) | | 4,989 | 4,431; 4,840 | 2.2 to 2.6 s |
+| The heaviest users' waiters are refused at once | 10% | 5,161 | 4,430; 4,754 | 0.23 to 0.28 s |
+| **And a target of 100 ms instead of 50** | none, nor at 5,500 | 6,190 | 5,696; 5,394 | 0.24 to 0.49 s |
+
+- The target of 50 ms refused searches while a third of the cores were idle. Jitter raised the median to it, and a lower limit makes batches smaller, not faster.
+- Raising it exposed a fault in the estimate of the unloaded latency: the limit left the range in which it is sampled as soon as the estimate reached half of the truth.
+- Shedding follows usage alone. In the order of service, a light user with one running request would be refused first.
+- My first light user was refused half of the time. At 10 searches a second it was above the fair share of 4.7. At 3 a second it was never refused.
+- No update failed, but their median rose from 75 to about 200 ms. By inference they wait for the runtime's threads, which admission does not see. That is not fixed.

@@ -49,7 +49,12 @@ pub async fn write_segment(
 
     // A replica that waits for a stalled peer is not stalled itself.
     let peer_delay = if length > CHUNK_BYTES { PEER_TIMEOUT * 3 / 2 } else { Duration::ZERO };
-    let hedge_delay = HEDGE_DELAY + peer_delay + estimate_transfer_time(length) * 4;
+    let stall_delay = HEDGE_DELAY + peer_delay + estimate_transfer_time(length) * 4;
+    // Searches wait for a single replica, so a server that is merely slow gets one competitor.
+    let mut hedge_delay = match replica_count {
+        1 => HEDGE_DELAY + estimate_transfer_time(length) / 4,
+        _ => stall_delay,
+    };
     let mut uploads = FuturesUnordered::new();
     // The servers whose upload has started and is not overdue.
     let mut awaited = BTreeMap::new();
@@ -67,6 +72,7 @@ pub async fn write_segment(
         let Ok(upload) = tokio::time::timeout(hedge_delay, uploads.next()).await else {
             awaited.values().for_each(|member| health::record_write_failure(&member.address));
             awaited.clear();
+            hedge_delay = stall_delay;
             continue;
         };
         let Some((member, result)) = upload else {
@@ -113,7 +119,9 @@ impl SegmentWriter<'_> {
             is_repair: false,
         };
         // A server that is likely to stall must not make other replicas wait for its chunks.
-        let uses_peers = file.count_chunks() > 1 && health::is_writable(self.connections, member);
+        let uses_peers = self.stripes.len() > 1
+            && file.count_chunks() > 1
+            && health::is_writable(self.connections, member);
         if !uses_peers {
             self.stripes.get(stripe).inspect(|stripe| stripe.cancel());
         }

@@ -47,13 +47,15 @@ async fn the_writer_sends_a_large_segment_once() {
 }
 
 #[tokio::test]
-async fn single_replica_moves_to_a_substitute_if_its_server_fails() {
-    let cluster = MockCluster::start(6).await;
-    let preferred = write_and_check_replicas(&cluster, LARGE_LENGTH, 1).await.unwrap();
-    assert_eq!(preferred.len(), 1);
-    cluster.set_fault(&preferred, Fault::Refuse);
-    let substitute = write_and_check_replicas(&cluster, LARGE_LENGTH, 1).await.unwrap();
-    assert!(substitute.len() == 1 && substitute != preferred, "substitute = {substitute:?}");
+async fn single_replica_moves_to_a_substitute_if_its_server_fails_or_stalls() {
+    for fault in [Fault::Refuse, Fault::Stall] {
+        let cluster = MockCluster::start(6).await;
+        let preferred = write_and_check_replicas(&cluster, LARGE_LENGTH, 1).await.unwrap();
+        assert_eq!(preferred.len(), 1);
+        cluster.set_fault(&preferred, fault);
+        let substitute = write_and_check_replicas(&cluster, LARGE_LENGTH, 1).await.unwrap();
+        assert!(substitute.len() == 1 && substitute != preferred, "substitute = {substitute:?}");
+    }
 }
 
 #[tokio::test]
