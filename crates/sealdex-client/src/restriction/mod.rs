@@ -1,220 +1,26 @@
 //! Keyword rules that limit which documents a caller may access, and which labels it may remove.
 
+mod keyword_set;
+mod wall_labels;
+
 use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
-use foldhash::{HashMap, HashSet};
-use parking_lot::RwLock;
+use foldhash::HashSet;
 use sealdex_scheme::keys::Keys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
-use sealdex_scheme::search::{Formula, Terms};
-use sealdex_text::query::{Query, parse_denied_keyword};
-use sealdex_text::{build_accented_term, list_deniable_labels, remove_label_accents};
+use sealdex_scheme::search::Formula;
+use sealdex_text::query::Query;
 use serde::{Deserialize, Serialize};
 
-use crate::document::validate_keywords;
-use crate::formula::{Condition, Wall, convert_query, retain_possible};
+use self::keyword_set::build_walls;
+pub use self::keyword_set::{KeywordSet, SharedSets};
+pub use self::wall_labels::WallLabels;
+use self::wall_labels::is_certain;
+use crate::formula::{Condition, Wall, convert_query};
 use crate::record::Record;
 use crate::{Error, Result};
-
-/// The parsed keywords of one wall, group or API key. Clones share them.
-#[derive(Clone, Debug, Default)]
-pub struct KeywordSet(Arc<ParsedKeywords>);
-
-#[derive(Debug, Default)]
-struct ParsedKeywords {
-    keywords: Vec<String>,
-    queries: Box<[Query]>,
-    walls: OnceLock<Box<[Wall]>>,
-}
-
-impl KeywordSet {
-    /// Normalizes and validates required or granted `keywords`.
-    pub fn from_allowed(keywords: &[String]) -> Result<Self> {
-        Ok(Self::parse_allowed(validate_keywords("require", keywords)?))
-    }
-
-    /// Normalizes and validates denied `keywords`. Each covers everything that it may have been
-    /// meant as, such as both labels of `matter:a|matter:b`, and is refused if that is unknown.
-    pub fn from_denied(keywords: &[String]) -> Result<Self> {
-        let keywords = validate_keywords("deny", keywords)?;
-        match keywords.iter().find_map(|keyword| parse_denied_keyword(keyword).err()) {
-            Some(error) => Err(Error::from_input("deny", error.to_string())),
-            None => Ok(Self::parse_denied(keywords)),
-        }
-    }
-
-    /// Like [`Self::from_allowed`], for `keywords` that were validated when they were stored.
-    pub fn parse_allowed(keywords: Vec<String>) -> Self {
-        let queries = keywords.iter().map(|keyword| Query::from_keyword(keyword)).collect();
-        Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
-    }
-
-    /// Like [`Self::from_denied`], for `keywords` that were validated when they were stored.
-    pub fn parse_denied(keywords: Vec<String>) -> Self {
-        // Only an update that an older version logged has an invalid keyword, and took it literally.
-        let queries = keywords.iter().flat_map(|keyword| {
-            parse_denied_keyword(keyword).unwrap_or_else(|_| vec![Query::from_keyword(keyword)])
-        });
-        let queries = queries.flat_map(include_other_accents).collect();
-        Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
-    }
-
-    /// Returns a query for each meaning of a keyword. The leaves of denied ones are all terms.
-    pub fn get_queries(&self) -> &[Query] {
-        &self.0.queries
-    }
-
-    fn get_walls(&self, keys: &Keys) -> &[Wall] {
-        self.0.walls.get_or_init(|| build_walls(keys, self.0.queries.iter()))
-    }
-}
-
-/// Returns `query` and, if it is a label, the terms of its spellings with other accents.
-fn include_other_accents(query: Query) -> impl Iterator<Item = Query> {
-    let terms = match &query {
-        Query::Term(label) => [remove_label_accents(label), build_accented_term(label)],
-        _ => [None, None],
-    };
-    [query].into_iter().chain(terms.into_iter().flatten().map(Query::from_term))
-}
-
-impl PartialEq for KeywordSet {
-    fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0) || self.0.keywords == other.0.keywords
-    }
-}
-
-/// Denied sets that apply to nearly every caller, so their terms are merged only once.
-#[derive(Debug, Default)]
-pub struct SharedSets {
-    sets: Vec<KeywordSet>,
-    /// The number of occurrences of each query that is one term.
-    term_counts: HashMap<Query, usize>,
-    /// The other queries, each with the index of its set.
-    compound_queries: Vec<(usize, Query)>,
-    term_walls: OnceLock<Box<[Wall]>>,
-}
-
-impl SharedSets {
-    /// Indexes the queries of `sets`.
-    pub fn new(sets: Vec<KeywordSet>) -> Self {
-        let mut shared = Self { sets, ..Self::default() };
-        for (index, set) in shared.sets.iter().enumerate() {
-            for query in set.get_queries().iter().cloned() {
-                match query {
-                    Query::Term(_) => *shared.term_counts.entry(query).or_default() += 1,
-                    _ => shared.compound_queries.push((index, query)),
-                }
-            }
-        }
-        shared
-    }
-
-    /// Returns the argument of [`Self::new`].
-    pub fn get_sets(&self) -> &[KeywordSet] {
-        &self.sets
-    }
-
-    /// Returns the terms that only the sets at `indexes` have.
-    fn iter_exclusive_terms(&self, indexes: &[usize]) -> impl Iterator<Item = &Query> {
-        let mut counts = HashMap::<_, usize>::default();
-        for query in indexes.iter().flat_map(|&index| self.sets[index].get_queries()) {
-            *counts.entry(query).or_default() += 1;
-        }
-        counts.retain(|&query, count| self.term_counts.get(query) == Some(count));
-        counts.into_keys()
-    }
-}
-
-fn build_walls<'a>(keys: &Keys, queries: impl Iterator<Item = &'a Query>) -> Box<[Wall]> {
-    Wall::merge_walls(Vec::from_iter(queries.map(|query| Wall::new(keys, query))).iter())
-}
-
-/// The labels that walls deny, each with its number of occurrences. Clones share one table.
-#[derive(Clone, Debug, Default)]
-pub struct WallLabels(Arc<RwLock<LabelCounts>>);
-
-#[derive(Debug, Default)]
-struct LabelCounts {
-    counts: HashMap<String, usize>,
-    /// The labels of each field.
-    terms: OnceLock<Vec<Terms>>,
-}
-
-impl WallLabels {
-    pub(crate) fn from_labels(labels: &[String]) -> Self {
-        let accented = labels.iter().filter_map(|label| build_accented_term(label));
-        let counts = labels.iter().cloned().chain(accented).map(|label| (label, 1)).collect();
-        Self(Arc::new(RwLock::new(LabelCounts { counts, terms: OnceLock::new() })))
-    }
-
-    /// Replaces the keywords of one wall atomically. `None` stands for an absent wall.
-    pub fn replace_wall(&self, old: Option<&KeywordSet>, new: Option<&KeywordSet>) {
-        let LabelCounts { counts, terms } = &mut *self.0.write();
-        terms.take();
-        for (set, increment) in [(new, 1), (old, -1)] {
-            for query in set.into_iter().flat_map(KeywordSet::get_queries) {
-                query.visit_leaves(&mut |leaf| {
-                    let Query::Term(term) = leaf else { return };
-                    let count = counts.entry(term.to_string()).or_default();
-                    *count = count.saturating_add_signed(increment);
-                    if *count == 0 {
-                        counts.remove(&**term);
-                    }
-                });
-            }
-        }
-    }
-
-    /// Whether `index` shows that the documents in `old` have none of the labels that `new` lacks.
-    pub(crate) fn are_certainly_kept(
-        &self,
-        keys: &Keys,
-        index: &ResidentIndex,
-        old: &OrdinalSet,
-        new: &Record,
-    ) -> bool {
-        let LabelCounts { counts, terms } = &*self.0.read();
-        let convert_label = |label: &String| Terms::from_keyword(keys, label.as_bytes());
-        let terms = terms.get_or_init(|| Terms::group_by_field(counts.keys().map(convert_label)));
-        let kept = iter_label_meanings(new).filter(|label| counts.contains_key(&**label));
-        let kept = Vec::from_iter(kept.map(|label| keys.digest_keyword(label.as_bytes())));
-        terms.iter().all(|terms| {
-            is_certain(&Formula::Terms(terms.exclude_keywords(&kept)), index, old, false)
-        })
-    }
-
-    /// Returns each label of `old` that has a protected meaning which `new` lacks, and that meaning.
-    pub(crate) fn list_removed_labels(&self, old: &Record, new: &Record) -> Vec<(String, String)> {
-        let kept = std::cell::LazyCell::new(|| HashSet::from_iter(iter_label_meanings(new)));
-        let is_removed = |meaning: &String| {
-            self.0.read().counts.contains_key(meaning) && !kept.contains(meaning)
-        };
-        let find_meaning = |label: &str| {
-            let meaning = list_deniable_labels(label).into_iter().find(is_removed)?;
-            Some((label.to_owned(), meaning))
-        };
-        old.list_labels().into_iter().filter_map(find_meaning).collect()
-    }
-}
-
-/// Whether `index` shows that `formula` has `value` for all `ordinals`.
-fn is_certain(
-    formula: &Formula<Condition>,
-    index: &ResidentIndex,
-    ordinals: &OrdinalSet,
-    value: bool,
-) -> bool {
-    let mut exceptions = ordinals.clone();
-    retain_possible(formula, index, &mut exceptions, !value);
-    exceptions.is_empty()
-}
-
-fn iter_label_meanings(record: &Record) -> impl Iterator<Item = String> {
-    record.list_labels().into_iter().flat_map(list_deniable_labels)
-}
 
 /// What one caller may access. The default allows everything. A clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -339,7 +145,7 @@ impl Restriction {
 
     /// Forbids removing any of `labels` from a document, unless `labels` is empty now.
     pub fn protect_labels(&mut self, labels: &WallLabels) {
-        if !labels.0.read().counts.is_empty() {
+        if !labels.is_empty() {
             self.get_rule_mut().protected_labels = Some(labels.clone());
         }
     }
@@ -349,11 +155,7 @@ impl Restriction {
     }
 
     pub(crate) fn protects_label(&self, label: &str) -> bool {
-        self.get_protected_labels().is_some_and(|labels| {
-            list_deniable_labels(label)
-                .iter()
-                .any(|label| labels.0.read().counts.contains_key(label))
-        })
+        self.get_protected_labels().is_some_and(|labels| labels.contains_label(label))
     }
 
     /// Whether every document is allowed.
@@ -503,7 +305,7 @@ impl From<Keywords> for Restriction {
 
 impl From<Restriction> for Keywords {
     fn from(restriction: Restriction) -> Self {
-        let list_keywords = |set: &KeywordSet| set.0.keywords.clone();
+        let list_keywords = |set: &KeywordSet| set.get_keywords().to_vec();
         let mut require = restriction.get_required_set().map(list_keywords).unwrap_or_default();
         if let granted @ [_, ..] = restriction.get_granted_sets() {
             require.push(String::new());

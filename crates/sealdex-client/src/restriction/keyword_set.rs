@@ -1,0 +1,133 @@
+//! The parsed keywords of walls, groups and API keys.
+
+use std::sync::{Arc, OnceLock};
+
+use foldhash::HashMap;
+use sealdex_scheme::keys::Keys;
+use sealdex_text::query::{Query, parse_denied_keyword};
+use sealdex_text::{build_accented_term, remove_label_accents};
+
+use crate::document::validate_keywords;
+use crate::formula::Wall;
+use crate::{Error, Result};
+
+/// The parsed keywords of one wall, group or API key. Clones share them.
+#[derive(Clone, Debug, Default)]
+pub struct KeywordSet(Arc<ParsedKeywords>);
+
+#[derive(Debug, Default)]
+struct ParsedKeywords {
+    keywords: Vec<String>,
+    queries: Box<[Query]>,
+    walls: OnceLock<Box<[Wall]>>,
+}
+
+impl KeywordSet {
+    /// Normalizes and validates required or granted `keywords`.
+    pub fn from_allowed(keywords: &[String]) -> Result<Self> {
+        Ok(Self::parse_allowed(validate_keywords("require", keywords)?))
+    }
+
+    /// Normalizes and validates denied `keywords`. Each covers everything that it may have been
+    /// meant as, such as both labels of `matter:a|matter:b`, and is refused if that is unknown.
+    pub fn from_denied(keywords: &[String]) -> Result<Self> {
+        let keywords = validate_keywords("deny", keywords)?;
+        match keywords.iter().find_map(|keyword| parse_denied_keyword(keyword).err()) {
+            Some(error) => Err(Error::from_input("deny", error.to_string())),
+            None => Ok(Self::parse_denied(keywords)),
+        }
+    }
+
+    /// Like [`Self::from_allowed`], for `keywords` that were validated when they were stored.
+    pub fn parse_allowed(keywords: Vec<String>) -> Self {
+        let queries = keywords.iter().map(|keyword| Query::from_keyword(keyword)).collect();
+        Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
+    }
+
+    /// Like [`Self::from_denied`], for `keywords` that were validated when they were stored.
+    pub fn parse_denied(keywords: Vec<String>) -> Self {
+        // Only an update that an older version logged has an invalid keyword, and took it literally.
+        let queries = keywords.iter().flat_map(|keyword| {
+            parse_denied_keyword(keyword).unwrap_or_else(|_| vec![Query::from_keyword(keyword)])
+        });
+        let queries = queries.flat_map(include_other_accents).collect();
+        Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
+    }
+
+    /// Returns a query for each meaning of a keyword. The leaves of denied ones are all terms.
+    pub fn get_queries(&self) -> &[Query] {
+        &self.0.queries
+    }
+
+    pub(super) fn get_keywords(&self) -> &[String] {
+        &self.0.keywords
+    }
+
+    pub(super) fn get_walls(&self, keys: &Keys) -> &[Wall] {
+        self.0.walls.get_or_init(|| build_walls(keys, self.0.queries.iter()))
+    }
+}
+
+/// Returns `query` and, if it is a label, the terms of its spellings with other accents.
+fn include_other_accents(query: Query) -> impl Iterator<Item = Query> {
+    let terms = match &query {
+        Query::Term(label) => [remove_label_accents(label), build_accented_term(label)],
+        _ => [None, None],
+    };
+    [query].into_iter().chain(terms.into_iter().flatten().map(Query::from_term))
+}
+
+impl PartialEq for KeywordSet {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0) || self.0.keywords == other.0.keywords
+    }
+}
+
+/// Denied sets that apply to nearly every caller, so their terms are merged only once.
+#[derive(Debug, Default)]
+pub struct SharedSets {
+    pub(super) sets: Vec<KeywordSet>,
+    /// The number of occurrences of each query that is one term.
+    pub(super) term_counts: HashMap<Query, usize>,
+    /// The other queries, each with the index of its set.
+    pub(super) compound_queries: Vec<(usize, Query)>,
+    pub(super) term_walls: OnceLock<Box<[Wall]>>,
+}
+
+impl SharedSets {
+    /// Indexes the queries of `sets`.
+    pub fn new(sets: Vec<KeywordSet>) -> Self {
+        let mut shared = Self { sets, ..Self::default() };
+        for (index, set) in shared.sets.iter().enumerate() {
+            for query in set.get_queries().iter().cloned() {
+                match query {
+                    Query::Term(_) => *shared.term_counts.entry(query).or_default() += 1,
+                    _ => shared.compound_queries.push((index, query)),
+                }
+            }
+        }
+        shared
+    }
+
+    /// Returns the argument of [`Self::new`].
+    pub fn get_sets(&self) -> &[KeywordSet] {
+        &self.sets
+    }
+
+    /// Returns the terms that only the sets at `indexes` have.
+    pub(super) fn iter_exclusive_terms(&self, indexes: &[usize]) -> impl Iterator<Item = &Query> {
+        let mut counts = HashMap::<_, usize>::default();
+        for query in indexes.iter().flat_map(|&index| self.sets[index].get_queries()) {
+            *counts.entry(query).or_default() += 1;
+        }
+        counts.retain(|&query, count| self.term_counts.get(query) == Some(count));
+        counts.into_keys()
+    }
+}
+
+pub(super) fn build_walls<'a>(
+    keys: &Keys,
+    queries: impl Iterator<Item = &'a Query>,
+) -> Box<[Wall]> {
+    Wall::merge_walls(Vec::from_iter(queries.map(|query| Wall::new(keys, query))).iter())
+}

@@ -1,0 +1,110 @@
+//! The labels that walls deny, which only an admin may remove from a document.
+
+use std::cell::LazyCell;
+use std::sync::{Arc, OnceLock};
+
+use foldhash::{HashMap, HashSet};
+use parking_lot::RwLock;
+use sealdex_scheme::keys::Keys;
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_scheme::resident::ResidentIndex;
+use sealdex_scheme::search::{Formula, Terms};
+use sealdex_text::query::Query;
+use sealdex_text::{build_accented_term, list_deniable_labels};
+
+use super::keyword_set::KeywordSet;
+use crate::formula::{Condition, retain_possible};
+use crate::record::Record;
+
+/// The labels that walls deny, each with its number of occurrences. Clones share one table.
+#[derive(Clone, Debug, Default)]
+pub struct WallLabels(Arc<RwLock<LabelCounts>>);
+
+#[derive(Debug, Default)]
+struct LabelCounts {
+    counts: HashMap<String, usize>,
+    /// The labels of each field.
+    terms: OnceLock<Vec<Terms>>,
+}
+
+impl WallLabels {
+    pub(crate) fn from_labels(labels: &[String]) -> Self {
+        let accented = labels.iter().filter_map(|label| build_accented_term(label));
+        let counts = labels.iter().cloned().chain(accented).map(|label| (label, 1)).collect();
+        Self(Arc::new(RwLock::new(LabelCounts { counts, terms: OnceLock::new() })))
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.read().counts.is_empty()
+    }
+
+    /// Whether a wall denies any meaning of `label`.
+    pub(super) fn contains_label(&self, label: &str) -> bool {
+        list_deniable_labels(label).iter().any(|meaning| self.0.read().counts.contains_key(meaning))
+    }
+
+    /// Replaces the keywords of one wall atomically. `None` stands for an absent wall.
+    pub fn replace_wall(&self, old: Option<&KeywordSet>, new: Option<&KeywordSet>) {
+        let LabelCounts { counts, terms } = &mut *self.0.write();
+        terms.take();
+        for (set, increment) in [(new, 1), (old, -1)] {
+            for query in set.into_iter().flat_map(KeywordSet::get_queries) {
+                query.visit_leaves(&mut |leaf| {
+                    let Query::Term(term) = leaf else { return };
+                    let count = counts.entry(term.to_string()).or_default();
+                    *count = count.saturating_add_signed(increment);
+                    if *count == 0 {
+                        counts.remove(&**term);
+                    }
+                });
+            }
+        }
+    }
+
+    /// Whether `index` shows that the documents in `old` have none of the labels that `new` lacks.
+    pub(crate) fn are_certainly_kept(
+        &self,
+        keys: &Keys,
+        index: &ResidentIndex,
+        old: &OrdinalSet,
+        new: &Record,
+    ) -> bool {
+        let LabelCounts { counts, terms } = &*self.0.read();
+        let convert_label = |label: &String| Terms::from_keyword(keys, label.as_bytes());
+        let terms = terms.get_or_init(|| Terms::group_by_field(counts.keys().map(convert_label)));
+        let kept = iter_label_meanings(new).filter(|label| counts.contains_key(&**label));
+        let kept = Vec::from_iter(kept.map(|label| keys.digest_keyword(label.as_bytes())));
+        terms.iter().all(|terms| {
+            is_certain(&Formula::Terms(terms.exclude_keywords(&kept)), index, old, false)
+        })
+    }
+
+    /// Returns each label of `old` that has a protected meaning which `new` lacks, and that meaning.
+    pub(crate) fn list_removed_labels(&self, old: &Record, new: &Record) -> Vec<(String, String)> {
+        let kept = LazyCell::new(|| HashSet::from_iter(iter_label_meanings(new)));
+        let is_removed = |meaning: &String| {
+            self.0.read().counts.contains_key(meaning) && !kept.contains(meaning)
+        };
+        let find_meaning = |label: &str| {
+            let meaning = list_deniable_labels(label).into_iter().find(is_removed)?;
+            Some((label.to_owned(), meaning))
+        };
+        old.list_labels().into_iter().filter_map(find_meaning).collect()
+    }
+}
+
+/// Whether `index` shows that `formula` has `value` for all `ordinals`.
+pub(super) fn is_certain(
+    formula: &Formula<Condition>,
+    index: &ResidentIndex,
+    ordinals: &OrdinalSet,
+    value: bool,
+) -> bool {
+    let mut exceptions = ordinals.clone();
+    retain_possible(formula, index, &mut exceptions, !value);
+    exceptions.is_empty()
+}
+
+fn iter_label_meanings(record: &Record) -> impl Iterator<Item = String> {
+    record.list_labels().into_iter().flat_map(list_deniable_labels)
+}
