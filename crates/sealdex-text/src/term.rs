@@ -58,6 +58,16 @@ pub fn build_label_only_term(word: &str) -> Term {
     build_tagged_term("L", word)
 }
 
+/// Whether `term` is a result of [`build_label_only_term`].
+pub fn is_label_only(term: &str) -> bool {
+    term.starts_with('L')
+}
+
+/// Whether `term` is a word of a sender or a recipient.
+pub fn is_address(term: &str) -> bool {
+    term.starts_with(['F', 'T'])
+}
+
 /// Returns the term of the documents in which reindexing may find the abbreviation `word`.
 pub(crate) fn build_possible_term(word: &str) -> Term {
     build_tagged_term("A:", word)

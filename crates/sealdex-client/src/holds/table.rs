@@ -8,7 +8,7 @@ use sealdex_protocol::proposal::SettingVersion;
 use sealdex_scheme::keys::Keys;
 use sealdex_scheme::search::Formula;
 use sealdex_text::query::{Query, parse_legacy_query, parse_query};
-use sealdex_text::term::{HAS_WARNING, is_internal};
+use sealdex_text::term::{HAS_WARNING, is_address, is_internal, is_label_only};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
@@ -144,13 +144,12 @@ impl HoldTable {
 fn include_unindexed_text(query: Query) -> Query {
     let possible = query.replace_leaves(&|leaf, is_positive| match leaf {
         // The unindexed text may have a word that is otherwise only a label.
-        Query::Term(term) if term.starts_with('L') => Query::from_constant(is_positive),
+        Query::Term(term) if is_label_only(term) => Query::from_constant(is_positive),
         // Further text cannot undo a match of an excluded term.
         _ if !is_positive => leaf.clone(),
         Query::Term(term) | Query::Prefix(term) => {
             let is_word = !is_internal(term.as_bytes()) && !term.contains(':');
-            let is_address = term.starts_with(['F', 'T']);
-            if is_word || is_address { Query::from_constant(true) } else { leaf.clone() }
+            if is_word || is_address(term) { Query::from_constant(true) } else { leaf.clone() }
         }
         Query::Date(_) => Query::any([leaf.clone(), !Query::Date(i32::MIN..=i32::MAX)]),
         _ if get_pattern(leaf).is_some() => Query::from_constant(true),
