@@ -16,6 +16,7 @@ pub(crate) use summary::{merge_report_files, print_usage};
 use crate::arguments::{Background, Mix};
 use crate::check::CheckSummary;
 use crate::status::ClusterUsage;
+use crate::workload::TextForm;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RunReport {
@@ -61,23 +62,14 @@ pub(crate) enum RequestKind {
     Narrow,
     /// A `day` search without one.
     Broad,
-    Words,
-    Phrase,
-    Prefix,
-    Proximity,
-    /// A phrase of one document.
-    Rare,
-    /// A phrase of unrelated words.
-    Empty,
-    /// The proximity of unrelated words.
-    Unrelated,
-    /// Words, with the results sorted by date.
-    Sorted,
     Commonest,
     Update,
     Compact,
     Import,
     Batch,
+    /// Reported under the name of its form.
+    #[serde(untagged)]
+    Text(TextForm),
 }
 
 pub(crate) type LatenciesByKind = BTreeMap<RequestKind, Latencies>;
@@ -187,5 +179,19 @@ impl Measurements {
 fn merge_latencies(target: &mut LatenciesByKind, source: LatenciesByKind) {
     for (kind, latencies) in source {
         target.entry(kind).or_default().merge_from(&latencies);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_form_is_a_plain_key_in_a_report() {
+        let counts =
+            BTreeMap::from([(RequestKind::Firm, 1), (RequestKind::Text(TextForm::Rare), 2)]);
+        let json = serde_json::to_string(&counts).unwrap();
+        assert_eq!(json, r#"{"firm":1,"rare":2}"#);
+        assert_eq!(serde_json::from_str::<BTreeMap<_, _>>(&json).unwrap(), counts);
     }
 }

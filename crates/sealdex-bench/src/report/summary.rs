@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use super::file::{read_json_file, write_json_file};
-use super::{Load, RunReport, RunSettings, StepReport};
+use super::{Load, RequestKind, RunReport, RunSettings, StepReport};
 use crate::BenchError;
 use crate::arguments::MergeArguments;
 use crate::status::ClusterUsage;
@@ -77,7 +77,10 @@ fn print_step(settings: &RunSettings, step: &StepReport) {
         let [p50, p99, p999, max] = latencies.compute_percentiles();
         println!(
             "  {:<9} p50 {p50:.2}  p99 {p99:.2}  p99.9 {p999:.2}  max {max:.2} ms; {} ok, {} errors",
-            format_name(kind),
+            match kind {
+                RequestKind::Text(form) => format_name(form),
+                _ => format_name(kind),
+            },
             latencies.count_successes(),
             latencies.error_count,
         );

@@ -18,15 +18,15 @@ use crate::requests::build_query_search;
 use crate::workload::{DocumentId, Passages, TEXT_LIMIT, TextClause, TextForm, WorkloadRng};
 
 /// Each form with its percentage of the searches.
-const FORMS: [(TextForm, RequestKind, u32); 8] = [
-    (TextForm::Words, RequestKind::Words, 56),
-    (TextForm::Phrase, RequestKind::Phrase, 22),
-    (TextForm::Prefix, RequestKind::Prefix, 10),
-    (TextForm::Proximity, RequestKind::Proximity, 4),
-    (TextForm::Rare, RequestKind::Rare, 2),
-    (TextForm::Empty, RequestKind::Empty, 2),
-    (TextForm::Unrelated, RequestKind::Unrelated, 2),
-    (TextForm::Sorted, RequestKind::Sorted, 2),
+const FORMS: [(TextForm, u32); 8] = [
+    (TextForm::Words, 56),
+    (TextForm::Phrase, 22),
+    (TextForm::Prefix, 10),
+    (TextForm::Proximity, 4),
+    (TextForm::Rare, 2),
+    (TextForm::Empty, 2),
+    (TextForm::Unrelated, 2),
+    (TextForm::Sorted, 2),
 ];
 
 pub(super) struct TextModel {
@@ -44,8 +44,7 @@ impl TextModel {
 
 impl SearchModel for TextModel {
     fn prepare_search(self: Arc<Self>, _mix: Mix, rng: &mut WorkloadRng) -> PreparedSearch {
-        let &(form, kind, _) =
-            FORMS.choose_weighted(rng, |form| form.2).expect("weights are positive");
+        let &(form, _) = FORMS.choose_weighted(rng, |form| form.1).expect("weights are positive");
         let clauses = self.passages.generate_query(form, self.tracker.corpus.document_count, rng);
         let is_sorted = form == TextForm::Sorted;
         let query = Vec::from_iter(clauses.iter().map(TextClause::format_syntax)).join(" ");
@@ -61,7 +60,7 @@ impl SearchModel for TextModel {
             }
         });
         PreparedSearch {
-            kind,
+            kind: RequestKind::Text(form),
             request: build_query_search(&query, TEXT_LIMIT, is_sorted.then_some(SortKey::Date)),
             handle_answer,
         }

@@ -5,7 +5,7 @@ use std::path::Path;
 use foldhash::HashMap;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::{WorkloadRng, create_rng};
 use crate::BenchError;
@@ -42,7 +42,8 @@ pub enum TextClause {
 }
 
 /// A class of queries whose latency is reported separately.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum TextForm {
     /// 1 to 4 words of a passage.
     Words,
