@@ -122,10 +122,11 @@ pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     let reply: RestoreResponse =
         gateway.send_request(0, Method::POST, "/v1/restore", attach_body, Response::json).await?;
     progress.finish_and_clear();
-    let warnings =
-        String::from_iter(reply.warnings.iter().map(|text| format!("warning: {text}\n")));
+    for warning in &reply.warnings {
+        eprintln!("warning: {warning}");
+    }
     write_output(format!(
-        "{warnings}Restored {} and {} in {:.1?}.\n",
+        "Restored {} and {} in {:.1?}.\n",
         format_count(reply.restored, "document"),
         format_count(reply.api_keys.len() as u64, "API key"),
         progress.elapsed()

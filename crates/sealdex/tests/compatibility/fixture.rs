@@ -111,9 +111,14 @@ impl Fixture {
     /// Returns the standard output of a command, which must succeed.
     #[track_caller]
     pub fn run_command(&self, arguments: &[&str]) -> String {
+        self.capture_output(arguments).0
+    }
+
+    /// Like [`Self::run_command`], and also returns the standard error.
+    pub fn capture_output(&self, arguments: &[&str]) -> (String, String) {
         let output = self.build_command(arguments).output().unwrap();
         let stderr = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success(), "{arguments:?}: {stderr}");
-        String::from_utf8(output.stdout).unwrap()
+        (String::from_utf8(output.stdout).unwrap(), stderr.into_owned())
     }
 }

@@ -219,9 +219,9 @@ fn released_backup_revives_no_key_that_was_revoked_before_the_upgrade() {
             fixture.run_command(&["hold", "release", hold]);
         }
         let keys = fixture.run_command(&["api-key", "list"]);
-        let output = fixture.run_command(&["restore", "base.backup"]);
+        let (_, warnings) = fixture.capture_output(&["restore", "base.backup"]);
         assert_eq!(fixture.run_command(&["api-key", "list"]), keys, "{earlier_files:?}");
         assert!(keys.contains("walled") && !keys.contains("revoked"), "{keys}");
-        assert!(output.contains("API key with the name \"revoked\""), "{output}");
+        assert!(warnings.contains("API key with the name \"revoked\""), "{warnings}");
     }
 }
