@@ -122,10 +122,10 @@ pub const MAX_DIRECTORY_RULES: usize = 20_000;
 pub const MAX_DIRECTORY_RULE_BYTES: usize = 8 << 20;
 /// Callers whose rights a gateway keeps in memory.
 pub const MAX_CACHED_CALLERS: usize = 50_000;
-/// One person's revoked tokens that have not expired. One more revokes all of their tokens.
-pub const MAX_REVOKED_TOKENS: usize = 64;
-/// How long a revocation outlasts its token, because the clocks of gateways differ.
-pub const REVOKED_TOKEN_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// One person's revoked sessions that have not expired. One more revokes all of their tokens.
+pub const MAX_REVOKED_SESSIONS: usize = 64;
+/// How long a revocation outlasts its session, because the clocks of gateways differ.
+pub const REVOKED_SESSION_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// Sign-ins that are waiting for the identity provider.
 pub const MAX_CONCURRENT_SIGN_INS: usize = 64;
 /// How long one request to the identity provider may take.

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 
 use super::token::TokenClaims;
-use crate::limits::{MAX_REVOKED_TOKENS, REVOKED_TOKEN_RETENTION};
+use crate::limits::{MAX_REVOKED_SESSIONS, REVOKED_SESSION_RETENTION};
 
 /// What the identity provider said at one sign-in. Names are normalized.
 pub(crate) struct Profile {
@@ -41,7 +41,7 @@ pub(crate) struct Person {
     pub names: BTreeMap<String, bool>,
     token_generation: u64,
     /// When the last token of each revoked session of this generation expires, by session ID.
-    revoked_tokens: BTreeMap<u64, SystemTime>,
+    revoked_sessions: BTreeMap<u64, SystemTime>,
 }
 
 impl Person {
@@ -83,20 +83,20 @@ impl Person {
 
     pub fn is_token_revoked(&self, claims: &TokenClaims) -> bool {
         claims.generation != self.token_generation
-            || self.revoked_tokens.contains_key(&claims.session_id)
+            || self.revoked_sessions.contains_key(&claims.session_id)
     }
 
     pub fn revoke_session(&mut self, session_id: u64, expiry: SystemTime) {
         let now = SystemTime::now();
-        self.revoked_tokens.retain(|_, expiry| *expiry + REVOKED_TOKEN_RETENTION > now);
-        self.revoked_tokens.entry(session_id).or_insert(expiry);
-        if self.revoked_tokens.len() > MAX_REVOKED_TOKENS {
+        self.revoked_sessions.retain(|_, expiry| *expiry + REVOKED_SESSION_RETENTION > now);
+        self.revoked_sessions.entry(session_id).or_insert(expiry);
+        if self.revoked_sessions.len() > MAX_REVOKED_SESSIONS {
             self.revoke_all_tokens();
         }
     }
 
     pub fn revoke_all_tokens(&mut self) {
         self.token_generation += 1;
-        self.revoked_tokens.clear();
+        self.revoked_sessions.clear();
     }
 }

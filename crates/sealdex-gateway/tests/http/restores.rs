@@ -122,7 +122,7 @@ async fn restore_keeps_the_walled_and_held_labels_that_were_added_after_the_back
     for _ in 0..2 {
         restore_backup(&admin, &backup).await;
         assert_eq!(ann.search_ids("lease").await, ["free", "held"]);
-        admin.request("DELETE /v1/documents/held").expect_error(409, "h").await;
+        admin.request("DELETE /v1/documents/held").expect_error(409, "the hold \"h\"").await;
         let documents = admin.export_documents().await;
         assert_eq!(documents["free"]["keywords"], json!(["old"]));
         assert_eq!(documents["walled"]["keywords"], json!(["old", "client:acme"]));

@@ -121,7 +121,7 @@ fn planted_structure_is_detected() {
     );
     let unsorted = encode_bucket(0, (0..36).rev());
     assert_eq!(plant_leak(dictionary.buckets.start, &unsorted), Some("insertion order"));
-    // Unused cross-tag cells without filler.
+    // An empty cross-tag bucket without its mask.
     assert_eq!(plant_leak(cross_tags.start, &[0; 15]), Some("repeated bytes"));
 }
 

@@ -1,4 +1,5 @@
-//! Requests reveal no more than `docs/internals/scheme.md` states. Each check is also run on a planted leak.
+//! Requests reveal no more than `docs/internals/scheme.md` states.
+//! Each check is also run on a planted leak.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
