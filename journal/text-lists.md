@@ -51,5 +51,7 @@ and 40 KB, 6.9 calls and 5.6 ms after, updates included. At 3,000 a second: 12.6
 
 ## Missed
 
+`text-lists-at-full-size.md` continues from here.
+
 - Any proximity's count in 1 s. `the w/5 of` reads 17 MB for each segment: 1.1 GB at 64. A link carries about 1.5 MB for each segment in that time; the mean `w/5` has 0.5.
 - 10 bytes a token in small segments, where most pairs occur once: 10.6 at 2 million tokens.
