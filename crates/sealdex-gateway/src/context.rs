@@ -14,7 +14,7 @@ use sealdex_text::query::Query;
 use sealdex_transport::priority::get_core_count;
 use serde::Serialize;
 
-use crate::access::{BuiltInKey, Caller, CallerAuthenticator};
+use crate::access::{BuiltInKey, Caller, CallerAuthenticator, CallerKind};
 use crate::admission::{Admission, RequestClass, RequestPermit, UserShare};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
@@ -82,6 +82,21 @@ pub(crate) struct RequestContext {
 impl RequestContext {
     pub fn check_not_revoked(&self) -> Result<(), ApiError> {
         self.state.access.check_not_revoked(&self.caller)
+    }
+
+    /// Returns whether the caller's rule has changed, and adopts the new one.
+    pub fn refresh_caller(&mut self) -> Result<bool, ApiError> {
+        let successor = self.state.access.refresh_caller(&self.caller)?;
+        Ok(successor.map(|successor| self.caller = successor).is_some())
+    }
+
+    /// Adopts the rights that the caller had when the request arrived, or later ones.
+    pub async fn synchronize_caller(&mut self) -> Result<(), ApiError> {
+        if self.caller.kind != CallerKind::BuiltInKey {
+            self.get_attempt().synchronize().await?;
+            self.refresh_caller()?;
+        }
+        Ok(())
     }
 
     /// Begins the attempt under the request's `Idempotency-Key`, before it waits in a queue.

@@ -172,9 +172,11 @@ async fn run_handler(
     if !request.method().is_safe() && !endpoint.path.starts_with("/v1/documents/") {
         conditions::refuse_condition(request.headers())?;
     }
-    if context.caller.kind != CallerKind::BuiltInKey {
-        context.get_attempt().synchronize().await?;
-        refresh_caller(context)?;
+    // The commit of a put or a delete can check the caller's rights instead.
+    let is_put_or_delete =
+        endpoint.path == "/v1/documents/{id}" && request.method() != Method::PATCH;
+    if !(is_put_or_delete && context.get_attempt().has_key()) {
+        context.synchronize_caller().await?;
     }
     (endpoint.handler)(context, request).await
 }
@@ -187,13 +189,13 @@ async fn run_read(
 ) -> HandlerResult {
     if context.caller.kind == CallerKind::BuiltInKey {
         let result = (endpoint.handler)(context, request).await;
-        return refresh_caller(context).and(result);
+        return context.refresh_caller().and(result);
     }
     let (head, mut body) = request.into_parts();
     context.retained_json = Some(Bytes::new());
     loop {
         let result = (endpoint.handler)(context, Request::from_parts(head.clone(), body)).await;
-        if !refresh_caller(context)? {
+        if !context.refresh_caller()? {
             return result;
         }
         drop(result);
@@ -204,12 +206,6 @@ async fn run_read(
         }
         body = context.retained_json.clone().unwrap_or_default().into();
     }
-}
-
-/// Returns whether the caller's rule has changed, and adopts the new one.
-fn refresh_caller(context: &mut RequestContext) -> Result<bool, ApiError> {
-    let successor = context.state.access.refresh_caller(&context.caller)?;
-    Ok(successor.map(|successor| context.caller = successor).is_some())
 }
 
 async fn reject_unknown_path(uri: Uri) -> ApiError {

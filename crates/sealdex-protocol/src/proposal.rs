@@ -47,6 +47,11 @@ pub struct SettingVersion {
     pub version: u64,
 }
 
+impl SettingVersion {
+    /// The name whose version is the number of writes to all settings.
+    pub const ALL_SETTINGS: &str = "";
+}
+
 /// Who created a [`Proposal`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {

@@ -45,6 +45,8 @@ pub struct Attempt {
     /// The number of documents that the next command changes.
     change_count: u16,
     detects_repeats: bool,
+    /// See [`Self::begin_optimistic_round`].
+    assumed_write_count: Option<u64>,
     /// See [`Self::begin_next_part`].
     part_number: u64,
     previous_part_index: u64,
@@ -114,6 +116,7 @@ impl Attempt {
             change_count: 0,
             // A caller in this process awaits the outcome, so it has no retry in progress.
             detects_repeats: key.is_none() && arrival.is_some(),
+            assumed_write_count: None,
             part_number: 0,
             previous_part_index: 0,
             applied_index: Arc::default(),
@@ -198,6 +201,22 @@ impl Attempt {
             previous_part_index: self.applied_index.load(Relaxed),
             ..self.derive_successor("")
         }
+    }
+
+    /// Returns an attempt for one put or delete that needs no barrier first, if that is likely to succeed.
+    ///
+    /// It applies only if its document is unchanged, and [`Client::count_setting_writes`](crate::Client::count_setting_writes)
+    /// is still `write_count`. Any error but [`Error::OutcomeUnknown`] may come from an outdated
+    /// replica: the caller must then synchronize, and repeat the update with `self`.
+    pub fn begin_optimistic_round(&self, write_count: u64) -> Option<Self> {
+        let is_useful = !self.detects_repeats
+            && !self.request.arrival_bounds.initialized()
+            && self.get_cluster().is_replica_recent();
+        is_useful.then(|| Self { assumed_write_count: Some(write_count), ..self.clone() })
+    }
+
+    pub(crate) fn is_optimistic(&self) -> bool {
+        self.assumed_write_count.is_some()
     }
 
     /// Returns the attempt that repeats this one after the readers refused its update.
@@ -354,6 +373,12 @@ impl Attempt {
         required_setting: Option<SettingVersion>,
     ) -> Result<Result<u64, Rejection>> {
         let cluster = self.get_cluster();
+        let required_setting = match self.assumed_write_count {
+            Some(version) => {
+                Some(SettingVersion { name: SettingVersion::ALL_SETTINGS.into(), version })
+            }
+            None => required_setting,
+        };
         let mut proposal =
             Proposal { required_setting, ..Proposal::new(command, cluster.get_index()) };
         if let Some((identity, _)) = &self.identity {

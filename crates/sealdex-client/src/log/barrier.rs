@@ -92,14 +92,7 @@ impl Cluster {
             let cluster = self.clone();
             self.spawn_task(async move {
                 let (running, result) = cluster.log.barriers.begin_barrier(Freshness::Committed);
-                let replies = mpsc::channel(1).1;
-                let options = BarrierOptions {
-                    running,
-                    contacted: &[],
-                    replies,
-                    awaited_index,
-                    is_download: false,
-                };
+                let options = BarrierOptions { awaited_index, ..BarrierOptions::new(running) };
                 _ = cluster.drive_barrier(options, result).await;
                 drop(end_sender);
             });

@@ -37,6 +37,14 @@ pub(super) struct BarrierOptions<'a> {
     pub is_download: bool,
 }
 
+impl<'a> BarrierOptions<'a> {
+    /// Returns the options of a barrier that requests all of its witnesses itself.
+    pub fn new(running: RunningBarrier<'a>) -> Self {
+        let replies = mpsc::channel(1).1;
+        Self { running, contacted: &[], replies, awaited_index: None, is_download: false }
+    }
+}
+
 enum Reply {
     Leader(Result<VerifiedSync>),
     Follower(Option<VerifiedSync>),
@@ -88,14 +96,7 @@ impl Cluster {
         loop {
             self.log.download_requested.notified().await;
             let (running, _) = self.log.barriers.begin_barrier(Freshness::Committed);
-            let replies = mpsc::channel(1).1;
-            let mut options = BarrierOptions {
-                running,
-                contacted: &[],
-                replies,
-                awaited_index: None,
-                is_download: true,
-            };
+            let mut options = BarrierOptions { is_download: true, ..BarrierOptions::new(running) };
             let result = self.retry_barrier(&mut options).await;
             options.running.publish_result(&result);
         }
@@ -161,7 +162,7 @@ impl<'a> BarrierCalls<'a> {
         let log = &cluster.log;
         let mut retry_delay = 2 * cluster.servers.health.get_hedge_delay(Lane::Interactive);
         let mut retry_timer = std::pin::pin!(sleep(retry_delay));
-        let mut has_timed_out = false;
+        let mut timeout_count = 0;
         self.request_sync();
         let leader_number = cluster.get_leader_number();
         let is_asked =
@@ -173,8 +174,12 @@ impl<'a> BarrierCalls<'a> {
             let step = self.state.choose_step(&log.replica.read(), &log.peers.heads.lock());
             match step {
                 Step::Wait => {
-                    if has_timed_out
-                        && self.serves_readers
+                    // Commands that a follower shows get one more timeout for their confirmation.
+                    let has_follower_ahead =
+                        || !self.state.list_witnesses_ahead(&log.replica.read()).is_empty();
+                    if self.serves_readers
+                        && timeout_count > 0
+                        && (timeout_count > 1 || !has_follower_ahead())
                         && self
                             .state
                             .is_current_without_leader(&log.replica.read(), &log.peers.heads.lock())
@@ -212,7 +217,7 @@ impl<'a> BarrierCalls<'a> {
                 Some(witness) = options.replies.recv() => self.state.add_witness(witness),
                 Some(reply) = self.calls.next() => self.record_reply(reply)?,
                 () = &mut retry_timer => {
-                    has_timed_out = true;
+                    timeout_count += 1;
                     self.repeat_requests(start_time.elapsed())?;
                     retry_delay = (retry_delay * 2).min(POLL_INTERVAL);
                     retry_timer.as_mut().reset(Instant::now() + retry_delay);

@@ -119,6 +119,10 @@ impl BarrierQueue {
         Ok(freshness)
     }
 
+    pub fn has_running_barrier(&self) -> bool {
+        !self.state.lock().running.is_empty()
+    }
+
     /// Whether a search should wait for a later barrier instead of beginning one.
     pub fn is_backing_off(&self) -> bool {
         self.state.lock().find_start_time(Duration::ZERO).is_some()

@@ -150,7 +150,6 @@ impl BarrierState {
         // During a change the voters can be replaced without a further command.
         self.sync.is_none()
             && !membership.is_changing()
-            && self.list_witnesses_ahead(replica).is_empty()
             && has_majority(membership, |number| {
                 self.witnesses.get_witness(number).is_some_and(is_covered)
             })

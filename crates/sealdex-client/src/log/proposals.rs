@@ -111,6 +111,11 @@ impl Cluster {
                     return Ok(Err(fenced_rejection.unwrap_or(closed.clone())));
                 }
                 CallError::Server(ServerError::Rejected(rejection)) if may_apply => {
+                    if *rejection == Rejection::Conflict
+                        && self.cannot_apply(proposal.get_proposal()).await
+                    {
+                        return Ok(Err(Rejection::Conflict));
+                    }
                     if fenced_rejection.is_some()
                         || !self.fence_update(&proposal.get_proposal().command, rejection).await
                     {
@@ -144,6 +149,18 @@ impl Cluster {
             }
             self.wait_for_discovery().await;
         }
+    }
+
+    /// Whether the verified chain shows that no attempt of `proposal` has applied or ever will.
+    async fn cannot_apply(&self, proposal: &Proposal) -> bool {
+        _ = self.run_barrier().await;
+        let replica = self.log.replica.read();
+        replica.is_outdated(proposal) && replica.find_gateway_index(proposal) == Ok(None)
+    }
+
+    /// Whether the replica probably lacks only the commands of the last few milliseconds.
+    pub fn is_replica_recent(&self) -> bool {
+        self.log.barriers.has_running_barrier() || self.get_known_index() == self.get_index()
     }
 
     /// Returns the index of `proposal` in the verified chain, which should have it at `claimed_index`.

@@ -12,6 +12,7 @@ mod lying_log;
 mod lying_replicas;
 mod memory_runs;
 mod model;
+mod optimistic;
 mod preconditions;
 mod purges;
 mod queries;

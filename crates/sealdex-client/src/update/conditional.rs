@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sealdex_protocol::command::Task;
+use sealdex_protocol::command::{Rejection, Task};
 use sealdex_protocol::limits::{
     CONTENTION_TIMEOUT, MAX_MATCH_BATCH_BYTES, MIN_UPDATE_BYTES_PER_SECOND, UPDATE_TIMEOUT,
 };
@@ -63,7 +63,10 @@ impl Client {
         let mut round = update.attempt.clone();
         loop {
             let run_round = || Box::pin(self.run_round(&update, &round, decide.clone()));
-            let result = retry_operation(|| self.run_between_imports(start_time, run_round)).await;
+            let result = match round.is_optimistic() {
+                true => Ok(run_round().await?),
+                false => retry_operation(|| self.run_between_imports(start_time, run_round)).await,
+            };
             let Round { guarded_index, output } = match result {
                 Ok(round) => round,
                 Err(error @ (Error::OutcomeUnknown { .. } | Error::Unavailable { .. })) => {
@@ -81,6 +84,8 @@ impl Client {
             }
             if round.is_step() && update.hashes.len() > 1 {
                 return Ok(None);
+            } else if round.is_optimistic() {
+                return Err(Rejection::Conflict.into());
             } else if start_time.elapsed() > CONTENTION_TIMEOUT {
                 return Err(Error::Overloaded {
                     reason: "other updates keep changing the documents".into(),
@@ -153,7 +158,9 @@ impl Client {
             commit(operations, holds, None).await?;
             return Ok(Round { guarded_index: None, output: Some(output) });
         }
-        round.synchronize().await?;
+        if !round.is_optimistic() {
+            round.synchronize().await?;
+        }
         let read_versions = || async {
             let result = self.read_versions(update).await;
             if result.is_err() {

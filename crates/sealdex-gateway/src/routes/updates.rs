@@ -5,7 +5,7 @@ use sealdex_api::{
     BatchBody, BatchOperation, BatchResponse, OperationKind, PatchBody, PatchResponse, PutBody,
     UpdateResponse,
 };
-use sealdex_client::{Body, Condition, Document, LabelChange, Operation};
+use sealdex_client::{Body, Condition, Document, Error, LabelChange, Operation};
 use sealdex_protocol::limits::{MAX_BATCH_OPERATIONS, MAX_ID_BYTES};
 use serde_json::json;
 
@@ -34,6 +34,7 @@ pub(crate) async fn put_document(
     let condition = read_condition(&head.headers)?;
     let mut response = UpdateResponse { id: id.clone(), word_count: None, warning: None };
     let (document, _reservation) = if let Some(boundary) = find_multipart_boundary(&head.headers)? {
+        context.synchronize_caller().await?;
         let upload = Box::pin(receive_upload(context, body, boundary)).await?;
         response.word_count = Some(upload.word_count);
         response.warning = Some(upload.warning);
@@ -129,16 +130,27 @@ async fn find_missing_ids(
 }
 
 async fn apply_conditionally(
-    context: &RequestContext,
+    context: &mut RequestContext,
     operation: Operation,
     condition: Condition,
 ) -> Result<Option<String>, ApiError> {
+    let state = context.state.clone();
+    let client = &state.client;
+    let write_count = client.count_setting_writes();
+    if let Some(attempt) = context.get_attempt().begin_optimistic_round(write_count)
+        && context.check_not_revoked().is_ok()
+    {
+        let restriction = &context.caller.restriction;
+        let applying =
+            client.apply_conditionally(operation.clone(), condition.clone(), &attempt, restriction);
+        if let result @ (Ok(_) | Err(Error::OutcomeUnknown { .. })) = applying.await {
+            return Ok(result?);
+        }
+    }
+    context.synchronize_caller().await?;
     context.check_not_revoked()?;
-    let restriction = context.caller.restriction.clone();
-    let client = &context.state.client;
-    Ok(client
-        .apply_conditionally(operation, condition, context.get_attempt(), &restriction)
-        .await?)
+    let restriction = &context.caller.restriction;
+    Ok(client.apply_conditionally(operation, condition, context.get_attempt(), restriction).await?)
 }
 
 pub(super) fn build_document(

@@ -216,3 +216,26 @@ async fn retried_key_creation_returns_the_same_secret_until_the_key_is_revoked()
     assert_ne!(create_key(&first, "3", "read").expect_json().await, created);
     create_key(&second, "1", "read").expect_error(409, "revoked").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn update_with_an_idempotency_key_is_refused_once_another_gateway_has_revoked_its_api_key() {
+    let system = TestSystem::start(1).await;
+    // No head reaches this gateway, so its replica is outdated until its next barrier.
+    let mut config = system.build_config("b");
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    config.public_address = Some(silent_listener.local_addr().unwrap().to_string());
+    let [first, second] =
+        [system.start_gateway("a").await, system.start_gateway_with(config).await];
+    for number in 0..10 {
+        let name = format!("writer{number}");
+        let writer = second.create_key(json!({"name": name, "scope": "write"})).await;
+        let send_update = |route: &str| {
+            writer.request(route).header("Idempotency-Key", route).json(&json!({"keywords": ["k"]}))
+        };
+        send_update("PUT /v1/documents/kept").expect_json().await;
+        first.request(&format!("DELETE /v1/api-keys/{name}")).expect_json().await;
+        let route = ["PUT /v1/documents/refused", "DELETE /v1/documents/kept"][number % 2];
+        send_update(route).expect_error(401, "").await;
+    }
+    assert_eq!(first.search_ids("k").await, ["kept"]);
+}

@@ -22,7 +22,7 @@ use crate::catalog::{Catalog, Envelope, FileId, ObjectLayout};
 use crate::command::{Command, Rejection, Task, Update, Upload};
 use crate::limits::MAX_TAIL_BYTES;
 use crate::membership::Membership;
-use crate::proposal::{Origin, Proposal};
+use crate::proposal::{Origin, Proposal, SettingVersion};
 use crate::{ObjectId, SessionId};
 
 /// The result of all accepted commands.
@@ -100,7 +100,7 @@ impl ClusterState {
     /// Checks the precondition of `proposal`, and then calls [`Self::apply`].
     pub fn apply_proposal(&mut self, proposal: &Proposal) -> Result<Vec<FileId>, Rejection> {
         if let Some(required) = &proposal.required_setting
-            && self.get_setting_version(&required.name) != required.version
+            && self.get_current_version(required) != required.version
         {
             return Err(Rejection::Conflict);
         }
@@ -109,6 +109,30 @@ impl ClusterState {
             self.initialize_format6_fields();
         }
         Ok(removed)
+    }
+
+    /// Whether this state and every later one rejects `proposal` with [`Rejection::Conflict`].
+    pub fn is_outdated(&self, proposal: &Proposal) -> bool {
+        let required = proposal.required_setting.as_ref();
+        required.is_some_and(|required| required.version < self.get_current_version(required))
+            || match &*proposal.command {
+                Command::Update(update) => {
+                    update.read_index.is_some_and(|index| index < self.min_read_index)
+                }
+                Command::Publish(publication) => publication.version <= self.catalog.version,
+                Command::PutSetting { name, expected_version, .. }
+                | Command::PutLargeSetting { name, expected_version, .. } => {
+                    *expected_version < self.get_setting_version(name)
+                }
+                _ => false,
+            }
+    }
+
+    fn get_current_version(&self, required: &SettingVersion) -> u64 {
+        match required.name.as_str() {
+            SettingVersion::ALL_SETTINGS => self.setting_write_count,
+            name => self.get_setting_version(name),
+        }
     }
 
     /// Returns the number of writes to the setting `name`.

@@ -77,6 +77,8 @@ pub(super) struct Replica {
     pub gateway_heads: Arc<GatewayHeads>,
     /// The number of a server whose calls are refused, and until when.
     pub deposed_leader: parking_lot::Mutex<Option<(u16, std::time::Instant)>>,
+    /// When a leader last announced a transfer of its leadership.
+    pub transfer_time: Mutex<Option<std::time::Instant>>,
     /// Set on a leader that cannot commit because the disks of too many voters are full.
     pub is_quorum_full: AtomicBool,
     /// Cancelled when the replica must stop: at shutdown, or on proof that it has lost writes.
@@ -130,6 +132,7 @@ impl Replica {
             timer: ElectionTimer::new(),
             gateway_heads,
             deposed_leader: Default::default(),
+            transfer_time: Mutex::default(),
             is_quorum_full: AtomicBool::new(false),
             stop,
             reported_configuration: Mutex::default(),
@@ -345,6 +348,7 @@ impl Replica {
                 self.encode_reply(result)
             }
             RaftCall::TransferLeader(request) => {
+                *self.transfer_time.lock() = Some(std::time::Instant::now());
                 self.encode_reply(self.raft.handle_transfer_leader(request).await)
             }
             RaftCall::InstallSnapshot { vote, meta, snapshot } => {

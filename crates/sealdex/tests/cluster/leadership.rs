@@ -68,22 +68,29 @@ async fn unresponsive_leader_is_replaced_without_a_failed_search() -> Result<()>
     Ok(())
 }
 
+/// Delays the messages of `leader` by less than the election timeout, so that no follower campaigns.
+async fn delay_messages(cluster: &Cluster, leader: u16) -> Result<()> {
+    let links = list_outbound_links(cluster, leader);
+    loop {
+        cluster.network.block_links(&links);
+        sleep(Duration::from_millis(80)).await;
+        cluster.network.unblock_links(&links);
+        sleep(Duration::from_millis(2)).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn slow_leader_transfers_leadership() -> Result<()> {
-    let cluster = Cluster::start(build_options(5)).await?;
+async fn slow_leader_transfers_leadership_but_its_slow_successor_does_not() -> Result<()> {
+    let mut cluster = Cluster::start(build_options(5)).await?;
     let leader = cluster.find_leader().await?;
-    let links = list_outbound_links(&cluster, leader);
-    // The delay is below the election timeout, so no follower campaigns.
-    let delay_messages = async {
-        loop {
-            cluster.network.block_links(&links);
-            sleep(Duration::from_millis(80)).await;
-            cluster.network.unblock_links(&links);
-            sleep(Duration::from_millis(2)).await;
-        }
-    };
     tokio::select! {
         result = search_until_replaced(&cluster, leader, "slow") => result,
-        result = delay_messages => result,
-    }
+        result = delay_messages(&cluster, leader) => result,
+    }?;
+    cluster.network.unblock_links(&list_outbound_links(&cluster, leader));
+    let successor = cluster.find_leader().await?;
+    _ = tokio::time::timeout(Duration::from_secs(4), delay_messages(&cluster, successor)).await;
+    let log = std::fs::read_to_string(cluster.get_node(NodeId::Server(successor)).get_log_file())?;
+    ensure!(!log.contains("this server is slow"), "server {successor} transferred leadership");
+    Ok(())
 }

@@ -155,6 +155,29 @@ async fn search_includes_acknowledged_updates_while_no_leader_answers() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn search_needs_no_leader_while_only_a_minority_has_applied_a_commit() {
+    let Scenario { servers, writer, reader } = Scenario::start(3).await;
+    assert!(try_search(&reader).await);
+    drop(writer);
+    let refusal = refuse_requests(|request| {
+        matches!(request, Request::Sync { .. } | Request::GetCommands { .. })
+    });
+    (1..3).for_each(|index| servers.set_interceptor(index, Some(refusal.clone())));
+    let advance_witness: Interceptor = Arc::new(move |request| match request {
+        Request::Evaluate(_) => edit_response(|response| {
+            if let Response::Evaluated { witness: Some(witness), .. } = response {
+                witness.head.index += 1;
+            }
+        }),
+        _ => refusal(request),
+    });
+    servers.set_interceptor(0, Some(advance_witness));
+    for _ in 0..10 {
+        assert!(try_search(&reader).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn operator_removes_a_leader_that_refuses_every_proposal() {
     let Scenario { servers, writer, reader } = Scenario::start(4).await;
     let liar = get_leader_index(&writer);

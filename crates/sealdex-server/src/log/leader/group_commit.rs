@@ -15,9 +15,11 @@ use crate::log::replica::Replica;
 use crate::log::types::{EntryData, WriteCounts};
 
 /// Rounds are this far apart for each follower while proposals are concurrent, because each round
-/// costs every follower two calls and an fsync. A single sequential writer does not wait.
-const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(500);
+/// costs every follower two calls and an fsync. A single sequential writer does not wait
+/// (`journal/update-rounds.md`).
+const ROUND_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(750);
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(50);
 /// Bytes that one round sends to all followers together, unless a single proposal is larger.
 const MAX_ROUND_BYTES: usize = 8 << 20;
 const EVIDENCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -81,7 +83,7 @@ pub(super) async fn run_rounds(replica: Arc<Replica>) {
         }
         if proposal_count > 1 || !replica.proposals.is_empty() {
             let interval = ROUND_INTERVAL_PER_FOLLOWER * (node_count as u32 - 1);
-            sleep_until(start_time + interval.max(MIN_ROUND_INTERVAL)).await;
+            sleep_until(start_time + interval.clamp(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL)).await;
         }
     }
 }

@@ -22,6 +22,9 @@ const MAX_HEALTHY_LATENCY: Duration = Duration::from_millis(30);
 const SLOWDOWN_FACTOR: u32 = 4;
 /// Consecutive checks that must find the leader slow.
 const SLOW_CHECK_COUNT: u32 = 4;
+/// A leader that is slow this soon after a transfer is probably slowed by the leader's load, which
+/// would follow another transfer too. Each one pauses updates.
+const MIN_TRANSFER_INTERVAL: Duration = Duration::from_secs(60);
 const PING_COUNT: usize = 3;
 
 /// Makes a leader without a quorum refuse requests. openraft itself would keep them waiting.
@@ -70,7 +73,9 @@ pub(super) async fn run_health_checks(replica: Arc<Replica>) {
             {
                 transfer_leadership(&replica, &successor, "the log is not writable").await;
             }
-        } else if !is_slower_than(&replica, &successor.address).await {
+        } else if has_recent_transfer(&replica)
+            || !is_slower_than(&replica, &successor.address).await
+        {
             slow_count = 0;
         } else if slow_count + 1 < SLOW_CHECK_COUNT {
             slow_count += 1;
@@ -78,6 +83,10 @@ pub(super) async fn run_health_checks(replica: Arc<Replica>) {
             transfer_leadership(&replica, &successor, "this server is slow").await;
         }
     }
+}
+
+fn has_recent_transfer(replica: &Replica) -> bool {
+    replica.transfer_time.lock().is_some_and(|time| time.elapsed() < MIN_TRANSFER_INTERVAL)
 }
 
 /// Returns a responsive voter that is not leaving and has the longest log among those.
