@@ -19,6 +19,9 @@ fn withhold_commands_as_the_only_voter(reply: &mut SyncReply) {
 async fn running_client_recovers(lie: fn(&mut SyncReply)) {
     let Scenario { servers, writer, reader } = Scenario::start(3).await;
     let liar = get_leader_index(&writer);
+    // If the leader were slow, the reader would take the commands from a follower and miss the lie.
+    let refusal = refuse_requests(|request| matches!(request, Request::GetCommands { .. }));
+    (0..3).for_each(|index| servers.set_interceptor(index, Some(refusal.clone())));
     servers.set_interceptor(liar, Some(edit_syncs(lie)));
     wait_until(async || try_search(&reader).await).await;
     wait_until(async || reader.delete_document("last").await.is_ok()).await;
