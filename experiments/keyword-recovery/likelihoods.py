@@ -111,7 +111,7 @@ def fit_probe_thresholds(linked: LinkedView, knowledge: Knowledge) -> Floats:
         return np.full((len(counts), 1), knowledge.get_resident_threshold())
     # The 256 commonest words have a pair list, as does a pair whose counts have a large product.
     pairs = linked.pairs
-    observed = sum(pair.probe_count for pair in pairs) / sum(pair.scan_count for pair in pairs)
+    observed = sum(pair.probe_counts.total() for pair in pairs) / sum(pair.scan_counts.total() for pair in pairs)
     deviation = np.sqrt(knowledge.scheme.segment_count) / 2
 
     def compute_error(thresholds: Floats) -> float:
@@ -151,8 +151,8 @@ def quantize_pair(pair: Pair, scheme: Scheme) -> tuple[int, int, int]:
     """Returns the bins of its search count, of its share of probes and of its density."""
     count = round(1.25 ** round(np.log(pair.search_count) / np.log(1.25))) * pair.is_visible
     share = (
-        int(np.digitize(pair.probe_count / pair.scan_count, SHARE_EDGES))
-        if pair.scan_count
+        int(np.digitize(pair.probe_counts.total() / pair.scan_counts.total(), SHARE_EDGES))
+        if pair.scan_counts
         else NONE
     )
     if scheme.is_padded and pair.x_node != NONE:

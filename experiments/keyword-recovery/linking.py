@@ -5,19 +5,23 @@ addresses, or both. A *pair* is an s-term with one x-term, however often it was 
 """
 
 import itertools
+import math
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 
 import numpy as np
+from buckets import ProbedScan, classify_probes
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
-from transcript import ADDRESS_BYTES, Column, Observation, Scheme
-from workload import TERM_COUNT, Integers
+from transcript import Column, Observation, Scheme
+from workload import TERM_COUNT, Floats, Integers
 
 NONE = -1
 SLOTS = (0, 1)
+MIN_MATCH = 0.7
+UNLISTED = 30
 
 Item = TypeVar("Item")
 
@@ -35,12 +39,24 @@ class Pair:
     # Whether its repeats can be recognized.
     is_visible: bool
     search_count: int = 0
-    # Of the scans that could have needed a probe of the x-term, those that did.
-    scan_count: int = 0
-    probe_count: int = 0
+    # By segment: the scans that could have needed a probe of the x-term, and those that did.
+    scan_counts: Counter[bytes] = field(default_factory=Counter)
+    probe_counts: Counter[bytes] = field(default_factory=Counter)
     # By segment: the length of the list and the bits of the column.
     columns: dict[bytes, tuple[int, int]] = field(default_factory=dict)
     addresses: list[Integers] = field(default_factory=list)
+
+
+@dataclass
+class Slot:
+    """One x-term of one search."""
+
+    column_label: int
+    columns: list[tuple[bytes, Column]]
+    class_label: int = NONE
+    scanned_segments: list[bytes] = field(default_factory=list)
+    # By segment.
+    probes: dict[bytes, Integers] = field(default_factory=dict)
 
 
 @dataclass
@@ -144,59 +160,13 @@ def order_columns(linked: LinkedView) -> None:
     linked.has_resident_columns = all(len(scan.columns) == len(SLOTS) for _, scan in scans)
 
 
-def parse_addresses(probe: bytes) -> Integers:
-    rows = np.frombuffer(probe, np.uint8).reshape(-1, ADDRESS_BYTES)
-    return rows @ (256 ** np.arange(ADDRESS_BYTES))
-
-
-def group_probes(views: Observation, scheme: Scheme) -> dict[tuple[bytes, int], list[bytes]]:
-    """Groups the probes of one search by segment and position, but merges segments where the
-    position shows the x-term. Format 7 shuffles the probes of each segment.
-    """
-    nonempty_views = (view for view in views.values() if view.scans[0].compute_survivors())
-    is_ordered = not scheme.is_padded or all(len(view.probes) == 1 for view in nonempty_views)
-    groups = defaultdict(list)
-    for segment, view in views.items():
-        open_slots = [slot for slot, item in enumerate(view.scans[0].columns) if item.bits is None]
-        if scheme.is_padded or len(view.probes) == len(SLOTS):
-            open_slots = list(range(len(view.probes)))
-        if len(open_slots) == len(view.probes):
-            for position, probe in zip(open_slots, view.probes, strict=True):
-                groups[b"" if is_ordered else segment, position].append(probe)
-    return groups
-
-
-def link_probes(searches: list[Search], scheme: Scheme) -> list[dict[int, list[bytes]]]:
-    """Returns the probes of each search by class. The probes of a class have one keyword."""
-    groups = [
-        (index, segment, position, probes)
-        for index, search in enumerate(searches)
-        for (segment, position), probes in group_probes(search.views, scheme).items()
-    ]
-    classes: list[dict[int, list[bytes]]] = [defaultdict(list) for _ in searches]
-    if not groups:
-        return classes
-    addresses = [parse_addresses(b"".join(probes)) for *_, probes in groups]
-    owners = np.arange(len(groups)).repeat(list(map(len, addresses)))
-    _, first_uses, numbers = np.unique(np.hstack(addresses), return_index=True, return_inverse=True)
-    edges = (np.ones(len(owners), bool), (owners, owners[first_uses][numbers]))
-    graph = csr_array(edges, shape=(len(groups), len(groups)))
-    components = list(zip(connected_components(graph)[1].tolist(), groups, strict=True))
-    labels = cluster_identifiers(
-        Occurrence(component, *group[:3]) for component, group in components
-    )
-    for component, (index, _, _, probes) in components:
-        classes[index][labels[component]] += probes
-    return classes
-
-
 def select_slots(items: dict[int, list[Item]]) -> list[int]:
     """Returns the two keys with the most items, padded with `NONE`."""
     return [*sorted(items, key=lambda key: -len(items[key])), NONE, NONE][: len(SLOTS)]
 
 
-def link_columns(searches: list[Search]) -> list[dict[int, list[tuple[bytes, Column]]]]:
-    """Returns the columns of each search with their segments, by x-term."""
+def link_columns(searches: list[Search]) -> list[list[Slot]]:
+    """Returns the two x-terms of each search, with their columns."""
     occurrences = [
         (index, segment, slot, column)
         for index, search in enumerate(searches)
@@ -207,50 +177,98 @@ def link_columns(searches: list[Search]) -> list[dict[int, list[tuple[bytes, Col
     columns: list[dict[int, list[tuple[bytes, Column]]]] = [defaultdict(list) for _ in searches]
     for index, segment, _, column in occurrences:
         columns[index][labels[column.token]].append((segment, column))
-    return columns
+    return [[Slot(label, row[label]) for label in select_slots(row)] for row in columns]
 
 
-def link_pairs(linked: LinkedView, scheme: Scheme) -> None:
-    """Matches each search's columns to its probes. A pair's `x_node` is then its class."""
-    probes_by_search, columns_by_search = (
-        link_probes(linked.searches, scheme),
-        link_columns(linked.searches),
-    )
-    searches = list(zip(linked.searches, columns_by_search, probes_by_search, strict=True))
-    votes = Counter(
-        (column, label)
-        for _, columns, probes in searches
-        for column in select_slots(columns)
-        for label in set(select_slots(probes))
-        if NONE not in (column, label)
-    )
+def link_addresses(searches: list[Search], slots: list[list[Slot]]) -> None:
+    """Format 6 probes each x-term without a pair list, in order, at addresses that are unique."""
+    for search, row in zip(searches, slots, strict=True):
+        for slot in row:
+            slot.scanned_segments = list(search.views)
+            for segment, column in slot.columns:
+                view = search.views[segment]
+                open_columns = [item for item in view.scans[0].columns if item.bits is None]
+                if column.bits is None:
+                    is_probed = len(open_columns) == len(view.probes)
+                    index = open_columns.index(column)
+                    slot.probes[segment] = view.probes[index] if is_probed else np.arange(0)
+    probed = [slot for row in slots for slot in row if any(map(len, slot.probes.values()))]
+    addresses = [np.concatenate(list(slot.probes.values())) for slot in probed]
+    owners = np.arange(len(probed)).repeat(list(map(len, addresses)))
+    _, first_uses, numbers = np.unique(np.hstack(addresses), return_index=True, return_inverse=True)
+    edges = (np.ones(len(owners), bool), (owners, owners[first_uses][numbers]))
+    labels = connected_components(csr_array(edges, shape=(len(probed), len(probed))))[1]
+    for slot, label in zip(probed, labels.tolist(), strict=True):
+        slot.class_label = label
+
+
+def link_buckets(searches: list[Search], slots: list[list[Slot]], scheme: Scheme) -> None:
+    """Format 7 shuffles the probes of each segment, and names only their buckets."""
+    distinct: dict[Hashable, list[Slot]] = {}
+    segments = sorted({segment for search in searches for segment in search.views})
+    scans = []
+    for index, search in enumerate(searches):
+        checksum = sum(int(probe.sum()) for view in search.views.values() for probe in view.probes)
+        key = checksum, frozenset(slot.column_label for slot in slots[index])
+        for segment, view in search.views.items() if key not in distinct else []:
+            if bits := view.scans[0].compute_survivors():
+                survivors = np.array([bit for bit in range(bits.bit_length()) if bits >> bit & 1])
+                number = segments.index(segment)
+                scans.append(ProbedScan(len(distinct), number, survivors, view.probes))
+        slots[index] = distinct.setdefault(key, slots[index])
+    flat = [slot for row in distinct.values() for slot in row]
+    for scan, column in itertools.product(scans, SLOTS):
+        flat[2 * scan.search + column].scanned_segments.append(segments[scan.segment])
+    if probes := [(scan.segment, probe) for scan in scans for probe in scan.probes]:
+        columns = np.array([slot.column_label for slot in flat])
+        owners, labels = classify_probes(scans, columns, scheme.document_count / len(segments))
+        for owner, (number, probe) in zip(owners.tolist(), probes, strict=True):
+            flat[owner].probes[segments[number]] = number << 32 | probe
+            flat[owner].class_label = int(labels[owner])
+
+
+def link_pairs(linked: LinkedView, slots: list[list[Slot]]) -> None:
+    """Merges the equal slots of all searches. A pair's `x_node` is then its class."""
     numbers: dict[tuple[int, int, int], int] = {}
-    for search, columns, probes in searches:
-        slots, labels = select_slots(columns), select_slots(probes)
-        open_counts = [sum(item.bits is None for _, item in columns[slot]) for slot in slots]
-        scores = np.array([[votes[slot, label] for label in labels] for slot in slots], float)
-        scores += np.outer(open_counts, [len(probes[label]) for label in labels])
-        if np.trace(scores) < np.trace(scores[::-1]):
-            labels.reverse()
-        nonempty_count = sum(
-            view.scans[0].compute_survivors() > 0 for view in search.views.values()
-        )
-        for slot, label, open_count in zip(slots, labels, open_counts, strict=True):
-            search.pairs.append(numbers.setdefault((search.s_node, slot, label), len(numbers)))
+    for search, row in zip(linked.searches, slots, strict=True):
+        for slot in row:
+            key = search.s_node, slot.column_label, slot.class_label
+            search.pairs.append(numbers.setdefault(key, len(numbers)))
             if search.pairs[-1] == len(linked.pairs):
-                linked.pairs.append(Pair(search.s_node, label, max(slot, label) != NONE))
+                linked.pairs.append(Pair(search.s_node, slot.class_label, max(key[1:]) != NONE))
             pair = linked.pairs[search.pairs[-1]]
             pair.search_count += 1
-            pair.scan_count += nonempty_count if scheme.is_padded else len(search.views)
-            pair.probe_count += len(probes[label]) if scheme.is_padded else open_count
-            if probes[label]:
-                pair.addresses.append(parse_addresses(b"".join(probes[label])))
-            for segment, column in columns[slot]:
+            pair.scan_counts.update(slot.scanned_segments)
+            pair.probe_counts.update(slot.probes.keys())
+            if slot.class_label != NONE:
+                pair.addresses.append(np.concatenate(list(slot.probes.values())))
+            for segment, column in slot.columns:
                 if column.bits is not None:
                     pair.columns[segment] = search.views[segment].scans[0].length, column.bits
 
 
-def link_classes_to_lists(linked: LinkedView) -> None:
+def match_residency(linked: LinkedView) -> dict[int, int]:
+    """Returns, by class, the one list that is scanned in just the segments that probe the class."""
+    segments = sorted({segment for node in linked.nodes for segment in node.list_lengths})
+    has_list = np.array([[key in node.list_lengths for key in segments] for node in linked.nodes])
+    priors = np.bincount([search.s_node for search in linked.searches], None, len(has_list)) + 1.0
+    counts: dict[int, Floats] = defaultdict(lambda: np.zeros((2, len(segments))))
+    for pair in linked.pairs:
+        if pair.x_node != NONE:
+            rows = pair.probe_counts, pair.scan_counts - pair.probe_counts
+            counts[pair.x_node] += [[key in row for key in segments] for row in rows]
+    nodes = {}
+    for label, (probed, resident) in counts.items():
+        log_odds = np.clip(4 * (probed - resident), -7, 7)
+        weights = priors * np.exp(has_list @ log_odds - np.maximum(log_odds, 0).sum())
+        # The x-term may never have been scanned.
+        pattern_count = math.comb(np.count_nonzero(log_odds), np.count_nonzero(log_odds > 0))
+        if weights.max() > MIN_MATCH * (weights.sum() + UNLISTED / pattern_count):
+            nodes[label] = int(weights.argmax())
+    return nodes
+
+
+def link_classes_to_lists(linked: LinkedView, scheme: Scheme) -> None:
     """Replaces each pair's class by a node, which is a list if their searches agree."""
     classes = [
         ~index if pair.x_node == NONE else pair.x_node for index, pair in enumerate(linked.pairs)
@@ -261,14 +279,14 @@ def link_classes_to_lists(linked: LinkedView) -> None:
             if linked.pairs[own].is_visible:
                 evidence[classes[own]].append((search.x_lists, classes[other]))
     list_counts = Counter(node for search in linked.searches for node in search.x_lists)
-    nodes: dict[int, int] = {}
+    nodes = match_residency(linked) if scheme.is_padded else {}
     for label, searches in sorted(evidence.items(), key=lambda item: (item[0] < 0, -len(item[1]))):
         votes = Counter(node for lists, other in searches for node in lists - {nodes.get(other)})
         (node, count), (_, second_count) = [*votes.most_common(2), (NONE, 0), (NONE, 0)][:2]
         is_named = all(len(lists) == len(SLOTS) for lists, _ in searches)
         is_exclusive = label >= 0 and count > list_counts[node] / 3
         if count > max(second_count, len(searches) / 2) and (is_named or is_exclusive):
-            nodes[label] = node
+            nodes.setdefault(label, node)
     sizes = Counter(classes)
     for pair, label in zip(linked.pairs, classes, strict=True):
         if label not in nodes and sizes[label] > 1:
@@ -279,8 +297,15 @@ def link_classes_to_lists(linked: LinkedView) -> None:
 
 def link_searches(observations: list[Observation], scheme: Scheme) -> LinkedView:
     linked = link_lists(observations)
+    if not linked.searches:
+        return linked
     if scheme.is_padded:
         order_columns(linked)
-    link_pairs(linked, scheme)
-    link_classes_to_lists(linked)
+    slots = link_columns(linked.searches)
+    if scheme.is_padded:
+        link_buckets(linked.searches, slots, scheme)
+    else:
+        link_addresses(linked.searches, slots)
+    link_pairs(linked, slots)
+    link_classes_to_lists(linked, scheme)
     return linked

@@ -6,14 +6,17 @@ from dataclasses import dataclass, field
 from functools import cache, reduce
 from operator import and_
 
+import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from recorded_cluster import Call
+from workload import Integers
 
 EVALUATE = 0
 SCAN, PROBE = 2, 3
 TOKEN_BYTES = 16
 TAG_BYTES = 8
-ADDRESS_BYTES = 7
+# By segment format. An address of format 7 is a bucket index.
+ADDRESS_BYTES = {6: 7, 7: 3}
 POSTING_BYTES = 3
 MIN_COLUMN_LENGTH = 8
 
@@ -62,8 +65,8 @@ class SegmentView:
     """One search in one segment. The scans after the first explain an empty result."""
 
     scans: list[Scan] = field(default_factory=list)
-    # The concatenated addresses of each probe.
-    probes: list[bytes] = field(default_factory=list)
+    # The addresses of each probe.
+    probes: list[Integers] = field(default_factory=list)
 
 
 # By segment ID.
@@ -83,6 +86,10 @@ class Message(io.BytesIO):
 
     def read_string(self) -> bytes:
         return self.read(min(self.read_varint(), 1 << 30))
+
+    def read_addresses(self, segment_format: int) -> Integers:
+        width = ADDRESS_BYTES[segment_format]
+        return np.array([self.read_integer(width) for _ in range(self.read_varint())], np.int64)
 
 
 def find_replies(response: bytes, count: int) -> list[bytes]:
@@ -176,7 +183,7 @@ def parse_evaluation(evaluation: Evaluation, scheme: Scheme, view: SegmentView) 
     segment, request, reply = evaluation[0], Message(evaluation[1]), Message(evaluation[2])
     while (opcode := request.read_integer(1)) in (SCAN, PROBE):
         if opcode == PROBE:
-            view.probes.append(request.read(request.read_varint() * ADDRESS_BYTES))
+            view.probes.append(request.read_addresses(scheme.segment_format))
             continue
         token, _ = request.read(TOKEN_BYTES), request.read_varint()
         count = request.read_varint()
