@@ -111,8 +111,11 @@ class RecordedCluster:
         if (actual := self.send_request("/v1/status")[0]["segment_count"]) != segment_count:
             raise RuntimeError(f"the cluster has {actual} segments, expected {segment_count}")
 
+    def send_search(self, body: dict[str, Any]) -> tuple[Any, list[Call]]:
+        return self.send_request("/v1/search", json.dumps(body))
+
     def check_search(self, body: dict[str, Any], expected: list[int]) -> list[Call]:
-        response, calls = self.send_request("/v1/search", json.dumps(body))
+        response, calls = self.send_search(body)
         if sorted(map(int, response["ids"])) != expected:
             raise RuntimeError(f"wrong answer for {body}")
         return calls
@@ -121,7 +124,7 @@ class RecordedCluster:
         deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
         while True:
             try:
-                self.send_request("/v1/search", json.dumps({"keywords": ["startup"]}))
+                self.send_search({"keywords": ["startup"]})
                 return
             except ConnectionError:
                 if time.monotonic() > deadline:
@@ -146,7 +149,7 @@ def start_cluster(binary: Path, indexer_settings: dict[str, int]) -> Iterator[Re
             f"--servers={HOST}:{listener.getsockname()[1]}",
             f"--gateways={HOST}:{gateway_port}",
         ]
-        subprocess.run([binary, "init", directory, *addresses], check=True, capture_output=True)
+        subprocess.run([binary.resolve(), "init", directory, *addresses], check=True, capture_output=True)
         settings_path = directory / "gateway-1/gateway.json"
         # Without merges, each import stays a segment of its own.
         indexer = {"enabled": False, "min_segment_pairs": 0} | indexer_settings
@@ -160,7 +163,7 @@ def start_cluster(binary: Path, indexer_settings: dict[str, int]) -> Iterator[Re
         threading.Thread(target=loop.run_forever, daemon=True).start()
         for role, port in [("server", server_port), ("gateway", gateway_port)]:
             options = [f"--listen={HOST}:{port}", f"--log-file={directory / role}.log"]
-            process = subprocess.Popen([binary, role, directory / f"{role}-1", *options])
+            process = subprocess.Popen([binary.resolve(), role, directory / f"{role}-1", *options])
             stack.enter_context(process)
             stack.callback(process.kill)
         cluster.wait_until_ready()
