@@ -39,17 +39,20 @@ class Entries:
     searches: Integers
     keys: Integers
 
+    def list_slots(self) -> Integers:
+        """Returns the two slots of each entry's search."""
+        return np.column_stack([2 * self.searches, 2 * self.searches + 1])
+
     def build_incidence(self, labels: Integers) -> "csr_array[np.float32]":
         """Returns a row for each slot. Only slots with equal `labels` have columns in common."""
-        rows = (2 * self.searches[:, None] + [0, 1]).ravel()
+        rows = self.list_slots().ravel()
         columns = np.unique(labels[rows] << 32 | self.keys.repeat(2), return_inverse=True)[1]
         shape = len(labels), columns.max() + 1
         return csr_array((np.ones(len(rows), np.float32), (rows, columns)), shape=shape)
 
     def count_repeats(self, labels: Integers) -> Floats:
         """Returns, by array and slot, the entries that another slot with the same label has."""
-        rows = 2 * self.searches[:, None] + [0, 1]
-        keys = labels[rows] << 32 | self.keys[:, None]
+        keys = labels[self.list_slots()] << 32 | self.keys[:, None]
         _, numbers, counts = np.unique(keys, return_inverse=True, return_counts=True)
         return np.array([np.bincount(self.owners, row) for row in counts[numbers].T > 1], float).T
 
@@ -67,7 +70,8 @@ def group_slots(columns: Integers, survivors: Entries, buckets: Entries) -> Inte
         (incidence := entries.build_incidence(columns)) @ incidence.T
         for entries in (survivors, buckets)
     )
-    return connected_components(common - 0.4 * expected > 1, directed=False)[1].astype(np.int64)
+    edges = (common - 0.4 * expected > 1).astype(np.int8)
+    return connected_components(edges, directed=False)[1].astype(np.int64)
 
 
 class ClassSampler:

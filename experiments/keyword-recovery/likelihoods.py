@@ -111,7 +111,9 @@ def fit_probe_thresholds(linked: LinkedView, knowledge: Knowledge) -> Floats:
         return np.full((len(counts), 1), knowledge.get_resident_threshold())
     # The 256 commonest words have a pair list, as does a pair whose counts have a large product.
     pairs = linked.pairs
-    observed = sum(pair.probe_counts.total() for pair in pairs) / sum(pair.scan_counts.total() for pair in pairs)
+    observed = sum(pair.probe_counts.total() for pair in pairs) / sum(
+        pair.scan_counts.total() for pair in pairs
+    )
     deviation = np.sqrt(knowledge.scheme.segment_count) / 2
 
     def compute_error(thresholds: Floats) -> float:

@@ -20,8 +20,10 @@ from workload import TERM_COUNT, Floats, Integers
 
 NONE = -1
 SLOTS = (0, 1)
-MIN_MATCH = 0.7
-UNLISTED = 30
+# A class is joined to a list that is its x-term with at least this probability.
+MIN_MATCH_PROBABILITY = 0.35
+# The prior weight, in searches, of the x-terms that were never scanned.
+UNSCANNED_WEIGHT = 30
 
 Item = TypeVar("Item")
 
@@ -261,9 +263,10 @@ def match_residency(linked: LinkedView) -> dict[int, int]:
     for label, (probed, resident) in counts.items():
         log_odds = np.clip(4 * (probed - resident), -7, 7)
         weights = priors * np.exp(has_list @ log_odds - np.maximum(log_odds, 0).sum())
-        # The x-term may never have been scanned.
         pattern_count = math.comb(np.count_nonzero(log_odds), np.count_nonzero(log_odds > 0))
-        if weights.max() > MIN_MATCH * (weights.sum() + UNLISTED / pattern_count):
+        if weights.max() > MIN_MATCH_PROBABILITY * (
+            weights.sum() + UNSCANNED_WEIGHT / pattern_count
+        ):
             nodes[label] = int(weights.argmax())
     return nodes
 

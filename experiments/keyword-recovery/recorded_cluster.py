@@ -149,7 +149,9 @@ def start_cluster(binary: Path, indexer_settings: dict[str, int]) -> Iterator[Re
             f"--servers={HOST}:{listener.getsockname()[1]}",
             f"--gateways={HOST}:{gateway_port}",
         ]
-        subprocess.run([binary.resolve(), "init", directory, *addresses], check=True, capture_output=True)
+        subprocess.run(
+            [binary.resolve(), "init", directory, *addresses], check=True, capture_output=True
+        )
         settings_path = directory / "gateway-1/gateway.json"
         # Without merges, each import stays a segment of its own.
         indexer = {"enabled": False, "min_segment_pairs": 0} | indexer_settings
