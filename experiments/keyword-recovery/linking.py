@@ -21,7 +21,7 @@ from workload import TERM_COUNT, Floats, Integers
 NONE = -1
 SLOTS = (0, 1)
 # A class is joined to a list that is its x-term with at least this probability.
-MIN_MATCH_PROBABILITY = 0.35
+MIN_MATCH_PROBABILITY = 0.7
 # The prior weight, in searches, of the x-terms that were never scanned.
 UNSCANNED_WEIGHT = 30
 
