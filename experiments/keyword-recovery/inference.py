@@ -91,7 +91,9 @@ class Estimator:
             (3, len(pairs), KEYWORD_COUNT), np.float32
         )
 
-        residency = compute_share_probabilities(knowledge, knowledge.get_resident_threshold())
+        residency = compute_share_probabilities(
+            linked, knowledge, knowledge.get_resident_threshold()
+        )
         presences = self.model.presences * (1.002 - residency[0][:, None])
         probed_counts = (presences * (1.002 - self.model.shares[0])).sum(axis=0)
         self.x_priors = np.log([presences.sum(axis=0) + 0.1, probed_counts + 0.1])

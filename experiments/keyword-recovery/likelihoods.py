@@ -31,11 +31,15 @@ def score_frequency(observed: Floats, expected: Floats, dispersion: float = 0.00
     return score_deviation(deviation, 0.25 + dispersion * expected)
 
 
-def compute_share_probabilities(knowledge: Knowledge, thresholds: Floats | float) -> Floats:
+def compute_share_probabilities(
+    linked: LinkedView, knowledge: Knowledge, thresholds: Floats | float
+) -> Floats:
     """Returns, for each bin of `SHARE_EDGES`, the probability by threshold and keyword."""
     margins = np.sqrt(thresholds) - np.sqrt(knowledge.counts)
     offsets = ndtri(SHARE_EDGES) * np.sqrt(knowledge.scheme.segment_count - 1) / 2
-    below = np.array([expit(1.2 * (offset - margins)) for offset in offsets])
+    # A common set of resident keywords has the sampling error of the one segment that chose it.
+    slope, offsets = (0.7, 0 * offsets) if linked.has_common_residency else (1.2, offsets)
+    below = np.array([expit(slope * (offset - margins)) for offset in offsets])
     return np.array(np.diff(below, axis=0, prepend=0, append=1) + 1e-3, np.float32)
 
 
@@ -84,7 +88,9 @@ def score_nodes(linked: LinkedView, knowledge: Knowledge) -> Floats:
     s_shares = uniform_filter1d((s_rates / (s_rates + x_rates))[order], 25, mode="nearest")
     if knowledge.scheme.is_padded:
         # Every x-term with a list is probed, so its class has nearly all of its searches.
-        residency = compute_share_probabilities(knowledge, knowledge.get_resident_threshold())
+        residency = compute_share_probabilities(
+            linked, knowledge, knowledge.get_resident_threshold()
+        )
         scores += score_frequency(x_counts[:-1], x_rates, 0.02) + np.log(residency[1:].sum(axis=0))
         observed = observed + x_counts[: len(counts)]
     alternatives = []
@@ -101,6 +107,8 @@ def score_nodes(linked: LinkedView, knowledge: Knowledge) -> Floats:
             + score_frequency(observed, expected * (count / knowledge.counts) ** 0.7)
         )
     scores[: len(counts)] = np.logaddexp.reduce(alternatives)
+    if linked.has_common_residency:
+        scores[: len(counts)] += np.log(residency[1:].sum(axis=0))
     return scores
 
 
@@ -173,10 +181,10 @@ class PairModel:
     def __init__(self, linked: LinkedView, knowledge: Knowledge) -> None:
         self.rates = knowledge.rates
         if knowledge.scheme.is_padded:
-            # `estimate_counts` has used the order of the terms.
-            self.rates = self.rates + self.rates.T
+            # `estimate_counts` has used the order of the terms if it knew the x-terms' lists.
+            self.rates = self.rates + self.rates.T * (0.03 if linked.has_common_residency else 1)
         self.shares = compute_share_probabilities(
-            knowledge, fit_probe_thresholds(linked, knowledge)
+            linked, knowledge, fit_probe_thresholds(linked, knowledge)
         )
         self.shares = np.vstack([self.shares, self.shares[1:].sum(axis=0, keepdims=True)])
         self.densities = compute_density_likelihoods(linked, knowledge)

@@ -80,6 +80,8 @@ class LinkedView:
     # Format 7 only.
     column_count: int = 1
     has_resident_columns: bool = True
+    # Whether nearly all keywords are resident in all segments or in none.
+    has_common_residency: bool = False
 
 
 class Occurrence(NamedTuple):
@@ -304,6 +306,8 @@ def link_searches(observations: list[Observation], scheme: Scheme) -> LinkedView
         return linked
     if scheme.is_padded:
         order_columns(linked)
+        mixed_share = np.mean([bool(search.x_lists) for search in linked.searches])
+        linked.has_common_residency = bool(mixed_share < 0.1)
     slots = link_columns(linked.searches)
     if scheme.is_padded:
         link_buckets(linked.searches, slots, scheme)
