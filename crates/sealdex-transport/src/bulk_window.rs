@@ -13,15 +13,41 @@ const MIN_COUNTED_BYTES: u64 = 1 << 20;
 /// A transfer leaves the window after this long, so that a stalled server delays no other.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(100);
 
+/// Bounds the bytes of the transfers that have started within a hold time and not ended.
+pub struct TransferWindow {
+    size_bytes: u32,
+    max_hold_time: Duration,
+    free_bytes: Semaphore,
+}
+
+impl TransferWindow {
+    /// Creates a window of `size_bytes`, which a transfer leaves after at most `max_hold_time`.
+    pub fn new(size_bytes: u32, max_hold_time: Duration) -> Self {
+        Self { size_bytes, max_hold_time, free_bytes: Semaphore::new(size_bytes as usize) }
+    }
+
+    /// Starts `transfer` when its `byte_count` bytes fit in the window.
+    pub async fn run_transfer<T>(&self, byte_count: u64, transfer: impl Future<Output = T>) -> T {
+        let mut transfer = std::pin::pin!(transfer);
+        let permit_count = byte_count.min(self.size_bytes.into()) as u32;
+        let permit = self.free_bytes.acquire_many(permit_count).await;
+        if let Ok(output) = timeout(self.max_hold_time, &mut transfer).await {
+            return output;
+        }
+        drop(permit);
+        transfer.await
+    }
+}
+
 /// The window of one direction. It is disabled at first.
 pub struct BulkWindow {
     is_enabled: AtomicBool,
-    free_bytes: Semaphore,
+    window: TransferWindow,
 }
 
 impl Default for BulkWindow {
     fn default() -> Self {
-        Self { is_enabled: false.into(), free_bytes: Semaphore::new(WINDOW_BYTES as usize) }
+        Self { is_enabled: false.into(), window: TransferWindow::new(WINDOW_BYTES, MAX_HOLD_TIME) }
     }
 }
 
@@ -33,15 +59,10 @@ impl BulkWindow {
 
     /// Starts `transfer` when its `byte_count` bytes fit in the window.
     pub async fn run_transfer<T>(&self, byte_count: u64, transfer: impl Future<Output = T>) -> T {
-        let mut transfer = std::pin::pin!(transfer);
-        if byte_count >= MIN_COUNTED_BYTES && self.is_enabled.load(Ordering::Relaxed) {
-            let permit_count = byte_count.min(WINDOW_BYTES.into()) as u32;
-            let _permit = self.free_bytes.acquire_many(permit_count).await;
-            if let Ok(output) = timeout(MAX_HOLD_TIME, &mut transfer).await {
-                return output;
-            }
+        match byte_count >= MIN_COUNTED_BYTES && self.is_enabled.load(Ordering::Relaxed) {
+            true => self.window.run_transfer(byte_count, transfer).await,
+            false => transfer.await,
         }
-        transfer.await
     }
 }
 

@@ -17,7 +17,7 @@ pub mod traffic;
 
 use std::time::Duration;
 
-pub use bulk_window::BulkWindow;
+pub use bulk_window::{BulkWindow, TransferWindow};
 pub use connections::Connections;
 pub use listener::{Handler, Peer, serve};
 pub use ports::ReservedPort;

@@ -1,6 +1,5 @@
 //! Completes the search of prefixes and patterns, in rounds that no other search waits for.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +7,7 @@ use foldhash::HashMap;
 use futures::future::{Either, try_join, try_join_all};
 use sealdex_scheme::search::{FetchedLists, RunSearch};
 use sealdex_scheme::segment::TextSearch;
-use sealdex_transport::Lane;
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use sealdex_transport::{Lane, TransferWindow};
 
 use super::execute::{Executor, RunGroup};
 use super::plan::SearchPlan;
@@ -35,30 +32,16 @@ type RunText = (usize, Box<TextSearch>);
 
 /// Bounds the reads of all groups of one search.
 struct ReadWindow {
-    /// One for each byte.
-    permits: Semaphore,
+    transfers: TransferWindow,
     max_round_bytes: usize,
 }
 
 impl ReadWindow {
     fn new(group_count: usize) -> Self {
         let max_round_bytes = WINDOW_BYTES / group_count.clamp(1, MAX_FULL_ROUNDS);
-        Self { permits: Semaphore::new(WINDOW_BYTES), max_round_bytes }
-    }
-
-    /// Starts `round` once its `reply_bytes` fit the window.
-    async fn run_round(
-        &self,
-        reply_bytes: usize,
-        round: impl Future<Output = Result<()>>,
-    ) -> Result<()> {
-        let permits = self.permits.acquire_many(reply_bytes as u32).await?;
-        let mut round = pin!(round);
-        let outcome = timeout(WINDOW_TIMEOUT, &mut round).await;
-        drop(permits);
-        match outcome {
-            Ok(result) => result,
-            Err(_) => round.await,
+        Self {
+            transfers: TransferWindow::new(WINDOW_BYTES as u32, WINDOW_TIMEOUT),
+            max_round_bytes,
         }
     }
 }
@@ -173,7 +156,7 @@ async fn search_segments(
             Reply::Blocks(blocks) => searches[search_index].1.add_blocks(blocks),
             Reply::Postings(_) | Reply::Declined => unreachable!("the round has only reads"),
         });
-        window.run_round(reply_bytes, sent).await?;
+        window.transfers.run_transfer(reply_bytes as u64, sent).await?;
     }
 }
 
@@ -217,43 +200,5 @@ async fn search_records(
     match record_bytes <= MAX_FOREGROUND_RECORD_BYTES {
         true => check_records.await,
         false => run_on_large_runtime(check_records).await,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::future::pending;
-    use parking_lot::Mutex;
-    use tokio::time::{Instant, sleep};
-
-    use super::*;
-
-    /// Returns when each of 9 full rounds starts, if each lasts for `round_time` or forever.
-    async fn list_start_times(round_time: Option<Duration>) -> Vec<Duration> {
-        let window = ReadWindow::new(9);
-        let start_time = Instant::now();
-        let start_times = Mutex::new(Vec::new());
-        let run_round = |_| {
-            window.run_round(window.max_round_bytes, async {
-                start_times.lock().push(start_time.elapsed());
-                match round_time {
-                    Some(duration) => sleep(duration).await,
-                    None => pending().await,
-                }
-                Ok(())
-            })
-        };
-        let outcome = timeout(10 * WINDOW_TIMEOUT, try_join_all((0..9).map(run_round))).await;
-        assert_eq!(outcome.is_ok(), round_time.is_some());
-        start_times.into_inner()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn round_waits_until_an_earlier_one_ends_or_times_out() {
-        let short_time = Duration::from_millis(5);
-        for (round_time, interval) in [(Some(short_time), short_time), (None, WINDOW_TIMEOUT)] {
-            let expected = [0, 0, 0, 0, 1, 1, 1, 1, 2].map(|count| count * interval);
-            assert_eq!(list_start_times(round_time).await, expected);
-        }
     }
 }
