@@ -205,3 +205,19 @@ async fn import_keeps_a_label_that_became_protected_while_its_part_was_built() {
     assert_eq!(search_ids(&client, "walled restored lease").await, ["a"]);
     assert!(search_ids(&client, "other").await.is_empty());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_with_other_steps_is_superseded_only_by_the_same_request() {
+    let (_servers, client) = start_cluster(1).await;
+    for (later_request, is_superseded) in [(b"first", true), (b"other", false)] {
+        let mut earlier = client.begin_import().await.unwrap();
+        earlier.begin_step(b"first");
+        let mut later = client.begin_import().await.unwrap();
+        later.begin_step(later_request);
+        finish_import(later, vec![create_document("a", "all")]).await;
+        let mut encoded = EncodedDocuments::default();
+        encoded.push(create_document("a", "all")).unwrap();
+        earlier.add_documents(encoded).await.unwrap();
+        assert_eq!(earlier.publish_documents().await.unwrap(), !is_superseded);
+    }
+}

@@ -68,7 +68,7 @@ pub(crate) async fn restore_backup(
     // A user who runs the command again sends a new key.
     context.attempt.iter_mut().for_each(Attempt::enable_repeat_detection);
     context.get_attempt().synchronize().await?;
-    let importer = context.begin_import().await?;
+    let mut importer = context.begin_import().await?;
     let label_state = state.clone();
     importer.keep_labels(move || list_protected_labels(&label_state));
     let mut restore = Restore {

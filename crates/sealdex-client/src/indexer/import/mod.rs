@@ -153,8 +153,10 @@ impl Importer {
     }
 
     /// For a request that changes more than documents, returns the attempt of those changes. They must
-    /// precede [`Self::finish`]. `request` identifies the whole input.
-    pub fn begin_step(&self, request: &[u8]) -> Attempt {
+    /// precede [`Self::finish`]. `request` identifies the whole input. Call it before adding documents.
+    pub fn begin_step(&mut self, request: &[u8]) -> Attempt {
+        // Another request with the same documents does not do these steps, so it is no retry.
+        self.hasher.update(request);
         self.fence.begin_step(request)
     }
 
