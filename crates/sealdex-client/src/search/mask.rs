@@ -12,7 +12,7 @@ use sealdex_scheme::search::{Formula, Terms};
 use super::batch::{ExecutedSearch, SearchContext, SnapshotView};
 use super::matches::{Matches, RunMatches};
 use super::request::PreparedSearch;
-use super::scope::{PageWindow, Scope};
+use super::scope::Scope;
 use crate::Result;
 use crate::formula::Wall;
 use crate::snapshot::{CatalogView, RunView, get_hash_prefix, run_on_large_runtime};
@@ -105,10 +105,7 @@ pub(super) async fn mask_matches(
     let tail = tail.iter().filter(|hashed| scope.ends_after_prefix(get_hash_prefix(hashed.hash)));
     let tail = tail.cloned().collect();
     let mut runs = smallvec::SmallVec::new();
-    let mut omitted_count = 0;
-    let mut window = PageWindow::new(search.page);
-    for &run_index in &catalog.shard_order {
-        let run = &catalog.runs[run_index];
+    for (run_index, run) in catalog.runs.iter().enumerate() {
         if !scope.overlaps_shard(run.run.shard) {
             continue;
         } else if plan.has_many_candidates(catalog) {
@@ -137,10 +134,7 @@ pub(super) async fn mask_matches(
         for (_, denied) in denied_sets.iter().filter(|(index, _)| *index == run_index) {
             possible.remove_set(denied);
         }
-        match window.admit_matches(run.run.shard, &possible) {
-            true => runs.push(RunMatches { run_index, ordinals: possible }),
-            false => omitted_count += possible.count_ordinals(),
-        }
+        runs.push(RunMatches { run_index, ordinals: possible });
     }
-    Ok(Matches { catalog: catalog.clone(), runs, omitted_count, tail, trace: trace.clone() })
+    Ok(Matches { catalog: catalog.clone(), runs, tail, trace: trace.clone() })
 }

@@ -12,8 +12,6 @@ pub(super) struct Matches {
     /// Its runs are loaded.
     pub catalog: Arc<CatalogView>,
     pub runs: SmallVec<[RunMatches; 1]>,
-    /// The matches in other runs, which cannot be on the page.
-    pub omitted_count: usize,
     /// The candidates in the tail, which [`super::tail`] checks first.
     pub tail: Vec<HashedRecord>,
     pub trace: Vec<TraceMessage>,
@@ -35,9 +33,7 @@ pub(super) struct Candidate {
 
 impl Matches {
     pub fn count_candidates(&self) -> usize {
-        self.omitted_count
-            + self.tail.len()
-            + self.runs.iter().map(|run| run.ordinals.count_ordinals()).sum::<usize>()
+        self.tail.len() + self.runs.iter().map(|run| run.ordinals.count_ordinals()).sum::<usize>()
     }
 
     /// Returns the run of a [`Candidate::source`], or `None` for the tail.

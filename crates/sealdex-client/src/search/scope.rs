@@ -6,8 +6,8 @@ use std::ops::Range;
 use sealdex_protocol::Shard;
 
 use super::cursor::SortOrder;
-use super::request::{Page, PreparedSearch};
-use crate::snapshot::{CatalogView, OrdinalSet, RunTable, get_hash_prefix};
+use super::request::PreparedSearch;
+use crate::snapshot::{CatalogView, RunTable, get_hash_prefix};
 
 /// A scope grows by this factor, and a cluster with fewer shards is always searched whole.
 const GROWTH_FACTOR: u64 = 8;
@@ -163,38 +163,5 @@ impl Scope {
             end: (u64::from(shard.prefix) + 1) * width,
             page: None,
         }
-    }
-}
-
-/// Finds the shards that a page in the order of the hashes can come from. The matches of the others
-/// are only counted, so their memory is reused while it is in the processor's cache.
-pub(super) struct PageWindow {
-    /// The hash prefix of the cursor.
-    cursor: Option<u64>,
-    /// How many further matches fill the page and show that another follows.
-    missing_count: usize,
-    end: u64,
-}
-
-impl PageWindow {
-    pub fn new(page: Option<Page>) -> Self {
-        let page = page.filter(|page| page.order == SortOrder::Hash);
-        Self {
-            cursor: page.and_then(|page| Some(get_hash_prefix(page.after?.hash).into())),
-            missing_count: page.map_or(usize::MAX, |page| page.limit.saturating_add(1)),
-            end: PREFIX_COUNT,
-        }
-    }
-
-    /// Whether any of `matches` can be on the page. The ends of the calls' shards must ascend.
-    pub fn admit_matches(&mut self, shard: Shard, matches: &OrdinalSet) -> bool {
-        let Scope { start, end, .. } = Scope::from_shard(shard);
-        if self.missing_count > 0 && self.cursor < Some(start) {
-            self.missing_count = self.missing_count.saturating_sub(matches.count_ordinals());
-            if self.missing_count == 0 {
-                self.end = end;
-            }
-        }
-        self.cursor < Some(end) && start < self.end
     }
 }

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::HashMap;
 use futures::future::try_join;
+use sealdex_protocol::RunId;
 use sealdex_protocol::catalog::Catalog;
-use sealdex_protocol::{RunId, Shard};
 use sealdex_scheme::keys::{KeywordDigest, Purpose};
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_transport::Lane;
@@ -28,8 +28,6 @@ pub(crate) struct CatalogView {
     pub stored_document_count: u64,
     /// The greatest depth of the shard of a run with a segment.
     pub leaf_depth: u8,
-    /// The indexes of the runs, by the end of their shards.
-    pub shard_order: Vec<usize>,
     /// The runs from which counts are estimated.
     sample_indexes: Vec<usize>,
     is_loaded: AtomicBool,
@@ -69,14 +67,8 @@ impl CatalogView {
             run.has_segment()
                 && run.shard.prefix >> run.shard.depth.saturating_sub(SAMPLE_DEPTH) == 0
         }));
-        let mut shard_order = Vec::from_iter(0..runs.len());
-        shard_order.sort_by_key(|&index| {
-            let Shard { depth, prefix } = source.runs[index].shard;
-            (u64::from(prefix) + 1) << (u32::BITS - u32::from(depth))
-        });
         let mut view = Self {
             source,
-            shard_order,
             runs,
             stored_document_count,
             leaf_depth,
