@@ -33,7 +33,8 @@ Two segments of 781,250 documents in one process. Times are single runs on a bus
 | Build, ns a pair | 432 | 420 |
 | Search of both segments, µs | 25.5 | 26.3 |
 
-So a search pays 3.6 KB for the lower recovery. I expected the build to get much faster without peeling; the columns dominate it.
+So a search pays 3.6 KB. **Recovery fell much less than I expected**: from 23-32% to 23-28%, and by about one point in a simulation with [a common resident set](common-residents.md). A search
+probes dozens of addresses, and their likelihood ratios multiply. The buckets stay mainly for the 7 bytes a pair; the fuse table is in the parent of `2d1975a`. I expected the build to get much faster without peeling; the columns dominate it.
 
 ## Declines
 

@@ -1,7 +1,7 @@
 # One machine, with resident lists
 
 The segment format and the `day` mix changed, so the [earlier figures](one-machine-verified.md) no longer applied.
-[Performance](../docs/performance.md#one-machine) has the summary. For each of the seeds 9741 to 9743, each commit's
+For each of the seeds 9741 to 9743, each commit's
 `scripts/benchmark-local.sh` loaded a new cluster. The generator of `da85954` then ran these in order, each with a warm-up of 2 s,
 and the commit's own `experiments/peers` followed. No run was discarded.
 
