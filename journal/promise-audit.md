@@ -644,7 +644,7 @@ identity provider. The first pass ran a release binary of f5d69f9 on a machine w
 | An import erases no content (19.10) | 18 forms; 90 races with a put. The page's case was not tried | held |
 | Only an admin removes a wall's label (19.11) | 15 spellings on 11 routes, in the tail, a run and a segment; 24 requests that were in progress at a wall, hold or revocation | held |
 | Walls follow people (19.11) | a rename, `--person` keys, grants, `/firm/tax` | held, but for finding 3 |
-| Prefix refusals, `monitor`, a replaced admin key, `protect-key` (19.12) | one schedule each | held |
+| Prefix refusals, `monitor`, a replaced admin key, `protect-key` (19.12) | one schedule each | held, but for finding 6 |
 | A retried creation of a key returns the same secret | 20 races of four attempts; the recorder | held |
 
 The recorder has five writers with three documents each, beside 20,000 others, on five servers and three gateways. They use every changing route
@@ -659,6 +659,33 @@ a wall, must equal a state between its start and its end. Faults pause or kill u
 | 2 | A new file in a directory whose documents were all deleted got no label and no refusal | fixed in 74f76c6, if an `add` saw the label |
 | 3 | Since 3047c29, an empty or relative `end_session_endpoint` prevented every sign-in | fixed |
 | 4 | A restore got 504 in 3 of 3 runs while its documents gained a walled label, with a seal after every fifth. Each part is built again only a few times | open: a refusal, now documented |
+| 5 | A restore that overlapped one of another backup with equal documents got 200 without its API keys. The first pass missed the window | fixed in 60ed15d |
+| 6 | Just after one gateway restarted with a new admin key, another accepted the old one for one request, which created a key (1 of 2 runs). Writes with the built-in key run no barrier before they are authorized | open: the manual names the window |
+
+### Campaigns
+
+Each seed ran once. "Second" is the mode of `docs/testing.md` that reaches the servers' segments.
+
+| Binary | Mode | Seeds | Faults | Checked operations | Violations |
+|---|---|---|--:|--:|--:|
+| f5d69f9, db8ca9e | default | 1901, 1902, 1905 | 159 | 389,427 | 0 |
+| f5d69f9, db8ca9e | second | 1903, 1904, 1906 | 156 | 375,470 | 0 |
+| 0c12a6c | default | 1911-1913, 1915, 1916, 1931-1934 | 594 | 1,613,800 | 0 |
+| 0c12a6c | second | 1922, 1923, 1941, 1942 | 215 | 557,122 | 0 |
+| 0c12a6c | both | 1914, 1917, 1918, 1921 | 205 | 483,709 | **8** |
+| 60ed15d | default | 1951-1958 | 537 | 1,310,670 | 0 |
+| 60ed15d | second | 1961-1963 | 164 | 435,129 | 0 |
+
+The eight were one `Crash` and one `Liveness` in each of four campaigns: a gateway died of SIGHUP during the brief pauses, when the shell
+that had started them in the background exited. The same launch without the product reproduced it: of four `sleep` processes, only the stopped one
+died of SIGHUP, in 2 of 2. Their histories had no violation. Later campaigns ran under a shell that waited.
+
+The recorder ran on the first three binaries: 416 faults and 80,105 reads, none wrong, and no plaintext on servers. The checker rejected 209 to 312 of 500
+reads that were shifted by 10 s. The slowest write took 36 s. The other scripts ran again on 0c12a6c, and those of overlapping and late restores on 60ed15d.
+Since d119448 a put or delete with a key skips its first barrier, so 88 of them were sent to a paused gateway after a revocation, wall, hold, label or
+import through another. Each got the right reply.
+
+Not tried: lying servers beyond the project's tests, power loss, the page, real providers, and a key older than 262,144 commands.
 
 ### Limits that remain
 
@@ -679,5 +706,6 @@ a wall, must equal a state between its start and its end. Faults pause or kill u
 | The matters' model (038531b) | As strict: it still allows one state after a restore, which now must keep the label. f686c0a changed the product, not the harness |
 | Import failover | Restored: 1,000 documents, with an exited and a surviving gateway and a pipe. It asserts that the request is not atomic, and replays it after a delete and a compaction |
 | Restart without a reported head; garbage on a stopped server with a real client | Both exist |
+| `running_client_recovers` (6405509) | As strict: the assertions are unchanged, and the reader can no longer bypass the liar |
 | `fencing.rs` (ddd8f5a) | Stricter: a retried creation of a key must succeed |
 | `drives.rs` (4e6c2f0) | **Weaker,** as the product is: a file name is no evidence outside its directory |
