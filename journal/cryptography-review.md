@@ -340,3 +340,31 @@ No wrong answer was observed.
 | Low | A keyword that is an alternative to a phrase is scanned if its estimate is at most 32, and otherwise probed | Read in `probe_survivors` | Documented |
 | Low | A probe for an absent keyword takes one AES block a candidate instead of six, and decrypts nothing. The docs named no timing channel | Read | Documented |
 | Low | 2^-62 is the error of one lookup. Three probed keywords in 64 segments with different vocabularies have up to 2^-54 together. Servers cannot influence it | Calculated | Documented for each lookup. A further byte of fingerprint would restore 2^-62 |
+
+## Ninth model review: common residents, distance lists and updates without a barrier
+
+This model review compared `docs/security.md` and `docs/internals/` with `cbddd10`, `0eef7de`, `4f04eac`, `0ba1529`, `9c50521`, `d119448`, `bd40b06`, `ddd8f5a` and `8a76d0a`.
+Its author wrote none of that code. Everything below comes from reading it: no check was disabled, and no traffic, timing or keyword recovery was measured.
+
+### What held
+
+- No change adds an unverified reply. Distance lists and early offsets are AES-GCM text blocks, and the labels' documents and the unpadded size are in the resident index and the summary.
+- A gateway reads every part of the resident index, also those of padding only, and trims after decryption.
+- Forward privacy holds. A build inherits only keyword digests, no key or token, and a rebuild has a new segment ID. Resident keywords keep the lowest ranks, which the label fields assume.
+- The vector filter stores only at or before the 16 ordinals that it has loaded, and treats bits after a bitmap's end as 0. Ordinals fit the signed comparisons.
+- A distance posting matches if its token count is below the distance, which is the matcher's condition. Both exclude overlapping words and stay within a part. Values fit 31 bits.
+- Early offsets, the retained blocks and the read window depend on padded sizes and candidates only.
+- An update without a barrier reads the count of setting writes before it checks the caller's rights, and its command requires that count. Every error but an unknown outcome is discarded.
+
+### Findings
+
+No wrong answer was found, and no code was changed.
+
+| Severity | Finding | Outcome |
+|---|---|---|
+| Low | When readers refuse an update that skipped its barrier, the gateway proposes it again under the same request ID. Servers learn that an update between its read and its commit had the same document. Before, they could only infer that from a second command of equal size | Documented. Starting at the next round would leave only that inference |
+| Low | Such an update requires the version of all settings, which marks a single put or delete with a key | Documented |
+| Low | A proximity of two common words shows whether its distance exceeds 64, and a segment without their distance list links that list to the words' lists | Documented |
+| Low | An API key's secret follows from its stored salt, the hash of its creator's secret or identity, and the `Idempotency-Key`. With the master key and a backup, a guessable header gives a live secret; before, only a hash was stored | Documented |
+| Low | The hash of an import's first document stays in an encrypted setting for 256 imports, also after a purge. An import that gives way shows that it repeats another | Documented |
+| None | A rebuild uploads one replica above 2,000,000 pairs, which halves one step of the padded count. If that server lies, it can spoil the copies, which costs availability only | Unchanged |
