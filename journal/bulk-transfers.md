@@ -30,6 +30,7 @@ It was 130 to 225 ms while the record objects went to all 40 servers at 300 to 5
 | **8 MiB in flight in each direction** | 55 | 93 | 124 | 233 |
 
 The second run had more stolen time, most of all in its worst seconds. Both merged about one segment in 35 s.
+On other machines, p99 later rose from 44 to 96 ms, with 291 ms in the worst 2 s. So the window removes the link's bursts, but its gain in latency is not established.
 A fixed rate would have been simpler, but would suit only one kind of link. The window applies while the gateway answers searches, and so also slows large uploads then.
 
 ## Rebuilds
@@ -44,7 +45,7 @@ A fixed rate would have been simpler, but would suit only one kind of link. The 
 
 **I expected the overlap to halve the time, as for imports.** But 21 servers had to receive 10 GB each, and the slowest decided.
 The third run had no searches, and started when a majority returned. Its last three segments went to servers that took 20 to 80 MB/s,
-so a single replica now gets one competitor after the time that 100 MB/s would need. That was not measured by itself.
+so a single replica now gets one competitor after the time that 100 MB/s would need. With it, on quieter hosts and under load, searches were back after 102 s; its own gain is unknown.
 
 The goal of 30 s is out of this design's reach. One segment alone takes 24 s to read, build and upload, and each gateway has four.
 A smaller temporary segment without columns would reveal more. Searching the lost runs in memory would have every gateway read 13 GB.

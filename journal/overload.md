@@ -73,3 +73,4 @@ for half a second, so even 12,000 connections were too few. Any client with a bo
 - Shedding follows usage alone. In the order of service, a light user with one running request would be refused first.
 - My first light user was refused half of the time. At 10 searches a second it was above the fair share of 4.7. At 3 a second it was never refused.
 - No update failed, but their median rose from 75 to about 200 ms. By inference they wait for the runtime's threads, which admission does not see. That is not fixed.
+- On other machines, whose peak was 7,289, an offer of 24,000 a second left 5,503, or 75%. I did not profile it; the 18,000 refusals a second are the likely cost.
