@@ -71,3 +71,19 @@ from before the authenticated log. No search failed, and no leader changed betwe
 | 40 | is paused | 380, 446 | 288, 325 |
 
 The 40-server rows miss the target, and were not repeated on an idle machine.
+
+## A gateway that returns
+
+At full size, a restarted gateway listened before it had loaded its tables and resident indexes. Clients prefer the gateway
+with the fewest requests in flight, so they sent it searches, which waited up to 5.4 s.
+
+| Option | Verdict |
+|---|---|
+| `/health` fails during the load | Not enough: the command line, the Python client and the load generator choose a gateway without it |
+| Searches get 503 during the load | Gets and updates would start sooner. But every client of a lone gateway would have to retry, the web page too, and the load generator fails over only after a failed connection |
+| **Listen after the load** | All three clients already move on after a refused connection, as does any load balancer. The cost: a lone gateway's gets and updates also wait for the load |
+
+The wait ends at the first error, because an upgrade or a lost segment must not stop gets, updates and `status`. It also ends after 30 s, twice
+the measured start with an empty disk. The effect at full size is not measured.
+
+The first version of the test passed without the fix: a small index loads while the gateway registers its admin key. The test now delays the reads of segments.

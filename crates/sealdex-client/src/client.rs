@@ -155,6 +155,12 @@ impl Client {
     pub async fn synchronize(&self) -> Result<()> {
         self.0.cluster.run_barrier().await
     }
+
+    /// Waits until the tables and resident indexes are loaded, which the first search would
+    /// otherwise wait for. After an error, the client keeps trying in the background.
+    pub async fn load_index(&self) -> Result<()> {
+        self.0.snapshots.load_current_runs().await
+    }
 }
 
 fn start_clock(cluster: &Arc<Cluster>) -> Arc<ArrivalClock> {

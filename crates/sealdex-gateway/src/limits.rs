@@ -97,6 +97,8 @@ pub const MIN_OVERLOAD_QUEUE_LENGTH: usize = 512;
 /// The least time between the barriers of `/health`, and between those of unknown API keys.
 pub const SHARED_BARRIER_INTERVAL: Duration = Duration::from_millis(50);
 
+/// How long a starting gateway refuses connections while it loads tables and resident indexes.
+pub const INDEX_LOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a connection may take to send a request head, including idle time before it.
 pub const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a client may send or read nothing in the middle of a body.

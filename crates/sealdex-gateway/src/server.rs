@@ -19,7 +19,7 @@ use crate::config::{GatewayConfig, GatewayError, HttpsConfig};
 use crate::connection::{ArrivalTracker, Connection, ConnectionSlots};
 use crate::context::GatewayState;
 use crate::head_exchange::HttpHeadTransport;
-use crate::limits::{MAX_CONNECTIONS, MIN_API_KEY_BYTES};
+use crate::limits::{INDEX_LOAD_TIMEOUT, MAX_CONNECTIONS, MIN_API_KEY_BYTES};
 use crate::public_url::build_public_url;
 use crate::reindexer::run_reindexer;
 use crate::router::Dispatcher;
@@ -50,7 +50,8 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Checks `config`, waits until the cluster answers, and only then accepts connections.
+    /// Checks `config`, waits until the cluster answers and the index is loaded, and only then
+    /// accepts connections. Until then, a refused connection sends clients to another gateway.
     pub async fn start(config: GatewayConfig) -> Result<Self, GatewayError> {
         if config.admin_api_key.trim().len() < MIN_API_KEY_BYTES {
             return Err(GatewayError::AdminApiKeyTooShort);
@@ -71,6 +72,7 @@ impl Gateway {
         };
         let client = connect_client(&config.client, &options).await?;
         let state = Arc::new(GatewayState::new(client, &config).await?);
+        wait_for_index(&state.client).await;
         let first_arrival = *state.client.subscribe_to_arrivals().borrow();
         let listener = socket.listen(LISTEN_BACKLOG).map_err(listen_error)?;
         let local_address = listener.local_addr().map_err(listen_error)?;
@@ -149,6 +151,17 @@ async fn connect_client(
             Err(error @ LogDiverged { .. }) => tracing::error!(%error, "refusing to serve"),
             result => return result,
         }
+    }
+}
+
+/// Returns early if the load fails, as it does during an upgrade or while a segment is lost, because
+/// status requests, gets and updates need no index.
+async fn wait_for_index(client: &Client) {
+    tracing::info!("loading the index");
+    match timeout(INDEX_LOAD_TIMEOUT, client.load_index()).await {
+        Ok(Ok(())) => {}
+        Ok(Err(error)) => tracing::warn!(%error, "starting without a loaded index"),
+        Err(_) => tracing::warn!("starting with an index that is still loading"),
     }
 }
 

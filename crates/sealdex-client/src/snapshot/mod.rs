@@ -71,7 +71,7 @@ pub(crate) struct Snapshots {
 }
 
 impl Snapshots {
-    /// Tables beyond a third of the memory budget are kept in files in `table_directory`.
+    /// Tables beyond their share of the memory budget are kept in files in `table_directory`.
     pub fn new(cluster: Arc<Cluster>, table_directory: Option<PathBuf>) -> Self {
         let max_table_bytes = cluster.memory.get_share_bytes(crate::MemoryShare::Tables);
         Self {
@@ -138,6 +138,19 @@ impl Snapshots {
             catalog.load_runs(&self.cluster).await.map(|()| catalog)
         }))
         .await
+    }
+
+    /// Returns when the runs of a current snapshot are loaded, or with the first error.
+    pub async fn load_current_runs(self: &Arc<Self>) -> Result<()> {
+        loop {
+            self.cluster.run_barrier().await?;
+            let catalog = self.lock_snapshot().await?.catalog.clone();
+            if catalog.is_loaded() {
+                return Ok(());
+            }
+            // Seals and merges during this load add runs, which the next iteration finds.
+            catalog.load_runs(&self.cluster).await?;
+        }
     }
 
     pub fn record_search(&self) {

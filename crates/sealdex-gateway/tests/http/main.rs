@@ -20,6 +20,7 @@ mod provider;
 mod queries;
 mod query_model;
 mod restores;
+mod startup;
 mod transfer;
 mod wall_labels;
 mod walls;
