@@ -660,7 +660,7 @@ a wall, must equal a state between its start and its end. Faults pause or kill u
 | 3 | Since 3047c29, an empty or relative `end_session_endpoint` prevented every sign-in | fixed |
 | 4 | A restore got 504 in 3 of 3 runs while its documents gained a walled label, with a seal after every fifth. Each part is built again only a few times | open: a refusal, now documented |
 | 5 | A restore that overlapped one of another backup with equal documents got 200 without its API keys. The first pass missed the window | fixed in 60ed15d |
-| 6 | Just after one gateway restarted with a new admin key, another accepted the old one for one request, which created a key (1 of 2 runs). Writes with the built-in key run no barrier before they are authorized | open: the manual names the window |
+| 6 | Just after one gateway restarted with a new admin key, another accepted the old one for one request, which created a key (1 of 2 runs). Writes with the built-in key run no barrier before they are authorized | fixed: they run the barrier too |
 
 ### Campaigns
 

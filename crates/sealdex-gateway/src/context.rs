@@ -14,7 +14,7 @@ use sealdex_text::query::Query;
 use sealdex_transport::priority::get_core_count;
 use serde::Serialize;
 
-use crate::access::{BuiltInKey, Caller, CallerAuthenticator, CallerKind};
+use crate::access::{BuiltInKey, Caller, CallerAuthenticator};
 use crate::admission::{Admission, RequestClass, RequestPermit, UserShare};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
@@ -92,10 +92,8 @@ impl RequestContext {
 
     /// Adopts the rights that the caller had when the request arrived, or later ones.
     pub async fn synchronize_caller(&mut self) -> Result<(), ApiError> {
-        if self.caller.kind != CallerKind::BuiltInKey {
-            self.get_attempt().synchronize().await?;
-            self.refresh_caller()?;
-        }
+        self.get_attempt().synchronize().await?;
+        self.refresh_caller()?;
         Ok(())
     }
 

@@ -172,10 +172,8 @@ async fn run_handler(
     if !request.method().is_safe() && !endpoint.path.starts_with("/v1/documents/") {
         conditions::refuse_condition(request.headers())?;
     }
-    // The commit of a put or a delete can check the caller's rights instead.
-    let is_put_or_delete =
-        endpoint.path == "/v1/documents/{id}" && request.method() != Method::PATCH;
-    if !(is_put_or_delete && context.get_attempt().has_key()) {
+    // The handlers of a put and a delete decide when to run the barrier.
+    if endpoint.path != "/v1/documents/{id}" || request.method() == Method::PATCH {
         context.synchronize_caller().await?;
     }
     (endpoint.handler)(context, request).await

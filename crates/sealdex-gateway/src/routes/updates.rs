@@ -34,12 +34,12 @@ pub(crate) async fn put_document(
     let condition = read_condition(&head.headers)?;
     let mut response = UpdateResponse { id: id.clone(), word_count: None, warning: None };
     let (document, _reservation) = if let Some(boundary) = find_multipart_boundary(&head.headers)? {
-        context.synchronize_caller().await?;
         let upload = Box::pin(receive_upload(context, body, boundary)).await?;
         response.word_count = Some(upload.word_count);
         response.warning = Some(upload.warning);
         (Document { id, keywords: upload.keywords, body: upload.body }, Some(upload.reservation))
     } else {
+        synchronize_unless_keyed(context).await?;
         let put: PutBody = read_json_with_limit(context, body, MAX_DOCUMENT_JSON_BYTES).await?;
         if put.id.is_some_and(|body_id| body_id != id) {
             return Err(ApiError::invalid_input("id in the body differs from the ID in the path"));
@@ -90,6 +90,7 @@ pub(crate) async fn delete_document(
     let id = read_document_id(&mut request).await?;
     context.set_audit_target(&id);
     let condition = read_condition(request.headers())?;
+    synchronize_unless_keyed(context).await?;
     apply_conditionally(context, Operation::Delete(id.clone()), condition).await?;
     Ok(respond_with_json(&UpdateResponse { id, word_count: None, warning: None }))
 }
@@ -151,6 +152,11 @@ async fn apply_conditionally(
     context.check_not_revoked()?;
     let restriction = &context.caller.restriction;
     Ok(client.apply_conditionally(operation, condition, context.get_attempt(), restriction).await?)
+}
+
+/// With an `Idempotency-Key`, the commit of a put or a delete can check the caller's rights instead.
+async fn synchronize_unless_keyed(context: &mut RequestContext) -> Result<(), ApiError> {
+    if context.get_attempt().has_key() { Ok(()) } else { context.synchronize_caller().await }
 }
 
 pub(super) fn build_document(

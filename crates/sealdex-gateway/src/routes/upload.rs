@@ -65,15 +65,18 @@ pub(super) fn find_multipart_boundary(headers: &HeaderMap) -> Result<Option<Stri
 }
 
 pub(super) async fn receive_upload(
-    context: &RequestContext,
+    context: &mut RequestContext,
     body: axum::body::Body,
     boundary: String,
 ) -> Result<Upload, ApiError> {
     if body.size_hint().lower() > MAX_CONTENT_BYTES + MAX_FORM_OVERHEAD_BYTES as u64 {
         return Err(ApiError::too_large("file", MAX_CONTENT_BYTES));
     }
+    // An excess upload is refused before the barrier, which may wait for the servers.
+    let admission = &context.state.admission;
+    let permit = admission.admit_request(&context.caller.name, RequestClass::Upload).await?;
+    context.synchronize_caller().await?;
     let state = &context.state;
-    let permit = state.admission.admit_request(&context.caller.name, RequestClass::Upload).await?;
     let account = permit.get_memory_account();
     let UploadForm { file, keywords, source } =
         read_form(state, account.try_reserve(0)?, body, boundary).await?;

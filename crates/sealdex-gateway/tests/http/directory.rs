@@ -127,6 +127,29 @@ async fn running_and_new_gateways_refuse_a_replaced_admin_key() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn first_write_after_an_admin_key_was_replaced_is_refused() {
+    for (route, body) in [
+        ("POST /v1/api-keys", json!({ "name": "late", "scope": "admin" })),
+        ("PUT /v1/documents/a", json!({ "keywords": ["late"] })),
+        ("POST /v1/batch", json!({ "operations": [{ "op": "delete", "id": "a" }] })),
+    ] {
+        let system = TestSystem::start(1).await;
+        let config = system.build_config("gateway");
+        let admin_api_key = "new-admin-key-0123456789".into();
+        let mut new_config = GatewayConfig { admin_api_key, ..system.build_config("restarted") };
+        new_config.client.tls = config.client.tls.clone();
+        drop(sealdex_gateway::Gateway::start(config).await.unwrap());
+        // No head reaches this gateway, so its replica is outdated until its next barrier.
+        let mut config = system.build_config("running");
+        let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        config.public_address = Some(silent_listener.local_addr().unwrap().to_string());
+        let running = system.start_gateway_with(config).await;
+        let _restarted = system.start_gateway_with(new_config).await;
+        running.request(route).json(&body).expect_error(401, "was replaced").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn directory_of_earlier_releases_stays_in_force_and_can_be_edited() {
     let system = TestSystem::start(1).await;
     let hash_secret = |secret: &str| *blake3::hash(secret.as_bytes()).as_bytes();
