@@ -174,7 +174,7 @@ impl Indexer {
     }
 
     /// Whether builds and transfers yield to searches. Without a segment, searches wait for them.
-    fn is_throttled(&self) -> bool {
+    pub fn is_throttled(&self) -> bool {
         let is_blocking = |run: &RunView| run.is_outdated() || self.is_segment_lost(run);
         self.snapshots.has_recent_search()
             && !self.snapshots.get_cached_catalog().runs.iter().any(is_blocking)

@@ -1,5 +1,6 @@
 //! Tests of the client against in-process servers with real sockets and disks.
 
+mod bulk_transfers;
 mod commits;
 mod conditional;
 mod contents;

@@ -9,7 +9,7 @@ use crate::cluster::{ObjectWriter, Payload};
 use crate::snapshot::{LoggedOperation, LoggedUpdate};
 
 /// Stops every server that holds the only segment. A majority of the 7 servers keeps running.
-async fn stop_replicas(servers: &mut InProcessCluster, client: &Client) {
+pub(super) async fn stop_replicas(servers: &mut InProcessCluster, client: &Client) {
     let mut replicas = Vec::new();
     // Until the preferred servers have the segment, repair may add a replica that would survive.
     wait_until(async || {

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -24,6 +25,8 @@ pub enum Fault {
     Refuse,
     /// Never answers.
     Stall,
+    /// Answers each request after this delay.
+    Delay(Duration),
     /// Cannot reach other servers.
     Isolate,
     /// Alters the chunks that other servers fetch from it.
@@ -166,8 +169,11 @@ impl Handler for MockHandler {
     ) -> Result<Response, ServerError> {
         let Request::Storage(request) = request else { return Err(ServerError::Forbidden) };
         let result = self.execute_request(request);
-        if matches!(self.servers.lock()[self.index].fault, Some(Fault::Stall)) {
-            return std::future::pending().await;
+        let fault = self.servers.lock()[self.index].fault;
+        match fault {
+            Some(Fault::Stall) => std::future::pending().await,
+            Some(Fault::Delay(delay)) => tokio::time::sleep(delay).await,
+            _ => {}
         }
         result.map(Response::Storage)
     }

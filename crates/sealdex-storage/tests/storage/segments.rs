@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use sealdex_protocol::storage_message::{CHUNK_BYTES, FileKey};
 use sealdex_protocol::{SegmentId, SessionId, Shard};
 use sealdex_storage::{StorageError, write_segment};
@@ -47,14 +49,15 @@ async fn the_writer_sends_a_large_segment_once() {
 }
 
 #[tokio::test]
-async fn single_replica_moves_to_a_substitute_if_its_server_fails_or_stalls() {
-    for fault in [Fault::Refuse, Fault::Stall] {
+async fn single_replica_moves_to_a_substitute_if_its_server_fails_stalls_or_is_slow() {
+    // The slow server would finish before it counts as stalled.
+    for fault in [Fault::Refuse, Fault::Stall, Fault::Delay(Duration::from_secs(3))] {
         let cluster = MockCluster::start(6).await;
         let preferred = write_and_check_replicas(&cluster, LARGE_LENGTH, 1).await.unwrap();
         assert_eq!(preferred.len(), 1);
         cluster.set_fault(&preferred, fault);
         let substitute = write_and_check_replicas(&cluster, LARGE_LENGTH, 1).await.unwrap();
-        assert!(substitute.len() == 1 && substitute != preferred, "substitute = {substitute:?}");
+        assert!(substitute.len() == 1 && substitute != preferred, "{fault:?}: {substitute:?}");
     }
 }
 
