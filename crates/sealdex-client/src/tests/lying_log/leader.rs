@@ -18,7 +18,7 @@ fn withhold_commands_as_the_only_voter(reply: &mut SyncReply) {
 
 async fn running_client_recovers(lie: fn(&mut SyncReply)) {
     let Scenario { servers, writer, reader } = Scenario::start(3).await;
-    let liar = get_leader_index(&writer);
+    let liar = wait_for_leader_index(&writer).await;
     // If the leader were slow, the reader would take the commands from a follower and miss the lie.
     let refusal = refuse_requests(|request| matches!(request, Request::GetCommands { .. }));
     (0..3).for_each(|index| servers.set_interceptor(index, Some(refusal.clone())));
@@ -26,7 +26,8 @@ async fn running_client_recovers(lie: fn(&mut SyncReply)) {
     wait_until(async || try_search(&reader).await).await;
     wait_until(async || reader.delete_document("last").await.is_ok()).await;
     assert!(list_quarantined(&reader).iter().all(|&number| usize::from(number) == liar + 1));
-    wait_until(async || try_search(&writer).await && get_leader_index(&writer) != liar).await;
+    wait_until(async || try_search(&writer).await && wait_for_leader_index(&writer).await != liar)
+        .await;
 }
 
 test_lies!(running_client_recovers: alter_command, forge_command, omit_command, replay_command,
@@ -47,7 +48,7 @@ async fn connect_with_retries(servers: &InProcessCluster) -> Client {
 
 async fn new_client_connects(lie: fn(&mut SyncReply)) {
     let Scenario { servers, writer, .. } = Scenario::start(3).await;
-    servers.set_interceptor(get_leader_index(&writer), Some(edit_syncs(lie)));
+    servers.set_interceptor(wait_for_leader_index(&writer).await, Some(edit_syncs(lie)));
     let client = connect_with_retries(&servers).await;
     wait_until(async || try_search(&client).await).await;
     assert_eq!(client.get_setting("keys").unwrap().unwrap().value, b"revoked");
@@ -76,7 +77,7 @@ async fn first_checkpoint_of_an_altered_state_is_rejected_by_the_servers() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn update_is_not_acknowledged_on_the_word_of_the_leader() {
     let Scenario { servers, writer, reader } = Scenario::start(3).await;
-    let liar = get_leader_index(&writer);
+    let liar = wait_for_leader_index(&writer).await;
     // It commits a command of its own under the update's request ID.
     servers.set_interceptor(
         liar,
@@ -98,7 +99,7 @@ async fn update_is_not_acknowledged_on_the_word_of_the_leader() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn forged_command_that_honest_servers_have_applied_is_removed() {
     let Scenario { mut servers, writer, reader } = Scenario::start(3).await;
-    let liar = get_leader_index(&writer);
+    let liar = wait_for_leader_index(&writer).await;
     // It replicates the first update again in place of the second.
     let first_update = Mutex::new(None);
     let has_forged = AtomicBool::new(false);
@@ -143,7 +144,7 @@ fn refuse_requests(predicate: fn(&Request) -> bool) -> Interceptor {
 async fn leader_that_refuses_syncs_is_replaced() {
     let Scenario { servers, writer, reader } = Scenario::start(3).await;
     let refusal = refuse_requests(|request| matches!(request, Request::Sync { .. }));
-    servers.set_interceptor(get_leader_index(&writer), Some(refusal));
+    servers.set_interceptor(wait_for_leader_index(&writer).await, Some(refusal));
     wait_until(async || reader.synchronize().await.is_ok() && try_search(&reader).await).await;
 }
 
@@ -183,7 +184,7 @@ async fn search_needs_no_leader_while_only_a_minority_has_applied_a_commit() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn operator_removes_a_leader_that_refuses_every_proposal() {
     let Scenario { servers, writer, reader } = Scenario::start(4).await;
-    let liar = get_leader_index(&writer);
+    let liar = wait_for_leader_index(&writer).await;
     servers.set_interceptor(
         liar,
         Some(refuse_requests(|request| matches!(request, Request::Propose(_)))),
@@ -196,7 +197,7 @@ async fn operator_removes_a_leader_that_refuses_every_proposal() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn follower_that_claims_the_highest_term_does_not_pass_for_the_leader() {
     let Scenario { servers, writer, .. } = Scenario::start(3).await;
-    let leader = get_leader_index(&writer);
+    let leader = wait_for_leader_index(&writer).await;
     let liar = (leader + 1) % 3;
     let addresses = servers.seeds();
     let mut reply = fetch_whole_state(&servers, &writer).await;
@@ -246,7 +247,7 @@ async fn server_cannot_witness_for_another() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn leader_cannot_make_a_client_demand_an_entry_that_no_server_has() {
     let Scenario { mut servers, writer, .. } = Scenario::start(3).await;
-    let liar = get_leader_index(&writer);
+    let liar = wait_for_leader_index(&writer).await;
     servers.set_interceptor(liar, Some(edit_syncs(|reply| reply.leader.entry.term = u64::MAX)));
     writer.delete_document("last").await.unwrap();
     servers.stop_server(liar).await;

@@ -60,12 +60,20 @@ fn list_quarantined(client: &Client) -> Vec<u16> {
     (1..10).filter(|&number| client.0.cluster.get_failed_checks(number).is_some()).collect()
 }
 
-fn get_leader_index(client: &Client) -> usize {
-    usize::from(client.0.cluster.get_leader_number().unwrap()) - 1
+/// A client knows no leader between a `NotLeader` reply and the next discovery, although its
+/// searches succeed.
+async fn wait_for_leader_index(client: &Client) -> usize {
+    let mut number = None;
+    wait_until(async || {
+        number = client.0.cluster.get_leader_number();
+        number.is_some()
+    })
+    .await;
+    usize::from(number.unwrap()) - 1
 }
 
 async fn fetch_whole_state(servers: &InProcessCluster, client: &Client) -> SyncReply {
-    let leader = &servers.seeds()[get_leader_index(client)];
+    let leader = &servers.seeds()[wait_for_leader_index(client).await];
     let request = Request::Sync { after_index: None };
     let call = client.0.cluster.connections.call(leader, Lane::Interactive, &request, CALL_TIMEOUT);
     let Ok(Response::Synced(reply)) = call.await else { panic!("expected a sync") };
