@@ -45,7 +45,22 @@ impl Scenario {
         writer.put_document(create_document("deleted", "case")).await.unwrap();
         writer.delete_document("deleted").await.unwrap();
         writer.put_document(create_document("last", "other")).await.unwrap();
+        wait_for_all_servers(&writer).await;
         Self { servers, writer, reader }
+    }
+}
+
+/// Waits until every server has applied the commands of `client`. These clients exchange no heads,
+/// so a lying leader and a follower that lags would be a majority for a stale read.
+async fn wait_for_all_servers(client: &Client) {
+    let cluster = &client.0.cluster;
+    let index = cluster.get_index();
+    for member in &cluster.get_membership().members {
+        wait_until(async || {
+            let call = cluster.call_evaluate(member, Lane::Interactive, Vec::new(), CALL_TIMEOUT);
+            matches!(call.await, Ok((Some(witness), _)) if witness.head.index >= index)
+        })
+        .await;
     }
 }
 
