@@ -62,6 +62,7 @@ mod tests {
         let class = ClassLimits { name: "", max_admitted: 0, max_running: 512, min_running: 8 };
         for (distance_millis, service_millis, expected) in [
             (0, 0, 512..=512),
+            (0, 1, 90..=110),
             (0, 100, 8..=8),
             (150, 0, 512..=512),
             (100, 1, 100..=200),
