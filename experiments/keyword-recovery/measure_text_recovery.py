@@ -17,7 +17,7 @@ from inference import balance_scores, exponentiate_scores
 from recorded_cluster import Call, start_cluster
 from scipy.sparse import csr_array
 from scipy.spatial.distance import cdist
-from text_workload import FORMS, count_list_lengths, list_queries
+from text_workload import FORMS, count_list_lengths, list_names, list_queries
 from transcript import PROBE, SCAN, TOKEN_BYTES, Message, list_evaluations
 from workload import Document, Floats, Integers, split_corpus
 
@@ -28,7 +28,7 @@ RECORD_BLOCK_BYTES = 16_400
 # The options of a search with an exact count, and of the web page's first request.
 MODES: dict[str, dict[str, object]] = {"count": {"limit": 0}, "page": {"limit": 12, "count": False}}
 # The servers are granted the best of these weights of shared items.
-WEIGHTS = (0.005, 0.03, 0.15)
+WEIGHTS = (0.005, 0.012, 0.03, 0.07, 0.15)
 ITERATION_COUNT = 30
 # Limits the weight of similarities that are equal in both recordings.
 MAX_SLOPE = 0.8
@@ -168,7 +168,11 @@ def measure_recovery(beliefs: Floats, counts: Integers) -> tuple[float, float]:
 
 
 def print_recovery(
-    name: str, recordings: list[list[Trace]], lengths: Floats, arguments: argparse.Namespace
+    name: str,
+    recordings: list[list[Trace]],
+    queries: list[str],
+    lengths: Floats,
+    arguments: argparse.Namespace,
 ) -> None:
     rng = np.random.default_rng(arguments.seed)
     popularity = 1 / (1 + rng.permutation(len(lengths)))
@@ -183,8 +187,14 @@ def print_recovery(
         if all(any(trace.items[kind] for trace in traces) for traces in recordings)
     ]
     results = [measure_recovery(match_queries(scores, [], 0), counts)]
+    # Their own recording divides each word's queries among its copies in another way, so the
+    # servers also try the lists that the known queries would share without copies.
+    known_lists = [Trace(items={"names": set(list_names(query))}) for query in queries]
+    known = compute_similarities(known_lists, "names")
     results += [
-        measure_recovery(match_queries(scores, similarities, weight), counts) for weight in WEIGHTS
+        measure_recovery(match_queries(scores, pairs, weight), counts)
+        for pairs in (similarities, [(pair[0], known) for pair in similarities])
+        for weight in WEIGHTS
     ]
     columns = {
         "frequencies": measure_recovery(match_queries(frequencies, [], 0), counts),
@@ -228,7 +238,7 @@ def main() -> None:
         lengths = count_list_lengths(queries[form], halves[1])
         for mode in arguments.modes:
             traces = [recording[form, mode] for recording in recordings]
-            print_recovery(f"{form}, {mode}", traces, lengths, arguments)
+            print_recovery(f"{form}, {mode}", traces, queries[form], lengths, arguments)
 
 
 if __name__ == "__main__":

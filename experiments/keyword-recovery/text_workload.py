@@ -61,6 +61,12 @@ def list_queries(form: str, passages: Document) -> list[str]:
     return list(queries)[:KEYWORD_COUNT]
 
 
+def list_names(query: str) -> list[str]:
+    """Returns the words, prefixes or pairs of words whose lists `query` reads."""
+    names = re.findall(r"[a-z]{2,}\*?", query)
+    return list(map(" ".join, pairwise(names))) if query.startswith('"') else names
+
+
 def count_list_lengths(queries: list[str], passages: Document) -> Floats:
     """Returns, by query, the unpadded lengths of its two shortest lists and of its longest."""
     counts = Counter(word for words in passages for word in words)
@@ -71,9 +77,6 @@ def count_list_lengths(queries: list[str], passages: Document) -> Floats:
         counts.update(f"{prefix}*" for prefix in stems & prefixes)
     rows = []
     for query in queries:
-        names = re.findall(r"[a-z]{2,}\*?", query)
-        if query.startswith('"'):
-            names = list(map(" ".join, pairwise(names)))
-        lengths = sorted(counts[name] for name in names)
+        lengths = sorted(counts[name] for name in list_names(query))
         rows.append([lengths[0], lengths[:2][-1], lengths[-1]])
     return np.array(rows, float)

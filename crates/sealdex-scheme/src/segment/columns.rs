@@ -22,6 +22,12 @@ impl Keyword {
     pub fn get_padding_factor(self) -> f64 {
         (f64::from((self.0 >> 80) as u16) / 65_536.0).exp2()
     }
+
+    /// Returns a digest whose padding factor is the geometric mean of this one's and a `random` one.
+    pub fn blend_padding(self, random: u16) -> Self {
+        let exponent = (self.0 >> 80) as u16;
+        Self(self.0 ^ u128::from(exponent ^ exponent.midpoint(random)) << 80)
+    }
 }
 
 /// Returns the choice of `class`, given the block that holds it.

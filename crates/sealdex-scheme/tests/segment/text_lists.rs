@@ -1,6 +1,6 @@
 //! Text lists give the answers of the documents' token streams, and no false block passes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rand::rngs::StdRng;
@@ -11,6 +11,7 @@ use sealdex_scheme::segment::{
     BlockRequest, BuildOptions, SegmentSource, SourceText, TextQuery, TextSearch, build_segment,
 };
 use sealdex_segment::format::layout::{Layout, TEXT_BLOCK_BYTES};
+use sealdex_segment::format::wire::take_varint;
 use sealdex_text::Analyzer;
 use sealdex_text::query::{Condition, DocumentText, Query, parse_query};
 use sealdex_text::term::{Field, can_match_prefix};
@@ -312,6 +313,49 @@ fn padding_depends_on_the_phrase_and_addresses_depend_on_the_segment() {
     }
     assert!(2 * sizes.last().unwrap() > 3 * sizes.first().unwrap(), "sizes = {sizes:?}");
     assert!(repeated_count < 20, "repeated_count = {repeated_count}");
+}
+
+/// Returns the indexes of the blocks that `query` reads after the dictionary.
+fn list_heap_blocks(searcher: &Searcher, query: &str) -> BTreeSet<u32> {
+    let mut message = Vec::new();
+    count_matches(searcher, query).1[1..].iter().for_each(|read| read.write_request(&mut message));
+    let mut message = &message[..];
+    let mut blocks = BTreeSet::new();
+    while message.split_off_first().is_some() {
+        let [start, count] = [(); 2].map(|()| take_varint(&mut message).unwrap());
+        blocks.extend(start..start + count);
+    }
+    blocks
+}
+
+#[test]
+fn words_of_a_proximity_select_one_of_three_copies_in_every_segment() {
+    // The partners' lists are inline, so only a copy of `shared` is in the heap.
+    let texts = Texts::new((0..60).map(|number| "shared ".repeat(40) + &format!("w{number}")));
+    let groups = Vec::from_iter((1..=8).map(|segment_number| {
+        let searcher = &texts.open_searcher(segment_number, u32::MAX);
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for number in 0..60 {
+            let blocks = list_heap_blocks(searcher, &format!("shared w/5 w{number}"));
+            assert_eq!(list_heap_blocks(searcher, &format!("w{number} pre/9 shared")), blocks);
+            groups.entry(blocks).or_default().push(number);
+        }
+        BTreeSet::from_iter(groups.into_values())
+    }));
+    assert_eq!(groups[0].len(), 3);
+    assert!(groups.iter().all(|other| *other == groups[0]), "groups = {groups:?}");
+}
+
+#[test]
+fn padding_of_a_copy_varies_between_segments_by_at_most_half_its_range() {
+    let texts = Texts::new(vec!["first second ".repeat(100); 1000]);
+    let sizes = Vec::from_iter((1..=16).map(|segment_number| {
+        count_bytes(
+            &count_matches(&texts.open_searcher(segment_number, u32::MAX), "first w/5 first").1,
+        )
+    }));
+    let ratio = *sizes.iter().max().unwrap() as f64 / *sizes.iter().min().unwrap() as f64;
+    assert!((1.15..1.42).contains(&ratio), "sizes = {sizes:?}");
 }
 
 #[test]

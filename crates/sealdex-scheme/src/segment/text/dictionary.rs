@@ -41,6 +41,10 @@ pub enum ListKind {
     Expansions,
     /// How near two very common words are in each document.
     Distances,
+    /// One of the copies of a word's positions. Only its name has this kind.
+    WordCopy,
+    /// No list: the name selects the copies that a query reads.
+    QueryWords,
 }
 
 /// Returns the digest of a list's name, which is the same in every segment.

@@ -4,6 +4,7 @@
 //! `docs/internals/text-lists.md` describes the format and the leakage.
 
 pub(super) mod blocks;
+pub(super) mod copies;
 pub(super) mod dictionary;
 pub(super) mod directory;
 pub(super) mod distances;

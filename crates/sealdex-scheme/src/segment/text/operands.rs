@@ -47,11 +47,14 @@ pub(super) fn count_bytes(operands: &[Operand], role: Role) -> usize {
 pub(super) struct OperandFinder<'a> {
     pub index: &'a TextIndex,
     pub cache: &'a mut BlockCache,
+    pub query: &'a TextQuery,
+    /// Computed for the first word whose positions have copies.
+    pub query_digest: Option<Keyword>,
 }
 
 impl OperandFinder<'_> {
-    pub fn find_operands(&mut self, query: &TextQuery) -> Poll<Vec<Operand>> {
-        let mut operands = ready!(match &query.0 {
+    pub fn find_operands(&mut self) -> Poll<Vec<Operand>> {
+        let mut operands = ready!(match &self.query.0 {
             Form::Prefix(prefix) => {
                 let words = std::slice::from_ref(prefix);
                 match prefix.chars().count() <= MAX_PREFIX_CHARACTERS {
@@ -171,7 +174,7 @@ impl OperandFinder<'_> {
         let operands = join_polls(expansions.into_iter().map(|expansion| {
             let mut words = words.to_vec();
             words[prefix_index.unwrap_or(0)] = expansion;
-            let digest = self.index.digest_name(kind, &words);
+            let digest = self.select_list(kind, &words);
             let list = ready!(self.index.find_list(self.cache, kind, words.len(), digest));
             Poll::Ready(list.map(|list| Operand {
                 kind,
@@ -183,6 +186,20 @@ impl OperandFinder<'_> {
             }))
         }));
         operands.map(|operands| operands.into_iter().flatten().collect())
+    }
+
+    /// Returns the digest of the list of `words`, or of the query's copy if it has several.
+    fn select_list(&mut self, kind: ListKind, words: &[Term]) -> Keyword {
+        let ciphers = &self.index.ciphers;
+        match (kind, words, &self.query.0) {
+            (ListKind::Positions, [word], Form::Pattern(pattern, _))
+                if !self.index.has_distances(word) =>
+            {
+                let digest = self.query_digest.get_or_insert_with(|| ciphers.digest_query(pattern));
+                ciphers.select_copy(word, *digest)
+            }
+            _ => self.index.digest_name(kind, words),
+        }
     }
 }
 

@@ -94,10 +94,11 @@ impl TextSearch {
 
     /// Looks up the lists of `queries`, and returns whether that is complete.
     pub fn find_lists(&mut self, index: &TextIndex, queries: &[TextQuery]) -> bool {
-        let mut finder = OperandFinder { index, cache: &mut self.cache };
         for (state, query) in self.queries.iter_mut().zip(queries) {
+            let cache = &mut self.cache;
+            let mut finder = OperandFinder { index, cache, query, query_digest: None };
             if state.operands.is_none()
-                && let Poll::Ready(operands) = finder.find_operands(query)
+                && let Poll::Ready(operands) = finder.find_operands()
             {
                 state.operands = Some(operands);
             }

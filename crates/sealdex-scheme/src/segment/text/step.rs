@@ -148,8 +148,9 @@ impl<'a> Step<'a> {
         let directory = &self.index.directory;
         let padding_share = 1.0 - operand.digest.get_padding_factor().recip();
         let count = operand.list.padded_bytes as f64 * padding_share / SPARSE_POSTING_BYTES;
-        let inputs =
-            (0..count.round() as u32).map(|index| operand.digest.0 ^ u128::from(index + 1));
+        // All copies of a word draw one sequence, so that comparing them does not remove it.
+        let seed = self.index.digest_name(operand.kind, &operand.words);
+        let inputs = (0..count.round() as u32).map(|index| seed.0 ^ u128::from(index + 1));
         visit_encrypted(&self.index.ciphers.name, inputs, |_, random| {
             let position = (random as u64 % u64::from(directory.count_positions())) as u32;
             let index = self.positions.partition_point(|range| range.end <= position);

@@ -39,6 +39,7 @@ pub(super) fn build_text_lists(
             directory: &directory,
             tokens: &tokens,
             min_common_count: min_common_phrase_count,
+            common_words: &common_words,
         };
         // The serial tasks start first, and the other threads take the phrases.
         let (other_lists, encoders) = rayon::join(

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::encoder::{ListEncoder, PostingBuffer};
 use super::tokens::{Side, Tokens};
+use crate::segment::text::copies::COPY_NAMES;
 use crate::segment::text::dictionary::{ListKind, MAX_PHRASE_WORDS, TextCiphers, digest_name};
 use crate::segment::text::directory::TextDirectory;
 use crate::segment::text::postings::Posting;
@@ -19,6 +20,8 @@ pub(super) struct Phrases<'a> {
     pub directory: &'a TextDirectory,
     pub tokens: &'a Tokens<'a>,
     pub min_common_count: u32,
+    /// The words with lists of distances, whose positions have no copies.
+    pub common_words: &'a [usize],
 }
 
 impl Phrases<'_> {
@@ -41,7 +44,18 @@ impl Phrases<'_> {
         let words = phrase.iter().map(|&word| tokens.words[word as usize]);
         let words = SmallVec::<[_; MAX_PHRASE_WORDS]>::from_iter(words);
         let digest = digest_name(&ciphers.keys, ListKind::Positions, &words);
-        encoder.add_postings(ciphers, digest, &postings, directory.count_positions(), words.len());
+        let mut add_positions = |digest| {
+            let value_bound = directory.count_positions();
+            encoder.add_postings(ciphers, digest, &postings, value_bound, words.len());
+        };
+        match *phrase {
+            [word] if !self.common_words.contains(&(word as usize)) => {
+                COPY_NAMES
+                    .iter()
+                    .for_each(|name| add_positions(ciphers.digest_copy(words[0], name)));
+            }
+            _ => add_positions(digest),
+        }
         let is_common = words.len() > 1 && postings.count >= self.min_common_count;
         if is_common {
             encoder.common_phrases.push(digest.0);
