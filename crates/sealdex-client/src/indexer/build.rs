@@ -7,7 +7,6 @@ use sealdex_protocol::catalog::SegmentLayout;
 use sealdex_protocol::command::Upload;
 use sealdex_protocol::limits::SEGMENT_REPLICAS;
 use sealdex_protocol::{ObjectId, RunId, SegmentId, SessionId, Shard};
-use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::segment::{BuildOptions, SegmentSource, SourceText, build_segment};
 use sealdex_text::DocumentDate;
 
@@ -31,8 +30,8 @@ pub(super) struct BuiltRun {
     pub shard: Shard,
     pub descriptor: RunDescriptor,
     pub segment: SegmentLayout,
-    /// The document hashes, by ordinal.
-    pub manifest: Vec<DocumentHash>,
+    /// By ordinal.
+    pub records: Vec<HashedRecord>,
     /// Every object that the run references.
     pub objects: Vec<ObjectId>,
     /// The new ones among them.
@@ -142,21 +141,16 @@ impl Indexer {
     ) -> Result<BuiltRun> {
         let RunRecords { records, mut uploads, has_foreign_content } = run;
         let (id, document_count) = (RunId::generate(), records.len() as u32);
-        let (manifest, pair_count, mut objects, (data, sections, located)) =
+        let (pair_count, mut objects, (data, sections, located)) =
             run_blocking(usize::MAX, move || {
                 let extents =
                     records.iter().flat_map(|hashed| hashed.record.get_content_extents().0);
                 let objects =
                     std::collections::BTreeSet::from_iter(extents.map(|extent| extent.object));
-                let manifest = Vec::from_iter(records.iter().map(|record| record.hash));
-                (
-                    manifest,
-                    count_pairs(&records),
-                    Vec::from_iter(objects),
-                    serialize_records(records),
-                )
+                (count_pairs(&records), Vec::from_iter(objects), serialize_records(records))
             })
             .await?;
+        let records = Vec::from_iter(located.0.iter().map(|(record, _)| record.clone()));
         let write_data = async move {
             let mut writer = ObjectWriter::new(&self.cluster, session);
             Ok((writer.append_bytes(&data).await?, writer.finish_uploads().await?))
@@ -183,7 +177,7 @@ impl Indexer {
         let format = RunFormat::Segment7(sections);
         let descriptor =
             RunDescriptor { document_count, pair_count, data, has_foreign_content, purged, format };
-        Ok(BuiltRun { id, shard, descriptor, segment, manifest, objects, uploads })
+        Ok(BuiltRun { id, shard, descriptor, segment, records, objects, uploads })
     }
 
     /// Builds the segment of `records` under a new ID and stores `replica_count` replicas.

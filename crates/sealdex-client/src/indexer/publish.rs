@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use futures::future::BoxFuture;
 use sealdex_protocol::catalog::Run;
 use sealdex_protocol::command::{Publication, Rejection, Task, Upload};
-use sealdex_protocol::{RunId, codec};
+use sealdex_protocol::{RunId, SessionId, codec};
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 
 use super::Indexer;
@@ -36,8 +36,6 @@ pub(crate) struct PendingPublication {
     pub other_uploads: Vec<Upload>,
     pub(super) replaces: Replaced,
     pub(super) fence: Option<Arc<ImportFence>>,
-    /// An import's records in ascending order of hash, for the check of holds.
-    pub(super) imported_records: Vec<HashedRecord>,
     pub(super) label_keeper: Option<LabelKeeper>,
 }
 
@@ -50,15 +48,14 @@ pub(super) enum Replaced {
 
 impl PendingPublication {
     pub(super) fn new(session: SessionGuard, runs: Vec<BuiltRun>, replaces: Replaced) -> Self {
-        Self {
-            session,
-            runs,
-            other_uploads: Vec::new(),
-            replaces,
-            fence: None,
-            imported_records: Vec::new(),
-            label_keeper: None,
-        }
+        Self { session, runs, other_uploads: Vec::new(), replaces, fence: None, label_keeper: None }
+    }
+
+    /// Returns the records of an import in ascending order of hash, and none of a seal or merge.
+    fn list_imported_records(&self) -> Vec<HashedRecord> {
+        let mut runs = Vec::from_iter(self.runs.iter().filter(|_| self.fence.is_some()));
+        runs.sort_by_key(|run| run.shard.prefix);
+        runs.into_iter().flat_map(|run| run.records.iter().cloned()).collect()
     }
 }
 
@@ -68,6 +65,7 @@ impl Indexer {
         let (mut superseded, mut failure_count) = (HashMap::default(), 0);
         let mut hold_check = ImportHoldCheck::default();
         let mut excludes_conditional_updates = false;
+        let imported_records = &pending.list_imported_records();
         loop {
             let catalog = self.load_latest_catalog().await?;
 
@@ -94,19 +92,19 @@ impl Indexer {
                 }
             };
             if let Some(keeper) = &mut pending.label_keeper {
-                keeper.check_labels(&catalog, &pending.imported_records).await?;
+                keeper.check_labels(&catalog, imported_records).await?;
             }
             let mut required_setting = None;
             if let Some(fence) = &pending.fence {
                 if deletions.iter().any(|(_, ordinals)| !ordinals.is_empty()) {
-                    fence.check_content(&pending.imported_records).await?;
+                    fence.check_content(imported_records).await?;
                 }
                 let check = hold_check.check_replacements(
                     &self.snapshots,
                     &self.hold_coverage,
                     &catalog,
                     &deletions,
-                    &pending.imported_records,
+                    imported_records,
                 );
                 required_setting = Some(check.await?);
             }
@@ -114,7 +112,7 @@ impl Indexer {
             if pending.fence.is_some()
                 && !std::mem::replace(&mut excludes_conditional_updates, true)
             {
-                self.order_after_conditional_updates(&pending).await?;
+                self.order_after_conditional_updates(pending.session.id, imported_records).await?;
             }
             let result = match &pending.fence {
                 Some(fence) => fence.commit_publication(publication, required_setting).await?,
@@ -138,17 +136,20 @@ impl Indexer {
     /// The tail overrides every run, which orders its updates after an import. That is wrong for a
     /// conditional update, which read the version before the import. So this excludes further ones
     /// until the session ends, and seals those that wrote an imported document.
-    async fn order_after_conditional_updates(&self, pending: &PendingPublication) -> Result<()> {
+    async fn order_after_conditional_updates(
+        &self,
+        session: SessionId,
+        records: &[HashedRecord],
+    ) -> Result<()> {
         self.wait_for_excluded_updates().await?;
-        self.cluster
-            .propose_command(Maintenance::BeginImportPublication(pending.session.id))
-            .await??;
+        self.cluster.propose_command(Maintenance::BeginImportPublication(session)).await??;
         let has_conflict = retry_operation(|| async {
             self.cluster.run_barrier().await?;
             let snapshot = self.snapshots.lock_snapshot().await?;
-            Ok(snapshot.tail.iter_conditional_writes().any(|hash| {
-                pending.imported_records.binary_search_by_key(&hash, |record| record.hash).is_ok()
-            }))
+            Ok(snapshot
+                .tail
+                .iter_conditional_writes()
+                .any(|hash| records.binary_search_by_key(&hash, |record| record.hash).is_ok()))
         });
         if has_conflict.await? {
             self.seal_before_import().await?;
@@ -244,7 +245,9 @@ fn translate_deletions(
         }
     }
     let lists = outputs.iter().map(|output| {
-        let ordinals = hashes.iter().flat_map(|hash| output.manifest.binary_search(hash));
+        let ordinals = hashes
+            .iter()
+            .flat_map(|hash| output.records.binary_search_by_key(hash, |record| record.hash));
         (output.id, ordinals.map(|ordinal| ordinal as u32).collect())
     });
     lists.collect()
@@ -269,7 +272,7 @@ async fn encode_delta(
     }
     let mut sets = HashMap::default();
     for run in &pending.runs {
-        sets.insert(run.id, Arc::new(FixedBitSet::with_capacity(run.manifest.len())));
+        sets.insert(run.id, Arc::new(FixedBitSet::with_capacity(run.records.len())));
     }
     if is_cumulative {
         sets.extend(catalog.runs.iter().map(|run| (run.run.id, run.deleted.clone())));

@@ -86,17 +86,14 @@ impl Chunk {
         if let Some(keeper) = &mut label_keeper {
             keeper.add_labels(&*self.indexer.load_latest_catalog().await?, &mut records).await?;
         }
-        let mut pending = self
-            .indexer
-            .prepare_new_versions(session, hashes, records.clone(), Some(part.depth))
-            .await?;
+        let mut pending =
+            self.indexer.prepare_new_versions(session, hashes, records, Some(part.depth)).await?;
         pending.other_uploads = content_uploads;
         let objects = HashSet::from_iter(pending.runs.iter().flat_map(|run| &run.objects));
         let streamed = self.streamed.iter().flat_map(|stored| &stored.uploads);
         pending
             .other_uploads
             .extend(streamed.filter(|upload| objects.contains(&upload.object)).cloned());
-        pending.imported_records = records;
         pending.label_keeper = label_keeper;
         pending.fence = Some(self.fence.clone());
         self.indexer.publish_runs(pending).await

@@ -138,6 +138,16 @@ impl ListEncoder {
         self.finish_list(ciphers, digest, start, ListFormat::MAX_PARTITION_BITS);
     }
 
+    /// Stores the last list under each of `digests` instead of its own. They share its bytes here.
+    pub fn replace_last_list(&mut self, ciphers: &TextCiphers, digests: &[Keyword]) {
+        let list = self.lists.pop().expect("a list was added");
+        self.lists.extend(digests.iter().map(|&digest| EncodedList {
+            key: ciphers.derive_entry_key(digest),
+            padding_factor: digest.get_padding_factor() as f32,
+            ..list
+        }));
+    }
+
     fn finish_list(
         &mut self,
         ciphers: &TextCiphers,

@@ -44,17 +44,10 @@ impl Phrases<'_> {
         let words = phrase.iter().map(|&word| tokens.words[word as usize]);
         let words = SmallVec::<[_; MAX_PHRASE_WORDS]>::from_iter(words);
         let digest = digest_name(&ciphers.keys, ListKind::Positions, &words);
-        let mut add_positions = |digest| {
-            let value_bound = directory.count_positions();
-            encoder.add_postings(ciphers, digest, &postings, value_bound, words.len());
-        };
-        match *phrase {
-            [word] if !self.common_words.contains(&(word as usize)) => {
-                COPY_NAMES
-                    .iter()
-                    .for_each(|name| add_positions(ciphers.digest_copy(words[0], name)));
-            }
-            _ => add_positions(digest),
+        encoder.add_postings(ciphers, digest, &postings, directory.count_positions(), words.len());
+        if matches!(*phrase, [word] if !self.common_words.contains(&(word as usize))) {
+            let digests = COPY_NAMES.map(|name| ciphers.digest_copy(words[0], name));
+            encoder.replace_last_list(ciphers, &digests);
         }
         let is_common = words.len() > 1 && postings.count >= self.min_common_count;
         if is_common {
