@@ -118,6 +118,6 @@ and for steps. There a page of `the w/5 WORD` reads a sixth of the blocks, and r
 
 **Proximity did not improve, and rose by up to 5 points of the searches and 17 of the distinct queries.** Both words' lists repeat across queries, so servers see the exact graph of shared words, and match
 it to that of the known queries. Sizes without that graph give 55% to 60%. The earlier estimator ignored shared text blocks, and so would have missed this.
-Lists that several words share would blur the graph and multiply the bytes; that was not simulated.
+`word-list-copies.md` has the fix.
 
 Not measured: early stopping across shards, and the lists of distances between the commonest words. Both need a larger corpus.
