@@ -7,13 +7,13 @@ use std::time::Duration;
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{KeyFingerprint, ServerAddress};
-use sealdex_scheme::keys::Keys;
 use sealdex_transport::Connections;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::keyring::Keyring;
 pub use crate::log::HeadTransport;
 use crate::log::Log;
 pub(crate) use crate::log::{HeadFile, SessionGuard};
@@ -31,7 +31,7 @@ pub(crate) const OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Cluster {
-    pub keys: Keys,
+    pub keys: Arc<Keyring>,
     pub connections: Connections,
     /// Identifies this client's certificate.
     pub fingerprint: KeyFingerprint,
@@ -51,9 +51,10 @@ impl Cluster {
             return Err(Error::from_input("seeds", "must name at least one server"));
         }
         let describe_error = |error| Error::from_input("tls", format!("is invalid: {error}"));
-        let keys = Keys::new(&config.master_key, config.cluster_id.0);
+        let author = head_file.get_head().author;
+        let keys = Arc::new(Keyring::new(&config.master_key, config.cluster_id, author));
         let cluster = Arc::new(Self {
-            log: Log::new(&keys, head_file),
+            log: Log::new(head_file),
             keys,
             connections: Connections::new(&config.tls).map_err(describe_error)?,
             fingerprint: config.tls.compute_fingerprint().map_err(describe_error)?,

@@ -66,7 +66,9 @@ pub enum Error {
     #[error("the update may or may not apply: {reason}")]
     OutcomeUnknown { reason: String },
     /// The cluster's data is encrypted under another master key.
-    #[error("wrong master key: the cluster's data is encrypted under a different master key")]
+    #[error(
+        "wrong master key: the cluster's data is encrypted under a different master key, or a rotation needs both of its keys"
+    )]
     WrongMasterKey,
     /// A server returned data that is malformed or not authentic.
     #[error("corrupt data: {reason}")]

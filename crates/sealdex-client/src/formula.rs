@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use foldhash::HashSet;
-use sealdex_scheme::keys::Keys;
+use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::{Formula, Terms};
@@ -38,7 +38,7 @@ pub(crate) fn get_pattern(leaf: &Query) -> Option<&Pattern> {
 }
 
 /// Converts `query`. It omits the terms that a pattern implies, so servers never receive those.
-pub(crate) fn convert_query(keys: &Keys, query: &Query) -> Formula<Condition> {
+pub(crate) fn convert_query(keys: &LookupKeys, query: &Query) -> Formula<Condition> {
     let convert_part = |part| convert_query(keys, part);
     match query {
         Query::Term(term) => Formula::Terms(Terms::from_keyword(keys, term.as_bytes())),
@@ -110,7 +110,7 @@ pub(crate) fn retain_possible(
 
 impl Wall {
     /// Converts one denied `query`, whose leaves are terms.
-    pub fn new(keys: &Keys, query: &Query) -> Self {
+    pub fn new(keys: &LookupKeys, query: &Query) -> Self {
         match convert_query(keys, query) {
             Formula::Terms(terms) => Self::from_terms(terms),
             // No keyword starts with this byte, because it is not UTF-8.

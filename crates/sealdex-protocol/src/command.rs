@@ -10,6 +10,7 @@ use crate::chain::{ChainHead, Digest};
 use crate::ids::Role;
 pub use crate::membership::MembershipCommand;
 use crate::membership::MembershipError;
+use crate::state::KeyEpoch;
 use crate::{ObjectId, RunId, SegmentId, ServerId, SessionId};
 
 /// One atomic change to the [`ClusterState`](crate::state::ClusterState).
@@ -46,6 +47,10 @@ pub enum Command {
     BeginImportPublication(SessionId),
     /// Like [`Self::PutSetting`], for a setting whose values may reference objects.
     PutLargeSetting { name: String, expected_version: u64, value: Envelope, uploads: Vec<Upload> },
+    /// Switches to another master key. Later commands and envelopes must be under that key.
+    RotateKey(KeyEpoch),
+    /// States that no data needs the key that preceded this epoch.
+    FinishKeyRotation(u32),
 }
 
 /// A gateway's statement that it has checked or written every fragment of `layout`.
@@ -70,7 +75,7 @@ pub struct Checkpoint {
     pub index: u64,
     /// The result of [`LogState::compute_hash`](crate::chain::LogState::compute_hash).
     pub state_hash: Digest,
-    /// Identifies the master key. Must equal that of the previous checkpoint.
+    /// Identifies the master key. Must be the one in use.
     pub key_id: Digest,
     /// Whether the state had no checkpoint, so that the gateway could not verify it.
     pub is_adoption: bool,
@@ -90,6 +95,8 @@ impl Command {
             | Self::BeginImportPublication(_)
             | Self::Restore { .. }
             | Self::PutLargeSetting { .. }
+            | Self::RotateKey(_)
+            | Self::FinishKeyRotation(_)
             | Self::PutSetting { .. } => is_gateway,
             Self::OpenSession(task) => is_gateway != (*task == Task::Repair),
             Self::RenewSession(_) | Self::CloseSession(_) => true,

@@ -5,8 +5,9 @@
 use std::ops::Range;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use zeroize::Zeroizing;
 
-use crate::keys::{Keys, Purpose, generate_random_bytes};
+use crate::keys::{Keys, LookupKeys, Purpose, generate_random_bytes};
 
 const OBJECT_VERSION: u8 = 1;
 /// Version 1 has the same layout. See [`precedes_authenticated_log`].
@@ -34,6 +35,11 @@ pub(crate) fn get_message_length(plaintext_length: usize) -> usize {
     HEADER_BYTES + pad_length(LENGTH_BYTES + plaintext_length) + TAG_BYTES
 }
 
+/// Returns the first byte of the messages of `epoch`, which differs from those of adjacent epochs.
+pub fn get_message_version(epoch: u32) -> u8 {
+    if epoch == 0 { MESSAGE_VERSION } else { 0x80 | epoch as u8 }
+}
+
 /// Pads and encrypts `plaintext` under a freshly salted key, and binds it to `associated`.
 pub fn encrypt_message(
     keys: &Keys,
@@ -44,7 +50,7 @@ pub fn encrypt_message(
     let length = u32::try_from(plaintext.len()).expect("a message is shorter than 4 GiB");
     let padded_end = get_message_length(plaintext.len()) - TAG_BYTES;
     let mut message = Vec::with_capacity(padded_end + TAG_BYTES);
-    message.push(MESSAGE_VERSION);
+    message.push(get_message_version(keys.get_epoch()));
     message.extend(generate_random_bytes::<SALT_BYTES>());
     let cipher = Cipher::new(keys, purpose, &message);
     message.extend(length.to_le_bytes());
@@ -74,6 +80,26 @@ pub fn decrypt_message(
     padded.truncate(LENGTH_BYTES + length as usize);
     padded.drain(..LENGTH_BYTES);
     Ok(padded)
+}
+
+impl Keys {
+    /// Encrypts `lookup_keys` for the rotation that begins `epoch` with this master key.
+    pub fn wrap_lookup_keys(&self, epoch: u32, lookup_keys: &LookupKeys) -> Vec<u8> {
+        let plaintext = lookup_keys.to_bytes();
+        encrypt_message(self, Purpose::LookupKeys, &epoch.to_le_bytes(), plaintext.as_flattened())
+    }
+
+    /// Reverses [`Self::wrap_lookup_keys`].
+    pub fn unwrap_lookup_keys(
+        &self,
+        epoch: u32,
+        message: &[u8],
+    ) -> Result<LookupKeys, AuthenticationError> {
+        let plaintext = decrypt_message(self, Purpose::LookupKeys, &epoch.to_le_bytes(), message)?;
+        let plaintext = Zeroizing::new(plaintext);
+        let keys = plaintext.as_chunks().0.try_into().map_err(|_| AuthenticationError)?;
+        Ok(LookupKeys::from_bytes(keys))
+    }
 }
 
 /// Encrypts one object in blocks, so that any range can be read by itself.

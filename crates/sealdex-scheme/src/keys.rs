@@ -1,15 +1,16 @@
 //! All key derivation.
 
 use std::fmt;
+use std::ops::Deref;
 
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
-/// Version of the derivation below. It is an input of every derived key.
-const KEY_VERSION: u32 = 1;
-
 /// The secret from which every other key derives. Servers never receive it.
 #[derive(Clone, Debug)]
-pub struct MasterKey(SecretKey);
+pub struct MasterKey {
+    key: SecretKey,
+    next: Option<SecretKey>,
+}
 
 impl MasterKey {
     /// Generates a key with the system's random number generator.
@@ -19,12 +20,24 @@ impl MasterKey {
 
     /// Wraps stored key material.
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
-        Self(SecretKey(bytes))
+        Self { key: SecretKey(bytes), next: None }
+    }
+
+    /// Adds the key that a rotation switches to. A client uses whichever the cluster names, and
+    /// needs both until the rotation has finished.
+    pub fn with_next(self, next: Self) -> Self {
+        Self { next: Some(next.key), ..self }
+    }
+
+    /// Returns this key, and then the next one if it has one.
+    pub fn split_keys(&self) -> Vec<Self> {
+        let keys = std::iter::once(&self.key).chain(&self.next);
+        keys.map(|key| Self { key: key.clone(), next: None }).collect()
     }
 
     /// Exposes the key material, for storage in a key file.
     pub fn as_bytes(&self) -> &[u8; 32] {
-        self.0.as_bytes()
+        self.key.as_bytes()
     }
 }
 
@@ -109,6 +122,10 @@ pub enum Purpose {
     TextName = 48,
     /// Encrypts a segment's text lists.
     TextBlock = 49,
+    /// Derives the keys of request IDs, request fingerprints and cursors.
+    RequestRoot = 50,
+    /// Encrypts the [`LookupKeys`] for a later epoch.
+    LookupKeys = 51,
 }
 
 /// The keyed hash of a document ID. Only the trusted side sees it.
@@ -133,41 +150,19 @@ impl KeywordDigest {
     }
 }
 
-/// The keys of one cluster.
+/// The keys that hash IDs, keywords and requests. They derive from a cluster's first master key and
+/// outlast its rotations, because shards, cursors and retries depend on them. They encrypt nothing.
 #[derive(Clone, Debug)]
-pub struct Keys {
-    master_key: MasterKey,
-    cluster_id: [u8; 16],
+pub struct LookupKeys {
     document_key: SecretKey,
     keyword_key: SecretKey,
-    column_key: SecretKey,
+    request_root: SecretKey,
 }
 
-impl Keys {
-    /// Binds `master_key` to the cluster `cluster_id`.
-    pub fn new(master_key: &MasterKey, cluster_id: [u8; 16]) -> Self {
-        Self {
-            master_key: master_key.clone(),
-            cluster_id,
-            document_key: derive_key(master_key, &cluster_id, Purpose::DocumentHash, &[]),
-            keyword_key: derive_key(master_key, &cluster_id, Purpose::KeywordDigest, &[]),
-            column_key: derive_key(master_key, &cluster_id, Purpose::ColumnChoice, &[]),
-        }
-    }
-
-    /// Derives the key for `purpose` within `scope`: a segment ID, an object ID or a salt.
-    pub fn derive_key(&self, purpose: Purpose, scope: &[u8]) -> SecretKey {
-        derive_key(&self.master_key, &self.cluster_id, purpose, scope)
-    }
-
-    /// Returns the keys for the segments of one run, so that no other run's segment passes for one.
-    /// Document hashes and keyword digests are the same under them.
-    pub fn derive_run_keys(&self, run_id: [u8; 16]) -> Self {
-        Self { master_key: MasterKey(self.derive_key(Purpose::Run, &run_id)), ..self.clone() }
-    }
-
-    pub(crate) fn get_column_key(&self) -> &SecretKey {
-        &self.column_key
+impl LookupKeys {
+    /// Derives a key of requests or cursors for `purpose` within `scope`.
+    pub fn derive_request_key(&self, purpose: Purpose, scope: &[u8]) -> SecretKey {
+        derive_key(&self.request_root, &[], 0, purpose, scope)
     }
 
     /// Hashes a document ID.
@@ -179,6 +174,78 @@ impl Keys {
     pub fn digest_keyword(&self, keyword: &[u8]) -> KeywordDigest {
         KeywordDigest(self.keyword_key.hash_to_128_bits(keyword))
     }
+
+    pub(crate) fn to_bytes(&self) -> zeroize::Zeroizing<[[u8; 32]; 3]> {
+        [self.document_key.0, self.keyword_key.0, self.request_root.0].into()
+    }
+
+    pub(crate) fn from_bytes(bytes: &[[u8; 32]; 3]) -> Self {
+        let [document_key, keyword_key, request_root] = bytes.map(SecretKey);
+        Self { document_key, keyword_key, request_root }
+    }
+}
+
+/// The keys of one cluster in one epoch. Each rotation of the master key begins an epoch.
+#[derive(Clone, Debug)]
+pub struct Keys {
+    master_key: SecretKey,
+    cluster_id: [u8; 16],
+    epoch: u32,
+    column_key: SecretKey,
+    lookup_keys: LookupKeys,
+}
+
+impl Deref for Keys {
+    type Target = LookupKeys;
+
+    #[inline]
+    fn deref(&self) -> &LookupKeys {
+        &self.lookup_keys
+    }
+}
+
+impl Keys {
+    /// Binds `master_key` to the cluster `cluster_id`, in epoch 0.
+    pub fn new(master_key: &MasterKey, cluster_id: [u8; 16]) -> Self {
+        let derive_root = |purpose| derive_key(&master_key.key, &cluster_id, 0, purpose, &[]);
+        Self {
+            master_key: master_key.key.clone(),
+            cluster_id,
+            epoch: 0,
+            column_key: derive_root(Purpose::ColumnChoice),
+            lookup_keys: LookupKeys {
+                document_key: derive_root(Purpose::DocumentHash),
+                keyword_key: derive_root(Purpose::KeywordDigest),
+                request_root: derive_root(Purpose::RequestRoot),
+            },
+        }
+    }
+
+    /// Returns the keys of this master key in `epoch`, in a cluster that has `lookup_keys`.
+    pub fn derive_epoch_keys(&self, epoch: u32, lookup_keys: &LookupKeys) -> Self {
+        let keys = Self { epoch, lookup_keys: lookup_keys.clone(), ..self.clone() };
+        Self { column_key: keys.derive_key(Purpose::ColumnChoice, &[]), ..keys }
+    }
+
+    /// Returns the number of rotations before these keys.
+    pub fn get_epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    /// Derives the key for `purpose` within `scope`: a segment ID, an object ID or a salt.
+    pub fn derive_key(&self, purpose: Purpose, scope: &[u8]) -> SecretKey {
+        derive_key(&self.master_key, &self.cluster_id, self.epoch, purpose, scope)
+    }
+
+    /// Returns the keys for the segments of one run, so that no other run's segment passes for one.
+    /// Document hashes and keyword digests are the same under them.
+    pub fn derive_run_keys(&self, run_id: [u8; 16]) -> Self {
+        Self { master_key: self.derive_key(Purpose::Run, &run_id), ..self.clone() }
+    }
+
+    pub(crate) fn get_column_key(&self) -> &SecretKey {
+        &self.column_key
+    }
 }
 
 /// Returns bytes from the system's random number generator.
@@ -188,9 +255,16 @@ pub fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
     bytes
 }
 
-fn derive_key(master: &MasterKey, cluster_id: &[u8], purpose: Purpose, scope: &[u8]) -> SecretKey {
-    let mut hasher = blake3::Hasher::new_keyed(master.as_bytes());
-    for field in [cluster_id, &KEY_VERSION.to_le_bytes(), scope, &[purpose as u8]] {
+fn derive_key(
+    parent: &SecretKey,
+    cluster_id: &[u8],
+    epoch: u32,
+    purpose: Purpose,
+    scope: &[u8],
+) -> SecretKey {
+    let mut hasher = blake3::Hasher::new_keyed(parent.as_bytes());
+    // The stored format counts epochs from 1.
+    for field in [cluster_id, &(epoch + 1).to_le_bytes(), scope, &[purpose as u8]] {
         hasher.update(&(field.len() as u64).to_le_bytes()).update(field);
     }
     let key = SecretKey(hasher.finalize().into());

@@ -23,7 +23,7 @@ use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::ids::RequestId;
 use sealdex_protocol::limits::SESSION_TIMEOUT;
 use sealdex_protocol::proposal::{Proposal, SettingVersion};
-use sealdex_scheme::keys::Purpose;
+use sealdex_scheme::keys::{Purpose, SecretKey};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -153,7 +153,8 @@ impl Attempt {
     /// Returns the digest of what `hash_request` writes, which must be equal in all attempts.
     pub fn compute_digest(&self, hash_request: impl FnOnce(&mut blake3::Hasher)) -> RequestDigest {
         let keys = &self.get_cluster().keys;
-        let key = keys.derive_key(Purpose::RequestFingerprint, &self.part_number.to_le_bytes());
+        let key =
+            keys.derive_request_key(Purpose::RequestFingerprint, &self.part_number.to_le_bytes());
         let mut hasher = blake3::Hasher::new_keyed(key.as_bytes());
         hash_request(&mut hasher);
         RequestDigest(hasher.finalize().into())
@@ -435,6 +436,18 @@ impl Attempt {
     }
 }
 
+/// Earlier releases derived request IDs from the first master key, which a rotation destroys. While
+/// the log remembers such a request, its key must not begin another.
+fn derive_request_id(cluster: &Cluster, key: &str) -> RequestId {
+    let to_id = |key: SecretKey| RequestId(*key.as_bytes().first_chunk().expect("32 bytes"));
+    let earlier_keys = &cluster.keys.installed[0].base_keys;
+    let earlier_id = to_id(earlier_keys.derive_key(Purpose::RequestId, key.as_bytes()));
+    match cluster.read_requests(|window| window.find_request(earlier_id, u64::MAX)) {
+        Ok(Some(_)) => earlier_id,
+        _ => to_id(cluster.keys.derive_request_key(Purpose::RequestId, key.as_bytes())),
+    }
+}
+
 impl Identity {
     /// Also returns the task that keeps a slow request, such as a large upload, within the
     /// deduplication window.
@@ -443,8 +456,7 @@ impl Identity {
         key: &str,
         first_index: u64,
     ) -> (Arc<Self>, Arc<AbortOnDropHandle<()>>) {
-        let derived = cluster.keys.derive_key(Purpose::RequestId, key.as_bytes());
-        let request_id = RequestId(*derived.as_bytes().first_chunk().expect("32 bytes"));
+        let request_id = derive_request_id(cluster, key);
         let identity = Arc::new(Self { request_id, first_index: first_index.into() });
         let renewed = identity.clone();
         let cluster = cluster.clone();

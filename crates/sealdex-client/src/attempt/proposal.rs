@@ -7,10 +7,10 @@ use bytes::Bytes;
 use sealdex_protocol::catalog::{Envelope, SegmentLayout};
 use sealdex_protocol::chain::ChainHead;
 use sealdex_protocol::command::{
-    Checkpoint, Command, LayoutVerification, MembershipCommand, Publication, Task,
+    Checkpoint, Command, LayoutVerification, MembershipCommand, Publication, Task, Upload,
 };
 use sealdex_protocol::proposal::Proposal;
-use sealdex_protocol::state::ClusterState;
+use sealdex_protocol::state::{ClusterState, KeyEpoch};
 use sealdex_protocol::{KeyFingerprint, SegmentId, SessionId};
 
 use crate::{Error, Result};
@@ -40,6 +40,15 @@ pub(crate) enum Maintenance {
         expected_version: u64,
         value: Envelope,
     },
+    /// Writes a setting's current value under the current key.
+    ReencryptSetting {
+        name: String,
+        expected_version: u64,
+        value: Envelope,
+        uploads: Vec<Upload>,
+    },
+    RotateKey(KeyEpoch),
+    FinishKeyRotation(u32),
     RequestPurge,
     VerifyLayout(LayoutVerification),
     RegisterGateway {
@@ -88,6 +97,11 @@ impl FencedProposal {
             Maintenance::RecordRefusals { expected_version, value } => {
                 Command::PutSetting { name: REFUSALS_SETTING.into(), expected_version, value }
             }
+            Maintenance::ReencryptSetting { name, expected_version, value, uploads } => {
+                Command::PutLargeSetting { name, expected_version, value, uploads }
+            }
+            Maintenance::RotateKey(epoch) => Command::RotateKey(epoch),
+            Maintenance::FinishKeyRotation(number) => Command::FinishKeyRotation(number),
             Maintenance::RequestPurge => Command::RequestPurge,
             Maintenance::VerifyLayout(verification) => Command::VerifyLayout(verification),
             Maintenance::RegisterGateway { key, url } => {

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use sealdex_protocol::codec;
 use sealdex_protocol::proposal::SettingVersion;
-use sealdex_scheme::keys::Keys;
+use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::search::Formula;
 use sealdex_text::query::{Query, parse_legacy_query, parse_query};
 use sealdex_text::term::{HAS_WARNING, is_address, is_internal, is_label_only};
@@ -108,7 +108,7 @@ impl HoldTable {
     }
 
     /// Returns a formula that every covered document matches, unless it is outdated.
-    pub(super) fn get_formula(&self, keys: &Keys) -> &Formula<Condition> {
+    pub(super) fn get_formula(&self, keys: &LookupKeys) -> &Formula<Condition> {
         self.formula.get_or_init(|| convert_query(keys, &self.union))
     }
 

@@ -141,13 +141,18 @@ impl Indexer {
     ) -> Result<BuiltRun> {
         let RunRecords { records, mut uploads, has_foreign_content } = run;
         let (id, document_count) = (RunId::generate(), records.len() as u32);
+        let key_epoch = self.cluster.keys.get_data_keys().current.get_epoch();
         let (pair_count, mut objects, (data, sections, located)) =
             run_blocking(usize::MAX, move || {
                 let extents =
                     records.iter().flat_map(|hashed| hashed.record.get_content_extents().0);
                 let objects =
                     std::collections::BTreeSet::from_iter(extents.map(|extent| extent.object));
-                (count_pairs(&records), Vec::from_iter(objects), serialize_records(records))
+                (
+                    count_pairs(&records),
+                    Vec::from_iter(objects),
+                    serialize_records(records, key_epoch),
+                )
             })
             .await?;
         let records = Vec::from_iter(located.0.iter().map(|(record, _)| record.clone()));
@@ -160,7 +165,7 @@ impl Indexer {
                 true => {
                     self.write_segment(
                         session,
-                        id,
+                        (id, key_epoch),
                         shard,
                         located,
                         sections.weighted_pair_count,
@@ -184,7 +189,7 @@ impl Indexer {
     pub(super) async fn write_segment(
         &self,
         session: SessionId,
-        run: RunId,
+        (run, key_epoch): (RunId, u32),
         shard: Shard,
         records: LocatedRecords,
         weighted_pair_count: u64,
@@ -192,7 +197,9 @@ impl Indexer {
     ) -> Result<SegmentLayout> {
         let weight = policy::get_weight(records.0.len() as u64, weighted_pair_count);
 
-        let (id, keys) = (SegmentId::generate(), self.cluster.keys.derive_run_keys(run.0));
+        let id = SegmentId::generate();
+        let keys =
+            self.cluster.keys.get_data_keys().get_epoch_keys(key_epoch)?.derive_run_keys(run.0);
         let options = BuildOptions {
             resident_keyword_count: self.config.resident_keyword_count,
             common_residents: match self.snapshots.get_cached_catalog().find_typical_index() {
@@ -211,7 +218,10 @@ impl Indexer {
 
 /// Lays out [`RunDescriptor::data`]. The records are shuffled, so that the range that a get reads
 /// says nothing about the document's hash.
-fn serialize_records(records: Vec<HashedRecord>) -> (Bytes, RunSections, LocatedRecords) {
+fn serialize_records(
+    records: Vec<HashedRecord>,
+    key_epoch: u32,
+) -> (Bytes, RunSections, LocatedRecords) {
     let unassigned = RecordLocation::default();
     let mut located = Vec::from_iter(records.into_iter().map(|record| (record, unassigned)));
     let mut order = Vec::from_iter(0..located.len());
@@ -227,6 +237,7 @@ fn serialize_records(records: Vec<HashedRecord>) -> (Bytes, RunSections, Located
     let records_start = data.len();
     let sections = RunSections {
         table_bytes: records_start as u64,
+        key_epoch,
         weighted_pair_count: count_weighted_pairs(records.clone()),
         outdated_record_count: records.filter(|hashed| hashed.record.is_outdated()).count() as u32,
     };

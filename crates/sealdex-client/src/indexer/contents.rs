@@ -17,14 +17,16 @@ use crate::record::ContentLocation;
 use crate::snapshot::HashedRecord;
 
 /// Which contents that are already in objects get copied.
-#[derive(Clone, Copy)]
-pub(super) enum Repacking {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Repacking {
     /// None, so that a seal is quick.
     Never,
     /// Those in objects of which the run uses less than 70% of a full object.
     Sparse,
     /// All, except in full objects that belong entirely to the run.
     Purge,
+    /// All, so that they are under the current key.
+    All,
 }
 
 /// The records of one new run, in ascending order of hash.
@@ -98,6 +100,7 @@ fn plan_copies(runs: &mut [RunRecords], repacking: Repacking) -> (CopyPlan, Vec<
         Repacking::Never => 0,
         Repacking::Sparse => OBJECT_BYTES as u64 * 7 / 10,
         Repacking::Purge => OBJECT_BYTES as u64,
+        Repacking::All => u64::MAX,
     };
     let mut copies = CopyPlan::new();
     let mut affected = Vec::new();

@@ -10,6 +10,7 @@ mod footprint;
 mod import;
 mod policy;
 mod publish;
+mod reencryption;
 mod scheduler;
 mod tasks;
 mod watchdog;
@@ -17,12 +18,14 @@ mod workers;
 
 use std::sync::Arc;
 
+pub(crate) use contents::Repacking;
 use footprint::InputSize;
 pub use import::{EncodedDocuments, Importer};
 pub(crate) use policy::MergePlan;
 use policy::RunSummary;
 use sealdex_protocol::RunId;
 use sealdex_scheme::segment::CommonResidents;
+use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio::sync::Semaphore;
 pub use watchdog::StalledTask;
 
@@ -62,6 +65,7 @@ impl Indexer {
         });
         if indexer.config.enabled {
             indexer.cluster.spawn_task(indexer.clone().schedule_tasks());
+            indexer.cluster.spawn_task_on(get_bulk_runtime(), indexer.clone().run_reencryption());
         }
         Ok(indexer)
     }
@@ -75,7 +79,7 @@ impl Indexer {
             inputs: vec![run.id],
             depth: run.shard.depth,
             weight: run.weight,
-            is_purge: false,
+            repacking: Repacking::Sparse,
             is_paced: false,
         }));
         if rewrites.is_empty() {

@@ -260,7 +260,9 @@ async fn encode_delta(
     catalog: &CatalogView,
     deletions: Vec<(RunId, Vec<u32>)>,
 ) -> Result<(Vec<u8>, bool)> {
-    let mut is_cumulative = catalog.source.deletions.len() >= MAX_DELTAS;
+    // A merge of no runs has no other purpose than to replace the earlier deltas.
+    let mut is_cumulative = catalog.source.deletions.len() >= MAX_DELTAS
+        || matches!(&pending.replaces, Replaced::Runs(inputs) if inputs.is_empty());
     if let Replaced::Documents(hashes) = &pending.replaces {
         is_cumulative |= hashes.len() as u64 * SPARSE_ENTRY_BITS >= catalog.stored_document_count;
         if !is_cumulative {

@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::workers::MAX_SMALL_WEIGHT;
-use super::{Indexer, policy};
+use super::{Indexer, Repacking, policy};
 use crate::cluster::POLL_INTERVAL;
 use crate::{Error, Result};
 
@@ -122,7 +122,7 @@ impl Indexer {
             plans.retain(|plan| {
                 let can_wait = plan.weight > MAX_SMALL_WEIGHT
                     && plan.inputs.len() < MIN_INPUTS_WHILE_BUSY
-                    && !plan.is_purge;
+                    && plan.repacking == Repacking::Sparse;
                 let is_claimed = plan.inputs.iter().any(|&run| state.is_run_claimed(run));
                 !(is_claimed || (is_busy && can_wait))
             });

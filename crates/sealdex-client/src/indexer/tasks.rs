@@ -115,9 +115,9 @@ impl Indexer {
             (inputs, live)
         })
         .await?;
-        let repacking = if plan.is_purge { Repacking::Purge } else { Repacking::Sparse };
         let purged = get_purge_point(&catalog);
-        let mut runs = self.build_runs(session.id, live, plan.depth, repacking, purged).await?;
+        let mut runs =
+            self.build_runs(session.id, live, plan.depth, plan.repacking, purged).await?;
         let oldest = inputs.iter().map(|(run, _)| run.descriptor.purged).min().unwrap_or(purged);
         for run in runs.iter_mut().filter(|run| run.descriptor.has_foreign_content) {
             run.descriptor.purged = oldest;
@@ -172,7 +172,7 @@ impl Indexer {
         let segment = self
             .write_segment(
                 session.id,
-                run.run.id,
+                (run.run.id, run.descriptor.get_key_epoch()),
                 run.run.shard,
                 records,
                 run.descriptor.count_weighted_pairs(),

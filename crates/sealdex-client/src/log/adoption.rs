@@ -25,7 +25,7 @@ impl Cluster {
     /// Whether `log` claims to have a checkpoint under this client's master key.
     pub(super) fn is_adopted(&self, log: &CheckpointedLog) -> bool {
         log.proposals.iter().any(|proposal| {
-            matches!(*proposal.command, Command::Checkpoint(found) if found.key_id == self.log.key.id)
+            matches!(*proposal.command, Command::Checkpoint(found) if self.keys.find_key(found.key_id).is_some())
         })
     }
 
@@ -40,7 +40,10 @@ impl Cluster {
     ) -> Result<String> {
         let violation = Violation::NoCheckpoint { index: log.base.index };
         let replies = self.poll_digests(&log.base.membership, 0).await;
-        let has_own_key = replies.iter().any(|reply| reply.key_id == Some(self.log.key.id));
+        let has_own_key = replies
+            .iter()
+            .flat_map(|reply| reply.key_id)
+            .any(|id| self.keys.find_key(id).is_some());
         // The claim of one server must not stop a gateway while others may still answer.
         let is_corroborated = replies.iter().any(|reply| reply.witness.server.number != number)
             || self.seeds.iter().all(|seed| seed.number == number);
@@ -60,7 +63,7 @@ impl Cluster {
             }
             return Ok(violation.to_string());
         }
-        let key = self.log.key.clone();
+        let key = self.keys.select_log_key(&log.base).clone();
         let base = log.base.clone();
         let checkpoint = run_blocking(usize::MAX, move || key.create_checkpoint(&base)).await?;
         Ok(match self.call_leader(&Request::Propose(checkpoint), deadline).await {
@@ -72,20 +75,26 @@ impl Cluster {
         })
     }
 
+    /// Whether a majority of the members says that the cluster has rotated to a key that is missing.
+    pub(super) async fn has_missed_rotation(&self) -> bool {
+        let membership = self.get_membership();
+        let replies = self.poll_digests(&membership, 0).await;
+        let key_ids = replies.iter().flat_map(|reply| reply.key_id);
+        2 * key_ids.filter(|&id| self.keys.find_key(id).is_none()).count()
+            > membership.members.len()
+    }
+
     fn has_other_key_check(&self, state: &ClusterState) -> bool {
         state.settings.get(KEY_CHECK_SETTING).is_some_and(|setting| {
             let associated = codec::encode(&(KEY_CHECK_SETTING, setting.version));
             let ciphertext = &setting.value.ciphertext;
-            decrypt_message(&self.keys, Purpose::Setting, &associated, ciphertext).is_err()
+            let keys = &self.keys.installed[0].base_keys;
+            decrypt_message(keys, Purpose::Setting, &associated, ciphertext).is_err()
         })
     }
 }
 
 /// Whether no envelope of `state` was written under an authenticated log.
 fn precedes_adoption(state: &ClusterState) -> bool {
-    let runs = state.catalog.runs.iter().map(|run| &run.descriptor);
-    let updates = state.tail.iter().map(|entry| &entry.records);
-    let settings = state.settings.values().map(|setting| &setting.value);
-    let mut envelopes = runs.chain(updates).chain(settings).chain(&state.catalog.deletions);
-    envelopes.all(|envelope| precedes_authenticated_log(&envelope.ciphertext))
+    state.iter_envelopes().all(|envelope| precedes_authenticated_log(&envelope.ciphertext))
 }

@@ -62,7 +62,8 @@ impl Cluster {
         if base.index + 1 != invalid.index {
             return Ok(());
         }
-        let proposals = vec![self.log.key.authenticate_proposal(&checkpoint, base.get_head())];
+        let key = self.keys.select_log_key(&base);
+        let proposals = vec![key.authenticate_proposal(&checkpoint, base.get_head())];
         let log = CheckpointedLog { base, proposals };
         let log = run_blocking(usize::MAX, move || codec::encode(&log).into()).await?;
         let proposal =
@@ -79,7 +80,7 @@ impl Cluster {
         let cluster = self.clone();
         self.run_in_foreground(run_blocking(usize::MAX, move || {
             let base = cluster.log.replica.read().clone();
-            let checkpoint = cluster.log.key.compute_checkpoint(&base);
+            let checkpoint = cluster.keys.select_log_key(&base).compute_checkpoint(&base);
             (base, checkpoint)
         }))
         .await

@@ -13,8 +13,10 @@ use futures::future::join_all;
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::storage_message::HeadDeposit;
 use sealdex_protocol::{KeyFingerprint, codec};
-use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
-use sealdex_scheme::keys::Purpose;
+use sealdex_scheme::envelope::{
+    AuthenticationError, decrypt_message, encrypt_message, get_message_version,
+};
+use sealdex_scheme::keys::{Keys, Purpose};
 use tokio::fs;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,6 +24,7 @@ use super::heads::GatewayHead;
 use super::peers::{HeadTransport, LinkProgress, PeerLink};
 use crate::Result;
 use crate::cluster::Cluster;
+use crate::keyring::InstalledKey;
 
 /// How long a writer waits for another gateway before it acknowledges.
 const WRITER_TIMEOUT: Duration = Duration::from_millis(50);
@@ -47,7 +50,10 @@ impl Cluster {
         if let Err(error) = self.run_barrier().await {
             let shown_urls = self.format_peer_urls(&self.log.peers.first_membership.lock());
             let urls = BTreeSet::from_iter(stored_urls.lines().chain(shown_urls.lines()));
-            join_all(urls.into_iter().map(|url| self.exchange_heads(url))).await;
+            let keys = &self.keys.installed;
+            let exchanges =
+                urls.iter().flat_map(|url| keys.iter().map(|key| self.exchange_heads(url, key)));
+            join_all(exchanges).await;
             return Err(error);
         }
         for link in self.open_links() {
@@ -82,17 +88,21 @@ impl Cluster {
 
     /// Returns this client's head, for a server to keep.
     pub fn create_head_deposit(&self) -> HeadDeposit {
-        HeadDeposit {
-            author: self.log.key.author,
-            ciphertext: self.encrypt_head(DEPOSIT_CONTEXT).into(),
-        }
+        let ciphertext = self.encrypt_head(&self.keys.get_data_keys().current, DEPOSIT_CONTEXT);
+        HeadDeposit { author: self.log.head_file.get_head().author, ciphertext: ciphertext.into() }
     }
 
-    /// Returns the index of a head among `deposits` that the replica lacks.
+    /// Returns the index of a head among `deposits` that the replica lacks, or a lower bound on it.
     pub fn find_missing_deposit(&self, deposits: &[HeadDeposit]) -> Option<u64> {
-        let mut heads = deposits
-            .iter()
-            .flat_map(|deposit| self.decrypt_head(DEPOSIT_CONTEXT, &deposit.ciphertext));
+        let keys = self.keys.get_data_keys();
+        let next_version = get_message_version(keys.current.get_epoch() + 1);
+        if deposits.iter().any(|deposit| deposit.ciphertext.first() == Some(&next_version)) {
+            return Some(self.get_index() + 1);
+        }
+        let mut heads = deposits.iter().flat_map(|deposit| {
+            keys.iter_keys()
+                .flat_map(|keys| decrypt_head(keys, DEPOSIT_CONTEXT, &deposit.ciphertext))
+        });
         heads
             .find(|(_, head)| head.is_missing_from(&self.log.replica.read()))
             .map(|(_, head)| head.seen.index)
@@ -100,8 +110,20 @@ impl Cluster {
 
     /// Records the head in `message`, and returns this gateway's in a reply that is bound to it.
     pub fn answer_head_message(&self, message: &[u8]) -> Result<Vec<u8>> {
-        self.receive_head(&[], message)?;
-        Ok(self.encrypt_head(message))
+        let mut keys = self.keys.installed.iter().map(|key| &key.base_keys);
+        let keys = keys.find(|keys| self.receive_head(keys, &[], message).is_ok());
+        Ok(self.encrypt_head(keys.ok_or(AuthenticationError)?, message))
+    }
+
+    /// Returns the URL of a gateway that answers under the key in use, but not under `key`.
+    pub async fn find_gateway_without_key(&self, key: &InstalledKey) -> Option<String> {
+        let urls = self.format_peer_urls(&self.get_membership());
+        let checks = urls.lines().map(|url| async move {
+            let lacks_key = self.exchange_heads(url, key).await.is_none()
+                && self.exchange_heads(url, self.keys.get_current_key()).await.is_some();
+            lacks_key.then(|| url.to_owned())
+        });
+        join_all(checks).await.into_iter().flatten().next()
     }
 
     /// Returns when the other gateways know a head at or after `index`, or after [`WRITER_TIMEOUT`].
@@ -149,7 +171,8 @@ impl Cluster {
         {
             let index = self.get_index();
             let start_time = Instant::now();
-            let is_reachable = self.exchange_heads(&gateway.url).await == Some(key);
+            let is_reachable =
+                self.exchange_heads(&gateway.url, self.keys.get_current_key()).await == Some(key);
             link.progress.send_replace(LinkProgress {
                 received_index: if is_reachable { index } else { 0 },
                 is_reachable: Some(is_reachable),
@@ -167,28 +190,20 @@ impl Cluster {
     }
 
     /// Returns the key of the gateway that answered at `url`.
-    async fn exchange_heads(&self, url: &str) -> Option<KeyFingerprint> {
-        let message = self.encrypt_head(&[]);
+    async fn exchange_heads(&self, url: &str, key: &InstalledKey) -> Option<KeyFingerprint> {
+        let message = self.encrypt_head(&key.base_keys, &[]);
         let call = self.log.peers.transport.get()?.send_message(url, message.clone());
         let reply = timeout(EXCHANGE_TIMEOUT, call).await.ok()?.ok()?;
-        self.receive_head(&message, &reply).ok()
+        self.receive_head(&key.base_keys, &message, &reply).ok()
     }
 
-    fn encrypt_head(&self, context: &[u8]) -> Vec<u8> {
+    fn encrypt_head(&self, keys: &Keys, context: &[u8]) -> Vec<u8> {
         let plaintext = codec::encode(&(self.fingerprint, self.log.head_file.get_head()));
-        encrypt_message(&self.keys, Purpose::HeadExchange, context, &plaintext)
+        encrypt_message(keys, Purpose::HeadExchange, context, &plaintext)
     }
 
-    fn decrypt_head(
-        &self,
-        context: &[u8],
-        message: &[u8],
-    ) -> Result<(KeyFingerprint, GatewayHead)> {
-        Ok(codec::decode(&decrypt_message(&self.keys, Purpose::HeadExchange, context, message)?)?)
-    }
-
-    fn receive_head(&self, request: &[u8], message: &[u8]) -> Result<KeyFingerprint> {
-        let (sender, head) = self.decrypt_head(request, message)?;
+    fn receive_head(&self, keys: &Keys, request: &[u8], message: &[u8]) -> Result<KeyFingerprint> {
+        let (sender, head) = decrypt_head(keys, request, message)?;
         let peers = &self.log.peers;
         if let Some(link) = peers.links.lock().get(&sender) {
             *link.reported_head.lock() = head.seen;
@@ -197,4 +212,12 @@ impl Cluster {
         peers.update_heads(&replica, |heads| heads.record_head(sender, head, &replica));
         Ok(sender)
     }
+}
+
+fn decrypt_head(
+    keys: &Keys,
+    context: &[u8],
+    message: &[u8],
+) -> Result<(KeyFingerprint, GatewayHead)> {
+    Ok(codec::decode(&decrypt_message(keys, Purpose::HeadExchange, context, message)?)?)
 }

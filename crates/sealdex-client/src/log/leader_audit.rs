@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep};
 
 use super::quorum::has_majority;
 use super::verified_sync::{VerifiedSync, Violation};
-use crate::Result;
 use crate::cluster::{Cluster, OPERATION_TIMEOUT, POLL_INTERVAL};
+use crate::{Error, Result};
 
 const CALL_TIMEOUT: Duration = DIGEST_WAIT.saturating_mul(2);
 
@@ -113,9 +113,10 @@ impl Cluster {
         let before = self.poll_digests(&self.get_membership(), 0).await;
         let mut audited = None;
         for remaining_count in (0..COMPARISON_COUNT).rev() {
-            let Ok(sync) = self.fetch_changes(Instant::now() + OPERATION_TIMEOUT, false).await
-            else {
-                return self.depose_silent_leader(&before).await;
+            let sync = match self.fetch_changes(Instant::now() + OPERATION_TIMEOUT, false).await {
+                Ok(sync) => sync,
+                Err(Error::WrongMasterKey) => return,
+                Err(_) => return self.depose_silent_leader(&before).await,
             };
             let Witness { server, head, .. } = sync.leader;
             if *audited.get_or_insert(server.number) != server.number {

@@ -32,7 +32,6 @@ use parking_lot::{Mutex, RwLock};
 pub use peers::HeadTransport;
 use sealdex_protocol::ServerId;
 use sealdex_protocol::chain::LogState;
-use sealdex_scheme::keys::Keys;
 pub(crate) use sessions::SessionGuard;
 use tokio::sync::Notify;
 
@@ -41,7 +40,6 @@ pub(crate) struct Log {
     pub replica: RwLock<LogState>,
     /// The number of members in `replica`, which every search reads without that lock.
     pub member_count: AtomicU32,
-    key: log_key::LogKey,
     /// Whether a leader has sent a state without a checkpoint, although the cluster has one.
     has_refused_adoption: AtomicBool,
     /// Held during a sync for the first state, so that large replies do not compete.
@@ -62,11 +60,10 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn new(keys: &Keys, head_file: HeadFile) -> Self {
+    pub fn new(head_file: HeadFile) -> Self {
         Self {
             replica: RwLock::default(),
             member_count: AtomicU32::new(0),
-            key: log_key::LogKey::new(keys, head_file.get_head().author),
             has_refused_adoption: AtomicBool::new(false),
             first_download: Default::default(),
             follower_download: Default::default(),

@@ -86,8 +86,11 @@ impl Cluster {
     ) -> Result<Result<CommitClaim, Rejection>> {
         let mut fenced_rejection = None;
         loop {
-            let seen = self.log.replica.read().get_head();
-            let request = Request::Propose(self.log.key.authenticate_proposal(proposal, seen));
+            let (key, seen) = {
+                let replica = self.log.replica.read();
+                (self.keys.select_log_key(&replica), replica.get_head())
+            };
+            let request = Request::Propose(key.authenticate_proposal(proposal, seen));
             let error = match self.call_leader(&request, deadline).await {
                 Ok((server_number, Response::Committed { index })) => {
                     return Ok(Ok(CommitClaim { server_number, index }));

@@ -50,6 +50,12 @@ impl Cluster {
                                     .inspect(|forgery| self.report_leader(number, forgery));
                                 return Ok(sync);
                             }
+                            Err(Violation::MissingKey) => return Err(Error::WrongMasterKey),
+                            Err(Violation::NoCheckpoint { .. })
+                                if self.has_state() && self.has_missed_rotation().await =>
+                            {
+                                return Err(Error::WrongMasterKey);
+                            }
                             Err(violation) => self.describe_and_report(number, &violation),
                         }
                     }
@@ -106,6 +112,7 @@ impl Cluster {
     ) -> Result<(), Refusal> {
         let log = &self.log;
         let record_state = |state: &LogState| {
+            self.keys.follow_state(state);
             log.member_count.store(state.membership.members.len() as u32, Ordering::Relaxed);
             log.head_file.update_head(|head| head.record_state(state, entry));
             log.peers.update_heads(state, |heads| heads.remove_included(state));
@@ -123,10 +130,10 @@ impl Cluster {
         if let Changes::Commands { proposals, .. } = &reply.changes
             && proposals.len() <= MAX_INLINE_COMMANDS
         {
-            return Ok(VerifiedSync::verify_reply(&self.log.key, number, after_index, reply));
+            return Ok(VerifiedSync::verify_reply(&self.keys, number, after_index, reply));
         }
-        let key = self.log.key.clone();
-        let verify = move || VerifiedSync::verify_reply(&key, number, after_index, reply);
+        let keys = self.keys.clone();
+        let verify = move || VerifiedSync::verify_reply(&keys, number, after_index, reply);
         run_blocking(usize::MAX, verify).await
     }
 

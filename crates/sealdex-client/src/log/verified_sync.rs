@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use sealdex_protocol::ServerId;
-use sealdex_protocol::chain::{ChainHead, CheckpointedLog, HashedProposal, LogState};
+use sealdex_protocol::chain::{ChainHead, CheckpointedLog, Digest, HashedProposal, LogState};
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::membership::Membership;
 use sealdex_protocol::message::{Changes, SyncReply, Witness};
+use sealdex_protocol::state::KeyRotation;
 
 use super::heads::GatewayHead;
-use super::log_key::LogKey;
+use crate::keyring::Keyring;
 
 /// What no honest server sends from an honest log.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -33,6 +34,9 @@ pub(crate) enum Violation {
     FalseCommit { index: u64 },
     #[error("a majority of the servers contradicts its log at index {index} or its leadership")]
     Contradicted { index: u64 },
+    /// The one exception: this is no fault of the server.
+    #[error("its log needs a master key that is not installed")]
+    MissingKey,
 }
 
 impl Violation {
@@ -65,13 +69,15 @@ pub(crate) struct VerifiedSync {
     base: Option<Box<LogState>>,
     /// The commands up to the first one that is not authentic.
     proposals: Vec<HashedProposal>,
+    /// For each of `proposals`, the ID of a key under which it is authentic.
+    signers: Vec<Digest>,
     forgery: Option<Violation>,
 }
 
 impl VerifiedSync {
     /// Checks the `reply` of server `number` to a sync after `after_index`. Blocks for a whole state.
     pub fn verify_reply(
-        key: &LogKey,
+        keys: &Keyring,
         number: u16,
         after_index: Option<u64>,
         reply: SyncReply,
@@ -92,24 +98,28 @@ impl VerifiedSync {
         };
         let mut proposals = Vec::from_iter(proposals.into_iter().map(HashedProposal::new));
         if let Some(base) = &base {
-            check_checkpoint(key, base, &proposals)?;
+            check_checkpoint(keys, base, &proposals)?;
             if after_index >= Some(base.index) {
                 return Err(Violation::MalformedReply);
             }
         }
         let mut head = start;
         let mut forgery = None;
+        let mut signers = Vec::with_capacity(proposals.len());
         proposals.retain(|hashed| {
             head = hashed.extend_chain(head);
-            if forgery.is_none() && !key.is_authentic(hashed) {
-                forgery = Some(Violation::Forged { head });
+            if forgery.is_none() {
+                let signer = keys.find_signer(hashed);
+                signers.extend(signer);
+                forgery = signer.is_none().then_some(Violation::Forged { head });
             }
             forgery.is_none()
         });
         if head != leader.head {
             return Err(Violation::BrokenChain { index: leader.head.index });
         }
-        Ok(Self { leader, voter_sets, start, base, proposals, forgery })
+        check_keys(keys, base.as_deref(), &proposals)?;
+        Ok(Self { leader, voter_sets, start, base, proposals, signers, forgery })
     }
 
     pub fn get_forgery(&self) -> Option<&Violation> {
@@ -141,13 +151,17 @@ impl VerifiedSync {
 
     /// Applies the reply, whose head a quorum has confirmed, to the `replica` of a client that has seen
     /// `own_head`. Calls `record_state` before any reader sees the result.
-    pub(super) fn apply_to_replica(
+    pub fn apply_to_replica(
         &mut self,
         replica: &RwLock<LogState>,
         own_head: impl FnOnce() -> GatewayHead,
         record_state: impl FnOnce(&LogState),
     ) -> Result<(), Refusal> {
         let base = self.take_base(&replica.read());
+        // Whoever has a replaced key could vouch for any such state.
+        if base.as_ref().is_some_and(|base| base.get_key_epoch() < replica.read().get_key_epoch()) {
+            return Err(Refusal::Diverged);
+        }
         // Declared before the lock, so that the previous state is freed after its release.
         let mut replacement = base.map(|mut base| (self.apply_commands(&mut base), base));
         let mut state = replica.write();
@@ -176,9 +190,16 @@ impl VerifiedSync {
     /// Applies the commands that `state` lacks, up to the first invalid one. `state` must contain
     /// the start of the reply's chain, and not have left that chain.
     pub fn apply_commands(&self, state: &mut LogState) -> Result<(), Violation> {
-        for hashed in self.list_missing(state) {
+        let missing = self.list_missing(state);
+        let signers = &self.signers[self.signers.len() - missing.len()..];
+        for (hashed, signer) in missing.iter().zip(signers) {
             let previous = state.get_head();
             let get_head = || hashed.extend_chain(previous);
+            if hashed.get_proposal().get_authenticator().is_some()
+                && state.get_key_id().is_some_and(|key_id| key_id != *signer)
+            {
+                return Err(Violation::Forged { head: get_head() });
+            }
             let describe_rejection = |rejection| Violation::Invalid { head: get_head(), rejection };
             let earlier_index =
                 state.find_index(hashed.get_proposal()).map_err(describe_rejection)?;
@@ -213,8 +234,32 @@ fn may_replace(replica: &LogState, own_head: GatewayHead, newer: &LogState) -> b
         && replica.settings.iter().all(|(name, old)| newer.get_setting_version(name) >= old.version)
 }
 
+/// Fails if the state after `base` and the authentic `proposals` needs a key that `keys` lack. The
+/// commands after such a rotation would otherwise pass for forgeries, and be removed from the log.
+fn check_keys(
+    keys: &Keyring,
+    base: Option<&LogState>,
+    proposals: &[HashedProposal],
+) -> Result<(), Violation> {
+    let mut rotation = base.and_then(|base| base.get_key_rotation());
+    for hashed in proposals {
+        match (&*hashed.get_proposal().command, &mut rotation) {
+            (Command::RotateKey(epoch), rotation) => {
+                let epoch = epoch.clone();
+                *rotation = Some(KeyRotation { epoch, start_index: 0, is_finished: false });
+            }
+            (Command::FinishKeyRotation(_), Some(rotation)) => rotation.is_finished = true,
+            _ => {}
+        }
+    }
+    match rotation.is_none_or(|rotation| keys.open_rotation(&rotation).is_some()) {
+        true => Ok(()),
+        false => Err(Violation::MissingKey),
+    }
+}
+
 fn check_checkpoint(
-    key: &LogKey,
+    keys: &Keyring,
     base: &LogState,
     proposals: &[HashedProposal],
 ) -> Result<(), Violation> {
@@ -226,7 +271,11 @@ fn check_checkpoint(
         .filter(|hashed| matches!(*hashed.get_proposal().command, Command::Checkpoint(_)));
     let checkpoint =
         checkpoints.take(max_count).find_map(|hashed| match &*hashed.get_proposal().command {
-            Command::Checkpoint(found) if found.index == index && key.is_authentic(hashed) => {
+            Command::Checkpoint(found)
+                if found.index == index
+                    && keys.find_signer(hashed)
+                        == Some(base.get_key_id().unwrap_or(found.key_id)) =>
+            {
                 Some(found)
             }
             _ => None,

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use sealdex_scheme::keys::Keys;
+use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::query::{Query, parse_denied_keyword};
 use sealdex_text::{build_accented_term, remove_label_accents};
 
@@ -63,7 +63,7 @@ impl KeywordSet {
         &self.0.keywords
     }
 
-    pub(super) fn get_walls(&self, keys: &Keys) -> &[Wall] {
+    pub(super) fn get_walls(&self, keys: &LookupKeys) -> &[Wall] {
         self.0.walls.get_or_init(|| build_walls(keys, self.0.queries.iter()))
     }
 }
@@ -126,7 +126,7 @@ impl SharedSets {
 }
 
 pub(super) fn build_walls<'a>(
-    keys: &Keys,
+    keys: &LookupKeys,
     queries: impl Iterator<Item = &'a Query>,
 ) -> Box<[Wall]> {
     Wall::merge_walls(Vec::from_iter(queries.map(|query| Wall::new(keys, query))).iter())

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
-use sealdex_scheme::keys::Keys;
+use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::Formula;
@@ -51,7 +51,7 @@ struct RuleWalls {
 }
 
 impl Rule {
-    fn compute_walls(&self, keys: &Keys) -> RuleWalls {
+    fn compute_walls(&self, keys: &LookupKeys) -> RuleWalls {
         let compound = self.shared_denied.compound_queries.iter();
         let compound =
             compound.filter(|(index, _)| self.exempt_indexes.binary_search(index).is_err());
@@ -109,7 +109,7 @@ impl Restriction {
     }
 
     /// Returns what the rule denies. `keys` must be equal in all calls.
-    pub(crate) fn get_walls(&self, keys: &Keys) -> Cow<'_, [Wall]> {
+    pub(crate) fn get_walls(&self, keys: &LookupKeys) -> Cow<'_, [Wall]> {
         let Some(rule) = &self.0 else { return Cow::Borrowed(&[]) };
         let RuleWalls { added, exempt } = rule.walls.get_or_init(|| rule.compute_walls(keys));
         let SharedSets { term_counts, term_walls, .. } = &*rule.shared_denied;
@@ -238,7 +238,7 @@ impl Restriction {
     /// the document in `old`.
     pub(crate) fn certainly_allows(
         &self,
-        keys: &Keys,
+        keys: &LookupKeys,
         index: Option<&ResidentIndex>,
         old: &OrdinalSet,
         new: Option<&Record>,

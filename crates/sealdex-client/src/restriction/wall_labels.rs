@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::RwLock;
-use sealdex_scheme::keys::Keys;
+use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::{Formula, Terms};
@@ -64,7 +64,7 @@ impl WallLabels {
     /// Whether `index` shows that the documents in `old` have none of the labels that `new` lacks.
     pub(crate) fn are_certainly_kept(
         &self,
-        keys: &Keys,
+        keys: &LookupKeys,
         index: &ResidentIndex,
         old: &OrdinalSet,
         new: &Record,

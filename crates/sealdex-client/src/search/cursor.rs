@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use sealdex_scheme::keys::{DocumentHash, Keys, Purpose};
+use sealdex_scheme::keys::{DocumentHash, LookupKeys, Purpose};
 use sealdex_text::DocumentDate;
 
 use crate::{Error, Result};
@@ -30,17 +30,17 @@ const NO_DATE_BITS: i64 = i64::MIN;
 
 impl Position {
     /// Formats the position with a check value, so that a mistyped or foreign cursor is an error.
-    pub fn format_cursor(self, keys: &Keys, order: SortOrder) -> String {
+    pub fn format_cursor(self, keys: &LookupKeys, order: SortOrder) -> String {
         let mut bytes = self.hash.0.to_be_bytes().to_vec();
         if order == SortOrder::Date {
             bytes.extend(self.date.0.map_or(NO_DATE_BITS, DocumentDate::to_bits).to_be_bytes());
         }
-        let check = keys.derive_key(Purpose::Cursor, &bytes);
+        let check = keys.derive_request_key(Purpose::Cursor, &bytes);
         bytes.extend(&check.as_bytes()[..8]);
         hex::encode(bytes)
     }
 
-    pub fn parse_cursor(keys: &Keys, order: SortOrder, cursor: &str) -> Result<Self> {
+    pub fn parse_cursor(keys: &LookupKeys, order: SortOrder, cursor: &str) -> Result<Self> {
         let position = hex::decode(cursor).ok().and_then(|bytes| {
             let (hash, rest) = bytes.split_first_chunk()?;
             let bits = i64::from_be_bytes(*rest.first_chunk()?);

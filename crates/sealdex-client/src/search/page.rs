@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use itertools::{Either, Itertools};
 use sealdex_protocol::limits::MAX_PAGE_IDS;
-use sealdex_scheme::keys::Keys;
+use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::DocumentDate;
 
 use super::cursor::{Position, SortOrder};
@@ -21,7 +21,11 @@ struct Entry {
     candidate: Candidate,
 }
 
-pub(super) fn select_page(keys: &Keys, page: Page, mut matches: Matches) -> Result<SearchResults> {
+pub(super) fn select_page(
+    keys: &LookupKeys,
+    page: Page,
+    mut matches: Matches,
+) -> Result<SearchResults> {
     let candidate_count = matches.count_candidates();
     if page.limit.min(candidate_count) > MAX_PAGE_IDS && page.order == SortOrder::Date {
         return Err(Error::from_input(
@@ -47,7 +51,11 @@ pub(super) fn select_page(keys: &Keys, page: Page, mut matches: Matches) -> Resu
 }
 
 /// Iterates over the candidates after the cursor, in the order of `page`.
-fn merge_sources(keys: &Keys, page: Page, matches: &Matches) -> impl Iterator<Item = Candidate> {
+fn merge_sources(
+    keys: &LookupKeys,
+    page: Page,
+    matches: &Matches,
+) -> impl Iterator<Item = Candidate> {
     let get_hash = |entry: &Entry| keys.hash_document_id(matches.get_id(entry.candidate));
     let precedes = move |left: &Entry, right: &Entry| {
         left.key.cmp(&right.key).then_with(|| get_hash(left).cmp(&get_hash(right))).is_lt()
@@ -58,7 +66,7 @@ fn merge_sources(keys: &Keys, page: Page, matches: &Matches) -> impl Iterator<It
 
 /// Iterates over the candidates of one source after the cursor. Its ordinals ascend with the hash.
 fn sort_source<'a>(
-    keys: &Keys,
+    keys: &LookupKeys,
     page: Page,
     matches: &'a Matches,
     source: usize,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use sealdex_scheme::keys::Keys;
+use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::search::{FetchedLists, Formula, Plan, RunSearch};
 
@@ -33,7 +33,7 @@ pub(super) type PlannedSearch = (Arc<PreparedSearch>, Arc<SearchPlan>);
 impl SearchPlan {
     /// `catalog` must be loaded. It affects only the cost: the plan is right for any other.
     pub fn new(
-        keys: &Keys,
+        keys: &LookupKeys,
         mut formula: Formula<Condition>,
         scope: Scope,
         catalog: &CatalogView,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sealdex_protocol::limits::{MAX_PAGE_IDS, MAX_SEARCH_KEYWORDS};
-use sealdex_scheme::keys::Keys;
+use sealdex_scheme::keys::LookupKeys;
 use sealdex_text::query::Query;
 use tokio::sync::Semaphore;
 
@@ -70,7 +70,7 @@ pub(super) struct Page {
 }
 
 impl PreparedSearch {
-    pub fn new(keys: &Keys, request: SearchRequest) -> Result<Self> {
+    pub fn new(keys: &LookupKeys, request: SearchRequest) -> Result<Self> {
         let SearchRequest { keywords, any_of, exclude, restriction, limit, sort, .. } = request;
         let alternative_count: usize = any_of.iter().map(Vec::len).sum();
         check_limit(

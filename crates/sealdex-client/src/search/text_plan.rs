@@ -1,7 +1,7 @@
 //! The prefixes and patterns of a plan, and their reads in the two rounds of its keywords.
 
 use foldhash::HashMap;
-use sealdex_scheme::keys::Keys;
+use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::search::{FetchedLists, Formula, Plan, RunSearch};
 use sealdex_scheme::segment::{BlockRequest, TextQuery, TextSearch};
 use sealdex_text::query::Query;
@@ -33,7 +33,7 @@ pub(super) struct RecordCheck {
 impl TextPlan {
     /// Numbers the distinct text conditions of `formula`.
     #[inline]
-    pub fn new(keys: &Keys, formula: &mut Formula<Condition>) -> Self {
+    pub fn new(keys: &LookupKeys, formula: &mut Formula<Condition>) -> Self {
         let mut plan = Self::default();
         plan.add_conditions(keys, formula, &mut HashMap::default());
         plan
@@ -88,7 +88,7 @@ impl TextPlan {
 
     fn add_conditions(
         &mut self,
-        keys: &Keys,
+        keys: &LookupKeys,
         formula: &mut Formula<Condition>,
         indexes: &mut HashMap<Query, usize>,
     ) {
@@ -106,7 +106,7 @@ impl TextPlan {
     }
 
     /// Returns the query index of the new `leaf`.
-    fn add_leaf(&mut self, keys: &Keys, leaf: &Query) -> usize {
+    fn add_leaf(&mut self, keys: &LookupKeys, leaf: &Query) -> usize {
         let (query, candidates) = match (leaf, get_pattern(leaf)) {
             (_, Some(pattern)) => {
                 (TextQuery::from_pattern(pattern), pattern.build_candidate_query())

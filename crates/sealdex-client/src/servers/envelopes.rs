@@ -36,8 +36,35 @@ impl Cluster {
         // The order of first use would tell servers about the documents' hashes.
         objects.sort_unstable();
         objects.dedup();
-        let ciphertext = encrypt_message(&self.keys, purpose, associated, &plaintext).into();
-        Envelope { ciphertext, objects }
+        let keys = &self.keys.get_data_keys().current;
+        Envelope {
+            ciphertext: encrypt_message(keys, purpose, associated, &plaintext).into(),
+            objects,
+        }
+    }
+
+    /// Returns `envelope` under the current key, and bound to `associated` instead of `previous`.
+    pub fn rebind_envelope(
+        &self,
+        purpose: Purpose,
+        previous: &[u8],
+        associated: &[u8],
+        envelope: &Envelope,
+    ) -> Result<Envelope> {
+        let plaintext = self.decrypt_plaintext(purpose, previous, envelope)?;
+        let keys = &self.keys.get_data_keys().current;
+        let ciphertext = encrypt_message(keys, purpose, associated, &plaintext).into();
+        Ok(Envelope { ciphertext, objects: envelope.objects.clone() })
+    }
+
+    fn decrypt_plaintext(
+        &self,
+        purpose: Purpose,
+        associated: &[u8],
+        envelope: &Envelope,
+    ) -> Result<Vec<u8>> {
+        let decrypt = |keys: &_| decrypt_message(keys, purpose, associated, &envelope.ciphertext);
+        Ok(self.keys.get_data_keys().try_keys(decrypt)?)
     }
 
     pub fn decrypt_envelope<T: DeserializeOwned>(
@@ -46,7 +73,7 @@ impl Cluster {
         associated: &[u8],
         envelope: &Envelope,
     ) -> Result<T> {
-        match &decrypt_message(&self.keys, purpose, associated, &envelope.ciphertext)?[..] {
+        match &self.decrypt_plaintext(purpose, associated, envelope)?[..] {
             [FORMAT_VERSION, value @ ..] => Ok(codec::decode(value)?),
             &[version, ..] => Err(Error::UnsupportedFormat { name: "envelope", version }),
             [] => Err(Error::Corrupt { reason: "an envelope is empty".into() }),
@@ -61,12 +88,23 @@ impl Cluster {
         envelope: &Envelope,
         lane: Lane,
     ) -> Result<T> {
-        let bytes = match self.decrypt_envelope(purpose, associated, envelope)? {
-            Payload::Inline(bytes) => bytes,
-            Payload::Stored(extents) => {
-                self.read_extents_with(&extents, &Layouts::default(), lane).await?
-            }
-        };
+        let bytes = self.read_payload(purpose, associated, envelope, lane).await?;
         Ok(run_blocking(bytes.len(), move || codec::decode(&bytes)).await??)
+    }
+
+    /// Like [`Self::load_payload`], but does not decode the value.
+    pub async fn read_payload(
+        &self,
+        purpose: Purpose,
+        associated: &[u8],
+        envelope: &Envelope,
+        lane: Lane,
+    ) -> Result<Bytes> {
+        match self.decrypt_envelope(purpose, associated, envelope)? {
+            Payload::Inline(bytes) => Ok(bytes),
+            Payload::Stored(extents) => {
+                self.read_extents_with(&extents, &Layouts::default(), lane).await
+            }
+        }
     }
 }

@@ -144,10 +144,14 @@ impl Cluster {
         let numbers = membership.members.iter().map(|member| member.id.number);
         let quarantined =
             BTreeSet::from_iter(numbers.filter(|&number| self.is_quarantined(number)));
-        let cipher = ObjectCipher::new(&self.keys, object.0);
+        let keys = self.keys.get_data_keys();
+        let ciphers =
+            Vec::from_iter(keys.iter_keys().map(|keys| ObjectCipher::new(keys, object.0)));
         let range = 0..ObjectCipher::get_plaintext_length(layout.length);
         let check = move || {
-            let is_authentic = |bytes: &[u8]| cipher.decrypt_range(&range, bytes).is_ok();
+            let is_authentic = |bytes: &[u8]| {
+                ciphers.iter().any(|cipher| cipher.decrypt_range(&range, bytes).is_ok())
+            };
             let bytes =
                 fragments.find_object(|number| quarantined.contains(&number), is_authentic)?;
             Some((fragments.check_parity(&bytes), bytes))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use futures::TryFutureExt;
 use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::{Rejection, Upload};
 use sealdex_protocol::limits::OBJECT_BYTES;
@@ -25,6 +26,11 @@ const MAX_TRIED_LAYOUTS: usize = 8;
 
 /// Layouts remembered from an earlier state. Servers keep a removed object for a grace period.
 pub(crate) type Layouts = HashMap<ObjectId, Arc<ObjectLayout>>;
+
+struct Plaintext {
+    bytes: Vec<u8>,
+    key_epoch: u32,
+}
 
 /// Packs byte strings into objects and uploads each one when it is full.
 pub(crate) struct ObjectWriter {
@@ -101,7 +107,7 @@ async fn upload_object(
     object: ObjectId,
     plaintext: Vec<u8>,
 ) -> Result<Upload> {
-    let cipher = ObjectCipher::new(&cluster.keys, object.0);
+    let cipher = ObjectCipher::new(&cluster.keys.get_data_keys().current, object.0);
     let bytes = run_blocking(plaintext.len(), move || cipher.encrypt_object(&plaintext)).await?;
     let _permit = cluster.reserve_transfer(bytes.len()).await?;
     let membership = cluster.get_membership();
@@ -137,7 +143,13 @@ impl Cluster {
         let layouts = self.get_layouts(std::iter::once(object));
         let layout = layouts.get(&object).ok_or(Rejection::ObjectMissing(object))?;
         let range = 0..ObjectCipher::get_plaintext_length(layout.length);
-        self.read_extent(&Extent { object, range }, &layouts, Lane::Bulk).await
+        Ok(self.read_extent(&Extent { object, range }, &layouts, Lane::Bulk).await?.bytes)
+    }
+
+    /// Returns the epoch of the key that decrypts the first block of `object`.
+    pub async fn probe_object_epoch(&self, object: ObjectId) -> Result<u32> {
+        let extent = Extent { object, range: 0..1 };
+        Ok(self.read_extent(&extent, &Layouts::default(), Lane::Bulk).await?.key_epoch)
     }
 
     /// Reads `extents`, using `earlier` for objects that have left the catalog. A read that
@@ -148,8 +160,13 @@ impl Cluster {
         earlier: &Layouts,
         lane: Lane,
     ) -> Result<Bytes> {
-        let reads =
-            extents.0.iter().map(|extent| self.read_extent(extent, earlier, lane)).collect();
+        let reads = extents
+            .0
+            .iter()
+            .map(|extent| {
+                self.read_extent(extent, earlier, lane).map_ok(|plaintext| plaintext.bytes)
+            })
+            .collect();
         let mut parts = run_concurrently(MAX_CONCURRENT_TRANSFERS, reads).await?;
         if parts.len() == 1 {
             return Ok(parts.remove(0).into());
@@ -157,7 +174,12 @@ impl Cluster {
         run_blocking(extents.get_length() as usize, move || parts.concat().into()).await
     }
 
-    async fn read_extent(&self, extent: &Extent, earlier: &Layouts, lane: Lane) -> Result<Vec<u8>> {
+    async fn read_extent(
+        &self,
+        extent: &Extent,
+        earlier: &Layouts,
+        lane: Lane,
+    ) -> Result<Plaintext> {
         let object = extent.object;
         let list_layouts =
             || self.read_state(|state| Vec::from_iter(state.list_layouts(object).cloned()));
@@ -193,7 +215,7 @@ impl Cluster {
         extent: &Extent,
         layout: &ObjectLayout,
         lane: Lane,
-    ) -> Result<Vec<u8>> {
+    ) -> Result<Plaintext> {
         let Extent { object, range } = extent.clone();
         let counted_bytes = if lane == Lane::Bulk { extent.get_length() } else { 0 };
         let _permit = self.reserve_transfer(counted_bytes as usize).await?;
@@ -207,8 +229,20 @@ impl Cluster {
         let stored = ObjectCipher::get_ciphertext_range(&range, layout.length);
         let bytes =
             read_object(&self.connections, &membership, object, layout, stored, lane).await?;
-        let cipher = ObjectCipher::new(&self.keys, object.0);
-        Ok(run_blocking(bytes.len(), move || cipher.decrypt_range(&range, &bytes)).await??)
+        self.decrypt_extent(extent, bytes).await
+    }
+
+    async fn decrypt_extent(&self, extent: &Extent, ciphertext: Bytes) -> Result<Plaintext> {
+        let Extent { object, range } = extent.clone();
+        let keys = self.keys.get_data_keys();
+        let byte_count = ciphertext.len();
+        let decrypt = move || {
+            keys.try_keys(|keys| {
+                let bytes = ObjectCipher::new(keys, object.0).decrypt_range(&range, &ciphertext)?;
+                Ok(Plaintext { bytes, key_epoch: keys.get_epoch() })
+            })
+        };
+        Ok(run_blocking(byte_count, decrypt).await??)
     }
 
     /// Reads `extent` although some holders return wrong bytes.
@@ -216,7 +250,7 @@ impl Cluster {
         &self,
         extent: &Extent,
         layouts: &[Arc<ObjectLayout>],
-    ) -> Result<Vec<u8>> {
+    ) -> Result<Plaintext> {
         let Extent { object, range } = extent.clone();
         let layout = layouts.last().expect("an object has a layout");
         let _permit = self.reserve_check(layout).await?;
@@ -227,7 +261,6 @@ impl Cluster {
         let bytes = self.recover_object(object, layouts).await?;
         let stored = ObjectCipher::get_ciphertext_range(&range, layout.length);
         let bytes = bytes.slice(stored.start as usize..stored.end as usize);
-        let cipher = ObjectCipher::new(&self.keys, object.0);
-        Ok(run_blocking(bytes.len(), move || cipher.decrypt_range(&range, &bytes)).await??)
+        self.decrypt_extent(extent, bytes).await
     }
 }

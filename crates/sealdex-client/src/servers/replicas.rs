@@ -10,7 +10,7 @@ use sealdex_protocol::message::{Request, ServerError};
 use sealdex_protocol::segment_trailer::{SegmentTrailer, TRAILER_BYTES};
 use sealdex_protocol::storage_message::{FileKey, StorageRequest};
 use sealdex_protocol::{SegmentId, SessionId, Shard};
-use sealdex_scheme::keys::Purpose;
+use sealdex_scheme::keys::{Keys, Purpose};
 use sealdex_storage::{read_file, write_segment};
 use sealdex_transport::{CallError, Lane};
 
@@ -31,7 +31,7 @@ impl Cluster {
     ) -> Result<SegmentLayout> {
         let (hash, mut bytes) = run_blocking(bytes.len(), || (blake3::hash(&bytes), bytes)).await?;
         bytes.reserve_exact(TRAILER_BYTES);
-        bytes.extend(self.encode_trailer(id, hash.into()));
+        bytes.extend(encode_trailer(&self.keys.get_data_keys().current, id, hash.into()));
         let length = bytes.len() as u64;
         let membership = self.get_upload_membership();
         let replicas = write_segment(
@@ -63,10 +63,11 @@ impl Cluster {
                 }
                 result => result?,
             };
-        let expected = SegmentTrailer::from_bytes(&bytes)
-            .map(|trailer| self.encode_trailer(segment.id, trailer.hash));
+        let Some(trailer) = SegmentTrailer::from_bytes(&bytes) else { return Ok(true) };
         // `blake3::Hash` compares in constant time.
-        Ok(expected.is_none_or(|expected| blake3::hash(&expected) != blake3::hash(&bytes)))
+        Ok(self.keys.get_data_keys().iter_keys().all(|keys| {
+            blake3::hash(&encode_trailer(keys, segment.id, trailer.hash)) != blake3::hash(&bytes)
+        }))
     }
 
     /// Makes `member` replace its replica of `segment`, unless that is what a gateway uploaded.
@@ -122,10 +123,10 @@ impl Cluster {
         }
         membership
     }
+}
 
-    fn encode_trailer(&self, segment: SegmentId, hash: Digest) -> Vec<u8> {
-        let key = self.keys.derive_key(Purpose::SegmentTrailer, &segment.0);
-        let tag = blake3::keyed_hash(key.as_bytes(), &hash.0);
-        SegmentTrailer { hash, tag: std::array::from_fn(|index| tag.as_bytes()[index]) }.to_bytes()
-    }
+fn encode_trailer(keys: &Keys, segment: SegmentId, hash: Digest) -> Vec<u8> {
+    let key = keys.derive_key(Purpose::SegmentTrailer, &segment.0);
+    let tag = blake3::keyed_hash(key.as_bytes(), &hash.0);
+    SegmentTrailer { hash, tag: std::array::from_fn(|index| tag.as_bytes()[index]) }.to_bytes()
 }

@@ -59,6 +59,8 @@ pub(crate) struct RunSections {
     pub outdated_record_count: u32,
     /// The sum of [`Record::count_weighted_pairs`].
     pub weighted_pair_count: u64,
+    /// The epoch of the keys of the run's segment.
+    pub key_epoch: u32,
 }
 
 /// The table is followed by a padded vocabulary and a filter of word pairs, which are skipped.
@@ -83,6 +85,11 @@ impl Segment6Sections {
 }
 
 impl RunDescriptor {
+    /// Returns the epoch of the keys of the run's segment.
+    pub fn get_key_epoch(&self) -> u32 {
+        if let RunFormat::Segment7(sections) = self.format { sections.key_epoch } else { 0 }
+    }
+
     /// Returns the sum of [`Record::count_weighted_pairs`], or the pair count if that is unknown.
     pub fn count_weighted_pairs(&self) -> u64 {
         match self.format {
@@ -223,7 +230,8 @@ impl RunView {
 
     async fn read_index(self, cluster: Arc<Cluster>) -> Result<RunIndex> {
         if self.run.has_segment() {
-            return RunIndex::from_segment(&cluster, &self.table_store, &self.run).await;
+            let key_epoch = self.descriptor.get_key_epoch();
+            return RunIndex::from_segment(&cluster, &self.table_store, &self.run, key_epoch).await;
         }
         let records = self.read_records_on(&cluster, Lane::Large).await?;
         let records = records.into_iter().map(|(hashed, _)| hashed.record).collect();

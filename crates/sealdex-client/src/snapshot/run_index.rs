@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt};
 use sealdex_protocol::catalog::{Run, SegmentLayout};
-use sealdex_scheme::keys::Keys;
+use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::Ordinals;
 use sealdex_scheme::resident::{KeywordList, ResidentIndex, encode_resident_index};
 use sealdex_scheme::segment::{SchemeError, SegmentReader, TextIndex};
@@ -34,7 +34,7 @@ pub(crate) enum IndexSource {
 
 impl RunIndex {
     /// Indexes `records`, which are ordered by ordinal.
-    pub fn from_records(keys: &Keys, records: Vec<Record>) -> Self {
+    pub fn from_records(keys: &LookupKeys, records: Vec<Record>) -> Self {
         let mut lists = HashMap::<&[u8], Ordinals>::default();
         for (ordinal, record) in (0..).zip(&records) {
             for keyword in record.get_header().iter_keywords() {
@@ -55,9 +55,11 @@ impl RunIndex {
         cluster: &Arc<Cluster>,
         store: &Arc<TableStore>,
         run: &Run,
+        key_epoch: u32,
     ) -> Result<Self> {
         let segment = &run.segment;
-        let keys = &cluster.keys.derive_run_keys(run.id.0);
+        let keys =
+            &cluster.keys.get_data_keys().get_epoch_keys(key_epoch)?.derive_run_keys(run.id.0);
         let request = SegmentReader::create_summary_request();
         let reader = read_segment(cluster, segment, request, |reply| {
             SegmentReader::open(keys, segment.id.0, reply)

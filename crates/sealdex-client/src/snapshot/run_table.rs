@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use sealdex_protocol::codec;
 use sealdex_scheme::envelope::pad_length;
-use sealdex_scheme::keys::{DocumentHash, Keys};
+use sealdex_scheme::keys::{DocumentHash, LookupKeys};
 use sealdex_text::DocumentDate;
 
 use crate::Result;
@@ -120,7 +120,7 @@ impl RunTable {
     }
 
     /// Returns the ordinal of `hash`, or as the error the first ordinal with a greater hash.
-    pub fn find_ordinal(&self, keys: &Keys, hash: DocumentHash) -> Result<u32, u32> {
+    pub fn find_ordinal(&self, keys: &LookupKeys, hash: DocumentHash) -> Result<u32, u32> {
         let prefixes = self.hash_prefixes.as_chunks().0;
         let prefix = get_hash_prefix(hash);
         let mut ordinal = self.count_prefixes_below(prefix.into());
@@ -164,7 +164,7 @@ mod tests {
 
     #[test]
     fn table_finds_each_document_and_no_other_also_among_equal_hash_prefixes() {
-        let keys = Keys::new(&MasterKey::from_bytes([1; 32]), [0; 16]);
+        let keys = sealdex_scheme::keys::Keys::new(&MasterKey::from_bytes([1; 32]), [0; 16]);
         let ids = (0..300_000).map(|number| format!("{}{number}", "é".repeat(number % 3)));
         let mut hashed_ids =
             Vec::from_iter(ids.map(|id| (keys.hash_document_id(id.as_bytes()), id)));

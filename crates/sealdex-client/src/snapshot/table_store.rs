@@ -102,7 +102,11 @@ async fn read_through_cache(
     key: CacheKey,
     read_from_servers: impl Future<Output = Result<Bytes>>,
 ) -> Result<Bytes> {
-    let read_file = move || (cache.read_file(&cluster.keys, key), cache, cluster);
+    let read_file = move || {
+        let cached =
+            cluster.keys.get_data_keys().iter_keys().find_map(|keys| cache.read_file(keys, key));
+        (cached, cache, cluster)
+    };
     let (cached, cache, cluster) = run_blocking(usize::MAX, read_file).await?;
     if let Some(bytes) = cached {
         return Ok(bytes.into());
@@ -111,7 +115,9 @@ async fn read_through_cache(
     if bytes.len() >= MIN_CACHED_BYTES {
         let plaintext = bytes.clone();
         get_bulk_runtime().spawn_blocking(move || {
-            if let Err(error) = cache.write_file(&cluster.keys, key, &plaintext) {
+            if let Err(error) =
+                cache.write_file(&cluster.keys.get_data_keys().current, key, &plaintext)
+            {
                 tracing::warn!(%error, "cannot cache an index, so a restart reads it again");
             }
         });

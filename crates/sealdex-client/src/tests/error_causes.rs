@@ -15,7 +15,13 @@ async fn setting_of_a_newer_release_is_not_a_wrong_master_key() {
     let name = "newer".to_owned();
     let expected_version = client.get_setting_version(&name);
     let associated = codec::encode(&(&name, expected_version + 1));
-    let ciphertext = encrypt_message(&cluster.keys, Purpose::Setting, &associated, &[200]).into();
+    let ciphertext = encrypt_message(
+        &cluster.keys.get_data_keys().current,
+        Purpose::Setting,
+        &associated,
+        &[200],
+    )
+    .into();
     let value = Envelope { ciphertext, objects: Vec::new() };
     let command = Command::PutSetting { name, expected_version, value };
     cluster.propose_command(command).await.unwrap().unwrap();

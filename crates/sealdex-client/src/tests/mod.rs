@@ -8,6 +8,7 @@ mod early_stopping;
 mod error_causes;
 mod false_files;
 mod imports;
+mod key_rotation;
 mod lost_replies;
 mod lying_log;
 mod lying_replicas;
@@ -32,7 +33,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use sealdex_testkit::InProcessCluster;
 
-use crate::indexer::MergePlan;
+use crate::indexer::{MergePlan, Repacking};
 use crate::*;
 
 fn create_config(servers: &InProcessCluster) -> ClientConfig {
@@ -58,7 +59,10 @@ async fn connect_client(servers: &InProcessCluster) -> Client {
 
 /// Returns a client that does not follow the log, and so syncs only when it reads.
 fn create_passive_client(servers: &InProcessCluster) -> Client {
-    let config = create_config(servers);
+    start_passive_client(create_config(servers))
+}
+
+fn start_passive_client(config: ClientConfig) -> Client {
     let (cluster, shutdown) = cluster::Cluster::start(&config, Default::default()).unwrap();
     let snapshots = snapshot::Snapshots::new(cluster, None);
     Client::assemble(snapshots.into(), config.indexer, shutdown).unwrap()
@@ -143,7 +147,7 @@ async fn read_bytes(client: &Client, document: &StoredDocument) -> Vec<u8> {
 async fn plan_full_merge(client: &Client, depth: u8) -> MergePlan {
     let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
     let inputs = catalog.runs.iter().map(|run| run.run.id).collect();
-    MergePlan { inputs, depth, weight: 0, is_purge: false, is_paced: false }
+    MergePlan { inputs, depth, weight: 0, repacking: Repacking::Sparse, is_paced: false }
 }
 
 async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {

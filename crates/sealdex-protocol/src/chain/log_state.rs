@@ -109,6 +109,12 @@ impl LogState {
         self.checkpoint.as_ref()
     }
 
+    /// Identifies the master key of the commands that follow. There is none before the adoption.
+    pub fn get_key_id(&self) -> Option<Digest> {
+        let rotated = self.get_key_rotation().map(|rotation| rotation.epoch.key_id);
+        rotated.or(self.checkpoint.map(|checkpoint| checkpoint.key_id))
+    }
+
     /// Identifies the adoption from which this state descends.
     pub fn get_adoption(&self) -> Option<Digest> {
         self.checkpoint.and(self.adoption)
@@ -145,7 +151,10 @@ impl LogState {
     pub fn append_proposal(&mut self, hashed: &HashedProposal) -> Result<Vec<FileId>, Rejection> {
         let proposal = hashed.get_proposal();
         let authenticator = proposal.get_authenticator();
-        if authenticator.is_some_and(|authenticator| !self.contains_head(authenticator.seen)) {
+        // An author that had not seen the last rotation has used the previous key.
+        let min_index = self.get_key_rotation().map_or(0, |rotation| rotation.start_index);
+        let is_known = |head: ChainHead| head.index >= min_index && self.contains_head(head);
+        if authenticator.is_some_and(|authenticator| !is_known(authenticator.seen)) {
             return Err(Rejection::UnknownHead);
         }
         if let Some(id) = proposal.fence
@@ -156,7 +165,9 @@ impl LogState {
         let is_adoption = match (&*proposal.command, &self.checkpoint) {
             (Command::Checkpoint(next), None) if next.is_adoption => true,
             (Command::Checkpoint(next), Some(last))
-                if !next.is_adoption && next.key_id == last.key_id && next.index > last.index =>
+                if !next.is_adoption
+                    && Some(next.key_id) == self.get_key_id()
+                    && next.index > last.index =>
             {
                 false
             }

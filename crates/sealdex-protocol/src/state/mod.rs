@@ -3,6 +3,7 @@
 //! Each command is checked completely before it changes anything.
 
 mod format5;
+mod key_rotation;
 mod members;
 mod object_table;
 mod objects;
@@ -15,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use format5::Format5State;
+pub use key_rotation::{KeyEpoch, KeyRotation};
 pub use object_table::ObjectTable;
 use serde::{Deserialize, Serialize};
 
@@ -115,6 +117,7 @@ impl ClusterState {
     pub fn is_outdated(&self, proposal: &Proposal) -> bool {
         let required = proposal.required_setting.as_ref();
         required.is_some_and(|required| required.version < self.get_current_version(required))
+            || self.has_outdated_envelope(&proposal.command)
             || match &*proposal.command {
                 Command::Update(update) => {
                     update.read_index.is_some_and(|index| index < self.min_read_index)
@@ -143,6 +146,9 @@ impl ClusterState {
     /// Applies `command` at `self.index + 1` and returns the files that left the catalog.
     /// A rejected command changes nothing and takes no index.
     pub fn apply(&mut self, command: &Command) -> Result<Vec<FileId>, Rejection> {
+        if self.has_outdated_envelope(command) {
+            return Err(Rejection::Conflict);
+        }
         let index = self.index + 1;
         let mut removed = Vec::new();
         match command {
@@ -163,6 +169,8 @@ impl ClusterState {
             Command::PutLargeSetting { name, expected_version, value, uploads } => {
                 self.put_setting(name, *expected_version, value, uploads, &mut removed)?
             }
+            Command::RotateKey(epoch) => self.rotate_key(index, epoch)?,
+            Command::FinishKeyRotation(number) => self.finish_key_rotation(*number)?,
             Command::RequestPurge => self.purge_index = index,
             Command::Checkpoint(_) => self.is_adopted = true,
             Command::VerifyLayout(verification) => {
@@ -190,6 +198,7 @@ impl ClusterState {
         uploads: &[Upload],
         removed: &mut Vec<FileId>,
     ) -> Result<(), Rejection> {
+        Self::check_setting_name(name)?;
         if self.get_setting_version(name) != expected_version {
             return Err(Rejection::Conflict);
         }

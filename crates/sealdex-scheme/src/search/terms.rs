@@ -2,7 +2,7 @@
 
 use smallvec::{SmallVec, smallvec};
 
-use crate::keys::{Keys, KeywordDigest};
+use crate::keys::{KeywordDigest, LookupKeys};
 use crate::ordinals::{OrdinalSet, OrdinalUnion};
 use crate::resident::{FieldCoverage, FieldName, LabelField, ResidentIndex, get_field_name};
 
@@ -25,7 +25,7 @@ pub struct Terms {
 
 impl Terms {
     /// Returns the terms that consist of `keyword`.
-    pub fn from_keyword(keys: &Keys, keyword: &[u8]) -> Self {
+    pub fn from_keyword(keys: &LookupKeys, keyword: &[u8]) -> Self {
         Self {
             digests: smallvec![keys.digest_keyword(keyword)],
             field: get_field_name(keyword).map(FieldName::from_slice),

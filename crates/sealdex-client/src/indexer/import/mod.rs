@@ -92,7 +92,10 @@ impl Client {
             _client: self.clone(),
             indexer: self.0.indexer.clone(),
             fence,
-            spool: Some(Spool::new(cluster.keys.clone(), spool_directory.clone())),
+            spool: Some(Spool::new(
+                cluster.keys.get_data_keys().current.clone(),
+                spool_directory.clone(),
+            )),
             spool_directory,
             pending: EncodedDocuments::default(),
             hasher: blake3::Hasher::new(),
@@ -216,7 +219,10 @@ impl Importer {
             if !self.has_earlier_chunk {
                 self.fence.register_import().await?;
             }
-            let empty = Spool::new(self.indexer.cluster.keys.clone(), self.spool_directory.clone());
+            let empty = Spool::new(
+                self.indexer.cluster.keys.get_data_keys().current.clone(),
+                self.spool_directory.clone(),
+            );
             let chunk = Chunk {
                 indexer: self.indexer.clone(),
                 fence: self.fence.clone(),

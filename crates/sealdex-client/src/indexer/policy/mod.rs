@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 
 use sealdex_protocol::{RunId, Shard};
 
+use super::contents::Repacking;
+
 /// The largest mean weight of a leaf, which bounds the memory of a segment build.
 const MAX_LEAF_WEIGHT: u64 = 64_000_000;
 /// Data is spread over more leaves only while each keeps this weight.
@@ -44,8 +46,7 @@ pub(crate) struct MergePlan {
     /// The depth of the output runs.
     pub depth: u8,
     pub weight: u64,
-    /// Whether the outputs must not share content objects with deleted documents.
-    pub is_purge: bool,
+    pub repacking: Repacking,
     /// Whether it is a large merge or split that is barely due, and so can wait its turn.
     pub is_paced: bool,
 }
@@ -152,7 +153,7 @@ pub(crate) fn plan_merges(runs: &[RunSummary], server_count: usize) -> Vec<Merge
             plans.push(MergePlan {
                 depth,
                 weight,
-                is_purge,
+                repacking: if is_purge { Repacking::Purge } else { Repacking::Sparse },
                 is_paced: is_routine && !is_purge && weight >= MIN_PACED_WEIGHT,
                 inputs: inputs.iter().map(|run| run.id).collect(),
             });

@@ -7,8 +7,9 @@ use sealdex_protocol::message::Changes;
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{ServerAddress, ServerId};
-use sealdex_scheme::keys::{Keys, MasterKey};
+use sealdex_scheme::keys::MasterKey;
 
+use crate::keyring::Keyring;
 use crate::log::log_key::LogKey;
 
 /// An index into [`Chains::points`]. The true chain comes first, in order, from its adoption.
@@ -23,6 +24,7 @@ pub struct Point {
 }
 
 pub struct Chains {
+    pub keys: Keyring,
     pub key: LogKey,
     founded: LogState,
     pub points: Vec<Point>,
@@ -36,13 +38,16 @@ pub fn create_address(number: u16) -> ServerAddress {
 impl Chains {
     /// Builds the true chain of `commands` on three founders. Gateway 0 is the author.
     pub fn new(commands: Vec<Command>) -> Self {
-        let key = LogKey::new(&Keys::new(&MasterKey::from_bytes([1; 32]), [0; 16]), 0);
+        let keys =
+            Keyring::new(&MasterKey::from_bytes([1; 32]), sealdex_protocol::ClusterId([0; 16]), 0);
+        let key = keys.installed[0].log_key.clone();
         let founded = LogState::from(ClusterState::new(&[1, 2, 3].map(create_address)));
         let adoption = key.create_checkpoint(&founded);
         let mut state = founded.clone();
         state.append_proposal(&HashedProposal::new(adoption.clone())).unwrap();
         let root = Point { parent: 0, proposals: vec![adoption], head: state.get_head(), state };
-        let mut chains = Self { key, founded, points: vec![root], true_count: commands.len() + 1 };
+        let mut chains =
+            Self { keys, key, founded, points: vec![root], true_count: commands.len() + 1 };
         for (parent, command) in commands.into_iter().enumerate() {
             chains.add_point(
                 parent,

@@ -86,7 +86,7 @@ impl Gateway {
                 chains.get_changes(end, after_index.filter(|_| kind != SyncKind::LeaderState));
             let reply = SyncReply { leader, voter_sets: Arc::new(vec![voters]), changes };
             let Ok(mut sync) =
-                VerifiedSync::verify_reply(&chains.key, sender.number, after_index, reply)
+                VerifiedSync::verify_reply(&chains.keys, sender.number, after_index, reply)
             else {
                 return false;
             };

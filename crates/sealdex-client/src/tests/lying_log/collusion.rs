@@ -116,7 +116,9 @@ async fn check_long_fork(command_count: usize) {
     let mut base = log.replay_unverified().unwrap();
     let filler = HashedProposal::new(Proposal::new(Command::RequestPurge, 0));
     (0..command_count).for_each(|_| _ = base.append_proposal(&filler).unwrap());
-    let proposals = vec![LogKey::new(&writer.0.cluster.keys, 0).create_checkpoint(&base)];
+    let proposals = vec![
+        LogKey::new(&writer.0.cluster.keys.installed[0].base_keys, 0).create_checkpoint(&base),
+    ];
     let fork_index = base.index;
     let fork = Arc::new(CheckpointedLog { base, proposals });
     start_collusion(&servers, move |reply| {
@@ -177,7 +179,9 @@ async fn check_second_adoption(keeps_last_checkpoint: bool) {
     }
 
     // This equals the checkpoint that the servers have just received, except for its author and ID.
-    let proposals = vec![LogKey::new(&writer.0.cluster.keys, 0).create_checkpoint(&log.base)];
+    let proposals = vec![
+        LogKey::new(&writer.0.cluster.keys.installed[0].base_keys, 0).create_checkpoint(&log.base),
+    ];
     show_log(Box::new(CheckpointedLog { proposals, ..*log }));
     try_search(&writer).await;
     let run_count = writer.0.cluster.read_state(|state| state.catalog.runs.len());
@@ -205,7 +209,8 @@ async fn initial_state_does_not_erase_the_head_of_a_restarted_gateway() {
     head_file.update_head(|head| head.seen = seen);
     head_file.flush().await;
     let base = ClusterState::new(&servers.seeds()).into();
-    let checkpoint = LogKey::new(&writer.0.cluster.keys, 0).create_checkpoint(&base);
+    let checkpoint =
+        LogKey::new(&writer.0.cluster.keys.installed[0].base_keys, 0).create_checkpoint(&base);
     let proposals = vec![Proposal::new(Command::RequestPurge, 0), checkpoint];
     let log = Box::new(CheckpointedLog { base, proposals });
     drop(writer);

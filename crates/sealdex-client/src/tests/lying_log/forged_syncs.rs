@@ -1,15 +1,16 @@
 //! Randomly edited replies to a sync, each with a consistent chain that all servers confirm.
 
 use rand::prelude::*;
+use sealdex_protocol::ClusterId;
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::SessionId;
 use sealdex_protocol::catalog::Envelope;
 use sealdex_protocol::chain::LogState;
 use sealdex_protocol::command::{Publication, Update};
 use sealdex_protocol::message::Witness;
-use sealdex_scheme::keys::Keys;
 
 use super::*;
+use crate::keyring::Keyring;
 use crate::log::log_key::LogKey;
 use crate::log::verified_sync::VerifiedSync;
 
@@ -92,7 +93,8 @@ fn forge_reply(honest: &SyncReply, history: &[Proposal], random: &mut StdRng) ->
 }
 
 fn check_forged_replies(reply_count: usize) {
-    let key = LogKey::new(&Keys::new(&MasterKey::from_bytes([1; 32]), [1; 16]), 1);
+    let keys = Keyring::new(&MasterKey::from_bytes([1; 32]), ClusterId([1; 16]), 1);
+    let key = keys.installed[0].log_key.clone();
     let (states, history) = create_log(&key);
     let expected =
         Vec::from_iter(states[CHECKPOINT_INDEX..].iter().map(|state| encode_contents(state)));
@@ -115,7 +117,7 @@ fn check_forged_replies(reply_count: usize) {
     });
     let mut changed_count = 0;
     for (after_index, reply) in replies.take(reply_count) {
-        let Ok(mut sync) = VerifiedSync::verify_reply(&key, 0, after_index, reply.clone()) else {
+        let Ok(mut sync) = VerifiedSync::verify_reply(&keys, 0, after_index, reply.clone()) else {
             continue;
         };
         let mut state =
@@ -142,7 +144,8 @@ fn million_forged_replies_leave_the_contents_of_a_prefix_of_the_log() {
 
 #[test]
 fn second_adoption_shares_no_command_with_the_true_chain() {
-    let key = LogKey::new(&Keys::new(&MasterKey::from_bytes([1; 32]), [1; 16]), 1);
+    let keys = Keyring::new(&MasterKey::from_bytes([1; 32]), ClusterId([1; 16]), 1);
+    let key = keys.installed[0].log_key.clone();
     let (mut states, history) = create_log(&key);
     // It has the same head as the true first state.
     let mut cluster = ClusterState::clone(&states[0]);
@@ -154,7 +157,7 @@ fn second_adoption_shares_no_command_with_the_true_chain() {
     let changes = Changes::State(Box::new(CheckpointedLog { base: base.clone(), proposals }));
     let mut reply = SyncReply { leader: Witness::default(), voter_sets: Arc::default(), changes };
     edit_proposals(&mut reply, |_| ());
-    assert!(VerifiedSync::verify_reply(&key, 0, None, reply).is_err());
+    assert!(VerifiedSync::verify_reply(&keys, 0, None, reply).is_err());
 
     let early = key.authenticate_proposal(&history[1].clone().into(), base.get_head());
     base.append_proposal(&HashedProposal::new(second.clone())).unwrap();

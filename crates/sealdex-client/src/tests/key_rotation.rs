@@ -1,0 +1,306 @@
+//! A rotation of the master key keeps all data, and leaves none of it under the previous key.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use sealdex_protocol::chain::{CheckpointedLog, HashedProposal, LogState};
+use sealdex_protocol::command::{Command, Rejection, Task};
+use sealdex_protocol::limits::OBJECT_BYTES;
+use sealdex_protocol::message::{Changes, Request, Response, SyncReply};
+use sealdex_protocol::proposal::Proposal;
+use sealdex_scheme::keys::Purpose;
+use sealdex_testkit::Interceptor;
+use sealdex_transport::Lane;
+
+use super::*;
+use crate::attempt::proposal::Maintenance;
+use crate::log::verified_sync::{Refusal, VerifiedSync, Violation};
+use crate::settings::encrypt_setting;
+
+/// Connects with the key of the first of `numbers`, and the second as the next one.
+async fn connect_with_keys(servers: &InProcessCluster, numbers: &[u8]) -> Result<Client> {
+    let keys = numbers.iter().map(|&number| MasterKey::from_bytes([number; 32]));
+    let master_key = keys.reduce(MasterKey::with_next).unwrap();
+    Client::connect(ClientConfig { master_key, ..create_config(servers) }).await
+}
+
+async fn start_with_both_keys(server_count: usize) -> (InProcessCluster, Client) {
+    let servers = InProcessCluster::start(server_count).await;
+    let client = connect_with_keys(&servers, &[1, 2]).await.unwrap();
+    (servers, client)
+}
+
+async fn finish_rotation(client: &Client) {
+    let mut outdated = None;
+    wait_until(async || {
+        client.0.indexer.advance_rotation(&mut outdated).await.unwrap();
+        !client.get_key_status().is_rotating
+    })
+    .await;
+}
+
+fn create_text(id: &str, length: usize) -> Document {
+    let body = Body::Text(format!("force majeure {id} {}", " ".repeat(length)));
+    Document { body, ..create_document(id, "text") }
+}
+
+/// Checks that each text has the content that [`create_text`] gave it.
+async fn check_texts(client: &Client, texts: &[(&str, usize)]) {
+    for &(id, length) in texts {
+        let stored = client.get_document(id).await.unwrap().unwrap();
+        let Body::Text(expected) = create_text(id, length).body else { unreachable!() };
+        assert!(read_bytes(client, &stored).await == expected.as_bytes(), "{id}");
+    }
+    let query = Some(sealdex_text::query::parse_query("force w/2 majeure").unwrap());
+    let ids = collect_matches(client, SearchRequest { query, ..SearchRequest::default() }).await;
+    assert_eq!(ids, texts.iter().map(|&(id, _)| id.to_owned()).collect());
+}
+
+fn assert_wrong_key<T>(result: Result<T>) {
+    let error = result.err();
+    assert!(matches!(error, Some(Error::WrongMasterKey)), "{error:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_kind_of_data_survives_two_rotations_and_needs_only_the_last_key() {
+    let (servers, mut client) = start_with_both_keys(3).await;
+    // A merge keeps a full object, unless it is under the previous key.
+    let large_texts = (0..5).map(|number| create_text(&format!("large{number}"), OBJECT_BYTES / 4));
+    import_documents(&client, create_corpus(600).into_iter().chain(large_texts).collect()).await;
+    client.delete_document("d0").await.unwrap();
+    client.seal().await.unwrap();
+    client.put_document(create_text("unsealed", 200_000)).await.unwrap();
+    client.put_setting("name", 0, b"value").await.unwrap();
+    let fingerprints = Vec::from_iter((0..10_000_u128).map(u128::to_be_bytes));
+    let attempt = client.begin_attempt(None, None);
+    client.update_added_files(7, SetChange::Insert, &fingerprints, &attempt).await.unwrap();
+    let delete_once = async |client: &Client| {
+        let attempt = client.begin_attempt(Some("delete"), None);
+        let operations = vec![Operation::Delete("d1".into())];
+        client.apply_attempt(operations, &attempt, &Restriction::default()).await.unwrap();
+    };
+    delete_once(&client).await;
+    client.put_document(create_document("d1", "all")).await.unwrap();
+    let mut request = SearchRequest { limit: Some(500), ..create_search("all") };
+    request.cursor = client.search(request.clone()).await.unwrap().cursor().map(str::to_owned);
+
+    let large_ids = Vec::from_iter((0..5).map(|number| format!("large{number}")));
+    let mut texts = Vec::from_iter(large_ids.iter().map(|id| (id.as_str(), OBJECT_BYTES / 4)));
+    texts.push(("unsealed", 200_000));
+    for number in [2, 3] {
+        client.start_key_rotation().await.unwrap();
+        client.start_key_rotation().await.unwrap();
+        check_texts(&client, &texts).await;
+        finish_rotation(&client).await;
+        assert_eq!(client.get_key_status().epoch, u32::from(number) - 1);
+        assert_wrong_key(connect_with_keys(&servers, &[number - 1]).await);
+
+        client = connect_with_keys(&servers, &[number, number + 1]).await.unwrap();
+        check_texts(&client, &texts).await;
+        delete_once(&client).await;
+        assert_eq!(search_ids(&client, "all").await.len(), 599);
+        let mut page = client.search(request.clone()).await.unwrap();
+        assert_eq!(page.collect_ids().await.unwrap().len(), 99);
+        assert_eq!(client.get_setting("name").unwrap().unwrap().value, b"value");
+        assert!(client.get_added_files(7).await.unwrap().into_iter().eq(fingerprints.clone()));
+        assert!(client.verify().await.unwrap().problems.is_empty());
+    }
+    let client = connect_with_keys(&servers, &[3, 1]).await.unwrap();
+    let error = client.start_key_rotation().await.unwrap_err();
+    assert!(error.to_string().contains("earlier rotation"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_without_both_keys_fails_and_neither_deposes_the_leader_nor_removes_commands() {
+    let (servers, client) = start_with_both_keys(3).await;
+    let running = connect_with_keys(&servers, &[1]).await.unwrap();
+    client.put_document(create_document("before", "case")).await.unwrap();
+    assert_eq!(search_ids(&running, "case").await, ["before"]);
+    let has_deposed = Arc::new(AtomicBool::new(false));
+    for index in 0..3 {
+        let has_deposed = has_deposed.clone();
+        let interceptor: Interceptor = Arc::new(move |request| {
+            has_deposed.fetch_or(matches!(request, Request::DeposeLeader(_)), Relaxed);
+            Box::new(|_| {})
+        });
+        servers.set_interceptor(index, Some(interceptor));
+    }
+    client.start_key_rotation().await.unwrap();
+    client.put_document(create_document("after", "case")).await.unwrap();
+    // Servers send commands first, and a whole state once they have dropped those.
+    for _ in 0..2 {
+        assert_wrong_key(running.synchronize().await);
+        assert!(running.delete_document("before").await.is_err());
+        for numbers in [&[1][..], &[2], &[1, 3]] {
+            assert_wrong_key(connect_with_keys(&servers, numbers).await);
+        }
+        client.0.indexer.purge_servers().await.unwrap();
+    }
+    assert!(!has_deposed.load(Relaxed));
+    assert!((1..=3).all(|number| running.0.cluster.get_failed_checks(number).is_none()));
+    assert_eq!(search_ids(&client, "case").await, ["after", "before"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_waits_for_files_that_are_written_under_the_previous_key() {
+    let (servers, client) = start_with_both_keys(1).await;
+    client.put_document(create_text("sealed", 1000)).await.unwrap();
+    let seal = client.0.indexer.prepare_seal().await.unwrap();
+    client.start_key_rotation().await.unwrap();
+    let mut outdated = None;
+    client.0.indexer.advance_rotation(&mut outdated).await.unwrap();
+    assert!(outdated.is_none() && client.get_key_status().is_rotating);
+    // The run's descriptor is under the current key, but its segment and objects are not.
+    client.0.indexer.publish_if_claimed(seal).await.unwrap();
+    let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
+    assert_eq!(client.get_key_status().remaining_run_count, 0);
+    let run = &catalog.runs[0];
+    let session = client.0.cluster.open_session(Task::Rebuild(run.run.id)).await.unwrap();
+    client.0.indexer.replace_segment(&session, run).await.unwrap();
+    drop(session);
+    check_texts(&client, &[("sealed", 1000)]).await;
+    finish_rotation(&client).await;
+    check_texts(&connect_with_keys(&servers, &[2]).await.unwrap(), &[("sealed", 1000)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn update_of_a_client_that_has_missed_the_rotation_is_encrypted_again() {
+    let (servers, client) = start_with_both_keys(1).await;
+    let master_key = MasterKey::from_bytes([1; 32]).with_next(MasterKey::from_bytes([2; 32]));
+    let passive = start_passive_client(ClientConfig { master_key, ..create_config(&servers) });
+    passive.put_document(create_document("first", "case")).await.unwrap();
+    let value = encrypt_setting(&client.0.cluster, "late", 1, b"value");
+    client.start_key_rotation().await.unwrap();
+    finish_rotation(&client).await;
+    assert_eq!(passive.get_key_status().epoch, 0);
+    passive.put_document(create_document("second", "case")).await.unwrap();
+
+    let command = Command::PutSetting { name: "late".into(), expected_version: 0, value };
+    assert_eq!(client.0.cluster.propose_command(command).await.unwrap(), Err(Rejection::Conflict));
+    let client = connect_with_keys(&servers, &[2]).await.unwrap();
+    assert_eq!(search_ids(&client, "case").await, ["first", "second"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_does_not_finish_while_an_envelope_or_a_scan_needs_the_previous_key() {
+    let (_servers, client) = start_with_both_keys(1).await;
+    client.put_document(create_text("text", 200_000)).await.unwrap();
+    client.seal().await.unwrap();
+    client.start_key_rotation().await.unwrap();
+    let cluster = &client.0.cluster;
+    wait_until(async || cluster.read_state(|state| state.sessions.is_empty())).await;
+    let finish = cluster.propose_command(Maintenance::FinishKeyRotation(1));
+    assert_eq!(finish.await.unwrap(), Err(Rejection::Conflict));
+    let scan = cluster.open_session(Task::Scan).await.unwrap();
+    let mut outdated = None;
+    for _ in 0..3 {
+        client.0.indexer.advance_rotation(&mut outdated).await.unwrap();
+    }
+    let status = client.get_key_status();
+    assert!(status.is_rotating && status.remaining_run_count == 0, "{status:?}");
+    drop(scan);
+    finish_rotation(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn previous_key_authenticates_neither_a_command_nor_a_state_after_the_switch() {
+    let (servers, client) = start_with_both_keys(1).await;
+    let cluster = &client.0.cluster;
+    let mut old_state = cluster.log.replica.read().clone();
+    client.start_key_rotation().await.unwrap();
+    let state = cluster.log.replica.read().clone();
+    let previous_key = &cluster.keys.installed[0].log_key;
+    let request = Request::Sync { after_index: Some(state.index) };
+    let address = &servers.seeds()[0];
+    let call =
+        cluster.connections.call(address, Lane::Interactive, &request, Duration::from_secs(60));
+    let Ok(Response::Synced(honest)) = call.await else { panic!("expected a sync") };
+    let create_command = |state: &LogState| {
+        let proposal = Proposal::new(Command::RequestPurge, state.index).into();
+        previous_key.authenticate_proposal(&proposal, state.get_head())
+    };
+    let verify_changes = |changes, last: &Proposal, before_last: &LogState| {
+        let mut reply = SyncReply { changes, ..honest.clone() };
+        reply.leader.head = HashedProposal::new(last.clone()).extend_chain(before_last.get_head());
+        VerifiedSync::verify_reply(&cluster.keys, address.number, Some(state.index), reply).unwrap()
+    };
+
+    let command = create_command(&state);
+    let proposals = vec![command.clone()];
+    let changes = Changes::Commands { previous: state.get_head().digest, proposals };
+    let result = verify_changes(changes, &command, &state).apply_commands(&mut state.clone());
+    assert!(matches!(result, Err(Violation::Forged { .. })), "{result:?}");
+
+    // A longer chain without the rotation, to which the true rotation is then appended.
+    let epoch = state.get_key_rotation().unwrap().epoch;
+    let rotation = Proposal::new(Command::RotateKey(epoch), old_state.index).into();
+    let rotation = previous_key.authenticate_proposal(&rotation, old_state.get_head());
+    while old_state.index <= state.index {
+        old_state.append_proposal(&HashedProposal::new(create_command(&old_state))).unwrap();
+    }
+    let base = old_state.clone();
+    let checkpoint = previous_key.create_checkpoint(&base);
+    old_state.append_proposal(&HashedProposal::new(checkpoint.clone())).unwrap();
+    let log = CheckpointedLog { base, proposals: vec![checkpoint, rotation.clone()] };
+    let sync = &mut verify_changes(Changes::State(Box::new(log)), &rotation, &old_state);
+    let result = sync.apply_to_replica(&state.clone().into(), Default::default, |_| {});
+    assert!(matches!(result, Err(Refusal::Diverged)), "{result:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_of_an_earlier_release_keeps_its_idempotency_key() {
+    let (_servers, client) = start_cluster(1).await;
+    let cluster = &client.0.cluster;
+    let key = cluster.keys.installed[0].base_keys.derive_key(Purpose::RequestId, b"earlier");
+    let id = sealdex_protocol::ids::RequestId(*key.as_bytes().first_chunk().unwrap());
+    let proposal = Proposal::with_request_id(Command::RequestPurge, 0, id, 0);
+    cluster.submit_proposal(proposal.into()).await.unwrap().unwrap();
+    let attempt = client.begin_attempt(Some("earlier"), None);
+    let operations = vec![Operation::Delete("a".into())];
+    let result = client.apply_attempt(operations, &attempt, &Restriction::default()).await;
+    assert!(matches!(result, Err(Error::IdempotencyKeyReused)), "{result:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_indexers_rotate_while_documents_are_put_relabeled_and_searched() {
+    let servers = InProcessCluster::start(3).await;
+    let mut config = create_config(&servers);
+    config.master_key = config.master_key.with_next(MasterKey::from_bytes([2; 32]));
+    config.indexer.enabled = true;
+    let writer = Client::connect(config.clone()).await.unwrap();
+    let reader = Client::connect(config).await.unwrap();
+    let ids = Vec::from_iter((0..20).map(|number| format!("t{number}")));
+    import_documents(&writer, ids.iter().map(|id| create_text(id, 50_000)).collect()).await;
+    let is_finished = AtomicBool::new(false);
+    let rotate = async {
+        reader.start_key_rotation().await.unwrap();
+        wait_until(async || !reader.get_key_status().is_rotating).await;
+        is_finished.store(true, Relaxed);
+    };
+    let write = async {
+        for (step, id) in ids.iter().cycle().enumerate().take_while(|_| !is_finished.load(Relaxed))
+        {
+            let label = format!("step:{step}");
+            if step % 4 == 0 {
+                let document =
+                    Document { keywords: vec![label.clone()], ..create_text(id, 50_000) };
+                writer.put_document(document).await.unwrap();
+            } else {
+                let change = LabelChange::new(std::slice::from_ref(&label), &[]).unwrap();
+                let attempt = &writer.begin_attempt(None, None);
+                let restriction = &Restriction::default();
+                writer
+                    .change_labels(id, change, Condition::default(), attempt, restriction)
+                    .await
+                    .unwrap();
+            }
+            assert_eq!(search_ids(&reader, &label).await, [id.as_str()]);
+        }
+    };
+    tokio::join!(rotate, write);
+    let texts = Vec::from_iter(ids.iter().map(|id| (id.as_str(), 50_000)));
+    check_texts(&connect_with_keys(&servers, &[2]).await.unwrap(), &texts).await;
+    for client in [writer, reader] {
+        assert!((1..=3).all(|number| client.0.cluster.get_failed_checks(number).is_none()));
+    }
+}
