@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::RwLock;
 use sealdex_protocol::ClusterId;
 use sealdex_protocol::chain::{Digest, HashedProposal, LogState};
-use sealdex_protocol::state::{KeyEpoch, KeyRotation};
+use sealdex_protocol::command::KeyEpoch;
+use sealdex_protocol::state::KeyRotation;
 use sealdex_scheme::envelope::{AuthenticationError, get_message_version};
 use sealdex_scheme::keys::{Keys, LookupKeys, MasterKey};
 

@@ -10,7 +10,6 @@ use crate::chain::{ChainHead, Digest};
 use crate::ids::Role;
 pub use crate::membership::MembershipCommand;
 use crate::membership::MembershipError;
-use crate::state::KeyEpoch;
 use crate::{ObjectId, RunId, SegmentId, ServerId, SessionId};
 
 /// One atomic change to the [`ClusterState`](crate::state::ClusterState).
@@ -79,6 +78,21 @@ pub struct Checkpoint {
     pub key_id: Digest,
     /// Whether the state had no checkpoint, so that the gateway could not verify it.
     pub is_adoption: bool,
+}
+
+/// A master key that replaces another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyEpoch {
+    /// The number of rotations so far, with this one.
+    pub number: u32,
+    /// Identifies the key.
+    pub key_id: Digest,
+    /// Those of all earlier epochs, in order.
+    pub earlier_key_ids: Vec<Digest>,
+    /// The first byte of this epoch's envelopes.
+    pub envelope_version: u8,
+    /// The keys that outlast a rotation, encrypted under this one.
+    pub lookup_keys: Bytes,
 }
 
 impl Command {

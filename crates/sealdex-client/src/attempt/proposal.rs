@@ -7,10 +7,10 @@ use bytes::Bytes;
 use sealdex_protocol::catalog::{Envelope, SegmentLayout};
 use sealdex_protocol::chain::ChainHead;
 use sealdex_protocol::command::{
-    Checkpoint, Command, LayoutVerification, MembershipCommand, Publication, Task, Upload,
+    Checkpoint, Command, KeyEpoch, LayoutVerification, MembershipCommand, Publication, Task, Upload,
 };
 use sealdex_protocol::proposal::Proposal;
-use sealdex_protocol::state::{ClusterState, KeyEpoch};
+use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::{KeyFingerprint, SegmentId, SessionId};
 
 use crate::{Error, Result};

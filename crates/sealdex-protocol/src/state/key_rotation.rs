@@ -2,32 +2,15 @@
 //!
 //! The record is a reserved setting, so that a state without one keeps its encoding and its hash.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, StoredSetting};
 use crate::catalog::Envelope;
-use crate::chain::Digest;
 use crate::codec;
-use crate::command::{Command, Rejection, Task};
+use crate::command::{Command, KeyEpoch, Rejection, Task};
 
 /// Holds an encoded [`KeyRotation`], which is not encrypted.
 const ROTATION_SETTING: &str = "/key-rotation";
-
-/// A master key that replaces another.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KeyEpoch {
-    /// The number of rotations so far, with this one.
-    pub number: u32,
-    /// Identifies the key.
-    pub key_id: Digest,
-    /// Those of all earlier epochs, in order.
-    pub earlier_key_ids: Vec<Digest>,
-    /// The first byte of this epoch's envelopes.
-    pub envelope_version: u8,
-    /// The keys that outlast a rotation, encrypted under this one.
-    pub lookup_keys: Bytes,
-}
 
 /// The last rotation of the master key.
 #[derive(Clone, Debug, Serialize, Deserialize)]

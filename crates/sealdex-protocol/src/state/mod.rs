@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use format5::Format5State;
-pub use key_rotation::{KeyEpoch, KeyRotation};
+pub use key_rotation::KeyRotation;
 pub use object_table::ObjectTable;
 use serde::{Deserialize, Serialize};
 
