@@ -368,3 +368,44 @@ No wrong answer was found, and no code was changed.
 | Low | An API key's secret follows from its stored salt, the hash of its creator's secret or identity, and the `Idempotency-Key`. With the master key and a backup, a guessable header gives a live secret; before, only a hash was stored | Documented |
 | Low | The hash of an import's first document stays in an encrypted setting for 256 imports, also after a purge. An import that gives way shows that it repeats another | Documented |
 | None | A rebuild uploads one replica above 2,000,000 pairs, which halves one step of the padded count. If that server lies, it can spoil the copies, which costs availability only | Unchanged |
+
+## Tenth model review: key rotation and the copies of a word's positions
+
+This model review compared `docs/security.md` and `docs/internals/` with `a3d30b5..37d1f33`. Its author wrote none of that code, and changed none.
+It did not cover the rotation's HTTP routes, key files and backups, which were not written yet. It ran two temporary tests and one simulation, and read the rest.
+
+### What held
+
+- Epoch 0 has the derivations of the released commits. Only cursors and request IDs moved: an earlier cursor is refused, and an earlier request ID is still looked up.
+- Every AES-GCM key includes the epoch and a random scope, so no nonce repeats. The lookup keys encrypt nothing.
+- No interleaving was found that finishes with a referenced file under the old key. Objects enter only through open sessions, the probe waits for the earlier ones,
+  and a server can make an object count as old but not as new. A segment's epoch is in its authenticated descriptor.
+- With a majority of honest servers, a client without the new key stops before `RotateKey`, and removes no command.
+- The copies have their own kinds of name and their own entries. Their padding, entry keys and padding parts use distinct inputs of a segment's key, so forward privacy holds.
+- The recovery experiment gives both releases the same estimators and weights.
+
+### Findings
+
+| Severity | Finding | Evidence | Outcome |
+|---|---|---|---|
+| High | The key of sign-in tokens is a setting, so a rotation keeps it. The old master key and an old backup forge an admin's token, which reads all later data | Read in `verify_token` | Documented and reported: replace it after the switch |
+| Medium | `find_missing_deposit` recognizes only the next epoch. From the second rotation on, a gateway that lost its disk and is shown an empty cluster would order deletions | A client at index 0 found the deposit of epochs 0 and 1 missing, but not that of epoch 2 | Reported: recognize every later epoch |
+| Medium | Sizes across segments link copies far more often than `word-list-copies.md` calculated for full segments of one corpus. The experiment shuffles passages among segments, which is the best case | The simulation below | Documented |
+| Medium | A client that has not seen the switch sends its update under the old key first, also after the rotation has finished | An interceptor decrypted such an update with the old key | Documented |
+| Medium | Every earlier key, not only the first, decrypts the lookup keys. Every update carries a fingerprint of its operations, so that key finds later deletes of known IDs by trial | Read | Documented |
+| Low | `check_keys` checks the end of a reply, although `apply_commands` may stop earlier. A lying majority can so leave a replica in an epoch whose keys are missing, and `follow_state` then keeps wrong ones | Read | Reported: check the keys after each applied rotation command |
+| Low | One server that refuses the purge prevents the finish. A server that is down keeps old files beyond it | Read in `purge_servers` | Documented |
+| Low | Many segments average out half of a copy's padding, which leaves a factor of 1.4. The commonest words and the stems of prefixes link copies too | Read | Documented |
+
+### Linking copies by size
+
+The simulation divides the 1,863 opinions (8.2 million tokens) among segments, and gives the words of ranks 33 to 1,032 two copies each. It estimates Rice-coded sizes, pads them as the builder does,
+and rounds them to blocks. Each first copy is matched to the nearest of the 1,000 second copies. It assumes that servers can tell which reads in different segments belong to one copy. One seed:
+
+| Segments | Opinions at random | In order of date |
+|--:|--:|--:|
+| 16 | 14% linked | 37% |
+| 64 | 63% | 72% |
+
+These segments are small, and full ones of one corpus vary less. `word-list-copies.md` shows that linking half of the words restores the recovery of one list.
+No estimator that links copies was run on real transcripts.
