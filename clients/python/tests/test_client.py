@@ -115,3 +115,9 @@ def test_directory_rules(client: Client) -> None:
     assert client.list_directory_rules() == [{"id": rule_id, **expected}]
     client.remove_directory_rule(rule_id)
     assert client.list_directory_rules() == []
+
+
+def test_key_rotation_needs_a_next_key(client: Client) -> None:
+    with pytest.raises(SealdexError, match="invalid_input"):
+        client.start_key_rotation()
+    assert client.get_status()["master_key"]["epoch"] == 0

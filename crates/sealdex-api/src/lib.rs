@@ -13,6 +13,7 @@ mod drives;
 mod encode;
 mod error;
 mod import;
+mod key_status;
 mod parse;
 mod search;
 mod transfer;
@@ -24,6 +25,7 @@ pub use drives::*;
 pub use encode::ReplyEncoder;
 pub use error::*;
 pub use import::*;
+pub use key_status::KeyStatusResponse;
 pub use parse::ReplyParser;
 pub use search::{ReplySummary, SearchBody, SearchResponse, SortKey};
 pub use transfer::{

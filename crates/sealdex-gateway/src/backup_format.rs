@@ -35,6 +35,11 @@ const BACKUP_ID_BYTES: usize = 16;
 /// A frame is closed once its entries have this size, just below a padded length.
 pub(crate) const FRAME_BYTES: usize = 252 << 10;
 
+const RESTORE_KEY_ERROR: &str = "the backup has another master key, or its header is damaged. If \
+    it precedes a key rotation, install its key as next-master.key and restart the gateway";
+pub(crate) const BASE_KEY_ERROR: &str = "the earlier backup has another master key than the one \
+    in use, or its header is damaged; take a full backup";
+
 /// See [`sealdex_client::StoredDocument::compute_version_hash`].
 pub(crate) type VersionHash = [u8; 16];
 
@@ -179,7 +184,9 @@ enum Section {
 
 /// Reads one backup, or several that are concatenated.
 pub(crate) struct BackupReader {
-    master_key: MasterKey,
+    /// The keys that the backup may have. The first frame selects one.
+    master_keys: Vec<MasterKey>,
+    wrong_key_message: &'static str,
     input: Input,
     frames: FrameSequence,
     section: Section,
@@ -187,12 +194,13 @@ pub(crate) struct BackupReader {
 }
 
 impl BackupReader {
+    /// Opens a backup that has any of `master_keys`.
     pub async fn open(
-        master_key: &MasterKey,
+        master_keys: Vec<MasterKey>,
         body: Body,
         account: &MemoryAccount,
     ) -> Result<Self, ApiError> {
-        let reader = Self::open_base(master_key, body, account).await?;
+        let reader = Self::open_input(master_keys, RESTORE_KEY_ERROR, body, account).await?;
         if reader.section != Section::Documents {
             return Err(build_error("the file is only the manifest of a backup"));
         }
@@ -205,19 +213,28 @@ impl BackupReader {
         body: Body,
         account: &MemoryAccount,
     ) -> Result<Self, ApiError> {
+        Self::open_input(vec![master_key.clone()], BASE_KEY_ERROR, body, account).await
+    }
+
+    async fn open_input(
+        master_keys: Vec<MasterKey>,
+        wrong_key_message: &'static str,
+        body: Body,
+        account: &MemoryAccount,
+    ) -> Result<Self, ApiError> {
         let reservation = account.try_reserve(0)?;
         let mut input = Input { body, buffer: BytesMut::new(), offset: 0, reservation };
-        let (frames, section) = input.read_header(master_key).await?;
+        let (frames, section) = input.read_header(&master_keys[0]).await?;
         let max_entry_bytes = account.get_max_bytes() / 3;
         let mut reader =
-            Self { master_key: master_key.clone(), input, frames, section, max_entry_bytes };
+            Self { master_keys, wrong_key_message, input, frames, section, max_entry_bytes };
         reader.read_entries().await?;
         Ok(reader)
     }
 
     /// Returns the random ID of the current file.
-    pub fn get_backup_id(&self) -> &[u8] {
-        &self.frames.header[MAGIC.len() + 1..]
+    pub fn get_backup_id(&self) -> [u8; BACKUP_ID_BYTES] {
+        *self.frames.header.last_chunk().expect("the header ends with the ID")
     }
 
     /// Returns the memory that is reserved for the entries of the last frame.
@@ -229,7 +246,7 @@ impl BackupReader {
     pub async fn open_next_file(&mut self) -> Result<bool, ApiError> {
         let has_next_file = self.input.fill_buffer(1).await?;
         if has_next_file {
-            (self.frames, self.section) = self.input.read_header(&self.master_key).await?;
+            (self.frames, self.section) = self.input.read_header(&self.master_keys[0]).await?;
         }
         Ok(has_next_file)
     }
@@ -255,11 +272,20 @@ impl BackupReader {
         let length = u32::from_le_bytes(self.input.read_array().await?) as usize;
         let frame = self.input.read_exact(length).await?;
         let associated = self.frames.build_associated_data();
-        let plaintext = decrypt_message(&self.frames.keys, Purpose::Backup, &associated, &frame)
-            .map_err(|_| match self.frames.frame_index {
-                0 => build_error("the backup has another master key, or its header is damaged"),
-                _ => damage("the frame fails authentication"),
-            })?;
+        let plaintext = loop {
+            match decrypt_message(&self.frames.keys, Purpose::Backup, &associated, &frame) {
+                Ok(plaintext) => break plaintext,
+                Err(_) if self.master_keys.len() > 1 => {
+                    self.master_keys.remove(0);
+                    self.frames.keys = Keys::new(&self.master_keys[0], self.get_backup_id());
+                }
+                Err(_) if self.frames.frame_index == 0 => {
+                    return Err(build_error(self.wrong_key_message));
+                }
+                Err(_) => return Err(damage("the frame fails authentication")),
+            }
+        };
+        self.master_keys.truncate(1);
         self.frames.frame_index += 1;
         drop(frame);
         // Any stored document must be restorable, so the estimate yields to a small budget.
@@ -390,7 +416,8 @@ mod tests {
     async fn read_file(master_key: &MasterKey, file: Vec<u8>) -> Result<Vec<Entry>, ErrorCode> {
         let read_all = async {
             let account = sealdex_client::MemoryBudget::new(1 << 30).get_account("user");
-            let mut reader = BackupReader::open(master_key, file.into(), &account).await?;
+            let mut reader =
+                BackupReader::open(vec![master_key.clone()], file.into(), &account).await?;
             let mut entries = Vec::new();
             while let Some(frame_entries) = reader.read_entries().await? {
                 entries.extend(frame_entries);

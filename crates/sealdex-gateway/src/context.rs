@@ -8,7 +8,6 @@ use std::sync::Arc;
 use axum::extract::Request;
 use bytes::Bytes;
 use sealdex_client::{Attempt, Client, Importer, SearchRequest};
-use sealdex_scheme::keys::MasterKey;
 use sealdex_text::ExtractOptions;
 use sealdex_text::query::Query;
 use sealdex_transport::priority::get_core_count;
@@ -34,8 +33,6 @@ pub(crate) struct GatewayState {
     pub audit_log: Arc<AuditLog>,
     pub metrics: Metrics,
     pub health_barrier: SharedBarrier,
-    /// Encrypts backups, which must not depend on the cluster ID.
-    pub master_key: MasterKey,
     pub spool_directory: PathBuf,
     pub extract_options: ExtractOptions,
 }
@@ -58,7 +55,6 @@ impl GatewayState {
             health_barrier: SharedBarrier::default(),
             audit_log: AuditLog::start(audit_directory),
             metrics: Metrics::new(),
-            master_key: config.client.master_key.clone(),
             spool_directory,
             extract_options: config.extract_options.clone(),
         })

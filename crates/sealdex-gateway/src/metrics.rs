@@ -38,7 +38,12 @@ impl Metrics {
     }
 
     /// Encodes all metrics. `status` is `None` if the cluster is unavailable.
-    pub fn encode_text(&self, status: Option<&ClusterStatus>, server_search_count: u64) -> String {
+    pub fn encode_text(
+        &self,
+        status: Option<&ClusterStatus>,
+        server_search_count: u64,
+        is_rotating: bool,
+    ) -> String {
         let mut registry = Registry::with_prefix("sealdex");
         let (help, durations) = ("Time until the response head", self.request_durations.clone());
         registry.register_with_unit("request_duration", help, Unit::Seconds, durations);
@@ -51,6 +56,7 @@ impl Metrics {
         );
         let has_leader = status.is_some_and(|status| status.leader.is_some());
         register_gauges(&mut registry, "has_leader", &has_leader.into());
+        register_gauges(&mut registry, "master_key_rotating", &is_rotating.into());
         if let Some(status) = status {
             let reachable_count = status.servers.iter().filter(|server| server.reachable).count();
             register_gauges(&mut registry, "server_count", &status.servers.len().into());

@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tempfile::{NamedTempFile, PersistError};
 use zeroize::Zeroizing;
 
 const FORMAT_VERSION: u32 = 1;
@@ -42,22 +43,39 @@ pub fn read_text_file(path: &Path) -> Result<String> {
 
 /// Writes the fields of `content` and a `version` field with [`write_private_file`].
 pub fn write_json_file(path: &Path, content: &impl Serialize) -> Result<()> {
+    write_private_file(path, &encode_json_file(content)?)
+}
+
+/// Like [`write_json_file`], but fails if `path` exists.
+pub fn create_json_file(path: &Path, content: &impl Serialize) -> Result<()> {
+    persist_file(path, &encode_json_file(content)?, |file| file.persist_noclobber(path))
+}
+
+fn encode_json_file(content: &impl Serialize) -> Result<Zeroizing<Vec<u8>>> {
     let file = VersionedFile { version: FORMAT_VERSION, content };
     let mut bytes = Zeroizing::new(serde_json::to_vec_pretty(&file)?);
     bytes.push(b'\n');
-    write_private_file(path, &bytes)
+    Ok(bytes)
 }
 
 /// Replaces `path` atomically and durably with a file of mode 0600.
 pub fn write_private_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    persist_file(path, bytes, |file| file.persist(path))
+}
+
+fn persist_file(
+    path: &Path,
+    bytes: &[u8],
+    rename_file: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
+) -> Result<()> {
     // The parent of a bare file name is the empty path, which cannot be opened.
     let directory =
         &Path::new(".").join(path.parent().context("the path has no parent directory")?);
     let write_file = || {
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        let mut file = NamedTempFile::new_in(directory)?;
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
+        rename_file(file)?;
         File::open(directory)?.sync_all()
     };
     write_file().with_context(|| format!("cannot write {}", path.display()))

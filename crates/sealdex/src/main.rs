@@ -14,6 +14,7 @@ mod node;
 mod services;
 
 use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -25,7 +26,7 @@ use sealdex_process::{Allocator, ServiceArguments, run_main};
 use sealdex_server::bundle::run_server_from_bundle;
 use sealdex_transport::priority::ThreadPriority;
 
-use crate::deployment::commands::{run_bundle, run_init, run_protect_key};
+use crate::deployment::commands::{run_bundle, run_create_key, run_init, run_protect_key};
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
@@ -44,12 +45,20 @@ enum Command {
     Init(deployment::commands::InitArguments),
     /// Create the bundle of an additional server or gateway
     Bundle(deployment::commands::BundleArguments),
+    /// Create a master key file for `rotate-key`
+    CreateKey(deployment::commands::CreateKeyArguments),
     /// Encrypt existing master key files under a passphrase or through a KMS
     ProtectKey(deployment::commands::ProtectKeyArguments),
     /// Run a server, which stores and searches encrypted data without the master key
     Server(ServiceArguments),
     /// Run a gateway, which holds the master key and serves the HTTP API
-    Gateway(ServiceArguments),
+    Gateway {
+        #[command(flatten)]
+        service: ServiceArguments,
+        /// Read the key files from this directory instead of the bundle
+        #[arg(long, hide = true)]
+        key_dir: Option<PathBuf>,
+    },
     /// Add a server to a running cluster, or remove one
     #[command(subcommand)]
     Node(node::NodeCommand),
@@ -69,9 +78,8 @@ fn main() -> ExitCode {
         Command::Server(arguments) => {
             arguments.run_service(MAX_SERVER_THREADS, run_server_from_bundle)
         }
-        Command::Gateway(arguments) => {
-            arguments.run_service(MAX_GATEWAY_THREADS, services::run_gateway)
-        }
+        Command::Gateway { service, key_dir } => service
+            .run_service(MAX_GATEWAY_THREADS, |service| services::run_gateway(service, key_dir)),
         // Starting worker threads would take a client command longer than its request.
         Command::Client(command) => run_main(None, None, None, client::run_client_command(command)),
         Command::Bench { connection, arguments } => {
@@ -84,6 +92,7 @@ fn main() -> ExitCode {
         Command::Local(arguments) => run_management(local::run_local(arguments)),
         Command::Init(arguments) => run_management(async { run_init(arguments) }),
         Command::Bundle(arguments) => run_management(async { run_bundle(arguments) }),
+        Command::CreateKey(arguments) => run_management(async { run_create_key(arguments) }),
         Command::ProtectKey(arguments) => run_management(async { run_protect_key(arguments) }),
         Command::Node(command) => run_management(node::run_node_command(command)),
         Command::Completions { shell } => run_management(async { print_completions(shell) }),
@@ -102,7 +111,8 @@ async fn run_bench(
         let client::ConnectionSettings { urls, api_key, ca_file } = connection.resolve()?;
         Ok(sealdex_bench::GatewaySettings { urls, api_key, ca_file })
     };
-    sealdex_bench::run_bench(arguments, resolve_settings, services::read_client_config).await
+    let read_config = |bundle: &Path| services::read_client_config(bundle, bundle);
+    sealdex_bench::run_bench(arguments, resolve_settings, read_config).await
 }
 
 fn print_completions(shell: clap_complete::Shell) -> Result<()> {

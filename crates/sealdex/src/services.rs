@@ -1,22 +1,26 @@
 //! `sealdex gateway`: one gateway from its bundle.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use sealdex_client::ClientConfig;
-use sealdex_gateway::{GatewayConfig, HttpsConfig};
+use sealdex_gateway::{GatewayConfig, GatewayError, HttpsConfig};
 use sealdex_process::ServiceArguments;
 use sealdex_process::files::{read_json_file, read_text_file};
 use sealdex_protocol::ClusterId;
 use sealdex_text::ExtractOptions;
 
 use crate::deployment::bundle::{self, GatewaySettings};
-use crate::deployment::{KeyFile, read_api_key};
+use crate::deployment::{KeySet, WRONG_KEY_HINT, read_api_key};
 
-pub async fn run_gateway(arguments: ServiceArguments) -> Result<()> {
+pub async fn run_gateway(
+    arguments: ServiceArguments,
+    key_directory: Option<PathBuf>,
+) -> Result<()> {
     let bundle = &arguments.bundle;
     let settings: GatewaySettings = read_json_file(&bundle.join(bundle::GATEWAY_SETTINGS_FILE))?;
-    let client = read_client_config(bundle)?;
+    let key_directory = key_directory.as_ref().unwrap_or(bundle);
+    let client = read_client_config(bundle, key_directory)?;
     let shutdown = arguments.watch_for_shutdown()?;
     let config = GatewayConfig {
         client,
@@ -30,14 +34,21 @@ pub async fn run_gateway(arguments: ServiceArguments) -> Result<()> {
             ..ExtractOptions::default()
         },
     };
-    Ok(sealdex_gateway::run_gateway(config, shutdown).await?)
+    match sealdex_gateway::run_gateway(config, shutdown).await {
+        // One line, because `sealdex local` shows the last line of the log.
+        Err(GatewayError::Client(error @ sealdex_client::Error::WrongMasterKey)) => {
+            bail!("{error}. In {}, {WRONG_KEY_HINT}", key_directory.display())
+        }
+        result => Ok(result?),
+    }
 }
 
-/// Reads the connection settings and the master key in a gateway's `bundle`.
-pub fn read_client_config(bundle: &Path) -> Result<ClientConfig> {
+/// Reads the connection settings in a gateway's `bundle`, and the keys in `key_directory`.
+pub fn read_client_config(bundle: &Path, key_directory: &Path) -> Result<ClientConfig> {
     let GatewaySettings { cluster_id, seeds, tls, indexer, memory_budget_bytes, .. } =
         read_json_file(&bundle.join(bundle::GATEWAY_SETTINGS_FILE))?;
-    let master_key = KeyFile::read(&bundle.join(bundle::MASTER_KEY_FILE))?.unlock_key()?;
+    let keys = KeySet::read(key_directory)?;
+    let master_key = keys.decrypt_keys(keys.request_passphrase()?.as_ref())?;
     Ok(ClientConfig {
         cluster_id: ClusterId(cluster_id),
         seeds,

@@ -254,6 +254,10 @@ class Client:
         """Return the state of the cluster and of each server."""
         return dict(self._transport.send_request("GET", "/v1/status").json())
 
+    def start_key_rotation(self) -> dict[str, Any]:
+        """Switch the cluster to the next master key, and return `master_key` of the status."""
+        return dict(self._transport.send_request("POST", "/v1/key-rotation").json())
+
 
 def list_keywords(keywords: Iterable[str]) -> list[str]:
     # A string satisfies Iterable[str], but would be split into characters.

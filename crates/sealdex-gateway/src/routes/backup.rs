@@ -3,9 +3,12 @@
 use axum::extract::Request;
 use futures::TryStreamExt;
 use sealdex_client::{BodyKind, StoredDocument};
+use sealdex_scheme::keys::MasterKey;
 
 use crate::access::{DirectoryStore, list_snapshot_entries};
-use crate::backup_format::{BackupReader, BackupWriter, Entry, EntryKind, FRAME_BYTES};
+use crate::backup_format::{
+    BASE_KEY_ERROR, BackupReader, BackupWriter, Entry, EntryKind, FRAME_BYTES, build_error,
+};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
@@ -20,7 +23,7 @@ const VERSIONS_PER_ENTRY: usize = 128;
     (status = 200, description = "The backup file", content_type = "application/octet-stream")))]
 pub(crate) async fn create_backup(context: &mut RequestContext, _: Request) -> HandlerResult {
     let base_versions = VersionSet::new(context.get_permit().get_memory_account())?;
-    stream_backup(context, 0, base_versions).await
+    stream_backup(context, 0, base_versions, None).await
 }
 
 /// Get a backup without the documents that are unchanged since an earlier one
@@ -33,8 +36,8 @@ pub(crate) async fn create_incremental_backup(
     request: Request,
 ) -> HandlerResult {
     let account = context.get_permit().get_memory_account().clone();
-    let master_key = &context.state.master_key;
-    let mut reader = BackupReader::open_base(master_key, request.into_body(), &account).await?;
+    let base_key = context.state.client.list_master_keys().swap_remove(0);
+    let mut reader = BackupReader::open_base(&base_key, request.into_body(), &account).await?;
     let mut base_versions = VersionSet::new(&account)?;
     let mut base_generation = None;
     while let Some(entries) = reader.read_entries().await? {
@@ -51,13 +54,15 @@ pub(crate) async fn create_incremental_backup(
         let message = "the earlier backup has format 1, without a manifest; take a full backup";
         ApiError::new(ErrorCode::InvalidBackup, message)
     })?;
-    stream_backup(context, base_generation + 1, base_versions.into_sorted().await?).await
+    let base_versions = base_versions.into_sorted().await?;
+    stream_backup(context, base_generation + 1, base_versions, Some(base_key)).await
 }
 
 async fn stream_backup(
     context: &mut RequestContext,
     generation: u32,
     mut base_versions: VersionSet,
+    base_key: Option<MasterKey>,
 ) -> HandlerResult {
     let state = context.state.clone();
     let mut manifest = VersionSet::new(context.get_permit().get_memory_account())?;
@@ -66,8 +71,13 @@ async fn stream_backup(
     };
     let (mut scan, settings) =
         DocumentScan::start(state.client.clone(), is_changed, context.get_permit()).await?;
+    // The key is read after the snapshot, so that a replaced key encrypts no later document.
+    let master_key = state.client.list_master_keys().swap_remove(0);
+    if base_key.is_some_and(|base_key| base_key.as_bytes() != master_key.as_bytes()) {
+        return Err(build_error(BASE_KEY_ERROR));
+    }
     let produce = async move |mut writer: BodyWriter| {
-        let mut backup = BackupWriter::start(&state.master_key, &mut writer.buffer);
+        let mut backup = BackupWriter::start(&master_key, &mut writer.buffer);
         backup.write_entry(&Entry::Generation(generation), &mut writer.buffer);
         let mut tombstones = settings.list_tombstones()?;
         if state.access.directory.is_upgraded()? {

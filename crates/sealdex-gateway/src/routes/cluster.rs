@@ -4,6 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
+use sealdex_api::KeyStatusResponse;
+use sealdex_client::{Client, ClusterStatus, KeyStatus};
+use serde::Serialize;
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -15,6 +18,19 @@ use crate::response::{respond_with_body, respond_with_json};
 
 /// Monitoring must get its answer even while requests wait for the cluster.
 const MONITORING_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Serialize)]
+struct StatusResponse {
+    #[serde(flatten)]
+    cluster: ClusterStatus,
+    master_key: KeyStatusResponse,
+}
+
+fn get_key_status(client: &Client) -> KeyStatusResponse {
+    let KeyStatus { epoch, key_id, next_key_id, is_rotating, remaining_run_count } =
+        client.get_key_status();
+    KeyStatusResponse { epoch, key_id, next_key_id, rotating: is_rotating, remaining_run_count }
+}
 
 /// Check that this gateway reaches a majority of the servers
 #[utoipa::path(get, path = "/health", security(()),
@@ -34,7 +50,9 @@ pub(crate) async fn get_health(State(state): State<Arc<GatewayState>>) -> Handle
     responses((status = 200, description = "The cluster status", body = Object)))]
 pub(crate) async fn get_status(context: &mut RequestContext, _: Request) -> HandlerResult {
     context.caller.check_unrestricted("/v1/status")?;
-    Ok(respond_with_json(&context.state.client.get_status().await?))
+    let client = &context.state.client;
+    let cluster = client.get_status().await?;
+    Ok(respond_with_json(&StatusResponse { cluster, master_key: get_key_status(client) }))
 }
 
 /// Get Prometheus metrics
@@ -46,6 +64,7 @@ pub(crate) async fn get_metrics(context: &mut RequestContext, _: Request) -> Han
     let text = context.state.metrics.encode_text(
         status.ok().and_then(Result::ok).as_ref(),
         context.state.client.count_server_searches(),
+        context.state.client.get_key_status().is_rotating,
     );
     Ok(respond_with_body(METRICS_MEDIA_TYPE, text))
 }
@@ -56,6 +75,16 @@ pub(crate) async fn get_metrics(context: &mut RequestContext, _: Request) -> Han
 pub(crate) async fn compact_cluster(context: &mut RequestContext, _: Request) -> HandlerResult {
     context.state.client.compact().await?;
     Ok(respond_with_json(&json!({})))
+}
+
+/// Switch the cluster to the key in `next-master.key`, and encrypt its data again in the background
+#[utoipa::path(post, path = "/v1/key-rotation", responses(
+    (status = 200, description = "The cluster uses the next key", body = KeyStatusResponse)))]
+pub(crate) async fn start_key_rotation(context: &mut RequestContext, _: Request) -> HandlerResult {
+    context.state.client.start_key_rotation().await?;
+    let status = get_key_status(&context.state.client);
+    context.set_audit_target(&status);
+    Ok(respond_with_json(&status))
 }
 
 /// Check every object and segment

@@ -53,7 +53,7 @@ struct Restore {
     encodings: VecDeque<(EncodingTask, MemoryReservation)>,
 }
 
-/// Add the documents, holds and access rules of a backup that has this cluster's master key
+/// Add the documents, holds and access rules of a backup that has one of this gateway's master keys
 #[utoipa::path(post, path = "/v1/restore", params(("Idempotency-Key" = Option<String>, Header)),
     request_body(description = "The backup file. An incremental one is followed by its bases",
         content(("application/octet-stream"))),
@@ -64,7 +64,8 @@ pub(crate) async fn restore_backup(
 ) -> HandlerResult {
     let state = context.state.clone();
     let account = context.get_permit().get_memory_account().clone();
-    let reader = BackupReader::open(&state.master_key, request.into_body(), &account).await?;
+    let reader =
+        BackupReader::open(state.client.list_master_keys(), request.into_body(), &account).await?;
     // A user who runs the command again sends a new key.
     context.attempt.iter_mut().for_each(Attempt::enable_repeat_detection);
     context.get_attempt().synchronize().await?;
@@ -72,7 +73,10 @@ pub(crate) async fn restore_backup(
     let label_state = state.clone();
     importer.keep_labels(move || list_protected_labels(&label_state));
     let mut restore = Restore {
-        settings: RestoredSettings::new(state.clone(), importer.begin_step(reader.get_backup_id())),
+        settings: RestoredSettings::new(
+            state.clone(),
+            importer.begin_step(&reader.get_backup_id()),
+        ),
         user: context.get_user_share(),
         reader,
         importer,

@@ -27,6 +27,7 @@ const UNCHANGING_OPERATIONS: &[&str] = &[
     "get_text",
     "search_documents",
     "search_many",
+    "start_key_rotation",
     "verify_cluster",
 ];
 /// With the documents and the servers, these are the state that a late attempt must not change.

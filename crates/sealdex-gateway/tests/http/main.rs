@@ -11,6 +11,7 @@ mod fencing;
 mod harness;
 mod holds;
 mod invalid_input;
+mod key_rotation;
 mod labels;
 mod large_replies;
 mod log_integrity;

@@ -57,7 +57,7 @@ fn create_id_token(issuer: &str, nonce: &str) -> String {
     let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let claims = json!({
         "iss": issuer, "aud": "c", "sub": "1", "iat": now, "exp": now + 600, "nonce": nonce,
-        "email": "ann", "email_verified": true, "groups": [],
+        "email": "ann", "email_verified": true, "groups": ["staff"],
     });
     let parts = [json!({"alg": "HS256"}), claims];
     let message = parts.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part.to_string())).join(".");

@@ -3,6 +3,8 @@
 use reqwest::{Response, StatusCode};
 use sealdex_api::{ErrorCode, ErrorResponse};
 
+use crate::deployment::WRONG_KEY_HINT;
+
 #[derive(Debug, thiserror::Error)]
 pub enum RequestError {
     /// The gateway replied with an error.
@@ -83,7 +85,8 @@ impl RequestError {
             ErrorCode::InvalidInput | ErrorCode::TooLarge => {
                 "correct the input and run the command again"
             }
-            ErrorCode::InvalidBackup | ErrorCode::WrongMasterKey => {
+            ErrorCode::WrongMasterKey => WRONG_KEY_HINT,
+            ErrorCode::InvalidBackup => {
                 "use a complete backup and the master key that the data was written with"
             }
             ErrorCode::Overloaded => {

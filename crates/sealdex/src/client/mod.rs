@@ -14,6 +14,7 @@ mod import;
 mod import_batch;
 mod import_partition;
 mod import_spool;
+mod key_rotation;
 mod label_table;
 mod labels;
 mod output;
@@ -52,9 +53,11 @@ pub enum ClientCommand {
     Verify(status::ReportArguments),
     /// Merge segments and remove deleted documents from the servers' files
     Compact(ConnectionArguments),
+    /// Switch the cluster to the gateways' next-master.key, and wait until its data is encrypted again
+    RotateKey(ConnectionArguments),
     /// Write an encrypted backup of one snapshot
     Backup(transfer::BackupArguments),
-    /// Load a backup into a cluster that has the same master key
+    /// Load a backup into a cluster whose gateway has the backup's master key
     Restore(transfer::RestoreArguments),
     /// Write every document, decrypted, in the import format, or a query's matches as files
     Export(transfer::ExportArguments),
@@ -80,6 +83,7 @@ pub async fn run_client_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Status(arguments) => status::print_status(arguments).await,
         ClientCommand::Verify(arguments) => status::verify_cluster(arguments).await,
         ClientCommand::Compact(connection) => status::compact_cluster(connection).await,
+        ClientCommand::RotateKey(connection) => key_rotation::rotate_key(connection).await,
         ClientCommand::Backup(arguments) => transfer::create_backup(arguments).await,
         ClientCommand::Restore(arguments) => transfer::restore_backup(arguments).await,
         ClientCommand::Export(arguments) => transfer::export_documents(arguments).await,

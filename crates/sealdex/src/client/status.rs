@@ -6,6 +6,7 @@ use reqwest::Method;
 use serde_json::Value;
 
 use super::ConnectionArguments;
+use super::key_rotation::format_key_status;
 use super::output::{
     format_count, format_table, format_value, print_json, start_spinner, write_output,
 };
@@ -96,6 +97,9 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
     .into_iter()
     .map(|(label, values)| [label.to_owned(), values.join(", ")])
     .collect::<Vec<_>>();
+    if let Ok(key_status) = serde_json::from_value(status["master_key"].clone()) {
+        rows.push(["Master key".to_owned(), format_key_status(&key_status)]);
+    }
     if let Some(outdated) = status.get("outdated_document_count").filter(|&value| value != 0) {
         let text = match outdated {
             Value::Null => "outdated documents cannot be counted until searches work".to_owned(),

@@ -13,6 +13,8 @@ use super::Address;
 pub const GATEWAY_SETTINGS_FILE: &str = "gateway.json";
 /// Holds the [`KeyFile`](super::KeyFile). It is never in a server's bundle.
 pub const MASTER_KEY_FILE: &str = "master.key";
+/// Holds a second [`KeyFile`](super::KeyFile): that of a rotation, or of an old backup.
+pub const NEXT_MASTER_KEY_FILE: &str = "next-master.key";
 /// Holds the built-in admin API key. It is never in a server's bundle.
 pub const API_KEY_FILE: &str = "api.key";
 /// A gateway serves HTTPS if its bundle has this certificate chain.

@@ -1,16 +1,17 @@
-//! `sealdex init` and `sealdex bundle`.
+//! `sealdex init`, `bundle`, `create-key` and `protect-key`.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
+use sealdex_process::files::create_json_file;
 use sealdex_protocol::zone::Zone;
 use sealdex_scheme::keys::MasterKey;
 
-use super::bundle::{API_KEY_FILE, MASTER_KEY_FILE};
+use super::bundle::{API_KEY_FILE, MASTER_KEY_FILE, NEXT_MASTER_KEY_FILE};
 use super::key_file::request_new_passphrase;
 use super::kms::WrappedKey;
-use super::{Address, CA_FILE, Deployment, KeyFile, get_server_bundle};
+use super::{Address, CA_FILE, Deployment, KeyFile, KeySet, get_server_bundle};
 
 #[derive(clap::Args)]
 pub struct InitArguments {
@@ -71,6 +72,40 @@ impl ProtectionArguments {
 }
 
 #[derive(clap::Args)]
+pub struct CreateKeyArguments {
+    /// The file to create, such as DEPLOYMENT/next-master.key
+    file: PathBuf,
+    #[command(flatten)]
+    protection: ProtectionArguments,
+}
+
+pub fn run_create_key(CreateKeyArguments { file, protection }: CreateKeyArguments) -> Result<()> {
+    ensure!(
+        !file.exists(),
+        "{} already exists, and a cluster may need its key\n\
+         hint: finish the earlier rotation, including the rename, or choose another file",
+        file.display()
+    );
+    create_json_file(&file, &protection.protect_key(&MasterKey::generate())?)?;
+    let current = KeyFile::read(&file.with_file_name(MASTER_KEY_FILE));
+    if !protection.is_requested() && current.is_ok_and(|key| !matches!(key, KeyFile::None { .. })) {
+        eprintln!(
+            "warning: unlike {MASTER_KEY_FILE}, this key is not encrypted; see `protect-key`"
+        );
+    }
+    println!(
+        "Created {}. To rotate to this key:\n\n\
+         1. Store it offline, and keep the old key there too.\n\
+         2. Copy it as {NEXT_MASTER_KEY_FILE} to the deployment directory and to each gateway's\n   \
+            bundle, and restart the gateways one at a time. With `sealdex local`, copy it to\n   \
+            the cluster's directory and restart that command.\n\
+         3. Run `sealdex rotate-key`.",
+        file.display()
+    );
+    Ok(())
+}
+
+#[derive(clap::Args)]
 pub struct ProtectKeyArguments {
     /// The copies of master.key to replace
     #[arg(required = true)]
@@ -109,8 +144,8 @@ impl KeyArguments {
         );
         if let Some(path) = &self.master_key {
             ensure!(
-                KeyFile::read(path)?.unlock_key()?.as_bytes() == existing.unlock_key()?.as_bytes(),
-                "this cluster was created with another master key than {}",
+                KeyFile::read(path)?.has_same_key(existing)?,
+                "this cluster has another master key than {}",
                 path.display()
             );
         }
@@ -171,7 +206,18 @@ pub fn run_bundle(BundleArguments { kind, directory, address }: BundleArguments)
             println!("{}", get_server_bundle(&directory, number).display());
             eprintln!("Start this server, then run: sealdex node add {number} {address}");
         }
-        ProcessKind::Gateway => println!("{}", deployment.add_gateway(&address)?.display()),
+        ProcessKind::Gateway => {
+            let keys = KeySet::read(&directory)?;
+            keys.check_copies()?;
+            println!("{}", deployment.add_gateway(&address)?.display());
+            if keys.next.is_some() {
+                eprintln!(
+                    "warning: the bundle has two master keys. Once their rotation has finished, \
+                     rename {NEXT_MASTER_KEY_FILE} to {MASTER_KEY_FILE} in it and in {}",
+                    directory.display()
+                );
+            }
+        }
     }
     Ok(())
 }

@@ -23,8 +23,8 @@ const NONCE: [u8; NONCE_LEN] = [0; NONCE_LEN];
 
 pub type Passphrase = Zeroizing<String>;
 
-/// The contents of `master.key`.
-#[derive(Serialize, Deserialize, ZeroizeOnDrop)]
+/// The contents of `master.key` or `next-master.key`.
+#[derive(PartialEq, Serialize, Deserialize, ZeroizeOnDrop)]
 #[serde(tag = "protection", rename_all = "snake_case")]
 pub enum KeyFile {
     None {
@@ -41,7 +41,7 @@ pub enum KeyFile {
 }
 
 /// The inputs of Argon2id other than the passphrase.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct KeyDerivation {
     memory_kib: u32,
     iterations: u32,
@@ -83,6 +83,10 @@ impl KeyFile {
 
     pub fn is_protected(&self) -> bool {
         matches!(self, Self::Passphrase { .. })
+    }
+
+    pub fn has_same_key(&self, other: &Self) -> Result<bool> {
+        Ok(self == other || self.unlock_key()?.as_bytes() == other.unlock_key()?.as_bytes())
     }
 
     /// Returns the master key, after requesting the passphrase if this file needs one.

@@ -8,7 +8,7 @@ use sealdex_scheme::keys::MasterKey;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct WrappedKey {
     ciphertext: String,
     unwrap_command: String,

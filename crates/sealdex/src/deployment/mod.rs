@@ -4,6 +4,7 @@
 pub mod bundle;
 pub mod commands;
 pub mod key_file;
+mod key_set;
 mod kms;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use self::bundle::{API_KEY_FILE, GatewaySettings, MASTER_KEY_FILE, ServerSettings};
 pub use self::key_file::KeyFile;
+pub use self::key_set::{KeySet, WRONG_KEY_HINT};
 
 /// The certificate that HTTPS clients trust through `SEALDEX_CA_FILE`.
 const CA_FILE: &str = "ca.pem";
@@ -145,9 +147,9 @@ impl Deployment {
     pub fn add_gateway(&mut self, address: &Address) -> Result<PathBuf> {
         let Inventory { cluster_id, servers, gateways, authority, .. } = &self.inventory;
         let bundle = get_gateway_bundle(&self.directory, gateways.len() + 1);
-        let key_file = KeyFile::read(&self.directory.join(MASTER_KEY_FILE))?;
+        let keys = KeySet::read(&self.directory)?;
         create_private_directory(&bundle)?;
-        key_file.write(&bundle.join(MASTER_KEY_FILE))?;
+        keys.write(&bundle)?;
         write_private_file(&bundle.join(API_KEY_FILE), self.read_latest_api_key()?.as_bytes())?;
         if !address.is_loopback() {
             let hosts = [address.host.as_str(), "localhost", "127.0.0.1"].map(String::from);

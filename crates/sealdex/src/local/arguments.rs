@@ -7,9 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use sealdex_transport::ReservedPort;
 
-use crate::deployment::bundle::MASTER_KEY_FILE;
 use crate::deployment::commands::{KeyArguments, divide_into_zones};
-use crate::deployment::{Address, Deployment, Inventory, KeyFile};
+use crate::deployment::{Address, Deployment, Inventory, KeySet};
 
 /// The port of the first gateway.
 pub const DEFAULT_PORT: u16 = 7700;
@@ -85,7 +84,7 @@ impl ClusterArguments {
 
     fn reopen_deployment(&self, directory: &Path) -> Result<Deployment> {
         let deployment = Deployment::open(directory)?;
-        self.key.check_existing_key(&KeyFile::read(&directory.join(MASTER_KEY_FILE))?)?;
+        self.key.check_existing_key(&KeySet::read(directory)?.master)?;
         let server_count = deployment.inventory.servers.len();
         if let Some(requested) = self.servers.filter(|&count| usize::from(count) != server_count) {
             eprintln!(

@@ -27,6 +27,8 @@ pub struct ChildOptions<'a> {
     pub address: Address,
     pub threads: NonZeroUsize,
     pub supervisor_lock: &'a Path,
+    /// A gateway reads the key files there, since the copies in its bundle may be stale.
+    pub key_directory: Option<&'a Path>,
     pub passphrase: Option<&'a Passphrase>,
 }
 
@@ -59,6 +61,9 @@ impl Child {
             ("--supervisor-lock", options.supervisor_lock.into()),
         ] {
             command.extend([option.into(), value]);
+        }
+        if let Some(directory) = options.key_directory {
+            command.extend(["--key-dir".into(), directory.into()]);
         }
 
         let mut builder = Command::new(&command[0]);

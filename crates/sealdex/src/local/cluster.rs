@@ -23,8 +23,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::arguments::{ClusterArguments, PortReservations};
 use super::child::{Child, ChildOptions};
-use crate::deployment::bundle::{API_KEY_FILE, MASTER_KEY_FILE};
-use crate::deployment::{Inventory, KeyFile, get_gateway_bundle, get_server_bundle};
+use crate::deployment::bundle::API_KEY_FILE;
+use crate::deployment::{Inventory, KeySet, get_gateway_bundle, get_server_bundle};
 
 /// Exists while the cluster is ready.
 pub(super) const MANIFEST_FILE: &str = "cluster.json";
@@ -66,6 +66,7 @@ pub struct LocalCluster {
     /// Cancelled by SIGINT or SIGTERM.
     pub shutdown: CancellationToken,
     server_threads: NonZeroUsize,
+    keys: KeySet,
     lock: File,
     _ports: PortReservations,
 }
@@ -85,9 +86,9 @@ impl LocalCluster {
         let mut ports = PortReservations::default();
         let inventory = arguments.prepare_deployment(&directory, &mut ports)?;
         check_ports_are_free(&inventory)?;
-        let key_file = KeyFile::read(&directory.join(MASTER_KEY_FILE))?;
-        let passphrase = key_file.request_passphrase()?;
-        key_file.decrypt_key(passphrase.as_ref())?;
+        let keys = KeySet::read(&directory)?;
+        let passphrase = keys.request_passphrase()?;
+        keys.decrypt_keys(passphrase.as_ref())?;
 
         let api_key_file = directory.join(API_KEY_FILE);
         let manifest = Manifest { api_key_file, gateways: Vec::new(), servers: Vec::new() };
@@ -95,7 +96,7 @@ impl LocalCluster {
             choose_thread_count(arguments.server_threads, MAX_LOCAL_SERVER_THREADS);
         let shutdown = watch_termination_signals()?;
         let mut cluster =
-            Self { directory, manifest, shutdown, server_threads, lock, _ports: ports };
+            Self { directory, manifest, shutdown, server_threads, keys, lock, _ports: ports };
         cluster.update_servers(&inventory.servers)?;
         for (number, address) in (1..).zip(&inventory.gateways) {
             let child = Child::spawn(ChildOptions {
@@ -104,6 +105,7 @@ impl LocalCluster {
                 address: address.clone(),
                 threads: choose_thread_count(arguments.gateway_threads, MAX_GATEWAY_THREADS),
                 supervisor_lock: &lock_path,
+                key_directory: Some(&cluster.directory),
                 passphrase: passphrase.as_ref(),
             })?;
             cluster.manifest.gateways.push(Gateway { url: address.to_gateway_url(), child });
@@ -117,6 +119,7 @@ impl LocalCluster {
             let directory = self.directory.display();
             format!("the cluster was not ready after {START_TIMEOUT:?}: see {directory}/*/*.log")
         })??;
+        self.keys.update_copies()?;
         self.write_manifest()
     }
 
@@ -177,6 +180,7 @@ impl LocalCluster {
                     address: address.parse()?,
                     threads: self.server_threads,
                     supervisor_lock: &self.directory.join(LOCK_FILE),
+                    key_directory: None,
                     passphrase: None,
                 })?;
                 started.push(Server { number, child });

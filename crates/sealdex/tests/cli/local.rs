@@ -12,10 +12,10 @@ use tempfile::TempDir;
 use crate::harness::{build_command, capture_output};
 use crate::process::{Process, wait_until};
 
-const DEFAULT_DIRECTORY: &str = ".local/share/sealdex/local";
+pub const DEFAULT_DIRECTORY: &str = ".local/share/sealdex/local";
 
 #[derive(Deserialize)]
-struct Manifest {
+pub struct Manifest {
     gateways: Vec<ManifestEntry>,
     servers: Vec<ManifestEntry>,
 }
@@ -50,7 +50,7 @@ fn read_manifest(home: &TempDir) -> Option<Manifest> {
     Some(serde_json::from_slice(&bytes).unwrap())
 }
 
-fn start_local(home: &TempDir, options: &str) -> (Process, Manifest) {
+pub fn start_local(home: &TempDir, options: &str) -> (Process, Manifest) {
     let mut supervisor = Process::spawn(&mut build_command(home, &format!("local {options}")));
     wait_until("the cluster is ready", || {
         read_manifest(home).is_some() || !supervisor.is_running()

@@ -7,6 +7,7 @@ mod drives;
 mod files;
 mod harness;
 mod import;
+mod key_rotation;
 mod local;
 mod membership;
 mod operation;

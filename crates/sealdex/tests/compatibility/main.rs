@@ -176,6 +176,35 @@ fn second_released_cluster_opens_whole_and_accepts_updates() {
 }
 
 #[test]
+fn second_released_cluster_rotates_its_key_and_restores_its_old_backup() {
+    let mut fixture = Fixture::unpack(Release::Second);
+    let [master_key, next_key] = ["master.key", "next-master.key"]
+        .map(|name| fixture.get_path("cluster/gateway-1").join(name));
+    fixture.run_command(&["create-key", "cluster/gateway-1/next-master.key"]);
+    fixture.start_processes();
+    fixture.wait_for_gateway();
+    fixture.run_command(&["rotate-key"]);
+    std::fs::rename(&next_key, master_key).unwrap();
+    fixture.kill_processes();
+    fixture.start_processes();
+    fixture.wait_for_gateway();
+    assert_released_data(&fixture);
+    fixture.run_command(&["verify"]);
+
+    fixture.run_command(&["delete", "late.txt"]);
+    std::fs::copy(fixture.get_path("cluster/master.key"), next_key).unwrap();
+    fixture.kill_processes();
+    fixture.start_processes();
+    fixture.wait_for_gateway();
+    // A hold stops a restore that would replace a later version.
+    for hold in ["labels", "lower-case-or", "lower-case-not"] {
+        fixture.run_command(&["hold", "release", hold]);
+    }
+    fixture.run_command(&["restore", "base.backup", "cluster.backup"]);
+    assert_documents(&fixture);
+}
+
+#[test]
 fn first_released_cluster_survives_crashes_during_its_migration() {
     check_crashes_during_upgrade(Release::First);
 }
