@@ -83,11 +83,9 @@ impl DirectoryStore {
 
     /// Returns the sign-on settings and the key of their tokens, as of the last read barrier.
     pub fn get_sign_on(&self) -> Result<(SignOnSettings, [u8; 32]), ApiError> {
-        match self.load_directory()?.index.entries.get(&DirectoryEntryId::SignOn).map(Arc::as_ref) {
-            Some(DirectoryEntry::SignOn { settings, token_key }) => {
-                Ok((settings.clone(), *token_key))
-            }
-            _ => Err(ApiError::new(ErrorCode::NotFound, "there is no sign-on provider")),
+        match self.load_directory()?.index.get_sign_on() {
+            Some((settings, token_key)) => Ok((settings.clone(), token_key)),
+            None => Err(ApiError::new(ErrorCode::NotFound, "there is no sign-on provider")),
         }
     }
 
@@ -233,6 +231,10 @@ impl DirectoryStore {
         let mut directory = self.directory.write();
         if directory.version < version {
             directory.load_changed_buckets(&self.client)?;
+            // The start of a key rotation counts as a setting write.
+            let master_key = self.client.list_master_keys().swap_remove(0);
+            directory.index.epoch_secret =
+                blake3::derive_key("sealdex sign-in epoch", master_key.as_bytes());
             directory.version = version;
         }
         Ok(RwLockWriteGuard::downgrade(directory))

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, OnceLock};
 
-use sealdex_api::access::{Group, Wall};
+use sealdex_api::access::{Group, SignOnSettings, Wall};
 use sealdex_client::{KeywordSet, Restriction};
 
 use super::api_key::SecretHash;
@@ -17,6 +17,8 @@ pub(crate) struct DirectoryIndex {
     pub(super) entries: BTreeMap<DirectoryEntryId, Arc<DirectoryEntry>>,
     pub(super) keys_by_secret: HashMap<SecretHash, IndexedKey>,
     pub(super) walls: WallIndex,
+    /// Derives from the master key in use.
+    pub(super) epoch_secret: [u8; 32],
     grants: HashMap<String, KeywordSet>,
     keys_by_name: NameIndex,
     people_by_name: NameIndex,
@@ -116,14 +118,20 @@ impl DirectoryIndex {
         Person::from_profile(self.get_person(&profile.compute_person_id()), profile, !is_name_taken)
     }
 
+    /// Returns the sign-on settings and the key of their tokens. A replaced master key decrypts the
+    /// stored `token_key`, so that alone must not authenticate a token.
+    pub(super) fn get_sign_on(&self) -> Option<(&SignOnSettings, [u8; 32])> {
+        match &**self.entries.get(&DirectoryEntryId::SignOn)? {
+            DirectoryEntry::SignOn { settings, token_key } => {
+                Some((settings, blake3::keyed_hash(&self.epoch_secret, token_key).into()))
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the holder and the claims of a sign-in `token` that is authentic and not revoked.
     pub(super) fn verify_token(&self, token: &[u8]) -> Option<(&Person, TokenClaims)> {
-        let DirectoryEntry::SignOn { token_key, .. } =
-            &**self.entries.get(&DirectoryEntryId::SignOn)?
-        else {
-            return None;
-        };
-        let claims = TokenClaims::decode_token(token, token_key)?;
+        let claims = TokenClaims::decode_token(token, &self.get_sign_on()?.1)?;
         let person = self.get_person(&claims.person_id)?;
         (!person.is_token_revoked(&claims)).then_some((person, claims))
     }

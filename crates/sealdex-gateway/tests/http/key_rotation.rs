@@ -60,7 +60,7 @@ async fn access_rules_contents_and_retries_survive_two_rotations() {
     ] {
         admin.request(route).json(&body).expect_json().await;
     }
-    let token = sign_in(&admin).await.key;
+    let mut token = sign_in(&admin).await.key;
     let reader = admin.create_key(json!({"name": "r", "scope": "read", "deny": ["matter:walled"]}));
     let reader = reader.await.key;
     let revoked = admin.create_key(json!({"name": "revoked", "scope": "read"})).await.key;
@@ -78,7 +78,6 @@ async fn access_rules_contents_and_retries_survive_two_rotations() {
         }
         replies
             .push(api.request("POST /v1/added-files/find").json(&added_files).expect_json().await);
-        replies.push(api.with_key(&token).request("GET /v1/identity").expect_json().await);
         (replies, api.export_documents().await)
     };
     let expected = read_state(&admin).await;
@@ -87,7 +86,10 @@ async fn access_rules_contents_and_retries_survive_two_rotations() {
         let (old_key, new_key) = (create_key(6 + epoch), create_key(7 + epoch));
         admin =
             restart_gateway(&mut system, &admin, old_key.clone().with_next(new_key.clone())).await;
+        admin.with_key(&token).request("GET /v1/identity").expect_json().await;
         rotate_key(&admin, epoch).await;
+        admin.with_key(&token).request("GET /v1/identity").expect_error(401, "").await;
+        token = sign_in(&admin).await.key;
         admin = restart_gateway(&mut system, &admin, new_key).await;
 
         send_attempt(&admin, "first").expect_json().await;
