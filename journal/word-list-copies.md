@@ -27,6 +27,17 @@ The last row shows that copies must not be linkable. Their sizes fluctuate toget
 So half of a copy's padding exponent is drawn for each segment, which adds 10% of noise. By that calculation 64 segments do not link words of these ranks.
 They can link far rarer words, and 1,000 segments can link the 1,400th. The estimator does not try this.
 
+A model review simulated that linking on the small segments of this corpus: it links 14% to 37% of the words with 16 segments, and 63% to 72% with 64. A cluster
+has 64 segments only when they are 700 times as large. If servers know the links of a random share of the words, three seeds give:
+
+| Linked words | Recovered |
+|--:|--:|
+| 37% | 86-91 / 67-77 |
+| 72% | 92-97 / 81-89 |
+| all | 95-99 / 90-95 |
+
+So linking can take back most of the gain, and at worst all of it.
+
 ## On real transcripts
 
 Three seeds, with a count and as a page:

@@ -117,24 +117,27 @@ impl Keyring {
         }
     }
 
-    /// Returns the keys for the data after `rotation`, unless one that it needs is not installed.
-    pub fn open_rotation(&self, rotation: &KeyRotation) -> Option<DataKeys> {
+    /// Whether every key that the data after `rotation` needs is installed.
+    pub fn has_keys_for(&self, rotation: &KeyRotation) -> bool {
+        self.open_rotation(rotation)
+            .is_some_and(|keys| rotation.is_finished || keys.previous.is_some())
+    }
+
+    /// Returns `None` if the key of `rotation` is not installed.
+    fn open_rotation(&self, rotation: &KeyRotation) -> Option<DataKeys> {
         let KeyEpoch { number, key_id, earlier_key_ids, lookup_keys, .. } = &rotation.epoch;
         let installed_index = self.installed.iter().position(|key| key.log_key.id == *key_id)?;
         let base_keys = &self.installed[installed_index].base_keys;
         let lookup_keys = base_keys.unwrap_lookup_keys(*number, lookup_keys).ok()?;
-        let previous = match rotation.is_finished {
-            true => None,
-            false => {
-                let base_keys = &self.find_key(*earlier_key_ids.last()?)?.base_keys;
-                Some(base_keys.derive_epoch_keys(number.checked_sub(1)?, &lookup_keys))
-            }
-        };
+        let previous = earlier_key_ids.last().filter(|_| !rotation.is_finished);
+        let previous = previous
+            .and_then(|&key_id| self.find_key(key_id))
+            .map(|key| key.base_keys.derive_epoch_keys(number.saturating_sub(1), &lookup_keys));
         let current = base_keys.derive_epoch_keys(*number, &lookup_keys);
         Some(DataKeys { current, previous, installed_index })
     }
 
-    /// Adopts the keys of `state`, whose sync has passed [`Self::open_rotation`].
+    /// Adopts the keys of `state`, whose sync has passed [`Self::has_keys_for`].
     pub fn follow_state(&self, state: &LogState) {
         let is_known = self.lookup_keys.get().is_some();
         if is_known && self.data_keys.read().current.get_epoch() == state.get_key_epoch() {

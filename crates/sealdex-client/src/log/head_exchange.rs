@@ -95,8 +95,11 @@ impl Cluster {
     /// Returns the index of a head among `deposits` that the replica lacks, or a lower bound on it.
     pub fn find_missing_deposit(&self, deposits: &[HeadDeposit]) -> Option<u64> {
         let keys = self.keys.get_data_keys();
-        let next_version = get_message_version(keys.current.get_epoch() + 1);
-        if deposits.iter().any(|deposit| deposit.ciphertext.first() == Some(&next_version)) {
+        // A deposit of a later epoch cannot be decrypted, and follows a rotation that the replica lacks.
+        let known_versions =
+            Vec::from_iter((0..=keys.current.get_epoch()).map(get_message_version));
+        let mut versions = deposits.iter().flat_map(|deposit| deposit.ciphertext.first());
+        if versions.any(|version| !known_versions.contains(version)) {
             return Some(self.get_index() + 1);
         }
         let mut heads = deposits.iter().flat_map(|deposit| {

@@ -252,7 +252,7 @@ fn check_keys(
             _ => {}
         }
     }
-    match rotation.is_none_or(|rotation| keys.open_rotation(&rotation).is_some()) {
+    match rotation.is_none_or(|rotation| keys.has_keys_for(&rotation)) {
         true => Ok(()),
         false => Err(Violation::MissingKey),
     }

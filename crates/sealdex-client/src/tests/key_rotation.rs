@@ -97,6 +97,12 @@ async fn every_kind_of_data_survives_two_rotations_and_needs_only_the_last_key()
 
         client = connect_with_keys(&servers, &[number, number + 1]).await.unwrap();
         check_texts(&client, &texts).await;
+        // A client that has seen no rotation must not order deletions beside such a head.
+        let master_key = MasterKey::from_bytes([number; 32]);
+        let behind = start_passive_client(ClientConfig { master_key, ..create_config(&servers) });
+        let deposits = [client.0.cluster.create_head_deposit()];
+        assert!(behind.0.cluster.find_missing_deposit(&deposits).is_some());
+        assert_eq!(client.0.cluster.find_missing_deposit(&deposits), None);
         delete_once(&client).await;
         assert_eq!(search_ids(&client, "all").await.len(), 599);
         let mut page = client.search(request.clone()).await.unwrap();
