@@ -20,6 +20,10 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// The number of injected faults, by name.
     pub fault_counts: BTreeMap<String, usize>,
+    /// The number of complete rotations of the master key.
+    pub rotation_count: u64,
+    /// The number of faults that were injected during them.
+    pub rotation_fault_count: usize,
     /// Each fault that this machine cannot inject, with the reason.
     pub skipped_faults: Vec<String>,
     /// Successful, refused and unknown requests of each kind.
@@ -117,6 +121,13 @@ impl fmt::Display for Report {
         }
         for (name, count) in &self.fault_counts {
             writeln!(formatter, "fault {name}: {count}")?;
+        }
+        if self.rotation_count > 0 {
+            let Self { rotation_count, rotation_fault_count, .. } = self;
+            writeln!(
+                formatter,
+                "{rotation_count} key rotations, {rotation_fault_count} faults during them"
+            )?;
         }
         for reason in &self.skipped_faults {
             writeln!(formatter, "SKIPPED {reason}")?;

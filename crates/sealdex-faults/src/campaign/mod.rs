@@ -3,6 +3,7 @@
 //! Each round injects overlapping faults into a minority of the servers and into any gateways,
 //! heals them, and waits for progress. The minority changes only once the cluster is repaired.
 
+mod rotation;
 mod scenarios;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
+use self::rotation::KeyRotator;
 use crate::checker::ViolationKind;
 use crate::cluster::{Cluster, ClusterOptions, NodeId, Setting};
 use crate::faults::{Fault, FaultKind};
@@ -38,6 +40,9 @@ pub struct CampaignOptions {
     /// Further clients, which use labels, holds, walls, changes by query and restores
     #[arg(long = "matters", default_value_t = 4)]
     pub matter_count: usize,
+    /// Do not rotate the master key
+    #[arg(long = "keep-key", action = clap::ArgAction::SetFalse)]
+    pub rotates_key: bool,
     /// The clients.
     #[command(flatten)]
     pub workload: WorkloadOptions,
@@ -79,6 +84,10 @@ async fn run_workloads(
         let started = HeavyWorkload::start(&cluster, heavy_options, options.workload.seed).await;
         heavy = Some(started.inspect_err(|_| cluster.keep_files())?);
     }
+    let mut rotator = None;
+    if options.rotates_key {
+        rotator = Some(KeyRotator::new(&cluster, options.workload.seed).await?);
+    }
     let workload = Workload::start(cluster.gateways.clone(), &options.workload).await?;
     let matters = MatterWorkload::start(
         &cluster,
@@ -90,6 +99,8 @@ async fn run_workloads(
         cluster: &mut cluster,
         workload: &workload,
         heavy: heavy.as_ref(),
+        rotator,
+        rotation_fault_count: 0,
         options,
         founder_count,
         scenario_count: 0,
@@ -97,7 +108,7 @@ async fn run_workloads(
         fault_counts: BTreeMap::new(),
     };
     let schedule_result = campaign.run_rounds().await;
-    let fault_counts = campaign.fault_counts;
+    let Campaign { fault_counts, rotator, rotation_fault_count, .. } = campaign;
     let mut other_report = matters.finish().await;
     if let Some(heavy) = heavy {
         other_report.merge_report(heavy.finish(schedule_result.is_ok()).await);
@@ -109,6 +120,8 @@ async fn run_workloads(
     let mut report = check_cluster(&mut cluster, workload, schedule_result).await?;
     report.merge_report(other_report);
     report.fault_counts = fault_counts;
+    report.rotation_count = rotator.map_or(0, |rotator| rotator.rotation_count);
+    report.rotation_fault_count = rotation_fault_count;
     for (kind, error) in [
         (FaultKind::FullDisk, &cluster.tmpfs_error),
         (FaultKind::ClockJump, &cluster.faketime_error),
@@ -122,6 +135,8 @@ struct Campaign<'a> {
     cluster: &'a mut Cluster,
     workload: &'a Workload,
     heavy: Option<&'a HeavyWorkload>,
+    rotator: Option<KeyRotator>,
+    rotation_fault_count: usize,
     options: &'a CampaignOptions,
     founder_count: usize,
     scenario_count: usize,
@@ -134,6 +149,7 @@ impl Campaign<'_> {
         while self.fault_counts.values().sum::<usize>() < self.options.fault_count
             && !self.heavy.is_some_and(HeavyWorkload::has_failed)
         {
+            self.advance_rotation(false).await?;
             let mut servers = self.list_servers_from_leader().await?;
             if self.generator.random() {
                 servers.shuffle(&mut self.generator);
@@ -162,15 +178,31 @@ impl Campaign<'_> {
             self.workload.wait_for_progress(1).await?;
             self.cluster.wait_until_healthy().await?;
             self.print_event("healthy");
+            self.advance_rotation(false).await?;
             if self.options.matter_count > 0 {
                 self.pause_gateways_briefly().await?;
             }
             // The first rounds each end with a scenario, so that a short campaign covers them all.
             let probability = if self.scenario_count < SCENARIO_COUNT { 1.0 } else { 0.25 };
             if self.draw_cluster_fault(probability) {
+                self.advance_rotation(true).await?;
                 self.run_directed_scenario().await?;
                 self.cluster.wait_until_healthy().await?;
             }
+        }
+        if let Some(rotator) = &mut self.rotator {
+            rotator.finish_rotation(self.cluster).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes the rotation's next step. `may_start` is set just before faults, so that they hit it.
+    async fn advance_rotation(&mut self, may_start: bool) -> Result<()> {
+        let Some(rotator) = &mut self.rotator else { return Ok(()) };
+        if let Some(event) = rotator.advance_rotation(self.cluster, may_start).await? {
+            self.print_event(&event);
+        } else if may_start && rotator.interrupt_rotation(self.cluster).await? {
+            self.count_fault("KillAllGateways", "");
         }
         Ok(())
     }
@@ -184,6 +216,7 @@ impl Campaign<'_> {
 
         let mut faults = Vec::new();
         for target in targets {
+            self.advance_rotation(true).await?;
             self.sleep_up_to(400).await;
             if self.generator.random_bool(0.3) {
                 let gateway = if let NodeId::Gateway(number) = target { number - 1 } else { 0 };
@@ -209,6 +242,7 @@ impl Campaign<'_> {
         if self.draw_cluster_fault(0.1) {
             self.disrupt_all_nodes().await?;
         }
+        self.advance_rotation(false).await?;
         faults.shuffle(&mut self.generator);
         self.heal_faults(faults).await
     }
@@ -285,6 +319,8 @@ impl Campaign<'_> {
 
     fn count_fault(&mut self, name: &str, detail: &str) {
         *self.fault_counts.entry(name.into()).or_default() += 1;
+        self.rotation_fault_count +=
+            usize::from(self.rotator.as_ref().is_some_and(KeyRotator::is_rotating));
         self.print_event(&format!("{name} {detail}"));
     }
 

@@ -3,6 +3,7 @@
 mod command;
 mod disk;
 mod health;
+mod master_keys;
 mod network;
 mod node;
 mod options;
@@ -15,17 +16,18 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use reqwest::Method;
 use sealdex_protocol::ServerAddress;
 use sealdex_transport::ReservedPort;
-use serde_json::{Value, json};
+use serde_json::json;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use self::command::run_command;
 pub use self::disk::{Disk, list_files};
+pub(crate) use self::master_keys::{KeyLease, MasterKeys};
 pub use self::network::{Link, Network};
 pub use self::node::{Node, NodeId};
 pub use self::options::{ClusterOptions, Setting};
@@ -45,6 +47,7 @@ pub struct Cluster {
     pub tmpfs_error: Option<anyhow::Error>,
     /// Why clock jumps are impossible on this machine.
     pub faketime_error: Option<anyhow::Error>,
+    pub(crate) master_keys: Arc<MasterKeys>,
     options: ClusterOptions,
     nodes: BTreeMap<NodeId, Node>,
     relays: JoinSet<()>,
@@ -73,9 +76,8 @@ impl Cluster {
         run_command(&mut init)?;
 
         let api_key = fs::read_to_string(directory.path().join("api.key"))?;
-        let key_file: Value =
-            serde_json::from_slice(&fs::read(directory.path().join("master.key"))?)?;
-        let master_key = hex::decode(key_file["key"].as_str().context("master.key has no `key`")?)?;
+        let master_keys = Arc::new(MasterKeys::new(&options.binary, directory.path())?);
+        let master_key = master_keys.read_key(0)?;
         let network =
             Network::new(SecretScanner::new(&master_key, api_key.trim())?, options.is_recording);
         let (gateways, members, tmpfs_error, faketime_error, nodes, relays) = Default::default();
@@ -85,6 +87,7 @@ impl Cluster {
             network,
             tmpfs_error,
             faketime_error,
+            master_keys,
             options,
             nodes,
             relays,
@@ -107,13 +110,10 @@ impl Cluster {
         self.directory.path()
     }
 
-    /// Returns the options of a minimal cluster without faults that has the same master key.
-    pub fn build_reference_options(&self) -> ClusterOptions {
-        ClusterOptions {
-            gateway_count: 1,
-            master_key_file: Some(self.directory.path().join("master.key")),
-            ..ClusterOptions::new(&self.options.binary, 1)
-        }
+    /// Creates the key of `epoch`, which no server may see either.
+    pub(crate) fn create_master_key(&self, epoch: u64) -> Result<()> {
+        self.master_keys.create_key(epoch)?;
+        self.network.scanner.add_master_key(&self.master_keys.read_key(epoch)?)
     }
 
     /// Keeps the logs and files after the cluster is dropped, and prints where they are.

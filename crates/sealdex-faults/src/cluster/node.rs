@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use sealdex_transport::ReservedPort;
 use sealdex_transport::tls::TlsIdentity;
@@ -114,6 +114,12 @@ impl Node {
             child.wait()?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::kill_process`], but fails if the process has exited by itself.
+    pub fn kill_running_process(&mut self) -> Result<()> {
+        ensure!(self.get_exit_status().is_none(), "{} exited by itself", self.id);
+        self.kill_process()
     }
 
     /// Sends SIGSTOP and waits until every thread has stopped.

@@ -1,6 +1,7 @@
 //! What the clients of the heavy workload share.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -14,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::corpus::Corpus;
 use super::registers::Registers;
-use crate::cluster::ClusterOptions;
+use crate::cluster::MasterKeys;
 use crate::gateway_client::{GatewayClient, RequestError, send_request};
 use crate::model::PLAINTEXT_MARKER;
 
@@ -26,8 +27,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 pub(super) struct Context {
     pub corpus: Corpus,
     pub gateways: Vec<GatewayClient>,
-    /// Of a cluster without faults that has the same master key.
-    pub reference_options: ClusterOptions,
+    pub master_keys: Arc<MasterKeys>,
     pub registers: Mutex<Registers>,
     /// Successful, refused and unknown attempts of each kind.
     pub request_counts: Mutex<BTreeMap<&'static str, [usize; 3]>>,

@@ -67,7 +67,7 @@ impl HeavyWorkload {
             registers: Registers::new(corpus.files.end).into(),
             corpus,
             gateways: cluster.gateways.clone(),
-            reference_options: cluster.build_reference_options(),
+            master_keys: cluster.master_keys.clone(),
             request_counts: Default::default(),
             errors: Default::default(),
             stop: Default::default(),

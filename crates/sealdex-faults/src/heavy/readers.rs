@@ -73,21 +73,29 @@ impl Context {
     pub(super) async fn check_backup(
         &self,
         gateway: &GatewayClient,
-        chain: &mut Vec<Bytes>,
+        chain: &mut Vec<(u64, Bytes)>,
     ) -> Result<bool> {
+        let Some(epoch) = get_key_epoch(gateway).await else { return Ok(false) };
+        chain.retain(|(base_epoch, _)| *base_epoch == epoch);
         let start_time = self.registers.lock().advance_time();
         let (kind, request) = match chain.first() {
             None => ("Backup", gateway.build_request(Method::GET, "/v1/backup")),
-            Some(base) => (
+            Some((_, base)) => (
                 "Incremental",
                 gateway.build_request(Method::POST, "/v1/backup").body(base.clone()),
             ),
         };
-        let Some(backup) = self.send_read(kind, request).await? else { return Ok(false) };
-        chain.insert(0, backup);
-        let target = Cluster::start(self.reference_options.clone()).await?;
+        let result = send_transfer(kind, request).await?;
+        // After a switch of the key, the base is refused, and the key of a full backup is unknown.
+        if get_key_epoch(gateway).await != Some(epoch) {
+            return Ok(false);
+        }
+        let Some(backup) = self.record_result(kind, result)? else { return Ok(false) };
+        chain.insert(0, (epoch, backup));
+        let backups = Vec::from_iter(chain.iter().map(|(_, backup)| &backup[..])).concat();
+        let target = Cluster::start(self.master_keys.build_reference_options(epoch)).await?;
         let restore = target.gateways[0].build_request(Method::POST, "/v1/restore");
-        send_transfer("the reference restore", restore.body(chain.concat())).await??;
+        send_transfer("the reference restore", restore.body(backups)).await??;
         let export = target.gateways[0].build_request(Method::GET, "/v1/export");
         let lines = send_transfer("the reference export", export).await??;
         block_in_place(|| self.check_lines(start_time, &lines)).context("in a restored backup")?;
@@ -111,4 +119,8 @@ impl Context {
         }
         Ok(self.registers.lock().check_snapshot(start_time, &versions)?)
     }
+}
+
+async fn get_key_epoch(gateway: &GatewayClient) -> Option<u64> {
+    gateway.get_status().await.ok()?["master_key"]["epoch"].as_u64()
 }

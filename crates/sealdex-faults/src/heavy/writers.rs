@@ -46,9 +46,10 @@ impl Context {
 
     /// Restores backups of another cluster, which has only this writer's documents.
     pub(super) async fn run_restorer(&self, generator: &mut SmallRng) -> Result<()> {
-        let source = Cluster::start(self.reference_options.clone()).await?;
         let numbers = &self.corpus.restored;
         loop {
+            let key = self.master_keys.acquire_lease();
+            let source = Cluster::start(self.master_keys.build_reference_options(*key)).await?;
             let version = self.registers.lock().begin_write(numbers.clone(), false);
             let lines = block_in_place(|| self.corpus.encode_lines(numbers.clone(), version));
             let import = source.gateways[0].build_request(Method::POST, "/v1/import?replace=true");
@@ -60,6 +61,7 @@ impl Context {
             })
             .await?;
             self.delete_documents(numbers.clone(), generator).await?;
+            drop((key, source));
             if !self.wait_for_next_step(3 * BULK_INTERVAL).await {
                 return Ok(());
             }

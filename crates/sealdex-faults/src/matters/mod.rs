@@ -24,7 +24,7 @@ use self::recorder::Recorder;
 use self::requests::Matter;
 use self::schedule::{is_hold_period, run_matter};
 use crate::checker::ViolationKind;
-use crate::cluster::{Cluster, ClusterOptions};
+use crate::cluster::{Cluster, MasterKeys};
 use crate::gateway_client::GatewayClient;
 use crate::report::Report;
 use crate::retry::RECOVERY_TIMEOUT;
@@ -34,7 +34,7 @@ const PERIOD_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// What all clients share.
 struct Context {
     gateways: Vec<GatewayClient>,
-    source_options: ClusterOptions,
+    master_keys: Arc<MasterKeys>,
     start_time: Instant,
     report: Mutex<Report>,
     stop: CancellationToken,
@@ -51,7 +51,7 @@ impl MatterWorkload {
     pub fn start(cluster: &Cluster, client_count: usize, seed: u64, start_time: Instant) -> Self {
         let context = Arc::new(Context {
             gateways: cluster.gateways.clone(),
-            source_options: cluster.build_reference_options(),
+            master_keys: cluster.master_keys.clone(),
             start_time,
             report: Mutex::default(),
             stop: CancellationToken::new(),
@@ -75,9 +75,11 @@ impl MatterWorkload {
 }
 
 async fn run_client(context: Arc<Context>, mut generator: SmallRng) {
-    let Context { gateways, source_options, start_time, report, stop } = &*context;
+    let Context { gateways, master_keys, start_time, report, stop } = &*context;
     while !stop.is_cancelled() {
-        let matter = match Matter::create(gateways, source_options.clone()).await {
+        let key = master_keys.acquire_lease();
+        let matter = match Matter::create(gateways, master_keys.build_reference_options(*key)).await
+        {
             Ok(matter) => matter,
             Err(error) => {
                 return report

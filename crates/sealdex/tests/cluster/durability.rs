@@ -171,6 +171,7 @@ async fn short_fault_campaign_breaks_no_promise() -> Result<()> {
         fault_count: 20,
         selected_kinds: Vec::new(),
         matter_count: 0,
+        rotates_key: false,
         workload: WORKLOAD_OPTIONS,
     };
     let report = run_campaign(build_options(5), &options).await?;
@@ -194,6 +195,7 @@ async fn short_campaign_with_default_settings_keeps_walls_and_holds() -> Result<
         fault_count: 8,
         selected_kinds: Vec::new(),
         matter_count: 2,
+        rotates_key: false,
         workload: WORKLOAD_OPTIONS,
     };
     let report = run_campaign(cluster_options, &options).await?;
@@ -204,6 +206,20 @@ async fn short_campaign_with_default_settings_keeps_walls_and_holds() -> Result<
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn short_campaign_with_key_rotations_needs_only_the_last_key() -> Result<()> {
+    let options = CampaignOptions {
+        fault_count: 8,
+        selected_kinds: vec![FaultKind::Kill, FaultKind::Pause, FaultKind::OldDisk],
+        matter_count: 1,
+        rotates_key: true,
+        workload: WORKLOAD_OPTIONS,
+    };
+    let report = run_campaign(build_options(3), &options).await?;
+    assert!(report.violations.is_empty() && report.rotation_count > 0, "{report}");
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn one_round_of_a_small_heavy_campaign_keeps_every_promise() -> Result<()> {
     let selected_kinds = vec![sealdex_faults::faults::FaultKind::Kill];
@@ -211,6 +227,7 @@ async fn one_round_of_a_small_heavy_campaign_keeps_every_promise() -> Result<()>
         fault_count: 1,
         selected_kinds,
         matter_count: 0,
+        rotates_key: false,
         workload: WORKLOAD_OPTIONS,
     };
     let heavy =
