@@ -164,6 +164,51 @@ async fn writer_tells_the_other_gateways_before_it_acknowledges() {
     assert!(reader.answer_head_message(&[2; 300]).is_err());
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lying_leader_and_lagging_follower_cannot_hide_an_update_from_another_gateway() {
+    let servers = InProcessCluster::start(3).await;
+    let gateways = Gateways::new();
+    let writer = gateways.start_gateway(&servers, "writer").await.unwrap();
+    let documents = ["kept", "deleted"].map(|id| Operation::Put(create_document(id, "case")));
+    writer.apply_batch(documents.into(), None).await.unwrap();
+    // A passive reader learns of the deletion only from a barrier or from the writer's head.
+    let reader = create_passive_client(&servers);
+    let cluster = &reader.0.cluster;
+    let urls_path = gateways.directory.path().join("reader.peers");
+    cluster.start_head_exchange(gateways.network.clone(), urls_path).await.unwrap();
+    cluster.spawn_task(cluster.clone().run_registration("reader".into()));
+    wait_until(async || {
+        reader.synchronize().await.is_ok()
+            && cluster.get_membership().get_gateway(cluster.fingerprint).is_some()
+    })
+    .await;
+    let Changes::State(stale) = fetch_whole_state(&servers, &writer).await.changes else {
+        panic!("expected the whole state")
+    };
+    writer.delete_document("deleted").await.unwrap();
+    let deletion_index = writer.0.cluster.get_index();
+
+    // The follower's replies are those of an honest server that lags. The third server is slow.
+    let leader = wait_for_leader_index(&writer).await;
+    let [follower, third] = [1, 2].map(|offset| (leader + offset) % 3);
+    servers.set_interceptor(leader, Some(show_log(&stale)));
+    servers.set_interceptor(follower, Some(show_log(&stale)));
+    servers.set_interceptor(third, Some(refuse_requests(|_| true)));
+    gateways.make_reachable("reader", &reader);
+    wait_until(async || {
+        let heads = cluster.log.peers.heads.lock();
+        let reported_index = heads.iter_heads().map(|head| head.seen.index).max();
+        drop(heads);
+        reported_index.unwrap_or_else(|| cluster.get_index()) >= deletion_index
+    })
+    .await;
+    assert!(!try_search(&reader).await);
+
+    servers.set_interceptor(follower, None);
+    servers.set_interceptor(third, None);
+    wait_until(async || try_search(&reader).await).await;
+}
+
 /// Makes a server show `log` as its state, and confirm it. Its files stay as they are.
 fn show_log(log: &CheckpointedLog) -> Interceptor {
     let log = log.clone();

@@ -130,16 +130,6 @@ async fn forged_command_that_honest_servers_have_applied_is_removed() {
 }
 
 /// Makes a server answer the requests that satisfy `predicate` with an error.
-fn refuse_requests(predicate: fn(&Request) -> bool) -> Interceptor {
-    Arc::new(move |request| {
-        if !predicate(request) {
-            return edit_response(|_| ());
-        }
-        *request = Request::Evaluate(Vec::new());
-        Box::new(|result| *result = Err(ServerError::Overloaded))
-    })
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn leader_that_refuses_syncs_is_replaced() {
     let Scenario { servers, writer, reader } = Scenario::start(3).await;

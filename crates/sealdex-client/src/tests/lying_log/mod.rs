@@ -99,6 +99,16 @@ fn edit_response(edit: impl FnOnce(&mut Response) + Send + 'static) -> ResultEdi
     Box::new(|result| _ = result.as_mut().map(edit))
 }
 
+fn refuse_requests(predicate: fn(&Request) -> bool) -> Interceptor {
+    Arc::new(move |request| {
+        if !predicate(request) {
+            return edit_response(|_| ());
+        }
+        *request = Request::Evaluate(Vec::new());
+        Box::new(|result| *result = Err(ServerError::Overloaded))
+    })
+}
+
 fn edit_syncs(edit: impl Fn(&mut SyncReply) + Clone + Send + Sync + 'static) -> Interceptor {
     Arc::new(move |_| {
         let edit = edit.clone();
