@@ -23,8 +23,9 @@ pub struct KeyStatus {
 }
 
 impl Client {
-    /// Switches the cluster to the key that was passed to [`MasterKey::with_next`], unless it uses
-    /// that already. Indexers then encrypt all data again, while searches and updates go on.
+    /// Switches the cluster to the key that was passed to [`MasterKey::with_next`], unless that
+    /// has replaced the configured key already. Indexers then encrypt all data again, while
+    /// searches and updates go on.
     ///
     /// A client without that key fails from then on with [`Error::WrongMasterKey`].
     pub async fn start_key_rotation(&self) -> Result<()> {
@@ -35,8 +36,16 @@ impl Client {
         loop {
             cluster.run_barrier().await?;
             let epoch = cluster.keys.create_epoch(&cluster.log.replica.read(), next);
-            match epoch.earlier_key_ids.iter().rev().position(|&id| id == epoch.key_id) {
-                Some(0) => return Ok(()),
+            let find_age = |key_id| epoch.earlier_key_ids.iter().rev().position(|&id| id == key_id);
+            match find_age(epoch.key_id) {
+                Some(0) if find_age(cluster.keys.installed[0].log_key.id) == Some(1) => {
+                    return Ok(());
+                }
+                // A success would make the operator destroy the key in use.
+                Some(0) => {
+                    let reason = "is the key in use, so the keys are swapped or equal";
+                    return Err(create_error(reason.into()));
+                }
                 Some(_) => return Err(create_error("was replaced in an earlier rotation".into())),
                 None => {}
             }

@@ -254,6 +254,23 @@ async fn previous_key_authenticates_neither_a_command_nor_a_state_after_the_swit
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn swapped_or_equal_keys_do_not_pass_for_a_finished_rotation() {
+    let (servers, client) = start_with_both_keys(1).await;
+    let check_refusals = async |current: u8| {
+        for numbers in [[current + 1, current], [current, current]] {
+            let client = connect_with_keys(&servers, &numbers).await.unwrap();
+            let error = client.start_key_rotation().await.unwrap_err();
+            assert!(error.to_string().contains("is the key in use"), "{error}");
+        }
+    };
+    check_refusals(1).await;
+    client.start_key_rotation().await.unwrap();
+    finish_rotation(&client).await;
+    client.start_key_rotation().await.unwrap();
+    check_refusals(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn request_of_an_earlier_release_keeps_its_idempotency_key() {
     let (_servers, client) = start_cluster(1).await;
     let cluster = &client.0.cluster;

@@ -24,6 +24,12 @@ pub(super) async fn rotate_key(connection: ConnectionArguments) -> Result<()> {
     let epoch = status.epoch;
     if status.rotating {
         eprintln!("The gateways are rotating the key. They go on if you interrupt this command.");
+    } else {
+        eprintln!(
+            "warning: no rotation was started, because the last one has finished. If you have \
+             installed another key since, skip the steps below: restart the gateways, and run \
+             this command again."
+        );
     }
     let spinner = start_spinner("");
     // A gateway that cannot reach the servers reports an earlier epoch.

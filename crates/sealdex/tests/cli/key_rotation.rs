@@ -72,8 +72,10 @@ fn gateways_rotate_to_protected_keys_with_rolling_restarts() {
             }
         }
         assert!(run_client("status").assert_success().contains("next key"));
-        for _ in 0..2 {
-            assert!(run_client("rotate-key").assert_success().contains("Take a full backup"));
+        for is_repeated in [false, true] {
+            let output = run_client("rotate-key");
+            assert!(!is_repeated || output.stderr.contains("no rotation was started"));
+            assert!(output.assert_success().contains("Take a full backup"));
         }
         let status = run_client("status").assert_success();
         assert!(status.contains(&format!("rotation {epoch} finished")), "{status}");
