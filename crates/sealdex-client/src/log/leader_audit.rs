@@ -109,7 +109,7 @@ impl Cluster {
     }
 
     /// Deposes a leader that stays silent, or whose replies the other servers keep disputing.
-    async fn audit_leader(&self) {
+    pub async fn audit_leader(&self) {
         let before = self.poll_digests(&self.get_membership(), 0).await;
         let mut audited = None;
         for remaining_count in (0..COMPARISON_COUNT).rev() {

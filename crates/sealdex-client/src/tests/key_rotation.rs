@@ -122,10 +122,17 @@ async fn client_without_both_keys_fails_and_neither_deposes_the_leader_nor_remov
     let running = connect_with_keys(&servers, &[1]).await.unwrap();
     client.put_document(create_document("before", "case")).await.unwrap();
     assert_eq!(search_ids(&running, "case").await, ["before"]);
-    let has_deposed = Arc::new(AtomicBool::new(false));
+    let last_index = client.0.cluster.get_index();
+    let [has_deposed, sends_state] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
     for index in 0..3 {
         let has_deposed = has_deposed.clone();
+        let sends_state = sends_state.clone();
         let interceptor: Interceptor = Arc::new(move |request| {
+            if let (Request::Sync { after_index }, true) =
+                (&mut *request, sends_state.load(Relaxed))
+            {
+                after_index.take_if(|index| *index <= last_index);
+            }
             has_deposed.fetch_or(matches!(request, Request::DeposeLeader(_)), Relaxed);
             Box::new(|_| {})
         });
@@ -136,11 +143,13 @@ async fn client_without_both_keys_fails_and_neither_deposes_the_leader_nor_remov
     // Servers send commands first, and a whole state once they have dropped those.
     for _ in 0..2 {
         assert_wrong_key(running.synchronize().await);
+        running.0.cluster.audit_leader().await;
         assert!(running.delete_document("before").await.is_err());
         for numbers in [&[1][..], &[2], &[1, 3]] {
             assert_wrong_key(connect_with_keys(&servers, numbers).await);
         }
         client.0.indexer.purge_servers().await.unwrap();
+        sends_state.store(true, Relaxed);
     }
     assert!(!has_deposed.load(Relaxed));
     assert!((1..=3).all(|number| running.0.cluster.get_failed_checks(number).is_none()));
@@ -173,13 +182,17 @@ async fn rotation_waits_for_files_that_are_written_under_the_previous_key() {
 async fn update_of_a_client_that_has_missed_the_rotation_is_encrypted_again() {
     let (servers, client) = start_with_both_keys(1).await;
     let master_key = MasterKey::from_bytes([1; 32]).with_next(MasterKey::from_bytes([2; 32]));
-    let passive = start_passive_client(ClientConfig { master_key, ..create_config(&servers) });
+    let config = ClientConfig { master_key, ..create_config(&servers) };
+    let [passive, other] = [config.clone(), config].map(start_passive_client);
     passive.put_document(create_document("first", "case")).await.unwrap();
+    other.synchronize().await.unwrap();
     let value = encrypt_setting(&client.0.cluster, "late", 1, b"value");
     client.start_key_rotation().await.unwrap();
     finish_rotation(&client).await;
     assert_eq!(passive.get_key_status().epoch, 0);
     passive.put_document(create_document("second", "case")).await.unwrap();
+    let attempt = other.begin_attempt(Some("key"), None);
+    other.record_completion(&attempt, attempt.hash_request(&[])).await.unwrap();
 
     let command = Command::PutSetting { name: "late".into(), expected_version: 0, value };
     assert_eq!(client.0.cluster.propose_command(command).await.unwrap(), Err(Rejection::Conflict));

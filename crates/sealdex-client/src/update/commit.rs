@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
-use sealdex_protocol::command::{Command, Rejection, Update};
+use sealdex_protocol::command::{Command, Update};
 use sealdex_protocol::limits::MAX_BATCH_RECORD_BYTES;
 use sealdex_scheme::envelope::pad_length;
 use sealdex_scheme::keys::{DocumentHash, Purpose};
 
 use super::uploader::Uploaded;
 use crate::attempt::{Guard, RequestDigest};
-use crate::cluster::Payload;
+use crate::cluster::{Payload, retry_operation};
 use crate::error::check_limit;
 use crate::holds::HoldTable;
 use crate::record::ContentLocation;
@@ -47,9 +47,19 @@ impl Client {
         if attempt.is_step() || !attempt.may_be_retried() {
             return Ok(());
         }
-        let operations = vec![LoggedOperation::new(DocumentHash(rand::random()), None)];
-        let commit = Commit { operations, streamed: &[], attempt, digest, holds: None, read: None };
-        self.commit_update(commit).await.map(drop)
+        // The log refuses an envelope that precedes a key rotation.
+        let commit = retry_operation(|| {
+            let operations = vec![LoggedOperation::new(DocumentHash(rand::random()), None)];
+            self.commit_update(Commit {
+                operations,
+                streamed: &[],
+                attempt,
+                digest,
+                holds: None,
+                read: None,
+            })
+        });
+        commit.await.map(drop)
     }
 
     /// Returns the index of the update, or of an earlier attempt's.
@@ -96,27 +106,16 @@ impl Client {
         };
         let uploads: Vec<_> = uploaded.iter().flat_map(|stored| stored.uploads.clone()).collect();
         objects.extend(uploads.iter().map(|upload| upload.object));
+        let records = cluster.encrypt_envelope(Purpose::Update, &[], &payload, objects);
+        if let Payload::Stored(_) = payload {
+            self.0.snapshots.own_updates.add_update(&records, logged_update);
+        }
+        // For an inline payload, a second rounding of its length would reveal more than the first.
+        let record_bytes = record_bytes.max(records.ciphertext.len() as u64);
+        let update = Update { records, record_bytes, uploads, read_index };
         let setting = holds.map(HoldTable::get_required_setting);
         let guard = if read_index.is_some() { Guard::Present } else { Guard::Absent };
-        let mut logged_update =
-            Some(logged_update).filter(|_| matches!(payload, Payload::Stored(_)));
-        loop {
-            let key_epoch = cluster.read_state(|state| state.get_key_epoch());
-            let records = cluster.encrypt_envelope(Purpose::Update, &[], &payload, objects.clone());
-            if let Some(logged_update) = logged_update.take() {
-                self.0.snapshots.own_updates.add_update(&records, logged_update);
-            }
-            // For an inline payload, a second rounding of its length would reveal more than the first.
-            let record_bytes = record_bytes.max(records.ciphertext.len() as u64);
-            let update = Update { records, record_bytes, uploads: uploads.clone(), read_index };
-            let command = Command::Update(update);
-            match attempt.commit_command(command, (digest, guard), setting.clone()).await? {
-                // The log refuses an envelope under the previous key.
-                Err(Rejection::Conflict)
-                    if cluster.read_state(|state| state.get_key_epoch()) != key_epoch => {}
-                result => return Ok(result?),
-            }
-        }
+        Ok(attempt.commit_command(Command::Update(update), (digest, guard), setting).await??)
     }
 
     /// Looks up `hashes` in the runs. After a failure, version 0 leaves that to the readers.
