@@ -709,3 +709,73 @@ Not tried: lying servers beyond the project's tests, power loss, the page, real 
 | `running_client_recovers` (6405509) | As strict: the assertions are unchanged, and the reader can no longer bypass the liar |
 | `fencing.rs` (ddd8f5a) | Stricter: a retried creation of a key must succeed |
 | `drives.rs` (4e6c2f0) | **Weaker,** as the product is: a file name is no evidence outside its directory |
+
+## Model audit of the key rotation
+
+A model that wrote none of the product audited `5de4bad..8a6045e`. It added the rotation to the campaigns, and followed the manual with scripts
+on clusters of up to five servers and three gateways: 20,000 or 40,000 texts, a file of 40 MiB, a hold and a restricted key, mostly with a writer on each gateway.
+A script's check compares an export, six searches, the hold, the key and `verify` with their expected results.
+
+| Promise | Evidence | Result |
+|---|---|---|
+| Every guarantee holds during a rotation, and afterwards the new key suffices | the campaigns | held |
+| A rotation resumes after a crash | 18 rotations with gateways, servers or both killed within 1.2 s of the switch. After each, every process was killed, one server got a disk from before it, and the gateways empty disks and only the new key | held |
+| A reachable gateway without the key prevents the switch | no key, another key; a revoked gateway with an open backup does not | held |
+| A gateway that missed the switch disturbs no other | down; paused; running through a second rotation. The others had no error and no request over 0.2 s | held |
+| A mistake loses nothing | the old key removed before or during a rotation, on one or all gateways and under `local`; an interrupted command; swapped or equal keys | **failed**, findings 1 and 2 |
+| It waits for imports and backups | two half-sent imports; a backup that was read slowly. Backups from before, during and after it restore under their keys | held |
+| Servers drop the old files | file hashes before and after. Only `heads` stayed, until the gateways' next deposits. A server that was down kept 426 files after 15 s and one after 30 s. A stopped gateway's cache went at its start | held, as documented |
+| It works with a minority down, and directly after an upgrade | one server down and one erased; data of fab3d6f | held, but for finding 3 |
+| Proximity is exact with three copies | 1,176 random queries against an oracle, before, during and after a rotation | held |
+| A replaced admin key writes nothing | 16 requests on four routes that waited in a paused gateway | held |
+| A gateway listens once it can search | the first accepted search after 10 starts with an empty disk | held |
+| An import respects holds | a held document with other text, another label, or unchanged, after 25,000 others; the matters | held |
+
+### Findings
+
+| | Fault | State |
+|--:|---|---|
+| 1 | With swapped key files, or one key twice, `rotate-key` rotated nothing, exited with 0, and told the operator to destroy the old key, which was in use | fixed in dfc5c9a: it refuses |
+| 2 | If the gateways were restarted neither after one rotation nor for the next, it reported the earlier one as finished, with the same steps | dfc5c9a adds a warning. The exit status stays 0, since the command must be repeatable |
+| 3 | A put of fab3d6f that was retried after the upgrade, a rotation and the removal of the old key applied again, and undid a delete. Its request ID derives from that key. Before the removal it gets 409 | open, now documented |
+| 4 | A gateway that missed the switch answers 500, and the CLI does not try its other URLs: 8 of 8 searches failed. `/health` is 503 | open, now documented |
+| 5 | One server with a full disk kept a rotation from finishing for the 90 s that it was full. Only the gateways' logs name it. Service went on | open, now documented |
+
+### Campaigns
+
+Each seed ran once, but for 2003, whose first start failed before any fault: an audit script had taken a gateway's port without its UDP lock.
+
+| Binary | Mode | Seeds | Faults | During rotations | Rotations | Checked operations | Violations |
+|---|---|---|--:|--:|--:|--:|--:|
+| 37d1f33 with a draft of 4dca7d3 | all three | 2001-2005 | 203 | 167 | 18 | 670,459 | 0 |
+| 4dca7d3 with the fix | default, second | 2011-2013, 2021, 2022 | 314 | 246 | 31 | 962,751 | 0 |
+| 3d02cc8 | all three | 2031-2033, 2041, 2042, 2051 | 644 | 513 | 52 | 1,613,181 | 0 |
+| 8a6045e | default | 2061-2064 | 457 | 346 | 39 | 1,199,699 | 0 |
+| 8a6045e | second | 2071-2073 | 343 | 246 | 28 | 867,144 | 0 |
+| 8a6045e | heavy | 2081 | 87 | 62 | 4 | 196,624 | 0 |
+
+A rotation waits about 10 s for the sessions of restarted gateways, so many of those faults precede the rewrite. The script's 18 kills avoided that wait, but all
+came while five or six runs remained. No test aims at the moment between the purge and `FinishKeyRotation`.
+
+With a mutation that neither probes objects nor copies contents, the CI test and seed 2006 both failed: `verify` found an object without authentic fragments.
+Ordinary merges copy small contents under the new key anyway, which is why the campaign stores one that fills an object.
+
+Not tried: sign-in tokens across a rotation, protected key files beyond the project's tests, lying servers during a rotation, power loss, and the leakage figures.
+
+### Limits
+
+| Limit | Judgment |
+|---|---|
+| Finding 3 | A wrong answer under default settings, but the retry must outlast an upgrade and a rotation |
+| Findings 4 and 5; a slow backup delays the finish, by 112 s in one run | Clear errors or delays. Nothing is lost |
+| Old files on a server that is down, and in a stopped gateway's cache | Removed on return. They need the old key |
+| All servers return with disks from before a rotation | The running gateway answered 503 |
+| Denying `cafe` did not hide `café` | No longer a limit |
+
+### Tests
+
+| Change | Judgment |
+|---|---|
+| 4ecda11 | As strict: a wait replaces an `unwrap`, and the writer must still find a leader other than the liar |
+| 8934479 | The assertions are unchanged, and the removed case is a documented limit of Rust clients. The scenario's tests with honest servers no longer meet a lagging follower by chance |
+| That case, for gateways | Only the model check and a starting gateway had it. 5a33e9b adds a running gateway on real servers. It returns the deleted document if the barrier ignores the others' heads |
