@@ -738,7 +738,7 @@ A script's check compares an export, six searches, the hold, the key and `verify
 | 1 | With swapped key files, or one key twice, `rotate-key` rotated nothing, exited with 0, and told the operator to destroy the old key, which was in use | fixed in dfc5c9a: it refuses |
 | 2 | If the gateways were restarted neither after one rotation nor for the next, it reported the earlier one as finished, with the same steps | dfc5c9a adds a warning. The exit status stays 0, since the command must be repeatable |
 | 3 | A put of fab3d6f that was retried after the upgrade, a rotation and the removal of the old key applied again, and undid a delete. Its request ID derives from that key. Before the removal it gets 409 | open, now documented |
-| 4 | A gateway that missed the switch answers 500, and the CLI does not try its other URLs: 8 of 8 searches failed. `/health` is 503 | open, now documented |
+| 4 | A gateway that missed the switch answers 500, and the CLI does not try its other URLs: 8 of 8 searches failed. `/health` is 503 | fixed after the campaigns: it answers 503 |
 | 5 | One server with a full disk kept a rotation from finishing for the 90 s that it was full. Only the gateways' logs name it. Service went on | open, now documented |
 
 ### Campaigns

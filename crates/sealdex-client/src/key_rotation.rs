@@ -27,7 +27,8 @@ impl Client {
     /// has replaced the configured key already. Indexers then encrypt all data again, while
     /// searches and updates go on.
     ///
-    /// A client without that key fails from then on with [`Error::WrongMasterKey`].
+    /// A client without that key fails from then on with [`Error::WrongMasterKey`]. Only a gateway
+    /// checks first that the other gateways have it.
     pub async fn start_key_rotation(&self) -> Result<()> {
         let cluster = &self.0.cluster;
         let create_error = |reason: String| Error::from_input("the next master key", reason);

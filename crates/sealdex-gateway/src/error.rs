@@ -28,11 +28,11 @@ impl ApiError {
             ErrorCode::PreconditionFailed => StatusCode::PRECONDITION_FAILED,
             ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             ErrorCode::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-            ErrorCode::Internal
-            | ErrorCode::WrongMasterKey
-            | ErrorCode::Corrupt
-            | ErrorCode::LogDiverged => StatusCode::INTERNAL_SERVER_ERROR,
-            ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorCode::Internal | ErrorCode::Corrupt | ErrorCode::LogDiverged => {
+                StatusCode::INTERNAL_SERVER_ERROR
+            }
+            // Another gateway may have the key.
+            ErrorCode::Unavailable | ErrorCode::WrongMasterKey => StatusCode::SERVICE_UNAVAILABLE,
             ErrorCode::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
         }
     }
@@ -60,7 +60,12 @@ impl ApiError {
 
     /// With `may_have_applied`, replaces a code that promises that nothing was applied.
     pub fn qualify(mut self, may_have_applied: bool) -> Self {
-        if may_have_applied && matches!(self.code, ErrorCode::Unavailable | ErrorCode::Overloaded) {
+        if may_have_applied
+            && matches!(
+                self.code,
+                ErrorCode::Unavailable | ErrorCode::Overloaded | ErrorCode::WrongMasterKey
+            )
+        {
             self.code = ErrorCode::OutcomeUnknown;
         }
         self

@@ -147,3 +147,16 @@ async fn backup_has_the_key_in_use_and_restores_under_any_installed_key() {
     let api = restart_gateway(&mut system, &api, create_key(8)).await;
     assert_eq!(api.search_ids("lease").await, ["a", "b"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_that_has_missed_the_switch_sends_clients_to_another() {
+    let (system, api) = start_single_server().await;
+    let mut config = system.build_config("client").client;
+    config.master_key = create_key(7).with_next(create_key(8));
+    // A Rust client does not ask the gateways for their keys.
+    let client = sealdex_client::Client::connect(config).await.unwrap();
+    client.start_key_rotation().await.unwrap();
+    for route in ["GET /v1/documents/a", "DELETE /v1/documents/a"] {
+        api.request(route).expect_error(503, "wrong master key").await;
+    }
+}

@@ -211,7 +211,10 @@ impl ImportFence {
     /// Replaces an error that promises that nothing was applied, if something may have been.
     pub(super) fn qualify_error(&self, error: Error) -> Error {
         match error {
-            Error::Unavailable { .. } | Error::Overloaded { .. } | Error::Superseded
+            Error::Unavailable { .. }
+            | Error::Overloaded { .. }
+            | Error::Superseded
+            | Error::WrongMasterKey
                 if self.may_have_published() =>
             {
                 Error::OutcomeUnknown {
