@@ -779,3 +779,5 @@ Not tried: sign-in tokens across a rotation, protected key files beyond the proj
 | 4ecda11 | As strict: a wait replaces an `unwrap`, and the writer must still find a leader other than the liar |
 | 8934479 | The assertions are unchanged, and the removed case is a documented limit of Rust clients. The scenario's tests with honest servers no longer meet a lagging follower by chance |
 | That case, for gateways | Only the model check and a starting gateway had it. 5a33e9b adds a running gateway on real servers. It returns the deleted document if the barrier ignores the others' heads |
+
+After the fix of finding 4, the author ran seeds 2101 to 2103 with default settings on 97603a0: 131 faults, 14 rotations and 379,378 checked operations, with no violation.
