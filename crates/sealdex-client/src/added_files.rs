@@ -4,12 +4,12 @@
 use std::collections::BTreeSet;
 
 use sealdex_protocol::codec;
-use sealdex_protocol::command::{Command, Task};
+use sealdex_protocol::command::Command;
 use sealdex_protocol::state::StoredSetting;
 use sealdex_scheme::keys::Purpose;
 use sealdex_transport::Lane;
 
-use crate::cluster::{ObjectWriter, Payload, retry_operation};
+use crate::cluster::{Payload, retry_operation};
 use crate::error::check_limit;
 use crate::limits::{MAX_ADDED_FILE_BUCKET_BYTES, MAX_INLINE_ADDED_FILE_BYTES};
 use crate::{Attempt, Client, Result, SettingsSnapshot};
@@ -63,12 +63,9 @@ impl Client {
             }
             let bytes = codec::encode(&set);
             check_limit("the bucket of added files", bytes.len(), MAX_ADDED_FILE_BUCKET_BYTES)?;
-            // An object of the shared uploader would keep the contents of deleted documents.
             let (payload, uploads, _session) = if bytes.len() > MAX_INLINE_ADDED_FILE_BYTES {
-                let session = cluster.open_session(Task::Upload).await?;
-                let mut writer = ObjectWriter::new(cluster, session.id);
-                let extents = writer.append_bytes(&bytes).await?;
-                (Payload::Stored(extents), writer.finish_uploads().await?, Some(session))
+                let (payload, uploads, session) = cluster.store_payload(&bytes).await?;
+                (payload, uploads, Some(session))
             } else {
                 (Payload::Inline(bytes.into()), Vec::new(), None)
             };

@@ -4,10 +4,10 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
-use sealdex_protocol::ClusterId;
 use sealdex_protocol::chain::{Digest, HashedProposal, LogState};
 use sealdex_protocol::command::KeyEpoch;
 use sealdex_protocol::state::KeyRotation;
+use sealdex_protocol::{ClusterId, RunId};
 use sealdex_scheme::envelope::{AuthenticationError, get_message_version};
 use sealdex_scheme::keys::{Keys, LookupKeys, MasterKey};
 
@@ -51,11 +51,6 @@ impl DataKeys {
     ) -> Result<T, AuthenticationError> {
         self.iter_keys().find_map(|keys| decrypt(keys).ok()).ok_or(AuthenticationError)
     }
-
-    /// Returns the keys of a run that was built in `epoch`.
-    pub fn get_epoch_keys(&self, epoch: u32) -> Result<&Keys, AuthenticationError> {
-        self.iter_keys().find(|keys| keys.get_epoch() == epoch).ok_or(AuthenticationError)
-    }
 }
 
 impl Deref for Keyring {
@@ -88,7 +83,18 @@ impl Keyring {
     }
 
     pub fn find_key(&self, key_id: Digest) -> Option<&InstalledKey> {
-        self.installed.iter().find(|key| key.log_key.id == key_id)
+        Some(&self.installed[self.find_index(key_id)?])
+    }
+
+    fn find_index(&self, key_id: Digest) -> Option<usize> {
+        self.installed.iter().position(|key| key.log_key.id == key_id)
+    }
+
+    /// Returns the keys of the segments of `run`, which was built in `epoch`.
+    pub fn derive_run_keys(&self, run: RunId, epoch: u32) -> Result<Keys, AuthenticationError> {
+        let data_keys = self.get_data_keys();
+        let keys = data_keys.iter_keys().find(|keys| keys.get_epoch() == epoch);
+        Ok(keys.ok_or(AuthenticationError)?.derive_run_keys(run.0))
     }
 
     /// Returns the key of the commands that follow `state`. A new cluster gets the configured one.
@@ -126,7 +132,7 @@ impl Keyring {
     /// Returns `None` if the key of `rotation` is not installed.
     fn open_rotation(&self, rotation: &KeyRotation) -> Option<DataKeys> {
         let KeyEpoch { number, key_id, earlier_key_ids, lookup_keys, .. } = &rotation.epoch;
-        let installed_index = self.installed.iter().position(|key| key.log_key.id == *key_id)?;
+        let installed_index = self.find_index(*key_id)?;
         let base_keys = &self.installed[installed_index].base_keys;
         let lookup_keys = base_keys.unwrap_lookup_keys(*number, lookup_keys).ok()?;
         let previous = earlier_key_ids.last().filter(|_| !rotation.is_finished);
@@ -146,12 +152,10 @@ impl Keyring {
         let data_keys = match state.get_key_rotation() {
             Some(rotation) => self.open_rotation(&rotation),
             None => {
-                let key_id = self.select_log_key(state).id;
-                let index = self.installed.iter().position(|key| key.log_key.id == key_id);
-                index.map(|installed_index| {
-                    let current = self.installed[installed_index].base_keys.clone();
-                    DataKeys { current, previous: None, installed_index }
-                })
+                let installed_index =
+                    state.get_key_id().and_then(|id| self.find_index(id)).unwrap_or(0);
+                let current = self.installed[installed_index].base_keys.clone();
+                Some(DataKeys { current, previous: None, installed_index })
             }
         };
         let Some(mut data_keys) = data_keys else { return };

@@ -198,8 +198,7 @@ impl Indexer {
         let weight = policy::get_weight(records.0.len() as u64, weighted_pair_count);
 
         let id = SegmentId::generate();
-        let keys =
-            self.cluster.keys.get_data_keys().get_epoch_keys(key_epoch)?.derive_run_keys(run.0);
+        let keys = self.cluster.keys.derive_run_keys(run, key_epoch)?;
         let options = BuildOptions {
             resident_keyword_count: self.config.resident_keyword_count,
             common_residents: match self.snapshots.get_cached_catalog().find_typical_index() {

@@ -17,6 +17,7 @@ mod watchdog;
 mod workers;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(crate) use contents::Repacking;
 use footprint::InputSize;
@@ -33,6 +34,8 @@ use crate::cluster::{Cluster, retry_operation};
 use crate::holds::CoverageCache;
 use crate::snapshot::{CatalogView, PurgePoint, RunView, Snapshots};
 use crate::{Error, IndexerConfig, MemoryReservation, Result};
+
+const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 
 pub(crate) struct Indexer {
     cluster: Arc<Cluster>,

@@ -5,12 +5,11 @@
 //! previous key can only shrink. Every client finds it from the state, so any can continue.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::HashSet;
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::Envelope;
-use sealdex_protocol::command::{Rejection, Task};
+use sealdex_protocol::command::Rejection;
 use sealdex_protocol::state::{KeyRotation, StoredSetting};
 use sealdex_protocol::{ObjectId, codec};
 use sealdex_scheme::keys::Purpose;
@@ -18,13 +17,12 @@ use sealdex_transport::Lane;
 use tokio::time::sleep;
 
 use super::contents::Repacking;
-use super::{Indexer, MergePlan};
+use super::{FAILURE_BACKOFF, Indexer, MergePlan};
 use crate::Result;
 use crate::attempt::proposal::Maintenance;
-use crate::cluster::{ObjectWriter, POLL_INTERVAL, Payload, run_concurrently};
+use crate::cluster::{POLL_INTERVAL, run_concurrently};
 
 const MAX_CONCURRENT_PROBES: usize = 16;
-const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 
 /// What is under the previous key.
 pub(crate) struct OutdatedData {
@@ -159,10 +157,7 @@ impl Indexer {
             (value, Vec::new(), None)
         } else {
             let bytes = cluster.read_payload(Purpose::Setting, &old_context, &value, Lane::Bulk);
-            let session = cluster.open_session(Task::Upload).await?;
-            let mut writer = ObjectWriter::new(cluster, session.id);
-            let payload = Payload::Stored(writer.append_bytes(&bytes.await?).await?);
-            let uploads = writer.finish_uploads().await?;
+            let (payload, uploads, session) = cluster.store_payload(&bytes.await?).await?;
             let objects = uploads.iter().map(|upload| upload.object);
             let value = cluster.encrypt_envelope(Purpose::Setting, &context, &payload, objects);
             (value, uploads, Some(session))

@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::workers::MAX_SMALL_WEIGHT;
-use super::{Indexer, Repacking, policy};
+use super::{FAILURE_BACKOFF, Indexer, Repacking, policy};
 use crate::cluster::POLL_INTERVAL;
 use crate::{Error, Result};
 
@@ -23,7 +23,6 @@ const SEAL_AGE: Duration = Duration::from_secs(10);
 const MIN_INPUTS_WHILE_BUSY: usize = 48;
 /// A client that restarts more often than it purges must still purge.
 const FIRST_PURGE_DELAY: Duration = Duration::from_secs(60);
-const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 
 /// With several, the transfers of one overlap the build of another. Memory may allow fewer.
 const MAX_LARGE_REBUILDS: usize = 3;

@@ -1,7 +1,10 @@
 //! Encrypted, versioned values in the log and the catalog.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use sealdex_protocol::catalog::Envelope;
+use sealdex_protocol::command::{Task, Upload};
 use sealdex_protocol::{ObjectId, codec};
 use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
 use sealdex_scheme::keys::Purpose;
@@ -9,8 +12,8 @@ use sealdex_transport::Lane;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Extents, Layouts};
-use crate::cluster::{Cluster, run_blocking};
+use super::{Extents, Layouts, ObjectWriter};
+use crate::cluster::{Cluster, SessionGuard, run_blocking};
 use crate::{Error, Result};
 
 /// The format of every envelope's plaintext, and of the object data that it refers to.
@@ -78,6 +81,18 @@ impl Cluster {
             &[version, ..] => Err(Error::UnsupportedFormat { name: "envelope", version }),
             [] => Err(Error::Corrupt { reason: "an envelope is empty".into() }),
         }
+    }
+
+    /// Uploads `bytes` under a new session, which must outlive their commit. An object of the shared
+    /// uploader would keep the contents of deleted documents.
+    pub async fn store_payload(
+        self: &Arc<Self>,
+        bytes: &[u8],
+    ) -> Result<(Payload, Vec<Upload>, SessionGuard)> {
+        let session = self.open_session(Task::Upload).await?;
+        let mut writer = ObjectWriter::new(self, session.id);
+        let payload = Payload::Stored(writer.append_bytes(bytes).await?);
+        Ok((payload, writer.finish_uploads().await?, session))
     }
 
     /// Decrypts an envelope that holds a [`Payload`], and loads and decodes its value.

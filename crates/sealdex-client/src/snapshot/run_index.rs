@@ -58,8 +58,7 @@ impl RunIndex {
         key_epoch: u32,
     ) -> Result<Self> {
         let segment = &run.segment;
-        let keys =
-            &cluster.keys.get_data_keys().get_epoch_keys(key_epoch)?.derive_run_keys(run.id.0);
+        let keys = &cluster.keys.derive_run_keys(run.id, key_epoch)?;
         let request = SegmentReader::create_summary_request();
         let reader = read_segment(cluster, segment, request, |reply| {
             SegmentReader::open(keys, segment.id.0, reply)
