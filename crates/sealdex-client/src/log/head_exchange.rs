@@ -122,8 +122,10 @@ impl Cluster {
     pub async fn find_gateway_without_key(&self, key: &InstalledKey) -> Option<String> {
         let urls = self.format_peer_urls(&self.get_membership());
         let checks = urls.lines().map(|url| async move {
+            // The first exchange also fails for a gateway that is still starting, or is paused.
             let lacks_key = self.exchange_heads(url, key).await.is_none()
-                && self.exchange_heads(url, self.keys.get_current_key()).await.is_some();
+                && self.exchange_heads(url, self.keys.get_current_key()).await.is_some()
+                && self.exchange_heads(url, key).await.is_none();
             lacks_key.then(|| url.to_owned())
         });
         join_all(checks).await.into_iter().flatten().next()

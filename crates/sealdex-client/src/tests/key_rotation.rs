@@ -1,8 +1,10 @@
 //! A rotation of the master key keeps all data, and leaves none of it under the previous key.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures::future::BoxFuture;
 use sealdex_protocol::chain::{CheckpointedLog, HashedProposal, LogState};
 use sealdex_protocol::command::{Command, Rejection, Task};
 use sealdex_protocol::limits::OBJECT_BYTES;
@@ -338,5 +340,50 @@ async fn two_indexers_rotate_while_documents_are_put_relabeled_and_searched() {
     check_texts(&connect_with_keys(&servers, &[2]).await.unwrap(), &texts).await;
     for client in [writer, reader] {
         assert!((1..=3).all(|number| client.0.cluster.get_failed_checks(number).is_none()));
+    }
+}
+
+tokio::task_local! {
+    /// Whether the next head that this task sends is lost.
+    static LOSES_NEXT_HEAD: AtomicBool;
+}
+
+/// Delivers heads to the only other gateway, if there is one.
+struct LossyTransport(Option<Client>);
+
+impl HeadTransport for LossyTransport {
+    fn send_message(&self, _: &str, message: Vec<u8>) -> BoxFuture<'static, io::Result<Vec<u8>>> {
+        let is_lost = LOSES_NEXT_HEAD.try_with(|flag| flag.swap(false, Relaxed)).unwrap_or(false);
+        let peer = self.0.as_ref().filter(|_| !is_lost);
+        let reply = peer.and_then(|peer| peer.answer_head_message(&message).ok());
+        Box::pin(async { reply.ok_or(io::ErrorKind::ConnectionRefused.into()) })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateway_that_misses_one_message_prevents_the_switch_only_if_it_lacks_the_key() {
+    for peer_has_key in [false, true] {
+        let servers = InProcessCluster::start(1).await;
+        let directory = tempfile::TempDir::new().unwrap();
+        let start_gateway = async |url: &str, has_next_key, peer| {
+            let mut config = create_config(&servers);
+            if has_next_key {
+                config.master_key = config.master_key.with_next(MasterKey::from_bytes([2; 32]));
+            }
+            let options = GatewayOptions {
+                head_file: directory.path().join(url),
+                url: url.into(),
+                head_transport: Arc::new(LossyTransport(peer)),
+            };
+            Client::connect_gateway(config, options).await.unwrap()
+        };
+        let peer = start_gateway("peer", peer_has_key, None).await;
+        let client = start_gateway("own", true, Some(peer)).await;
+        wait_until(async || client.0.cluster.get_membership().gateways.len() == 2).await;
+        let result = LOSES_NEXT_HEAD.scope(true.into(), client.start_key_rotation()).await;
+        let expected = "the next master key is not installed on the gateway peer";
+        let error = result.err().map(|error| error.to_string());
+        assert_eq!(error.as_deref(), (!peer_has_key).then_some(expected));
+        assert_eq!(client.get_key_status().is_rotating, peer_has_key);
     }
 }
