@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use sealdex_faults::cluster::{Cluster, Link, NodeId};
 use sealdex_faults::retry::RECOVERY_TIMEOUT;
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::support::build_options;
 
@@ -68,29 +68,44 @@ async fn unresponsive_leader_is_replaced_without_a_failed_search() -> Result<()>
     Ok(())
 }
 
-/// Delays the messages of `leader` by less than the election timeout, so that no follower campaigns.
-async fn delay_messages(cluster: &Cluster, leader: u16) -> Result<()> {
+/// Delays the messages of `leader` by less than the election timeout until `task` ends.
+async fn delay_messages<T>(cluster: &Cluster, leader: u16, task: impl Future<Output = T>) -> T {
     let links = list_outbound_links(cluster, leader);
+    let mut task = std::pin::pin!(task);
     loop {
         cluster.network.block_links(&links);
-        sleep(Duration::from_millis(80)).await;
+        let result = timeout(Duration::from_millis(80), &mut task).await;
         cluster.network.unblock_links(&links);
-        sleep(Duration::from_millis(2)).await;
+        if let Ok(output) = result {
+            return output;
+        }
+        if let Ok(output) = timeout(Duration::from_millis(2), &mut task).await {
+            return output;
+        }
     }
+}
+
+fn has_transferred_leadership(cluster: &mut Cluster, number: u16) -> Result<bool> {
+    let log = std::fs::read_to_string(cluster.get_node(NodeId::Server(number)).get_log_file())?;
+    Ok(log.contains("this server is slow"))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn slow_leader_transfers_leadership_but_its_slow_successor_does_not() -> Result<()> {
     let mut cluster = Cluster::start(build_options(5)).await?;
-    let leader = cluster.find_leader().await?;
-    tokio::select! {
-        result = search_until_replaced(&cluster, leader, "slow") => result,
-        result = delay_messages(&cluster, leader) => result,
-    }?;
-    cluster.network.unblock_links(&list_outbound_links(&cluster, leader));
+    let start_time = Instant::now();
+    // On a busy machine the delay can cause an election instead, whose winner may still transfer.
+    loop {
+        let leader = cluster.find_leader().await?;
+        delay_messages(&cluster, leader, search_until_replaced(&cluster, leader, "slow")).await?;
+        if has_transferred_leadership(&mut cluster, leader)? {
+            break;
+        }
+        ensure!(start_time.elapsed() < RECOVERY_TIMEOUT, "no slow leader transferred leadership");
+    }
     let successor = cluster.find_leader().await?;
-    _ = tokio::time::timeout(Duration::from_secs(4), delay_messages(&cluster, successor)).await;
-    let log = std::fs::read_to_string(cluster.get_node(NodeId::Server(successor)).get_log_file())?;
-    ensure!(!log.contains("this server is slow"), "server {successor} transferred leadership");
+    delay_messages(&cluster, successor, sleep(Duration::from_secs(4))).await;
+    let has_transferred = has_transferred_leadership(&mut cluster, successor)?;
+    ensure!(!has_transferred, "server {successor} transferred leadership");
     Ok(())
 }
