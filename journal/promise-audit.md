@@ -781,3 +781,53 @@ Not tried: sign-in tokens across a rotation, protected key files beyond the proj
 | That case, for gateways | Only the model check and a starting gateway had it. 5a33e9b adds a running gateway on real servers. It returns the deleted document if the barrier ignores the others' heads |
 
 After the fix of finding 4, the author ran seeds 2101 to 2103 with default settings on 97603a0: 131 faults, 14 rotations and 379,378 checked operations, with no violation.
+
+## Model audit after the last fixes of the key rotation
+
+A model that wrote none of the product read `8a6045e..5b8e4b7`, and ran the release binaries of 5b8e4b7 on 32 shared cores, at a load of up to 190.
+**It found no wrong result and no lost update.** Each seed ran once, with `--faults 70`.
+
+| Mode | Seeds | Faults | During rotations | Rotations | Checked operations | Violations |
+|---|---|--:|--:|--:|--:|--:|
+| default | 2201-2203 | 228 | 118 | 9 | 351,338 | 0 |
+| second | 2211, 2212 | 143 | 48 | 7 | 256,552 | 0 |
+
+| Promise | Evidence | Result |
+|---|---|---|
+| A gateway that missed the switch answers 503 and applies nothing | 11 kinds of write, with and without an `Idempotency-Key` | held |
+| So does a write that is in progress at the switch, unless it gets 504 | 44 writes on four clusters: 21 got 503 and applied nothing; 23 got 504 and had applied, at least in part | held |
+| The CLI uses another gateway | `search`, `add`, `import`, `label`, `delete`, `backup`, `export` and `verify` | held, but for findings 1 and 2 |
+| A reachable gateway without the key prevents the switch, and a starting one does not | 20 of 20 refusals; 5 of 5 rotations directly after `local --gateways 2` | held |
+| `add --sync` needs only the new key | 3,000 files after one and five rotations, and 40,000 after one: every unchanged file and deleted document was skipped | held |
+
+### Findings
+
+All are open at 5b8e4b7.
+
+| | Fault |
+|--:|---|
+| 1 | `rotate-key` keeps waiting if its status poll fails over to a gateway that missed the switch, which answers 200 with the old epoch. In 2 of 2 runs it still waited 60 s after the rotation had finished, and returned when that gateway restarted with the key |
+| 2 | With that gateway's URL first, `status --check` fails with "the cluster has no leader" on a healthy cluster (3 of 3). Its status counted 1 document of 20,001 |
+| 3 | Of a ZIP member of 257 MiB, not even the first word is indexed, although `docs/files.md` promises the text before a limit. The file gets its warning |
+
+### Documented limits
+
+| Limit | Observed |
+|---|---|
+| 16 size limits of requests and queries | 200 at each limit; one above it, 400 or 413 that names the limit |
+| Nested archives, 900,000 words, 64 MiB of phrases, tar; a file over 1 GiB | Stored with a warning; refused |
+| A phrase after 64 MiB is not found | A hold on it still protects the file. But a dry run of a delete by query that excludes the phrase selects the file |
+| Words are compared by 256 bytes | A word with another suffix matched |
+| Holds compare accents | A hold on `client:cafe` reported 0 documents, and one with `client:café` could be deleted |
+| Purge on absent servers | One that was down purged within 20 s of its return. A removed one still had its 15 MiB after 40 s |
+| A backup from before a rotation | Refused as a base, and for a restore without its key. The documented procedure restored it |
+
+Not tried: the heavy campaign, the 429 after 60 s, an import whose gateway is cut off, limits on concurrency, connections, total settings, CPU time and OCR,
+prefixes at 500,000 documents, sign-on, the page, lying servers, power loss and leakage. Limits that earlier sections record were mostly not repeated.
+
+### Tests
+
+| Change | Judgment |
+|---|---|
+| The slow leader (48f08d1) | Stricter: it requires a logged transfer, where an election passed before. Delays and the timeout of each replacement are unchanged. Both versions passed 4 of 4 runs, and failed 4 of 4 both without transfers and without `MIN_TRANSFER_INTERVAL`. Without transfers, the new one rejected three replacements by election |
+| `RUST_TEST_THREADS=8` (5b8e4b7) | By reading, no test's assertion, timeout, workload, seed or own concurrency changes, and deployed servers share no address space. CI meets fewer accidental stalls. The audit did not reproduce the lock contention |
