@@ -128,7 +128,11 @@ impl Client {
     /// Returns the cluster's status, also when no majority of the servers answers.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
         let (cluster, snapshots) = (&self.0.cluster, &self.0.snapshots);
-        let has_leader = matches!(timeout(STATUS_TIMEOUT, cluster.run_barrier()).await, Ok(Ok(())));
+        let has_leader = match timeout(STATUS_TIMEOUT, cluster.run_barrier()).await {
+            // The cluster may be healthy, and this client's replica will never catch up with it.
+            Ok(Err(error @ crate::Error::WrongMasterKey)) => return Err(error),
+            result => matches!(result, Ok(Ok(()))),
+        };
         snapshots.adopt_latest_catalog(STATUS_TIMEOUT / 2).await;
         _ = timeout(STATUS_TIMEOUT, snapshots.lock_snapshot()).await;
         let catalog = snapshots.get_cached_catalog();

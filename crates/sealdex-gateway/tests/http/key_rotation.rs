@@ -156,7 +156,7 @@ async fn gateway_that_has_missed_the_switch_sends_clients_to_another() {
     // A Rust client does not ask the gateways for their keys.
     let client = sealdex_client::Client::connect(config).await.unwrap();
     client.start_key_rotation().await.unwrap();
-    for route in ["GET /v1/documents/a", "DELETE /v1/documents/a"] {
+    for route in ["GET /v1/documents/a", "DELETE /v1/documents/a", "GET /v1/status"] {
         api.request(route).expect_error(503, "wrong master key").await;
     }
 }
