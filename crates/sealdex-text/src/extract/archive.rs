@@ -39,8 +39,9 @@ pub(super) fn extract_gzip(bytes: &[u8], output: &mut Output) -> Result {
 
 fn extract_member(decompressor: impl Read, name: &str, output: &mut Output) -> Result {
     let mut bytes = Vec::new();
-    output.decompress_member(decompressor, &mut bytes)?;
-    output.parse_member(name, &bytes)
+    let decompression = output.decompress_member(decompressor, &mut bytes);
+    // The bytes before a size limit or damage are parsed too.
+    decompression.and(output.parse_member(name, &bytes))
 }
 
 fn list_members(archive: &mut Archive, output: &mut Output) -> Result<Vec<String>> {

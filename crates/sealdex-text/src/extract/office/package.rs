@@ -111,13 +111,9 @@ pub(in crate::extract) fn extract_text(
     output.set_format(format);
     let is_open_document =
         matches!(format, OfficeFormat::Odt | OfficeFormat::Ods | OfficeFormat::Odp);
-    let mut read_member = |index, output: &mut Output| -> Result<Vec<u8>> {
-        let mut content = Vec::new();
-        output.decompress_member(open_member(&mut archive, index)?, &mut content)?;
-        Ok(content)
-    };
     if let Some(index) = names.iter().position(|name| name == "META-INF/manifest.xml")
-        && memchr::memmem::find(&read_member(index, output)?, b"encryption-data").is_some()
+        && memchr::memmem::find(&read_member(&mut archive, index, output)?, b"encryption-data")
+            .is_some()
     {
         return Err(ExtractError::Encrypted { format: format.get_name() });
     }
@@ -128,7 +124,8 @@ pub(in crate::extract) fn extract_text(
         XmlText::new(if is_open_document { Dialect::OpenDocument } else { Dialect::Ooxml });
     // The lists of the body need these definitions. The next loop reports damage.
     if let Some(index) = names.iter().position(|name| name == "styles.xml") {
-        let _ = read_member(index, output).and_then(|content| xml_text.read_numbering(&content));
+        let _ = read_member(&mut archive, index, output)
+            .and_then(|content| xml_text.read_numbering(&content));
     }
     for &(index, name) in
         members.iter().filter(|(_, name)| classify_member(name) <= MemberKind::Xml)
@@ -138,8 +135,15 @@ pub(in crate::extract) fn extract_text(
         } else {
             XmlText::read_part
         };
-        match read_member(index, output).and_then(|content| read_xml(&mut xml_text, &content)) {
-            Err(error @ ExtractError::TooLarge { .. }) => return Err(error),
+        let mut content = Vec::new();
+        let decompression = open_member(&mut archive, index)
+            .and_then(|member| output.decompress_member(member, &mut content));
+        // The bytes before a size limit or damage are parsed too.
+        match decompression.and(read_xml(&mut xml_text, &content)) {
+            Err(error @ ExtractError::TooLarge { .. }) => {
+                output.add_readings(&xml_text.into_readings());
+                return Err(error);
+            }
             Err(error) => output.add_warning(format!("part {name:?}: {error}")),
             Ok(()) => {}
         }
@@ -158,15 +162,22 @@ pub(in crate::extract) fn extract_text(
     for (index, name) in members {
         match classify_member(name) {
             MemberKind::Picture => output.read_nested("", |output| {
-                read_member(index, output).map(|content| output.add_picture(&content))
+                read_member(&mut archive, index, output).map(|content| output.add_picture(&content))
             }),
             MemberKind::File => output.read_nested(&format_label(object::LABEL, name), |output| {
-                read_member(index, output).and_then(|content| output.parse_file(name, &content))
+                read_member(&mut archive, index, output)
+                    .and_then(|content| output.parse_file(name, &content))
             }),
             _ => {}
         }
     }
     Ok(())
+}
+
+fn read_member(archive: &mut Archive, index: usize, output: &mut Output) -> Result<Vec<u8>> {
+    let mut content = Vec::new();
+    output.decompress_member(open_member(archive, index)?, &mut content)?;
+    Ok(content)
 }
 
 /// An unknown member is a file, so that it is either read or reported.
