@@ -136,6 +136,29 @@ Of the 7 later failures under overload, one was the ambiguous rejection. A retry
 expired session and status 503. The likely cause is starvation of the low-priority threads that all servers of a test
 process share. No timeout was raised, and no run gave a wrong answer.
 
+### Four suites at once
+
+One CI run on b9f7b12 failed beside a release build, and its log was lost. So four copies of the suite ran at once for 400 s, at a load of about 70.
+Four tests failed, 8 times in all; which of them was the lost failure is unknown.
+
+| Test | Cause | Change |
+|---|---|---|
+| A local cluster's rotation | Product: a gateway that missed the probe under the next key, and answered the one under the current key, was reported to lack the key | It is probed again. A new test loses that message |
+| The slow leader | The test unblocked links twice. In the other failure, by inference, an election replaced the leader, whose successor may then transfer | It requires a transfer first |
+| Two tests that read 50 or 60 records at once | "The server sent nothing for 2s" | `RUST_TEST_THREADS=8` in CI |
+
+I had blamed such timeouts on low-priority threads, but they were on the interactive lane. A single first poll of a request took up to seconds, and most
+threads in state D waited in `do_mprotect_pkey`, which thread creation and the allocator call. All clusters of a test process share that lock.
+
+| The client's 218 tests, several processes at once | Runs with a failure |
+|---|---|
+| 32 threads each, 4 processes | 10 of 12 |
+| 8 threads each, 4 processes | 0 of 4 |
+| 8 threads each, 8 processes, at a load of 130 | 0 of 8 |
+
+Most of those failures were timeouts. Two tests failed assertions, on a liar's quarantine and on a replica count; by reading, a stalled honest server
+explains both. None was a wrong answer.
+
 ## Power losses with log format 5
 
 `sealdex-faults clients --seed 1501 --duration 330 --rate 1000` ran against a development build with 5 servers and
