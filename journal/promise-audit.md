@@ -831,3 +831,22 @@ prefixes at 500,000 documents, sign-on, the page, lying servers, power loss and 
 |---|---|
 | The slow leader (48f08d1) | Stricter: it requires a logged transfer, where an election passed before. Delays and the timeout of each replacement are unchanged. Both versions passed 4 of 4 runs, and failed 4 of 4 both without transfers and without `MIN_TRANSFER_INTERVAL`. Without transfers, the new one rejected three replacements by election |
 | `RUST_TEST_THREADS=8` (5b8e4b7) | By reading, no test's assertion, timeout, workload, seed or own concurrency changes, and deployed servers share no address space. CI meets fewer accidental stalls. The audit did not reproduce the lock contention |
+
+## Model audit of the fixes of those three findings
+
+Another model that wrote none of the product read `4c1e6af..af3462c`, and ran the release binaries of af3462c on 32 shared cores. Each seed ran once, with `--faults 60`.
+
+| Mode | Seeds | Faults | During rotations | Rotations | Checked operations | Violations |
+|---|---|--:|--:|--:|--:|--:|
+| default | 2301, 2302 | 123 | 71 | 11 | 320,711 | 0 |
+| second | 2311 | 64 | 45 | 4 | 137,956 | 0 |
+
+| | State at af3462c | Evidence |
+|--:|---|---|
+| 1 | Fixed | `rotate-key` exited with 0 while the other gateway still lacked the key (1 run) |
+| 2 | Fixed | That gateway answers `/v1/status` with 503, and `status --check` passed with its URL first (3 of 3). Its `/metrics` has `sealdex_has_leader 0` |
+| 3 | Fixed, but see 4 and 5 | The first word of a ZIP member or a DOCX part of 257 MiB is found. So is the text of a truncated gzip file, of a member with a wrong CRC, and of a small member after an oversized one. Each file has a warning and unchanged bytes |
+| 4 | New, open | If the limit or a truncation splits a UTF-8 character, that whole line is decoded as a legacy code page, so its non-ASCII words are not found. That happened in 9 of 40 truncations of a gzip file with one Russian line, and to the whole body of an oversized DOCX, which is one line. A plain text file that is truncated there gets no warning |
+| 5 | New, open | An oversized member now counts toward the file's limits on words and phrases. After one with 1,000,000 distinct words, a word of the next member was not found; after one with 257 MiB of text, a phrase was not. Both get the documented warning. By reading, both were found before 8a93486 |
+
+`NOT has:warning` kept a truncated gzip file and a ZIP with a wrong CRC out of dry runs of a delete by query that otherwise selected them.
