@@ -6,6 +6,7 @@ use flate2::read::MultiGzDecoder;
 use zip::ZipArchive;
 
 use super::error::{ExtractError, Result};
+use super::limits::MAX_MEMBER_BYTES;
 use super::office::package::{self, Archive, open_member};
 use super::output::{Output, format_label};
 use super::plain_text::decode_file;
@@ -19,7 +20,13 @@ pub(super) fn extract_zip(bytes: &[u8], output: &mut Output) -> Result {
     if let Some(format) = package::detect_format(&mut archive, &names) {
         return package::extract_text(bytes, archive, &names, format, output);
     }
-    for (index, name) in names.iter().enumerate().filter(|(_, name)| is_user_file(name)) {
+    let mut members =
+        Vec::from_iter(names.iter().enumerate().filter(|(_, name)| is_user_file(name)));
+    // An oversized member comes last, because it can exhaust the file's limits on words and phrases.
+    members.sort_by_cached_key(|&(index, _)| {
+        archive.by_index_raw(index).is_ok_and(|member| member.size() > MAX_MEMBER_BYTES)
+    });
+    for (index, name) in members {
         output.begin_member();
         output.add_part(name);
         output.read_nested(&format_label("member", name), |output| {

@@ -30,7 +30,9 @@ pub(super) fn decode_stream(
                     .iter()
                     .rposition(|byte| byte.is_ascii_punctuation() && !b"\\&#".contains(byte))
             })
-            .map_or(chunk.len(), |index| index + 1);
+            .map(|index| index + 1)
+            .or_else(|| decode_utf8(&chunk).map(str::len))
+            .unwrap_or(chunk.len());
         consume(&decode_chunk(&chunk[..end]), &chunk[..end]);
         chunk.drain(..end);
     }
@@ -107,7 +109,18 @@ pub(super) fn decode_alternative(bytes: &[u8], text: &str) -> Option<String> {
 /// Returns the lines of `bytes` that are not valid UTF-8.
 pub(super) fn select_legacy_lines(bytes: &[u8]) -> Vec<u8> {
     let lines = bytes.split_inclusive(|&byte| byte == b'\n');
-    lines.filter(|line| str::from_utf8(line).is_err()).flatten().copied().collect()
+    lines.filter(|line| decode_utf8(line).is_none()).flatten().copied().collect()
+}
+
+/// Returns `line` if it is UTF-8, without a truncated last character. After only ASCII, such bytes
+/// are more likely a letter of a legacy encoding.
+fn decode_utf8(line: &[u8]) -> Option<&str> {
+    match str::from_utf8(line) {
+        Err(error) if error.error_len().is_none() => {
+            str::from_utf8(&line[..error.valid_up_to()]).ok().filter(|text| !text.is_ascii())
+        }
+        result => result.ok(),
+    }
 }
 
 fn create_detector(bytes: &[u8]) -> EncodingDetector {
@@ -119,9 +132,9 @@ fn create_detector(bytes: &[u8]) -> EncodingDetector {
 }
 
 fn decode_lines(bytes: &[u8], encoding: &'static Encoding) -> String {
-    let decode_line = |line| match str::from_utf8(line) {
-        Ok(text) => Cow::Borrowed(text),
-        Err(_) => encoding.decode_without_bom_handling(line).0,
+    let decode_line = |line| match decode_utf8(line) {
+        Some(text) => Cow::Borrowed(text),
+        None => encoding.decode_without_bom_handling(line).0,
     };
     bytes.split_inclusive(|&byte| byte == b'\n').map(decode_line).collect()
 }

@@ -67,6 +67,17 @@ fn no_word_is_split_between_chunks() {
 }
 
 #[test]
+fn character_that_is_split_by_the_end_of_a_file_or_chunk_does_not_change_the_encoding() {
+    let text = "Müller договор я";
+    let extraction = extract_bytes("a.txt", &text.as_bytes()[..text.len() - 1]);
+    assert_eq!(extract_words(&extraction.text), ["muller", "договор"]);
+    let extraction = extract_bytes("a.txt", "契約。".repeat(200_000));
+    assert!(extraction.text.chars().filter(|c| c.is_alphabetic()).all(|c| "契約".contains(c)));
+    // In Windows-1252, the last letter is also the start of a UTF-8 sequence.
+    assert_has_words(&extract_bytes("a.txt", b"M\xc3\xbcller\nun caf\xe9"), "muller cafe");
+}
+
+#[test]
 fn html_markup_is_not_indexed() {
     let html = "<!DOCTYPE html><title>Title</title><style>p { color: red }</style>\
         <script>if (a<b) run('<p>code')</script><!-- comment --><p class=x>caf&eacute;&nbsp;\
@@ -149,6 +160,15 @@ fn keeps_the_text_that_precedes_the_size_limit_of_a_member() {
         assert_warns(&extraction, "limit");
         assert_has_words(&extraction, "first words");
     }
+}
+
+#[test]
+fn oversized_member_does_not_exhaust_the_limits_before_later_members() {
+    let padding = format!("<!--{}-->", " ".repeat(256 << 20));
+    let large = format!("<?xml version=\"1.0\"?><a><b>{}</b>{padding}</a>", "word ".repeat(100));
+    let archive = build_zip(&[("a.xml", large.as_bytes()), ("b.txt", b"quiet enjoyment")]);
+    let options = ExtractOptions { max_text_bytes: 200, ..ExtractOptions::default() };
+    assert!(contains_phrase(&extract_with_options("a.zip", &archive, &options), "quiet enjoyment"));
 }
 
 #[test]
