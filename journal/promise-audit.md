@@ -850,3 +850,21 @@ Another model that wrote none of the product read `4c1e6af..af3462c`, and ran th
 | 5 | New, open | An oversized member now counts toward the file's limits on words and phrases. After one with 1,000,000 distinct words, a word of the next member was not found; after one with 257 MiB of text, a phrase was not. Both get the documented warning. By reading, both were found before 8a93486 |
 
 `NOT has:warning` kept a truncated gzip file and a ZIP with a wrong CRC out of dry runs of a delete by query that otherwise selected them.
+
+## Model audit of the fixes of findings 4 and 5
+
+Another model that wrote none of the product read cead18c and ran its release binaries on a shared machine. Each seed ran once, with `--faults 60`.
+
+| Mode | Seeds | Faults | During rotations | Rotations | Checked operations | Violations |
+|---|---|--:|--:|--:|--:|--:|
+| default | 2401, 2402 | 129 | 67 | 9 | 328,190 | 0 |
+| second | 2411 | 62 | 40 | 3 | 117,730 | 0 |
+
+| | State at cead18c | Evidence |
+|--:|---|---|
+| 4 | Fixed, but see 6 | The Russian word was extracted from 40 of 40 truncations, 9 of which split a character. Oversized DOCX files and truncated XML and plain text decode correctly. A split character after only ASCII on its line is still decoded as a legacy letter (`cafÃ`), and truncated plain text still gets no warning |
+| 5 | Fixed for a ZIP member that is itself oversized; open for a nested one | The word and the phrase of the next member are found. But after an oversized `big.log.gz` in a ZIP, a word of the next member is not, because the order depends on the size in the ZIP's directory. That file gets the documented warning |
+| 6 | New regression, open | A legacy last line without a newline is decoded as truncated UTF-8 if it ends in a lead byte and its other non-ASCII bytes form valid UTF-8, even after lines that are not UTF-8. `JOSÉ’s café` in Windows-1252 becomes `JOSɒs caf`, and `Рік` in Windows-1251 becomes `г`, with no warning. Searches missed these words, and a hold on `café` allowed the delete (200); with a final newline it refused it (409) |
+
+Of 291 short files without a final newline (97 strings in 14 legacy encodings, many chosen to trigger finding 6, each with 3 prefixes), 57 were extracted differently than by an
+earlier binary whose commit was not identified. Of those, 27 were correct before and are wrong now, and none became correct.
