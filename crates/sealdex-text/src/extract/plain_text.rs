@@ -12,6 +12,8 @@ use crate::PART_SEPARATOR;
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const DETECTION_BYTES: usize = 16 << 10;
+/// Fewer non-ASCII characters in a truncated line can be a legacy encoding that resembles UTF-8.
+const MIN_UTF8_CHARACTERS: usize = 16;
 /// The top-level domains that make the detector favor Windows-1250, -1254, -1257, or no encoding.
 const ALTERNATIVE_DOMAINS: [Option<&[u8]>; 4] = [Some(b"cz"), Some(b"tr"), Some(b"lt"), None];
 
@@ -101,7 +103,12 @@ pub(super) fn decode_alternative(bytes: &[u8], text: &str) -> Option<String> {
         encodings.insert(WINDOWS_1250);
     }
     let readings = encodings.into_iter().map(|encoding| decode_lines(bytes, encoding));
+    let last_line = bytes.rsplit(|&byte| byte == b'\n').next();
+    let truncated = last_line
+        .and_then(decode_truncated_utf8)
+        .filter(|line| !line.is_ascii() && !text.ends_with(line));
     readings
+        .chain(truncated.map(str::to_owned))
         .filter(|reading| reading != text)
         .reduce(|first, second| format!("{first}{PART_SEPARATOR}{second}"))
 }
@@ -112,15 +119,18 @@ pub(super) fn select_legacy_lines(bytes: &[u8]) -> Vec<u8> {
     lines.filter(|line| decode_utf8(line).is_none()).flatten().copied().collect()
 }
 
-/// Returns `line` if it is UTF-8, without a truncated last character. After only ASCII, such bytes
-/// are more likely a letter of a legacy encoding.
+/// Returns `line` without a truncated last character, unless it may be in a legacy encoding.
 fn decode_utf8(line: &[u8]) -> Option<&str> {
-    match str::from_utf8(line) {
-        Err(error) if error.error_len().is_none() => {
-            str::from_utf8(&line[..error.valid_up_to()]).ok().filter(|text| !text.is_ascii())
-        }
-        result => result.ok(),
-    }
+    let is_unambiguous = |text: &&str| {
+        text.chars().filter(|character| !character.is_ascii()).count() >= MIN_UTF8_CHARACTERS
+    };
+    str::from_utf8(line).ok().or_else(|| decode_truncated_utf8(line).filter(is_unambiguous))
+}
+
+/// If `line` is UTF-8 that ends inside a character, returns the text before that character.
+fn decode_truncated_utf8(line: &[u8]) -> Option<&str> {
+    let error = str::from_utf8(line).err().filter(|error| error.error_len().is_none())?;
+    str::from_utf8(&line[..error.valid_up_to()]).ok()
 }
 
 fn create_detector(bytes: &[u8]) -> EncodingDetector {

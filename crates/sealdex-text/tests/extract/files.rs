@@ -68,13 +68,22 @@ fn no_word_is_split_between_chunks() {
 
 #[test]
 fn character_that_is_split_by_the_end_of_a_file_or_chunk_does_not_change_the_encoding() {
-    let text = "Müller договор я";
+    let text = "Müller договор ".repeat(3) + "я";
     let extraction = extract_bytes("a.txt", &text.as_bytes()[..text.len() - 1]);
     assert_eq!(extract_words(&extraction.text), ["muller", "договор"]);
     let extraction = extract_bytes("a.txt", "契約。".repeat(200_000));
     assert!(extraction.text.chars().filter(|c| c.is_alphabetic()).all(|c| "契約".contains(c)));
-    // In Windows-1252, the last letter is also the start of a UTF-8 sequence.
-    assert_has_words(&extract_bytes("a.txt", b"M\xc3\xbcller\nun caf\xe9"), "muller cafe");
+}
+
+#[test]
+fn last_line_that_may_be_truncated_utf8_or_a_legacy_encoding_is_indexed_as_both() {
+    for (bytes, expected) in [
+        (&b"M\xc3\xbcller\nun caf\xe9"[..], "muller cafe"),
+        (b"JOS\xc9\x92s caf\xe9", "jose cafe"),
+        (b"M\xc3\xbcller caf\xc3", "muller"),
+    ] {
+        assert_has_words(&extract_bytes("a.txt", bytes), expected);
+    }
 }
 
 #[test]
