@@ -868,3 +868,18 @@ Another model that wrote none of the product read cead18c and ran its release bi
 
 Of 291 short files without a final newline (97 strings in 14 legacy encodings, many chosen to trigger finding 6, each with 3 prefixes), 57 were extracted differently than by an
 earlier binary whose commit was not identified. Of those, 27 were correct before and are wrong now, and none became correct.
+
+## Model audit of the fix of finding 6
+
+Another model that wrote none of the product read b942282 and ran its release binaries on a shared machine. Each seed ran once, with `--faults 60`.
+
+| Mode | Seeds | Faults | During rotations | Rotations | Checked operations | Violations |
+|---|---|--:|--:|--:|--:|--:|
+| default | 2501, 2502 | 121 | 94 | 11 | 367,804 | 0 |
+| second | 2511 | 62 | 48 | 6 | 184,408 | 0 |
+
+| | State at b942282 | Evidence |
+|--:|---|---|
+| 4 | Fixed for text; open again for a DOCX with fewer than 16 non-ASCII characters before the split | The word was extracted from 40 of 40 gzip truncations, and from short truncated text, HTML, XML, JSON, CSV and EML files, which are displayed in a legacy encoding. But `office/xml.rs` uses `decode_file`, which has no alternative reading: searches for `договор` and `müller` missed an oversized DOCX, although `docs/files.md` promises the text before a limit. It gets its warning, and a hold refused its delete (409). A split character after only ASCII still gives `cafÃ` |
+| 5 | Open for a nested member | Not repeated; the commit does not change archives |
+| 6 | Fixed | Searches find `josé`, `café`, `рік` and `andré`, and a hold on `café` refuses the delete (409). `extract --all` has the correct text for 189 of the 291 short legacy files, the same ones as at 5b8e4b7 |
