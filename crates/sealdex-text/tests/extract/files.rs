@@ -161,11 +161,8 @@ fn keeps_the_text_that_precedes_the_size_limit_of_a_member() {
         ("a.docx", "word/document.xml", "<w:document><w:p><w:r><w:t>first words</w:t></w:r></w:p>"),
         ("a.zip", "notes.xml", "<?xml version=\"1.0\"?><notes><note>first words</note>"),
     ] {
-        let mut archive = zip::ZipWriter::new(Cursor::new(Vec::new()));
-        archive.start_file(member_name, zip::write::SimpleFileOptions::default()).unwrap();
-        archive.write_all(start.as_bytes()).unwrap();
-        (0..257).for_each(|_| archive.write_all(padding.as_bytes()).unwrap());
-        let extraction = extract_bytes(file_name, archive.finish().unwrap().get_ref());
+        let archive = build_zip(&[(member_name, start.to_owned() + &padding.repeat(257))]);
+        let extraction = extract_bytes(file_name, archive);
         assert_warns(&extraction, "limit");
         assert_has_words(&extraction, "first words");
     }
