@@ -36,9 +36,9 @@ Thirteen checks were each removed in turn. Three removals first passed all tests
 `docs/performance.md` has the run. Each gateway rewrote one leaf in about 45 s, and no leaf was rewritten in the first minute, which went to sessions, probes and settings.
 The search p99 rose from 46 to 122 ms, a little more than during a compaction, but some 2 s had 1.5 to 1.9 s. I did not find their cause.
 
-A later guess was the lock of a server's address space, while it maps and unmaps segments. On 5 servers and 2 gateways with 6,250,000 documents, which is the same
-data for each server, a sampler read the kernel stack of every thread that stayed in state D for 0.1 s. The longest waits were all for the disk, up to 0.9 s in discards,
-so that guess has no support. The rotation took 172 s with no failed request, and its worst second had a p99 of 590 ms: the long spikes did not recur.
-
 My script then killed the gateways and started them while their ports were still open, so they were down until the load had ended. The figures exclude that time.
 They started with only the new key in 7 to 9 s, and 10,253 checked answers were right.
+
+A later guess at the cause of the spikes was the lock of a server's address space, while it maps and unmaps segments. On 5 servers and 2 gateways with 6,250,000 documents, which is the same
+data for each server, a sampler read the kernel stack of every thread that stayed in state D for 0.1 s. The longest waits were all for the disk, up to 0.9 s in discards,
+so that guess has no support. The rotation took 172 s with no failed request, and its worst second had a p99 of 590 ms: the long spikes did not recur.

@@ -64,3 +64,17 @@ are folded, they add 6% to the distinct words in French, 10% in Italian, 8% in S
 
 mail-parser's date parser reads past a zone of one or two letters, and accepts one order of fields. Dates now have their
 own parser. It refuses an unknown word, because the French `mar., 4 avr.` would otherwise be the 4th of March.
+
+## Truncated members and characters
+
+A model audit found that a ZIP member over 256 MiB was not indexed at all. Parsing its first 256 MiB caused two further faults. Its words exhausted the file's
+limits before later members, so it is now read last; a nested gzip file still can, since only the ZIP's directory gives a size. And a truncation inside a UTF-8
+character made the whole line pass for a legacy encoding.
+
+| A line that ends inside a UTF-8 character | Truncated gzip files that lose a word, of 40 | Short legacy files that became wrong, of 291 chosen to be ambiguous |
+|---|--:|--:|
+| Is in a legacy encoding | 9 | |
+| Is UTF-8 if it has any non-ASCII character | 0 | 27, such as `JOSÉ’s café`, with no warning |
+| **Is UTF-8 with 16 such characters, and is otherwise indexed as both** | 0 | 0 |
+
+No other threshold was tried. Parts of Office files have no alternative decoding, so one below the threshold is still misdecoded, with a warning.
