@@ -7,16 +7,22 @@ import sys
 import tarfile
 import tempfile
 import time
+import zipfile
 from pathlib import Path
 
-SERVER_ADDRESSES = "127.0.0.1:9821,127.0.0.1:9822,127.0.0.1:9823"
-GATEWAY_ADDRESS = "127.0.0.1:9820"
+SERVER_ADDRESSES = "127.0.0.1:9831,127.0.0.1:9832,127.0.0.1:9833"
+GATEWAY_ADDRESS = "127.0.0.1:9830"
 SEAL_SECONDS = 13
 MIN_SEGMENT_PAIRS = 200
 HOLDS = {
     "labels": "matter:m2 client:c0",
-    "lower-case-or": "landlord or carrier",
-    "lower-case-not": "convenience not cause",
+    "either": "landlord OR carrier",
+    "quoted-not": 'convenience "not" cause',
+    "odd-label": "client:acme",
+    "odd-exclusion": "set:odd privileged NOT USC",
+    "odd-amount": "set:odd $500",
+    "odd-date": "set:odd date:2020",
+    "odd-proximity": "set:odd trade w/3 secret*",
 }
 FILES = {
     "files/supply.txt": "Nestlé S.A. invokes force majeure against the third-party carrier"
@@ -26,6 +32,56 @@ FILES = {
     "Date: Thu, 15 Aug 2002 10:00:00 +0000\n\n"
     "We terminate the lease for convenience, not for cause.\n",
     "files/unknown.bin": "\0\1\2\3" * 100,
+}
+# Each becomes a document "odd/label-INDEX". Everything under "odd/" has the label "set:odd".
+ODD_LABELS = [
+    "client:acme",
+    "adverse client:acme",
+    "client: acme",
+    "client :acme",
+    "client:acme year:2019",
+    "client:acme,beta",
+    "client:acme|client:beta",
+    "client:acme.",
+    "client:Ácme",
+    "client:o\u2019brien",
+    "client:o'brien",
+    'client:"Smith, John"',
+    "client:Smith, John",
+    "client:\u0149",
+    "re date:2020-01-01",
+    "date:2020-02-02",
+    "public",
+    "trade secret",
+]
+ODD_TEXTS = [
+    "A public filing about client:acme.",
+    "Privileged memo on 15 U. S. C. 78 and a trade secret.",
+    "Privileged memo: pay $500 or 5% at once, a mis-\nstatement.",
+]
+ALTERNATIVE_MESSAGE = (
+    "From: ann@example.net\nSubject: Invoice date:2020-03-03\n"
+    "Date: Mon, 1 Jun 1998 10:00:00 +0000\n"
+    'Content-Type: multipart/alternative; boundary="b"\n\n'
+    "--b\nContent-Type: text/plain\n\nPlease pay $500.\n"
+    "--b\nContent-Type: text/html\n\n<p>Please pay $500.</p>\n--b--\n"
+)
+ODD_FILES = {
+    "odd/acme/amounts.txt": "Series 5, $.01 par value, a $5m-\nplus deal, 1007,00 €. 利率为 .5% 每年",
+    "odd/acme/invoice.eml": ALTERNATIVE_MESSAGE,
+    "odd/beta/mailbox.mbox": "From ann Mon Jun  1 10:00:00 1998\n"
+    + ALTERNATIVE_MESSAGE
+    + "\nFrom bob Tue Jun  1 10:00:00 1999\nFrom: bob@example.net\nSubject: Receipt\n"
+    "Date: Tue, 1 Jun 1999 10:00:00 +0000\n\nPaid in full.\n",
+}
+ODD_KEYS = {
+    "odd-all": [],
+    "odd-require-label": ["--require=client:acme"],
+    "odd-require-word": ["--require=public"],
+    "odd-deny-label": ["--deny=client:acme"],
+    "odd-deny-quoted": ['--deny=client:"Smith, John"', "--deny=client:o'brien"],
+    "odd-deny-word": ["--deny=usc", "--deny=public"],
+    "odd-walled": [],
 }
 
 
@@ -75,11 +131,54 @@ def store_access_rules() -> None:
     run_command("wall", "set", "team", "--deny=matter:m3", "--group=litigation")
 
 
+def import_odd_documents(prefix: str) -> None:
+    labelled = (
+        {"id": f"odd/{prefix}label-{index}", "keywords": ["set:odd", label], "text": "A note."}
+        for index, label in enumerate(ODD_LABELS)
+    )
+    texts = (
+        {"id": f"odd/{prefix}text-{index}", "keywords": ["set:odd"], "text": text}
+        for index, text in enumerate(ODD_TEXTS)
+    )
+    run_command("import", "-", stdin="\n".join(map(json.dumps, [*labelled, *texts])))
+
+
+def store_odd_data() -> None:
+    import_odd_documents("")
+    with zipfile.ZipFile("odd/beta/bundle.zip", "w") as archive:
+        archive.writestr("invoice.eml", ALTERNATIVE_MESSAGE)
+        archive.writestr("memo.txt", ODD_TEXTS[1])
+    run_command("add", "odd", "--keyword=set:odd", "--path-labels={client}")
+    for name, options in ODD_KEYS.items():
+        key = run_command("api-key", "create", name, "--scope=write", *options)
+        Path(f"{name}.key").write_text(key)
+    run_command("group", "set", "odd-grant", "--scope=read", "--grant=public")
+    run_command("wall", "set", "odd-wall", "--deny=client:beta", "--person=odd-walled")
+
+
+def record_answers() -> None:
+    """Saves the IDs under "odd/" that each key reads, and those that each hold's query matches."""
+    readable_ids = {
+        name: run_command(
+            "search", "set:odd", f"--api-key={Path(f'{name}.key').read_text().strip()}"
+        ).splitlines()
+        for name in ODD_KEYS
+    }
+    held_ids = {
+        name: run_command("search", "--query", query).splitlines()
+        for name, query in HOLDS.items()
+        if name.startswith("odd-")
+    }
+    answers = {"readable_ids": readable_ids, "held_ids": held_ids}
+    Path("answers.json").write_text(json.dumps(answers, indent=2))
+
+
 def store_documents(processes: list[subprocess.Popen[bytes]]) -> None:
     processes.append(start_gateway(is_indexing=True))
     import_documents(range(1000), "imported")
     run_command("add", "files", "--keyword", "client:c0", "--keyword", "force majeure")
     store_access_rules()
+    store_odd_data()
     import_documents(range(44), "sealed")
     run_command("label", "case-200", "--add=date:2010-05-01")
     run_command("compact")
@@ -94,6 +193,7 @@ def store_documents(processes: list[subprocess.Popen[bytes]]) -> None:
     # Without an indexer, the remaining updates stay in the log.
     processes.append(start_gateway(is_indexing=False))
     import_documents(range(995, 1005), "unsealed")
+    import_odd_documents("unsealed-")
     run_command("delete", "case-0", "case-500", "case-1004")
     for name, query in HOLDS.items():
         run_command("hold", "create", name, query)
@@ -104,6 +204,7 @@ def store_documents(processes: list[subprocess.Popen[bytes]]) -> None:
     run_command("api-key", "revoke", "revoked")
     run_command("backup", "cluster.backup", "--since=base.backup")
     run_command("export", "export.jsonl")
+    record_answers()
     Path("status.json").write_text(run_command("status", "--json"))
     print(run_command("hold", "list"), run_command("status"))
 
@@ -112,8 +213,8 @@ def create_fixture() -> None:
     run_command("init", "cluster", "--servers", SERVER_ADDRESSES, "--gateways", GATEWAY_ADDRESS)
     os.environ["SEALDEX_URL"] = f"http://{GATEWAY_ADDRESS}"
     os.environ["SEALDEX_API_KEY"] = Path("cluster/api.key").read_text().strip()
-    Path("files").mkdir()
-    for name, text in FILES.items():
+    for name, text in (FILES | ODD_FILES).items():
+        Path(name).parent.mkdir(parents=True, exist_ok=True)
         Path(name).write_text(text)
     processes = []
     try:

@@ -20,6 +20,8 @@ pub enum Release {
     First,
     /// Commit fab3d6f, which adds dates, holds, groups, walls and incremental backups.
     Second,
+    /// Commit b6d62bf, which adds amounts, members, directory rules and key epochs.
+    Third,
 }
 
 pub struct Fixture {
@@ -34,10 +36,11 @@ pub struct Fixture {
 impl Fixture {
     pub fn unpack(release: Release) -> Self {
         // A released log holds the servers' ports, so only one copy of a fixture can run at a time.
-        static LOCKS: [Mutex<()>; 2] = [const { Mutex::new(()) }; 2];
+        static LOCKS: [Mutex<()>; 3] = [const { Mutex::new(()) }; 3];
         let (name, port_numbers) = match release {
             Release::First => ("0.1.0", 9811..=9813),
             Release::Second => ("fab3d6f", 9821..=9823),
+            Release::Third => ("b6d62bf", 9831..=9833),
         };
         let archive = format!("{ARCHIVE_DIRECTORY}/{name}.tar.xz");
         let lock = LOCKS[release as usize].lock().unwrap_or_else(PoisonError::into_inner);

@@ -2,6 +2,7 @@
 //! which must never be regenerated with a later binary.
 
 mod fixture;
+mod odd_documents;
 #[path = "../cli/process.rs"]
 mod process;
 
@@ -29,8 +30,11 @@ fn assert_documents(fixture: &Fixture) {
     let documents: BTreeMap<String, Value> =
         documents.map(|document| (document["id"].as_str().unwrap().into(), document)).collect();
     assert_eq!(export.lines().count(), documents.len());
-    assert!(documents.keys().eq(&list_ids(|_| true, &FILE_IDS)));
-    for line in fixture.read_file("export.jsonl").lines() {
+    let plain_ids = documents.keys().filter(|id| !id.starts_with("odd/"));
+    assert!(plain_ids.eq(&list_ids(|_| true, &FILE_IDS)));
+    let released_export = fixture.read_file("export.jsonl");
+    assert_eq!(released_export.lines().count(), documents.len());
+    for line in released_export.lines() {
         let expected: Value = serde_json::from_str(line).unwrap();
         let actual = &documents[expected["id"].as_str().unwrap()];
         for pointer in ["/keywords", "/text", "/file/name", "/file/content_base64"] {
@@ -88,20 +92,31 @@ fn assert_dates_and_phrases(fixture: &Fixture) {
 }
 
 fn assert_holds_groups_and_walls(fixture: &Fixture) {
+    let (hold_texts, [or_hold, not_hold]) = match fixture.release {
+        Release::Third => {
+            (&["landlord OR carrier", "convenience \"not\" cause"][..], ["either", "quoted-not"])
+        }
+        _ => (
+            &[
+                "landlord or carrier",
+                "convenience not cause",
+                "the query of \"lower-case-or\" had a different meaning",
+            ][..],
+            ["lower-case-or", "lower-case-not"],
+        ),
+    };
     for (command, expected_texts) in [
-        ("hold", &["matter:m2 client:c0", "landlord or carrier", "convenience not cause"][..]),
-        ("hold", &["the query of \"lower-case-or\" had a different meaning"]),
+        ("hold", &["matter:m2 client:c0"][..]),
+        ("hold", hold_texts),
         ("group", &["litigation", "matter:m1"]),
         ("wall", &["conflict", "client:c2", "associate@example.com", "team", "litigation"]),
     ] {
         let list = fixture.run_command(&[command, "list"]);
         assert!(expected_texts.iter().all(|text| list.contains(text)), "{list}");
     }
-    for (id, hold) in [
-        ("case-9", "labels"),
-        ("files/supply.txt", "lower-case-or"),
-        ("files/notice.eml", "lower-case-not"),
-    ] {
+    for (id, hold) in
+        [("case-9", "labels"), ("files/supply.txt", or_hold), ("files/notice.eml", not_hold)]
+    {
         let output = fixture.build_command(&["delete", id]).output().unwrap();
         let stderr = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && stderr.contains(hold), "{id}: {stderr}");
@@ -113,8 +128,11 @@ fn assert_holds_groups_and_walls(fixture: &Fixture) {
 }
 
 fn assert_released_data(fixture: &Fixture) {
+    if fixture.release == Release::Third {
+        odd_documents::assert_protection(fixture);
+    }
     assert_searches(fixture);
-    if fixture.release == Release::Second {
+    if fixture.release != Release::First {
         assert_dates_and_phrases(fixture);
         assert_holds_groups_and_walls(fixture);
     }
@@ -128,7 +146,9 @@ fn check_upgrade(release: Release) {
     assert_released_data(&fixture);
     // Only the current analyzer ends an exported text with a part separator.
     process::wait_until("every file is indexed again", || {
-        fixture.run_command(&["export"]).matches(r#"\u001e","fields""#).count() == FILE_IDS.len()
+        let export = fixture.run_command(&["export"]);
+        let mut files = export.lines().filter(|line| line.contains("content_base64"));
+        files.all(|line| line.contains(r#"\u001e","fields""#))
     });
     fixture.run_command(&["compact"]);
     fixture.run_command(&["verify"]);
@@ -160,7 +180,7 @@ fn check_restore(release: Release) {
     fixture.wait_for_gateway();
     fixture.run_command(match release {
         Release::First => &["restore", "cluster.backup"],
-        Release::Second => &["restore", "base.backup", "cluster.backup"],
+        Release::Second | Release::Third => &["restore", "base.backup", "cluster.backup"],
     });
     assert_released_data(&fixture);
 }
@@ -173,6 +193,11 @@ fn first_released_cluster_opens_whole_and_accepts_updates() {
 #[test]
 fn second_released_cluster_opens_whole_and_accepts_updates() {
     check_upgrade(Release::Second);
+}
+
+#[test]
+fn third_released_cluster_opens_whole_and_accepts_updates() {
+    check_upgrade(Release::Third);
 }
 
 #[test]
@@ -215,6 +240,11 @@ fn second_released_cluster_survives_crashes_during_its_migration() {
 }
 
 #[test]
+fn third_released_cluster_survives_crashes_during_its_migration() {
+    check_crashes_during_upgrade(Release::Third);
+}
+
+#[test]
 fn first_released_backup_restores_into_a_new_cluster() {
     check_restore(Release::First);
 }
@@ -222,6 +252,11 @@ fn first_released_backup_restores_into_a_new_cluster() {
 #[test]
 fn second_released_backup_restores_into_a_new_cluster() {
     check_restore(Release::Second);
+}
+
+#[test]
+fn third_released_backup_restores_into_a_new_cluster() {
+    check_restore(Release::Third);
 }
 
 #[test]
