@@ -41,7 +41,7 @@ pub struct DryRunResponse {
     /// The number of `ids`.
     pub count: u64,
     pub ids: Vec<String>,
-    /// The mailboxes and archives that a deletion leaves, because only some of their members match.
+    /// The matches that a deletion leaves, because a member or content that was not read may not match.
     pub excluded_ids: Vec<String>,
 }
 

@@ -1,23 +1,28 @@
-//! Mailboxes and archives of which only some members match a query. A deletion leaves them.
+//! The matches of a query that a deletion leaves: mailboxes and archives of which only some members
+//! match, and documents whose match depends on content that is not indexed.
 
 use sealdex_text::query::Query;
-use sealdex_text::term::HAS_MEMBERS;
+use sealdex_text::term::{HAS_MEMBERS, HAS_WARNING};
 
 use crate::cluster::run_blocking;
+use crate::record::exclude_unindexed_text;
 use crate::{Client, Restriction, Result, SearchRequest};
 
 /// The record of a mailbox can have tens of megabytes.
 const MAX_CONCURRENT_RECORDS: usize = 4;
 
 impl Client {
-    /// Returns the ascending IDs of the matches of `query` that have a member which does not match.
+    /// Returns the ascending IDs of the matches of `query` that may not match as a whole.
     pub async fn list_partial_matches(
         &self,
         query: &Query,
         restriction: Restriction,
     ) -> Result<Vec<String>> {
-        let containers = Some(Query::all([query.clone(), Query::from_term(HAS_MEMBERS)]));
-        let request = SearchRequest { query: containers, restriction, ..SearchRequest::default() };
+        let has_text_exclusion = exclude_unindexed_text(query) != *query;
+        let markers = [HAS_MEMBERS].into_iter().chain(has_text_exclusion.then_some(HAS_WARNING));
+        let candidates = Query::all([query.clone(), Query::any(markers.map(Query::from_term))]);
+        let request =
+            SearchRequest { query: Some(candidates), restriction, ..SearchRequest::default() };
         let mut partial_ids = Vec::new();
         for ids in self.search(request).await?.collect_ids().await?.chunks(MAX_CONCURRENT_RECORDS) {
             let mut documents = self.get_documents(ids).await?;

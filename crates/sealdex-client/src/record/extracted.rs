@@ -3,12 +3,14 @@
 use bytes::Bytes;
 use foldhash::HashSet;
 use sealdex_text::query::Query;
+use sealdex_text::term::HAS_WARNING;
 use sealdex_text::{
     ANALYZER_VERSION, ExtractedText, Member, PART_SEPARATOR, extract_words, restore_text,
 };
 
 use super::encode::has_unknown_members;
 use super::layout::Record;
+use super::unindexed_text::exclude_unindexed_text;
 use crate::document::{Body, BodyKind, Document};
 
 impl Record {
@@ -51,9 +53,12 @@ impl Record {
         }
     }
 
-    /// Whether the document matches `query`, and so does each member if it is a mailbox or archive.
-    /// A member has the labels and the file name of the whole.
+    /// Whether the document matches `query` whatever its unindexed content is, and so does each
+    /// member if it is a mailbox or archive. A member has the labels and the file name of the whole.
     pub fn matches_in_all_members(&self, query: &Query) -> bool {
+        let warning = Query::from_term(HAS_WARNING);
+        let certain = self.matches(&warning).then(|| exclude_unindexed_text(query));
+        let query = certain.as_ref().unwrap_or(query);
         let BodyKind::File { name, .. } = self.get_kind() else {
             return self.matches(query);
         };
@@ -65,6 +70,11 @@ impl Record {
         } else if members.len() < 2 {
             return self.matches(query);
         }
+        // A record does not say which members its warning is about.
+        let member_query = query.replace_leaves(&|leaf, is_positive| match *leaf == warning {
+            true if is_positive => Query::from_constant(false),
+            _ => leaf.clone(),
+        });
         let file = self.restore_extracted_text().unwrap_or_default();
         let parts = Vec::from_iter(file.text.split_inclusive(PART_SEPARATOR));
         let keywords = Vec::from_iter(self.list_labels().into_iter().map(str::to_owned));
@@ -84,7 +94,7 @@ impl Record {
                 }),
             };
             let document = Document { id: self.get_id(), keywords: keywords.clone(), body };
-            Self::encode(&document).is_ok_and(|record| record.matches(query))
+            Self::encode(&document).is_ok_and(|record| record.matches(&member_query))
         };
         self.matches(query) && members.iter().all(matches_member)
     }

@@ -6,7 +6,9 @@ mod layout;
 mod matching;
 #[cfg(test)]
 mod tests;
+mod unindexed_text;
 mod version;
 
 pub use encode::build_source_query;
 pub(crate) use layout::{ContentLocation, Record};
+pub(crate) use unindexed_text::exclude_unindexed_text;

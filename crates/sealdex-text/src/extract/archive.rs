@@ -6,6 +6,7 @@ use flate2::read::MultiGzDecoder;
 use zip::ZipArchive;
 
 use super::error::{ExtractError, Result};
+use super::format::Format;
 use super::limits::MAX_MEMBER_BYTES;
 use super::office::package::{self, Archive, open_member};
 use super::output::{Output, format_label};
@@ -48,7 +49,13 @@ fn extract_member(decompressor: impl Read, name: &str, output: &mut Output) -> R
     let mut bytes = Vec::new();
     let decompression = output.decompress_member(decompressor, &mut bytes);
     // The bytes before a size limit or damage are parsed too.
-    decompression.and(output.parse_member(name, &bytes))
+    let result = decompression.and(output.parse_member(name, &bytes));
+    if result.is_err()
+        && matches!(Format::detect(&bytes, name), Format::Mbox | Format::Zip | Format::Gzip)
+    {
+        output.add_unread_members();
+    }
+    result
 }
 
 fn list_members(archive: &mut Archive, output: &mut Output) -> Result<Vec<String>> {

@@ -73,6 +73,7 @@ impl Collector {
                 append_text(&mut self.text, &PART_SEPARATOR.to_string());
                 self.members.begin_member(depth, self.text.len());
             }
+            Event::UnreadMembers => self.members.add_unread_members(),
             Event::Warning(warning) => self.add_warning(warning),
             Event::Format(format) => self.format = Some(format),
             Event::Image(image) => {

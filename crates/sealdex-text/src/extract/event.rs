@@ -19,6 +19,8 @@ pub(super) enum Event {
     Member {
         depth: usize,
     },
+    /// A mailbox or archive was not read to its end, so it may have further members.
+    UnreadMembers,
     Warning(String),
     /// The format that the outermost container turned out to hold.
     Format(OfficeFormat),

@@ -10,10 +10,12 @@ const MAX_MEMBER_ENTRIES: usize = 500_000;
 
 #[derive(Default)]
 pub(super) struct Members {
-    finished: Vec<PendingMember>,
+    /// Each with the offset at which its text ends.
+    finished: Vec<(PendingMember, usize)>,
     /// Initially the file itself.
     current: PendingMember,
     entry_count: usize,
+    has_unread_members: bool,
 }
 
 #[derive(Default)]
@@ -32,8 +34,14 @@ impl Members {
             let member = PendingMember { depth, text_offset, field_indexes: Vec::new() };
             let previous = std::mem::replace(&mut self.current, member);
             // A mailbox or archive is replaced by its own members.
-            self.finished.extend((previous.depth >= depth).then_some(previous));
+            self.finished.extend((previous.depth >= depth).then_some((previous, text_offset)));
         }
+    }
+
+    /// Adds one member without content for those that were not read. It has no effect on a file
+    /// that has begun no member.
+    pub fn add_unread_members(&mut self) {
+        self.has_unread_members |= self.current.depth > 0;
     }
 
     pub fn add_field(&mut self, field_index: usize) {
@@ -55,7 +63,7 @@ impl Members {
             Field::To(mailbox) => push_value(&mut fields.to, mailbox),
             Field::Date(date) => push_value(&mut fields.dates, date),
         }));
-        self.finished.push(self.current);
+        self.finished.push((self.current, usize::MAX));
         let separators = text.match_indices(PART_SEPARATOR).map(|(offset, _)| offset);
         let mut part_ends = separators.chain([text.len()]).peekable();
         let mut part_index = 0;
@@ -66,8 +74,7 @@ impl Members {
             part_index
         };
         let mut members = Vec::new();
-        for (index, pending) in self.finished.iter().enumerate() {
-            let end = self.finished.get(index + 1).map_or(usize::MAX, |next| next.text_offset);
+        for (pending, end) in self.finished {
             let parts = count_parts_before(pending.text_offset)..count_parts_before(end);
             let mut member = Member { parts, ..Member::default() };
             for &field_index in &pending.field_indexes {
@@ -80,7 +87,8 @@ impl Members {
             }
             members.push(member);
         }
-        members.extend((self.entry_count > MAX_MEMBER_ENTRIES).then(Member::default));
+        let is_incomplete = self.has_unread_members || self.entry_count > MAX_MEMBER_ENTRIES;
+        members.extend(is_incomplete.then(Member::default));
         if members.len() == 1 && fields.list_own_dates(&members) == fields.dates {
             members.clear();
         }

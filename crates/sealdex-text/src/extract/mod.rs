@@ -93,6 +93,7 @@ pub fn extract_file(path: &Path, file_name: &str, options: &ExtractOptions) -> E
     };
     if let Err(error) = result {
         collector.add_event(Event::Warning(error.to_string()));
+        collector.add_event(Event::UnreadMembers);
     }
     collector.into_extraction(format.get_media_type(file_name))
 }

@@ -236,6 +236,13 @@ impl<'a> Output<'a> {
         }
     }
 
+    /// Reports that a mailbox or archive ended early, unless it is an attachment.
+    pub(super) fn add_unread_members(&mut self) {
+        if !self.is_attachment {
+            (self.sink)(Event::UnreadMembers);
+        }
+    }
+
     /// Like [`Self::read_section`], for content that is a part of its own.
     pub(super) fn read_nested(&mut self, label: &str, read: impl FnOnce(&mut Self) -> Result) {
         self.is_part_ended = true;

@@ -17,7 +17,7 @@ use super::limits::{MAX_MEMBER_BYTES, MAX_WARNING_BYTES};
 pub const WORKER_SUBCOMMAND: &str = "extract-text";
 
 /// Detects a binary that was replaced while the gateway was running.
-pub(super) const PROTOCOL_VERSION: u8 = 3;
+pub(super) const PROTOCOL_VERSION: u8 = 4;
 
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(50);
 

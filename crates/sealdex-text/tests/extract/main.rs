@@ -4,6 +4,7 @@
 mod files;
 mod helpers;
 mod mail;
+mod members;
 mod office;
 mod pdf;
 mod records;

@@ -2,6 +2,7 @@
 
 mod backup;
 mod bench;
+mod deletions;
 mod deployment;
 mod drives;
 mod files;

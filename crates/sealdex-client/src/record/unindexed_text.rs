@@ -1,0 +1,29 @@
+//! What the content that was not indexed, which a document's warning reports, can change.
+
+use sealdex_text::query::Query;
+use sealdex_text::term::{is_address, is_internal, is_label_only};
+
+use crate::formula::get_pattern;
+
+/// Returns a query for the documents that would match `leaf` with some further content.
+pub(crate) fn assume_further_content(leaf: &Query) -> Query {
+    match leaf {
+        Query::Term(term) | Query::Prefix(term) => {
+            let is_word = !is_internal(term.as_bytes()) && !term.contains(':');
+            if is_word || is_address(term) { Query::from_constant(true) } else { leaf.clone() }
+        }
+        Query::Date(_) => Query::any([leaf.clone(), !Query::Date(i32::MIN..=i32::MAX)]),
+        _ if get_pattern(leaf).is_some() => Query::from_constant(true),
+        _ => leaf.clone(),
+    }
+}
+
+/// Restricts `query` to the documents that match it whatever further content they have.
+pub(crate) fn exclude_unindexed_text(query: &Query) -> Query {
+    query.replace_leaves(&|leaf, is_positive| match leaf {
+        // The unindexed text may have a word that is otherwise only a label.
+        Query::Term(term) if is_positive && is_label_only(term) => Query::from_constant(false),
+        _ if is_positive => leaf.clone(),
+        _ => assume_further_content(leaf),
+    })
+}
