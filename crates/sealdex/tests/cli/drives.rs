@@ -5,18 +5,23 @@ use std::fs;
 use crate::harness::{Cluster, capture_output};
 
 /// Starts a cluster, and writes files with distinct contents that all have the word `lease`.
-fn start_with_files(paths: &[&str]) -> Cluster {
+pub fn start_with_files(paths: &[&str]) -> Cluster {
     let cluster = Cluster::start(1);
     write_files(&cluster, paths);
     cluster
 }
 
-fn write_files(cluster: &Cluster, paths: &[&str]) {
+pub fn write_files(cluster: &Cluster, paths: &[&str]) {
     paths.iter().for_each(|path| cluster.write_file(path, format!("lease {path}")));
 }
 
+pub fn move_path(cluster: &Cluster, old: &str, new: &str) {
+    fs::create_dir_all(cluster.get_path(new).parent().unwrap()).unwrap();
+    fs::rename(cluster.get_path(old), cluster.get_path(new)).unwrap();
+}
+
 #[track_caller]
-fn run_commands(cluster: &Cluster, commands: &[&str]) {
+pub fn run_commands(cluster: &Cluster, commands: &[&str]) {
     for command in commands {
         cluster.run_command(command).assert_success();
     }
@@ -267,15 +272,13 @@ fn moved_file_of_a_deleted_document_is_refused_under_a_later_wall() {
     for path in ["d/a/edited", "d/late2"] {
         fs::remove_file(cluster.get_path(path)).unwrap();
     }
-    cluster.run_command("add e").assert_failure(&["failed: e/renamed"]);
-    // A file name alone is no evidence outside the directory that had it.
-    assert_eq!(cluster.search_ids("name:edited"), ["e/edited"]);
+    cluster.run_command("add e").assert_failure(&["failed: e/renamed", "failed: e/edited"]);
     let expected = ["failed: d/b/renamed", "failed: d/b/late2", "--keyword"];
     cluster.run_command("add --sync d").assert_failure(&expected);
     run_commands(&cluster, &["add e/renamed d/b/renamed d/b/late2 -k client:acme"]);
     write_files(&cluster, &["d/b/edited"]);
     cluster.run_command("add --sync d -k year:2020").assert_failure(&["d/b/edited", "file name"]);
-    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/b/open", "d/open", "e/edited"]);
+    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/b/open", "d/open"]);
 }
 
 #[test]
@@ -325,7 +328,7 @@ fn content_of_a_deleted_document_needs_a_label_that_it_got_after_the_last_add() 
 
 #[test]
 fn directory_requires_its_label_after_all_its_documents_were_deleted() {
-    let cluster = start_with_files(&["d/acme/a", "d/acme/b", "d/mixed/c", "d/mixed/e"]);
+    let cluster = start_with_files(&["d/acme/a", "d/acme/b", "d/mixed/c", "d/mixed/e", "d/open"]);
     run_commands(
         &cluster,
         &[
@@ -337,5 +340,6 @@ fn directory_requires_its_label_after_all_its_documents_were_deleted() {
     );
     write_files(&cluster, &["d/acme/f", "d/acme/new/g", "d/mixed/h", "d/new/i"]);
     cluster.run_command("add --sync d").assert_failure(&["failed: d/acme/f", "nearest directory"]);
-    assert_eq!(cluster.search_ids("lease"), ["d/mixed/h", "d/new/i"]);
+    // The documents of d/mixed may all have got the label after the last `add`.
+    assert_eq!(cluster.search_ids("lease"), ["d/new/i", "d/open"]);
 }

@@ -15,3 +15,7 @@ mod operation;
 mod process;
 mod queries;
 mod records;
+mod request_proxy;
+mod sync_deletions;
+mod sync_model;
+mod sync_walls;

@@ -14,10 +14,25 @@ use crate::client::GatewayClient;
 const MAX_REQUEST_FINGERPRINTS: usize = 25_000;
 const MAX_CONCURRENT_BUCKETS: usize = 16;
 
+pub(super) fn get_file_name(source: &str) -> &str {
+    source.rsplit('/').next().unwrap_or(source)
+}
+
 /// Returns the identity of all files at any depth of `directory` with the file name of `source`.
-/// Without `directory`, a writer could test whether any walled file has a name.
 pub(super) fn build_name_identity(directory: &str, source: &str) -> String {
-    format!("name {directory}{}", source.rsplit('/').next().unwrap_or(source))
+    format!("name {directory}{}", get_file_name(source))
+}
+
+/// Returns the identity of all labelled files with the host and the file name of `source`.
+pub(super) fn build_host_name_identity(source: &str) -> String {
+    let host = source.split('/').next().unwrap_or(source);
+    format!("labelled name {host}{}", get_file_name(source))
+}
+
+/// Returns what stands for a source in the versions of `id`, if the ID has several sources or its
+/// source has several IDs.
+pub(super) fn build_shared_identity(id: &str) -> String {
+    format!("document {id}")
 }
 
 /// Returns the [`build_name_identity`] for each directory of `source` that is within `roots`.
@@ -55,6 +70,12 @@ pub(super) struct Origin {
     pub source: u32,
 }
 
+impl Origin {
+    fn decode(value: u64) -> Self {
+        Self { directory: (value >> 32) as u32, source: value as u32 }
+    }
+}
+
 pub(super) struct IdentitySet(HashSet<u64>);
 
 impl IdentitySet {
@@ -78,11 +99,43 @@ impl FileHistory {
 
     /// Returns the identities with an origin for which `is_selected` holds.
     pub fn select_origins(&self, is_selected: impl Fn(Origin) -> bool) -> IdentitySet {
-        let decode =
-            |&value: &u64| Origin { directory: (value >> 32) as u32, source: value as u32 };
-        let entries =
-            self.0.iter().filter(|(_, values)| values.iter().map(decode).any(&is_selected));
+        let has_origin =
+            |values: &HashSet<u64>| values.iter().copied().map(Origin::decode).any(&is_selected);
+        let entries = self.0.iter().filter(|(_, values)| has_origin(values));
         IdentitySet(entries.map(|(&key, _)| key).collect())
+    }
+
+    pub fn iter_origins(&self, identity: &str) -> impl Iterator<Item = Origin> + use<'_> {
+        self.iter_values(build_origin_key(identity)).map(Origin::decode)
+    }
+
+    pub fn iter_values(&self, key: u64) -> impl Iterator<Item = u64> {
+        self.0.get(&key).into_iter().flatten().copied()
+    }
+
+    pub fn iter_pairs(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.0.iter().flat_map(|(&key, values)| values.iter().map(move |&value| (key, value)))
+    }
+
+    pub fn has_value(&self, key: u64, value: u64) -> bool {
+        self.0.get(&key).is_some_and(|values| values.contains(&value))
+    }
+
+    /// Puts `values` in place of those of `key` that are `is_replaced`. Returns whether they differ.
+    pub fn replace_values(
+        &mut self,
+        key: u64,
+        is_replaced: impl Fn(u64) -> bool,
+        values: Vec<u64>,
+    ) -> bool {
+        let current = self.0.entry(key).or_default();
+        let replaced = HashSet::from_iter(current.extract_if(|&value| is_replaced(value)));
+        current.extend(&values);
+        replaced != HashSet::<_>::from_iter(values)
+    }
+
+    pub fn has_labels(&self, identity: &str) -> bool {
+        self.iter_values(build_label_key(identity)).next().is_some()
     }
 
     pub fn list_values(&self) -> HashSet<u64> {
@@ -114,6 +167,10 @@ impl RecordedLabels {
         self.0.retain(|label| other.0.contains(label));
     }
 
+    pub fn is_subset(&self, labels: &[String]) -> bool {
+        self.0.is_subset(&hash_labels(labels))
+    }
+
     /// Whether `labels` neither has nor replaces one of these.
     pub fn has_missing_label(&self, labels: &[String]) -> bool {
         let current = hash_labels(labels);
@@ -123,18 +180,37 @@ impl RecordedLabels {
 }
 
 /// Fingerprints by bucket. The versions of the files in one directory share a bucket.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct FileSet(HashMap<u8, Vec<FileFingerprint>>);
 
 impl FileSet {
+    /// Returns a set with which [`Self::find_in_cluster`] finds all values of `keys`.
+    pub fn from_keys(keys: impl IntoIterator<Item = u64>) -> Self {
+        let mut set = Self::default();
+        keys.into_iter().for_each(|key| set.add_value(key, 0));
+        set
+    }
+
     pub fn add_file(&mut self, source: &str, sha256: &str) {
+        self.add_version(source, hash_text(sha256));
+    }
+
+    /// Adds the versions of `source` that `history` has, except `kept_sha256`.
+    pub fn add_versions(&mut self, source: &str, history: &FileHistory, kept_sha256: Option<&str>) {
+        for version in history.iter_values(hash_text(source)) {
+            if Some(version) != kept_sha256.map(hash_text) {
+                self.add_version(source, version);
+            }
+        }
+    }
+
+    fn add_version(&mut self, source: &str, version: u64) {
         let bucket = hash_text(iter_source_directories(source).next().unwrap_or(source)) as u8;
-        self.add_fingerprint(bucket, hash_text(source), hash_text(sha256));
+        self.add_fingerprint(bucket, hash_text(source), version);
     }
 
     pub fn add_label(&mut self, identity: &str, label: &str) {
-        let key = build_label_key(identity);
-        self.add_fingerprint(key as u8, key, hash_label(label));
+        self.add_value(build_label_key(identity), hash_label(label));
     }
 
     /// Records each meaning of `labels` that a wall could deny.
@@ -146,14 +222,21 @@ impl FileSet {
 
     /// Records, for its name and for its bytes, that adding `directory` found the file `source`.
     pub fn add_origins(&mut self, directory: &str, source: &str, sha256: Option<&str>) {
-        let value = u64::from(hash_source(directory)) << 32 | u64::from(hash_source(source));
         for identity in sha256.into_iter().chain([&*build_name_identity(directory, source)]) {
-            self.add_origin(identity, value);
+            self.add_source_origin(identity, directory, source);
         }
     }
 
+    pub fn add_source_origin(&mut self, identity: &str, directory: &str, source: &str) {
+        let value = u64::from(hash_source(directory)) << 32 | u64::from(hash_source(source));
+        self.add_origin(identity, value);
+    }
+
     pub fn add_origin(&mut self, identity: &str, value: u64) {
-        let key = build_origin_key(identity);
+        self.add_value(build_origin_key(identity), value);
+    }
+
+    pub fn add_value(&mut self, key: u64, value: u64) {
         self.add_fingerprint(key as u8, key, value);
     }
 

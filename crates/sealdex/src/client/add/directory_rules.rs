@@ -65,7 +65,7 @@ pub(super) async fn list_vanished_rules(
         result => result?.rules,
     };
     rules.retain(|rule| {
-        input.directories.iter().any(|root| {
+        input.scanned_directories.iter().any(|root| {
             rule.directory
                 .strip_prefix(&root.source)
                 .is_some_and(|path| !root.path.join(path).exists())
@@ -83,7 +83,7 @@ pub(super) async fn find_directory_labels<'a>(
 ) -> Result<LabelsByDirectory<'a>> {
     let mut directories = BTreeMap::<_, bool>::new();
     for file in &input.files {
-        let is_stored = file.path.to_str().is_some_and(|id| stored_files.contains_key(id));
+        let is_stored = stored_files.contains_key(&file.id);
         let may_lack_labels = !(is_stored && options.keeps_labels());
         for directory in file.iter_directories() {
             *directories.entry(directory).or_default() |= may_lack_labels;

@@ -1,119 +1,231 @@
 //! The files to add, and their sources.
 
+use std::collections::HashSet;
+use std::fs::Metadata;
 use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::digest::{self, SHA256};
+use futures::StreamExt;
 use sealdex_api::get_source_directory;
-use tokio::sync::OnceCell;
+use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 use walkdir::WalkDir;
 
 use super::report::Report;
+use super::sources::{PathResolver, build_directory_source, format_directory_source};
 
+const MAX_CONCURRENT_READS: usize = 32;
+
+#[derive(Default)]
 pub(super) struct InputFile {
     pub path: PathBuf,
-    /// `HOST:/absolute/path`.
+    pub id: String,
+    /// `HOST:/absolute/path`, with the links below the given directory unresolved.
     pub source: String,
-    /// The directory of the link's target, if `path` passes through a symbolic link.
-    target_directory: Option<String>,
+    /// The other sources of the same directory entry.
+    aliases: Vec<String>,
+    /// The directories of the link's target, if the file itself is a symbolic link.
+    target_directories: Vec<String>,
+    /// Changes if the file is written or renamed.
+    pub change_stamp: (u64, u64, i64, i64),
     pub length: u64,
-    sha256: OnceCell<String>,
+    /// Every check applies to these bytes, and an upload of any others fails.
+    pub sha256: String,
 }
 
 impl InputFile {
+    pub fn iter_sources(&self) -> impl Iterator<Item = &str> + Clone {
+        [&self.source].into_iter().chain(&self.aliases).map(String::as_str)
+    }
+
+    pub fn has_source(&self, source: &str) -> bool {
+        self.iter_sources().any(|own| own == source)
+    }
+
     /// Iterates over the directories whose rules and protected labels apply to the file.
     pub fn iter_directories(&self) -> impl Iterator<Item = &str> {
-        [get_source_directory(&self.source)].into_iter().chain(self.target_directory.as_deref())
+        let targets = self.target_directories.iter().map(String::as_str);
+        self.iter_sources().map(get_source_directory).chain(targets)
     }
 
-    /// Reads the file at the first call only.
-    pub async fn compute_sha256(&self) -> Result<String> {
-        let path = self.path.clone();
-        let compute = async || tokio::task::spawn_blocking(move || hash_file(&path)).await?;
-        self.sha256.get_or_try_init(compute).await.cloned()
+    /// Returns the SHA-256, unless the file is empty: equal empty files are not related.
+    pub fn get_content_identity(&self) -> Option<&str> {
+        (self.length > 0).then_some(&self.sha256)
+    }
+
+    /// Sets `sha256`, and `length` to that of the same read.
+    fn hash_content(&mut self) -> Result<()> {
+        ensure!(
+            self.length <= MAX_CONTENT_BYTES,
+            "the file exceeds the limit of {MAX_CONTENT_BYTES} bytes"
+        );
+        (self.sha256, self.length) = hash_file(&self.path)?;
+        Ok(())
     }
 }
 
-fn hash_file(path: &Path) -> Result<String> {
+/// Returns the SHA-256 and the length of the file at `path`.
+pub(super) fn hash_file(path: &Path) -> Result<(String, u64)> {
     let mut file = std::fs::File::open(path)?;
     let mut hasher = digest::Context::new(&SHA256);
-    let mut buffer = [0; 64 << 10];
+    let (mut buffer, mut byte_count) = ([0; 64 << 10], 0);
     while let length @ 1.. = file.read(&mut buffer)? {
         hasher.update(&buffer[..length]);
+        byte_count += length as u64;
     }
-    Ok(hex::encode(hasher.finish()))
-}
-
-/// Returns `HOST:/absolute/path/`.
-pub(in crate::client) fn build_directory_source(directory: &Path) -> Result<String> {
-    Ok(format_source(&Path::new(".").join(directory).canonicalize()?))
-}
-
-fn format_source(absolute_directory: &Path) -> String {
-    let system = rustix::system::uname();
-    format!("{}:{}", system.nodename().to_string_lossy(), absolute_directory.join("").display())
+    Ok((hex::encode(hasher.finish()), byte_count))
 }
 
 /// A directory on the command line.
 pub(super) struct InputDirectory {
-    pub path: PathBuf,
     /// The prefix of the sources of its files.
     pub source: String,
+}
+
+/// One spelling of a given directory, or of a directory that a link under it leads to.
+pub(super) struct ScannedDirectory {
+    pub path: PathBuf,
+    /// The prefix of the sources with this spelling.
+    pub source: String,
+    /// The prefix of [`InputFile::source`] for the same files.
+    pub input_source: String,
+    /// The [`InputDirectory::source`] through which it was reached.
+    pub root_source: String,
 }
 
 #[derive(Default)]
 pub(super) struct Input {
     pub files: Vec<InputFile>,
     pub directories: Vec<InputDirectory>,
+    pub scanned_directories: Vec<ScannedDirectory>,
+    /// The paths that could not be listed.
+    pub errors: Vec<(PathBuf, anyhow::Error)>,
 }
 
 impl Input {
-    pub fn list_paths(roots: &[PathBuf], report: &mut Report) -> Self {
+    /// Lists the files, without reading them.
+    pub fn list_paths(roots: &[PathBuf]) -> Self {
         let mut input = Self::default();
+        let mut resolver = PathResolver::new();
         for root in roots {
-            if let Err(error) = input.list_root(root, report) {
-                report.record_failure(root, &error);
+            if let Err(error) = input.list_root(root, &mut resolver) {
+                input.errors.push((root.clone(), error));
             }
         }
         // Two concurrent uploads of one ID would conflict.
         input.files.sort_by(|left, right| left.path.as_os_str().cmp(right.path.as_os_str()));
         input.files.dedup_by(|left, right| left.path.as_os_str() == right.path.as_os_str());
-        report.progress.set_length(input.files.iter().map(|file| file.length).sum());
         input
     }
 
-    fn list_root(&mut self, root: &Path, report: &mut Report) -> Result<()> {
+    fn list_root(&mut self, root: &Path, resolver: &mut PathResolver) -> Result<()> {
         let directory = if root.is_dir() { root } else { root.parent().unwrap_or(root) };
-        let source = build_directory_source(directory)?;
+        let root_source = build_directory_source(directory)?;
+        let format_source = |path: &Path| {
+            Ok::<_, anyhow::Error>(format!(
+                "{root_source}{}",
+                path.strip_prefix(directory)?.display()
+            ))
+        };
         for entry in WalkDir::new(root).follow_links(true) {
-            match entry.and_then(|entry| Ok((entry.metadata()?, entry.into_path()))) {
-                Ok((metadata, _)) if metadata.is_dir() => {}
-                Ok((metadata, path)) if metadata.is_file() => {
-                    let source = format!("{source}{}", path.strip_prefix(directory)?.display());
-                    let target = path
-                        .canonicalize()
-                        .ok()
-                        .and_then(|target| Some(format_source(target.parent()?)));
-                    self.files.push(InputFile {
-                        target_directory: target
-                            .filter(|target| target != get_source_directory(&source)),
-                        path,
-                        source,
-                        length: metadata.len(),
-                        sha256: OnceCell::new(),
-                    });
+            match entry.and_then(|entry| Ok((entry.metadata()?, entry))) {
+                Ok((metadata, entry)) if metadata.is_dir() => {
+                    if entry.depth() == 0 || entry.path_is_symlink() {
+                        let source = format_source(entry.path())?;
+                        self.add_scanned_directory(entry.path(), &source, &root_source, resolver);
+                    }
                 }
-                Ok((_, path)) => report.record_failure(&path, &"not a regular file"),
+                Ok((metadata, entry)) if metadata.is_file() => {
+                    let source = format_source(entry.path())?;
+                    self.files.push(describe_file(entry, source, &metadata, resolver));
+                }
+                Ok((_, entry)) => {
+                    self.errors.push((entry.into_path(), anyhow!("not a regular file")));
+                }
                 Err(error) => {
                     let reason = error.io_error().map_or(error.to_string(), ToString::to_string);
-                    report.record_failure(error.path().unwrap_or(root), &reason);
+                    self.errors.push((error.path().unwrap_or(root).to_owned(), anyhow!(reason)));
                 }
             }
         }
         if directory == root {
-            self.directories.push(InputDirectory { path: root.to_owned(), source });
+            self.directories.push(InputDirectory { source: root_source });
         }
         Ok(())
     }
+
+    fn add_scanned_directory(
+        &mut self,
+        path: &Path,
+        input_source: &str,
+        root_source: &str,
+        resolver: &mut PathResolver,
+    ) {
+        let input_source = format!("{}/", input_source.trim_end_matches('/'));
+        let spellings = resolver.list_spellings(path);
+        let aliases = spellings.iter().map(|spelling| format_directory_source(spelling));
+        for source in [input_source.clone()].into_iter().chain(aliases) {
+            if !self.scanned_directories.iter().any(|other| source.starts_with(&other.source)) {
+                self.scanned_directories.push(ScannedDirectory {
+                    path: path.to_owned(),
+                    source,
+                    input_source: input_source.clone(),
+                    root_source: root_source.to_owned(),
+                });
+            }
+        }
+    }
+
+    pub fn list_scanned_sources(&self) -> HashSet<&str> {
+        self.scanned_directories.iter().map(|directory| &*directory.source).collect()
+    }
+}
+
+fn describe_file(
+    entry: walkdir::DirEntry,
+    source: String,
+    metadata: &Metadata,
+    resolver: &mut PathResolver,
+) -> InputFile {
+    let name = entry.file_name().to_string_lossy();
+    let parents = resolver.list_spellings(entry.path().parent().unwrap_or(entry.path()));
+    let aliases = parents.iter().map(|parent| format_directory_source(parent) + &name);
+    let targets = entry.path_is_symlink().then(|| resolver.list_spellings(entry.path()));
+    let target_parents = targets.iter().flatten().filter_map(|target| target.parent());
+    InputFile {
+        aliases: aliases.filter(|alias| *alias != source).collect(),
+        target_directories: target_parents.map(format_directory_source).collect(),
+        source,
+        change_stamp: (metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec()),
+        length: metadata.len(),
+        path: entry.into_path(),
+        ..InputFile::default()
+    }
+}
+
+/// Returns those of `files` that can be added, with their IDs and hashes, and reports the others.
+pub(super) async fn read_files(
+    files: Vec<InputFile>,
+    report: &mut Report,
+) -> Result<Vec<InputFile>> {
+    let read_file = |mut file: InputFile| {
+        tokio::task::spawn_blocking(move || {
+            let id = file.path.to_str().map(str::to_owned);
+            let id = id.context("the path is not valid UTF-8, so it cannot be an ID");
+            (id.and_then(|id| file.hash_content().map(|()| id)), file)
+        })
+    };
+    let mut results =
+        futures::stream::iter(files).map(read_file).buffer_unordered(MAX_CONCURRENT_READS);
+    let mut readable_files = Vec::new();
+    while let Some(result) = results.next().await {
+        match result? {
+            (Ok(id), file) => readable_files.push(InputFile { id, ..file }),
+            (Err(error), file) => report.record_failure(&file.path, &error),
+        }
+    }
+    readable_files.sort_by(|left, right| left.id.cmp(&right.id));
+    Ok(readable_files)
 }

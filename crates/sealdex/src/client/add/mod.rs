@@ -2,35 +2,51 @@
 
 mod added_files;
 mod directory_rules;
+mod evidence;
 mod input;
+mod label_patch;
 mod labeler;
+mod lost_directories;
+mod move_links;
+mod moves;
 mod options;
+mod planner;
+mod protection;
+mod recorder;
 mod report;
+mod schedule;
+mod sources;
 mod stored;
 mod upload;
 mod upload_form;
 mod vanished;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use reqwest::Method;
-use sealdex_api::ErrorCode;
-use sealdex_protocol::limits::MAX_CONTENT_BYTES;
+use sealdex_api::{DocumentResponse, ErrorCode};
+use sealdex_protocol::limits::MAX_ID_BYTES;
 
-use self::added_files::{FileHistory, FileSet, list_name_identities};
+use self::added_files::FileSet;
 use self::directory_rules::store_rules;
-pub(super) use self::input::build_directory_source;
-use self::input::{Input, InputFile};
-use self::labeler::Labeler;
+use self::evidence::Evidence;
+use self::input::{Input, read_files};
+use self::lost_directories::LostDirectories;
+use self::move_links::{copy_label_changes, remove_links};
+use self::moves::Moves;
 use self::options::AddOptions;
 pub(super) use self::options::parse_keyword;
-use self::report::Report;
-use self::stored::{MAX_CONCURRENT_REQUESTS, StoredFile, StoredFiles, list_stored_files};
+use self::planner::{FilePlan, Plan};
+use self::recorder::Recorder;
+use self::report::{Outcome, Report};
+use self::schedule::{build_stages, get_awaited_content};
+pub(super) use self::sources::build_directory_source;
+use self::stored::{build_stored_files, find_documents, is_file_changed, list_stored_ids};
 use self::upload::FileUpload;
-use self::vanished::process_vanished_files;
+use self::vanished::VanishedFiles;
 use super::error::{RequestError, has_error_code};
 use super::{ConnectionArguments, GatewayClient};
 
@@ -56,102 +72,147 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
         "--path-labels applies to directories, not to files\n\
          hint: give the directory whose subdirectories the template names"
     );
-    let mut report = Report::new(options.dry_run);
-    let input = Input::list_paths(&arguments.paths, &mut report);
-    let stored_files = &list_stored_files(gateway, &input).await?;
-    let changed_files = &list_changed_files(&input, stored_files).await;
-    let history = find_file_history(gateway, &input, stored_files, changed_files).await?;
-    let labeler =
-        &Labeler::new(gateway, options, &input, stored_files, changed_files, history).await?;
-    store_rules(gateway, &input, options).await?;
-    let mut added_files = FileSet::default();
-    let mut uploads = futures::stream::iter(input.files.iter().enumerate())
-        .map(async |(partition, file)| {
-            let upload = FileUpload { gateway, partition, file, options, labeler, stored_files };
-            (upload.add_file().await, file)
-        })
-        .buffer_unordered(usize::from(arguments.jobs) * gateway.gateway_count());
-    while let Some((result, file)) = uploads.next().await {
-        report.progress.inc(file.length);
-        match result {
-            Ok(outcome) => {
-                added_files.add_file(&file.source, &file.compute_sha256().await?);
-                labeler.record_history(file, stored_files, &mut added_files).await?;
-                report.record_outcome(&file.path, outcome);
-            }
-            Err(error) if affects_all_files(gateway, &error).await => {
-                let message =
-                    format!("stopped after {} of {} files", report.counts.added, input.files.len());
-                return Err(error.context(message));
-            }
-            Err(error) => report.record_failure(&file.path, &error),
-        }
-    }
+    let report = &mut Report::new(options.dry_run);
+    let (input, documents) = read_input(gateway, &arguments.paths, report).await?;
+    let input = &input;
+    let mut stored_files = build_stored_files(input, documents);
+    let linked_ids = &copy_label_changes(gateway, &mut stored_files, options, report).await?;
+    let stored_files = &stored_files;
+    let changed_files = input.files.iter().filter(|file| is_file_changed(file, stored_files));
+    let changed_files = &Vec::from_iter(changed_files);
+    let moves = Moves::new(changed_files, stored_files);
+    let evidence = Evidence::fetch(gateway, options, input, stored_files, changed_files).await?;
+    let plan = Plan::new(options, input, stored_files, &moves, linked_ids, &evidence);
+    let lost_directories = &LostDirectories::new(gateway, stored_files).await?;
+
+    store_rules(gateway, input, options).await?;
+    let mut recorder = Recorder::new(input, &evidence.history);
+    let mut markers = FileSet::default();
     if !options.dry_run {
-        list_replaced_versions(stored_files).await.remove_from_cluster(gateway).await?;
-        added_files.insert_into_cluster(gateway).await.context("cannot record the added files")?;
+        let plans = plan.files.iter().filter(|plan| plan.may_store_content());
+        let files = Vec::from_iter(plans.map(|plan| plan.file));
+        lost_directories.mark_files(gateway, input, stored_files, &files, &mut markers).await?;
+        let result =
+            recorder.record_plan(gateway, &plan, stored_files, linked_ids, markers.clone());
+        result.await.context("cannot record the files to add")?;
     }
-    let deletion = match options.sync {
-        true => process_vanished_files(gateway, stored_files, options, &mut report).await,
-        false => Ok(()),
+    let Uploads { stored_ids, skipped_ids } =
+        &upload_files(gateway, &arguments, &plan, &mut recorder, report).await?;
+    if !options.dry_run {
+        recorder.record_files(gateway).await.context("cannot record the added files")?;
+        let replaced = plan.files.iter().filter(|plan| {
+            plan.is_changed
+                && (plan.has_successors || plan.has_links)
+                && stored_ids.contains(&*plan.file.id)
+        });
+        remove_links(gateway, &Vec::from_iter(replaced.filter_map(|plan| plan.stored))).await?;
+    }
+    let paths = &arguments.paths;
+    let vanished_files = VanishedFiles {
+        gateway,
+        options,
+        paths,
+        input,
+        stored_files,
+        lost_directories,
+        stored_ids,
+        skipped_ids,
     };
+    let mut deletion = Ok(());
+    if options.sync {
+        deletion = match vanished_files.process_documents(report).await {
+            Ok(true) if !options.dry_run => lost_directories.remove_markers(gateway, markers).await,
+            result => result.map(drop),
+        };
+    }
     let summary = report.print_summary();
     deletion.and(summary)
 }
 
-/// Returns the readable files whose bytes the listed document with their ID does not have.
-async fn list_changed_files<'a>(
-    input: &'a Input,
-    stored_files: &StoredFiles<'_>,
-) -> Vec<&'a InputFile> {
-    let select_changed = async |file: &'a InputFile| {
-        // The upload reports an unreadable file.
-        let sha256 = file.compute_sha256().await.ok()?;
-        let stored = stored_files.get(&*file.path.to_string_lossy());
-        stored.is_none_or(|stored| stored.document.sha256 != Some(sha256)).then_some(file)
-    };
-    let files = input.files.iter().filter(|file| file.length <= MAX_CONTENT_BYTES);
-    let results = futures::stream::iter(files).map(select_changed);
-    results.buffer_unordered(MAX_CONCURRENT_REQUESTS).filter_map(std::future::ready).collect().await
-}
-
-/// Returns what earlier commands recorded about `files`: their versions and origins, and then their
-/// labels.
-async fn find_file_history(
+/// Lists and hashes the files of `paths`, and gets the documents that have their directories or IDs.
+async fn read_input(
     gateway: &GatewayClient,
-    input: &Input,
-    stored_files: &StoredFiles<'_>,
-    files: &[&InputFile],
-) -> Result<(FileHistory, FileHistory)> {
-    let sources: HashSet<_> = stored_files.values().map(StoredFile::get_source).collect();
-    let mut candidates = FileSet::default();
-    let mut labels = FileSet::default();
-    let roots = input.directories.iter().map(|root| &*root.source).collect();
-    for file in files {
-        let sha256 = file.compute_sha256().await?;
-        if !sources.contains(&*file.source) {
-            candidates.add_file(&file.source, &sha256);
-            labels.add_label(&file.source, "");
-        }
-        for identity in list_name_identities(&roots, &file.source).iter().chain([&sha256]) {
-            candidates.add_origin(identity, 0);
-            labels.add_label(identity, "");
-        }
-    }
-    tokio::try_join!(candidates.find_in_cluster(gateway), labels.find_in_cluster(gateway))
+    paths: &[PathBuf],
+    report: &mut Report,
+) -> Result<(Input, Vec<DocumentResponse>)> {
+    let mut input = Input::list_paths(paths);
+    input.errors.iter().for_each(|(path, error)| report.record_failure(path, error));
+    // The documents are read last, so that few change before their uploads.
+    let (files, mut ids) = tokio::try_join!(
+        read_files(std::mem::take(&mut input.files), report),
+        list_stored_ids(gateway, &input.scanned_directories)
+    )?;
+    report.progress.set_length(files.iter().map(|file| file.length).sum());
+    // An ID that is too long fails only its own upload.
+    let valid_files = files.iter().filter(|file| file.id.len() <= MAX_ID_BYTES);
+    ids.extend(valid_files.map(|file| file.id.clone()));
+    Ok((Input { files, ..input }, find_documents(gateway, &ids).await?))
 }
 
-/// Returns the stored versions of the files that have changed.
-async fn list_replaced_versions(stored_files: &StoredFiles<'_>) -> FileSet {
-    let mut versions = FileSet::default();
-    for StoredFile { document, input_file, .. } in stored_files.values() {
-        if let Some((file, sha256)) = input_file.zip(document.sha256.as_ref())
-            && file.compute_sha256().await.is_ok_and(|current| current != *sha256)
-        {
-            versions.add_file(&file.source, sha256);
+#[derive(Default)]
+struct Uploads<'a> {
+    stored_ids: HashSet<&'a str>,
+    /// Those whose documents stay deleted.
+    skipped_ids: HashSet<&'a str>,
+}
+
+async fn upload_files<'a>(
+    gateway: &GatewayClient,
+    arguments: &AddArguments,
+    plan: &'a Plan<'a>,
+    recorder: &mut Recorder<'_>,
+    report: &mut Report,
+) -> Result<Uploads<'a>> {
+    let options = &arguments.options;
+    let mut uploads = Uploads::default();
+    // The IDs of the moved files that have failed, by their SHA-256.
+    let mut failed_moves = HashMap::new();
+    for stage in build_stages(&plan.files) {
+        for &(partition, plan) in stage.files.iter().filter(|_| stage.is_cyclic) {
+            let result =
+                FileUpload { gateway, partition, plan, options }.patch_replaced_document().await;
+            if result.is_err() || plan.refusal.is_some() || plan.choice.is_err() {
+                failed_moves.insert(&*plan.file.sha256, &plan.file.id);
+            }
+        }
+        let earlier_failures = failed_moves.clone();
+        let add_file = async |partition, plan: &FilePlan<'_>| {
+            if let Some(id) = get_awaited_content(plan).and_then(|hash| earlier_failures.get(hash))
+            {
+                bail!("its former content has moved to {id:?}, which could not be added");
+            }
+            FileUpload { gateway, partition, plan, options }.add_file().await
+        };
+        let mut results = futures::stream::iter(stage.files)
+            .map(async |(partition, plan)| (add_file(partition, plan).await, plan))
+            .buffer_unordered(usize::from(arguments.jobs) * gateway.gateway_count());
+        while let Some((result, file_plan)) = results.next().await {
+            let file = file_plan.file;
+            report.progress.inc(file.length);
+            match result {
+                Ok((outcome, source)) => {
+                    match outcome {
+                        Outcome::Added { .. } => _ = uploads.stored_ids.insert(&file.id),
+                        Outcome::PreviouslyDeleted => _ = uploads.skipped_ids.insert(&file.id),
+                        _ => {}
+                    }
+                    recorder.add_file(file_plan, source.as_deref());
+                    report.record_outcome(&file.path, outcome);
+                }
+                Err(error) if affects_all_files(gateway, &error).await => {
+                    let (count, total) = (report.counts.added, plan.files.len());
+                    return Err(error.context(format!("stopped after {count} of {total} files")));
+                }
+                Err(error) => {
+                    if !file_plan.former_documents.is_empty() {
+                        failed_moves.insert(&file.sha256, &file.id);
+                    }
+                    report.record_failure(&file.path, &error);
+                }
+            }
         }
     }
-    versions
+    Ok(uploads)
 }
 
 /// Whether `error` comes from the API key or the cluster, and not from one file.

@@ -1,14 +1,14 @@
-//! The documents that came from the input's directories, as they were before any upload.
+//! The documents that came from the input's directories or have a file's ID, before any upload.
 
-use std::collections::{BTreeMap, HashMap};
-use std::io::ErrorKind;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::Result;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use reqwest::Method;
 use sealdex_api::{DocumentResponse, SearchBody, SearchResponse};
 
-use super::input::{Input, InputDirectory, InputFile};
+use super::input::{Input, InputFile, ScannedDirectory};
+use super::sources::is_file_missing;
 use crate::client::GatewayClient;
 
 pub(super) const MAX_CONCURRENT_REQUESTS: usize = 32;
@@ -22,7 +22,12 @@ pub(super) struct StoredFile<'a> {
     pub input_file: Option<&'a InputFile>,
     /// False if the file may exist: it can be unreadable.
     pub has_vanished: bool,
-    pub directory: &'a InputDirectory,
+    /// `None` if the document was found only by its ID.
+    pub directory: Option<&'a ScannedDirectory>,
+    /// The source in the spelling of [`InputFile::source`].
+    pub input_source: String,
+    /// Whether it must not be replaced or deleted, because a change of its labels is not copied.
+    pub has_pending_labels: bool,
 }
 
 impl StoredFile<'_> {
@@ -30,43 +35,100 @@ impl StoredFile<'_> {
         self.document.source.as_deref().unwrap_or_default()
     }
 
+    /// Iterates over the known spellings of the source, with repeats.
+    pub fn iter_sources(&self) -> impl Iterator<Item = &str> {
+        let aliases = self.input_file.into_iter().flat_map(InputFile::iter_sources);
+        [self.get_source(), &self.input_source].into_iter().chain(aliases)
+    }
+
+    /// Like [`InputFile::get_content_identity`].
+    pub fn get_content_identity(&self) -> Option<&str> {
+        self.document.sha256.as_deref().filter(|_| self.document.content_length > 0)
+    }
+
+    /// Whether the document's own file no longer has its bytes.
+    pub fn is_outdated(&self) -> bool {
+        let stored_hash = self.document.sha256.as_ref();
+        let is_edited = |file: &InputFile| stored_hash.is_some_and(|hash| *hash != file.sha256);
+        self.input_file.map_or(self.has_vanished, is_edited)
+    }
+
     /// Asks the file system whether the file is missing now.
     pub fn is_file_missing(&self) -> bool {
-        let relative_path = self.get_source().strip_prefix(&self.directory.source);
-        let error =
-            relative_path.and_then(|path| self.directory.path.join(path).symlink_metadata().err());
-        error.is_some_and(|error| {
-            matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+        self.directory.is_some_and(|directory| {
+            let relative_path = self.get_source().strip_prefix(&directory.source);
+            relative_path.is_some_and(|path| is_file_missing(&directory.path.join(path)))
         })
     }
 }
 
-pub(super) async fn list_stored_files<'a>(
+/// Whether no document with the ID of `file` has its bytes.
+pub(super) fn is_file_changed(file: &InputFile, stored_files: &StoredFiles) -> bool {
+    let stored = stored_files.get(&file.id);
+    stored.is_none_or(|stored| stored.document.sha256.as_ref() != Some(&file.sha256))
+}
+
+pub(super) async fn search_ids(gateway: &GatewayClient, search: SearchBody) -> Result<Vec<String>> {
+    let search = SearchBody { allow_outdated: Some(true), ..search };
+    let reply: SearchResponse = gateway.send_json(Method::POST, "/v1/search", &search).await?;
+    Ok(reply.ids)
+}
+
+/// Returns the documents that exist among `ids`.
+pub(super) async fn find_documents(
     gateway: &GatewayClient,
-    input: &'a Input,
-) -> Result<StoredFiles<'a>> {
-    let files_by_source: HashMap<_, _> =
-        input.files.iter().map(|file| (Some(file.source.as_str()), file)).collect();
-    let mut files = StoredFiles::new();
-    for directory in &input.directories {
-        let search = SearchBody {
-            source: Some(directory.source.clone()),
-            allow_outdated: Some(true),
-            ..SearchBody::default()
-        };
-        let SearchResponse { mut ids, .. } =
-            gateway.send_json(Method::POST, "/v1/search", &search).await?;
-        ids.retain(|id| !files.contains_key(id));
-        let mut results = futures::stream::iter(ids.iter().enumerate())
-            .map(|(partition, id)| gateway.find_document(partition, id))
-            .buffer_unordered(MAX_CONCURRENT_REQUESTS * gateway.gateway_count());
-        while let Some(result) = results.next().await {
-            let Some(document) = result? else { continue };
-            let input_file = files_by_source.get(&document.source.as_deref()).copied();
-            let mut file = StoredFile { document, input_file, has_vanished: false, directory };
-            file.has_vanished = input_file.is_none() && file.is_file_missing();
-            files.insert(file.document.id.clone(), file);
-        }
+    ids: impl IntoIterator<Item = &String>,
+) -> Result<Vec<DocumentResponse>> {
+    futures::stream::iter(ids.into_iter().enumerate())
+        .map(|(partition, id)| gateway.find_document(partition, id))
+        .buffer_unordered(MAX_CONCURRENT_REQUESTS * gateway.gateway_count())
+        .try_filter_map(futures::future::ok)
+        .try_collect()
+        .await
+}
+
+/// Returns the IDs of the documents that came from `directories`.
+pub(super) async fn list_stored_ids(
+    gateway: &GatewayClient,
+    directories: &[ScannedDirectory],
+) -> Result<BTreeSet<String>> {
+    let mut ids = BTreeSet::new();
+    for directory in directories {
+        let search = SearchBody { source: Some(directory.source.clone()), ..SearchBody::default() };
+        ids.extend(search_ids(gateway, search).await?);
     }
-    Ok(files)
+    Ok(ids)
+}
+
+/// Matches `documents` with the files of `input`.
+pub(super) fn build_stored_files(
+    input: &Input,
+    documents: Vec<DocumentResponse>,
+) -> StoredFiles<'_> {
+    let files_by_source: HashMap<_, _> = input
+        .files
+        .iter()
+        .flat_map(|file| file.iter_sources().map(move |source| (source, file)))
+        .collect();
+    let mut files = StoredFiles::new();
+    for document in documents {
+        let source = document.source.as_deref().unwrap_or_default();
+        let directory =
+            input.scanned_directories.iter().find(|scanned| source.starts_with(&scanned.source));
+        let input_source = directory.map_or(source.to_owned(), |directory| {
+            directory.input_source.clone() + &source[directory.source.len()..]
+        });
+        let input_file = files_by_source.get(source).copied();
+        let mut file = StoredFile {
+            document,
+            input_file,
+            has_vanished: false,
+            directory,
+            input_source,
+            has_pending_labels: false,
+        };
+        file.has_vanished = input_file.is_none() && file.is_file_missing();
+        files.insert(file.document.id.clone(), file);
+    }
+    files
 }

@@ -1,17 +1,20 @@
 //! Decides what one file needs, given the stored document with its ID, and does that.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use reqwest::header::{IF_MATCH, IF_NONE_MATCH};
-use reqwest::{Method, RequestBuilder, Response};
-use sealdex_api::{DocumentResponse, ErrorCode, PatchBody, UpdateResponse};
-use sealdex_protocol::limits::MAX_CONTENT_BYTES;
+use reqwest::{Method, Response};
+use sealdex_api::{DocumentResponse, ErrorCode, UpdateResponse};
 
-use super::input::InputFile;
-use super::labeler::Labeler;
+use super::added_files::FileSet;
+use super::label_patch::send_label_patch;
+use super::labeler::find_protected_labels;
 use super::options::AddOptions;
+use super::planner::FilePlan;
+use super::protection::refuse_file;
+use super::recorder::add_document_labels;
 use super::report::Outcome;
-use super::stored::StoredFiles;
+use super::sources::is_source_missing;
 use super::upload_form::UploadForm;
 use crate::client::GatewayClient;
 use crate::client::download::{Download, download_chunks};
@@ -25,30 +28,32 @@ pub(super) struct FileUpload<'a> {
     pub gateway: &'a GatewayClient,
     /// Chooses the gateway.
     pub partition: usize,
-    pub file: &'a InputFile,
+    pub plan: &'a FilePlan<'a>,
     pub options: &'a AddOptions,
-    pub labeler: &'a Labeler<'a>,
-    pub stored_files: &'a StoredFiles<'a>,
 }
 
+/// What happened to a file, and the source of its document if it has one.
+type UploadResult = Result<(Outcome, Option<String>)>;
+
 impl FileUpload<'_> {
-    pub async fn add_file(&self) -> Result<Outcome> {
-        let InputFile { path, length, .. } = self.file;
-        let id = path.to_str().context("the path is not valid UTF-8, so it cannot be an ID")?;
-        ensure!(
-            *length <= MAX_CONTENT_BYTES,
-            "the file exceeds the limit of {MAX_CONTENT_BYTES} bytes"
-        );
-        // Fails early: inside the request, a permission error would be retried like a network error.
-        self.file.compute_sha256().await?;
+    /// Gives the stored document the labels that its replacement will have.
+    pub async fn patch_replaced_document(&self) -> Result<()> {
+        let FilePlan { stored, labels, .. } = self.plan;
+        if let Some(stored) = stored.filter(|_| self.plan.may_store_content())
+            && self.options.keeps_labels()
+            && !self.options.dry_run
+        {
+            send_label_patch(self.gateway, self.partition, &stored.document, labels).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn add_file(&self) -> UploadResult {
         let get_and_update = async || {
-            let stored = self.gateway.find_document(self.partition, id).await?;
-            self.update_document(id, stored.as_ref()).await
+            let stored = self.gateway.find_document(self.partition, &self.plan.file.id).await?;
+            self.update_document(stored.as_ref()).await
         };
-        let mut result = match self.stored_files.get(id) {
-            Some(listed) => self.update_document(id, Some(&listed.document)).await,
-            None => get_and_update().await,
-        };
+        let mut result = self.update_document(self.get_listed_document()).await;
         for _ in 1..MAX_ATTEMPTS {
             let is_conflict = |error| {
                 has_error_code(error, ErrorCode::PreconditionFailed)
@@ -61,60 +66,113 @@ impl FileUpload<'_> {
         result
     }
 
-    async fn update_document(
-        &self,
-        id: &str,
-        stored: Option<&DocumentResponse>,
-    ) -> Result<Outcome> {
-        let Self { file, options, labeler, .. } = *self;
-        let labels = labeler.choose_labels(file, stored).await?;
+    fn get_listed_document(&self) -> Option<&DocumentResponse> {
+        self.plan.stored.map(|stored| &stored.document)
+    }
+
+    async fn update_document(&self, stored: Option<&DocumentResponse>) -> UploadResult {
+        let Self { plan, options, .. } = *self;
+        let file = plan.file;
+        let choice = plan.choice.as_ref().map_err(|error| anyhow!("{error}"))?;
+        let check_refusal =
+            || plan.refusal.as_ref().map_or(Ok(()), |reason| Err(anyhow!("{reason}")));
         let Some(stored) = stored else {
-            if options.sync && self.was_added_before(id).await? {
-                return Ok(Outcome::PreviouslyDeleted);
+            if plan.is_skipped || options.sync && !plan.is_changed {
+                return Ok((Outcome::PreviouslyDeleted, None));
             }
-            labeler.check_labels(file, &labels, true).await?;
-            labeler.check_history(file, &labels, true).await?;
-            return self.put_file(id, &labels, None).await;
+            check_refusal()?;
+            return self.put_file(&plan.labels, &file.source, None).await;
         };
-        let is_same_source = stored.source.as_ref() == Some(&file.source);
-        let may_overwrite = options.replace || is_same_source;
-        let is_equal = (options.sync || !may_overwrite) && self.is_content_equal(stored).await?;
-        if options.replace {
-            labeler.check_labels(file, &labels, !is_same_source).await?;
-        }
-        match stored.source.as_deref() {
-            source if !is_equal && !may_overwrite => bail!(
+        let labels = choice.list_labels(file, Some(stored));
+        let own_source = stored.source.as_deref().filter(|source| file.has_source(source));
+        let may_overwrite = options.replace || own_source.is_some();
+        let is_equal = self.is_content_equal(stored, options.sync || !may_overwrite).await?;
+        if !is_equal && !may_overwrite {
+            bail!(
                 "a different document with this ID came from {}; --replace overwrites it",
-                source.unwrap_or("an unknown source")
-            ),
-            Some(_) if is_equal && (is_same_source || !options.replace) => {
-                self.patch_labels(stored, &labels).await
+                stored.source.as_deref().unwrap_or("an unknown source")
+            );
+        }
+        if options.replace || !is_equal {
+            check_refusal()?;
+        }
+        self.check_removed_labels(stored, &labels).await?;
+        // The synchronization of a missing source would delete this file's document.
+        let keeps_document = match (own_source, stored.source.as_deref()) {
+            (Some(_), _) => options.sync,
+            (None, source) => {
+                !options.replace && source.is_some_and(|path| !is_source_missing(path))
             }
-            _ => {
-                if !is_equal && stored.sha256 != Some(file.compute_sha256().await?) {
-                    labeler.check_history(file, &labels, false).await?;
-                }
-                self.put_file(id, &labels, Some(&stored.etag)).await
-            }
+        };
+        if is_equal && keeps_document {
+            return Ok((self.patch_labels(stored, &labels).await?, stored.source.clone()));
+        }
+        self.prepare_replacement(stored, is_equal, own_source.is_some()).await?;
+        self.put_file(&labels, own_source.unwrap_or(&file.source), Some(&stored.etag)).await
+    }
+
+    /// Fails if `labels` lacks a walled or held label of `stored`, as it can with `--replace`.
+    async fn check_removed_labels(
+        &self,
+        stored: &DocumentResponse,
+        labels: &[String],
+    ) -> Result<()> {
+        if self.options.allow_missing_labels {
+            return Ok(());
+        }
+        let removed = stored.keywords.iter().filter(|label| !labels.contains(label)).collect();
+        match find_protected_labels(self.gateway, removed).await?.iter().min() {
+            Some(label) => refuse_file(label, "its document has").map_err(anyhow::Error::msg),
+            None => Ok(()),
         }
     }
 
-    async fn was_added_before(&self, id: &str) -> Result<bool> {
-        let sha256 = self.file.compute_sha256().await?;
-        Ok(self.labeler.history.has_version(&self.file.source, &sha256)
-            || self
-                .stored_files
-                .get(id)
-                .is_some_and(|listed| listed.document.sha256 == Some(sha256)))
+    /// Records what the plan did not know about `stored`, before that document is replaced.
+    async fn prepare_replacement(
+        &self,
+        stored: &DocumentResponse,
+        is_equal: bool,
+        is_same_source: bool,
+    ) -> Result<()> {
+        let listed = self.get_listed_document();
+        let has_planned_labels = has_labels(stored, &self.plan.labels)
+            || listed.is_some_and(|listed| has_labels(stored, &listed.keywords));
+        let has_pending_labels = self.plan.stored.is_some_and(|stored| stored.has_pending_labels);
+        let has_moved = self.plan.has_successors || self.plan.has_links;
+        ensure!(
+            is_equal || !has_pending_labels && (has_planned_labels || !has_moved),
+            "its former content has moved to another path, which lacks a change of its labels; \
+             run the command again"
+        );
+        let (mut inserted, mut removed) = (FileSet::default(), FileSet::default());
+        if !is_equal && listed.is_none_or(|listed| listed.etag != stored.etag) {
+            add_document_labels(&mut inserted, stored);
+        }
+        // Otherwise the other source's file would count as deleted on purpose if it returns.
+        if let Some((source, sha256)) = stored.source.as_ref().zip(stored.sha256.as_ref())
+            && !is_same_source
+        {
+            removed.add_file(source, sha256);
+        }
+        if !self.options.dry_run {
+            inserted.insert_into_cluster(self.gateway).await?;
+            removed.remove_from_cluster(self.gateway).await?;
+        }
+        Ok(())
     }
 
-    async fn is_content_equal(&self, stored: &DocumentResponse) -> Result<bool> {
-        if stored.content_length != self.file.length {
+    /// A document without a hash counts as different, unless `may_download`.
+    async fn is_content_equal(
+        &self,
+        stored: &DocumentResponse,
+        may_download: bool,
+    ) -> Result<bool> {
+        let file = self.plan.file;
+        if stored.content_length != file.length || stored.sha256.is_none() && !may_download {
             return Ok(false);
         }
-        let file_hash = self.file.compute_sha256().await?;
         if let Some(stored_hash) = &stored.sha256 {
-            return Ok(*stored_hash == file_hash);
+            return Ok(*stored_hash == file.sha256);
         }
         let mut hasher = digest::Context::new(&SHA256);
         let path = build_document_path(&stored.id, "/content")?;
@@ -123,59 +181,57 @@ impl FileUpload<'_> {
             Ok(())
         };
         download_chunks(&Download::new(self.gateway, &path), hash_chunk).await?;
-        Ok(hex::encode(hasher.finish()) == file_hash)
+        Ok(hex::encode(hasher.finish()) == file.sha256)
     }
 
     /// Replaces the version `etag`, or for `None` adds a document that does not exist.
-    async fn put_file(&self, id: &str, labels: &[String], etag: Option<&str>) -> Result<Outcome> {
+    async fn put_file(&self, labels: &[String], source: &str, etag: Option<&str>) -> UploadResult {
+        let file = self.plan.file;
+        let build_result = |warning| {
+            let outcome = Outcome::Added { length: file.length, warning, labels: labels.into() };
+            Ok((outcome, Some(source.to_owned())))
+        };
         if self.options.dry_run {
-            return Ok(Outcome::Added {
-                length: self.file.length,
-                warning: None,
-                labels: labels.into(),
-            });
+            return build_result(None);
         }
-        let form = UploadForm::new(labels, &self.file.source);
+        let form = UploadForm::new(labels, source);
+        let (error_sender, mut read_errors) = tokio::sync::mpsc::unbounded_channel();
         let attach_body = |request| {
-            let request = form.attach_file(request, &self.file.path);
+            let request = form.attach_file(request, file, error_sender.clone());
             match etag {
                 Some(etag) => request.header(IF_MATCH, etag),
                 None => request.header(IF_NONE_MATCH, "*"),
             }
         };
-        let path = build_document_path(id, "")?;
-        let reply: UpdateResponse = self
-            .gateway
-            .send_request(self.partition, Method::PUT, &path, attach_body, Response::json)
-            .await?;
-        Ok(Outcome::Added {
-            length: self.file.length,
-            warning: reply.warning.flatten(),
-            labels: labels.into(),
-        })
+        let path = build_document_path(&file.id, "")?;
+        let request = self.gateway.send_request(
+            self.partition,
+            Method::PUT,
+            &path,
+            attach_body,
+            Response::json,
+        );
+        // As an error of the body, a read error would be retried like a network error.
+        let reply: UpdateResponse = tokio::select! {
+            reply = request => reply?,
+            Some(error) = read_errors.recv() => return Err(error.into()),
+        };
+        build_result(reply.warning.flatten())
     }
 
     async fn patch_labels(&self, stored: &DocumentResponse, labels: &[String]) -> Result<Outcome> {
-        let subtract = |left: &[String], right: &[String]| {
-            let rest = Vec::from_iter(left.iter().filter(|label| !right.contains(label)).cloned());
-            (!rest.is_empty()).then_some(rest)
-        };
-        let body = PatchBody {
-            add_keywords: subtract(labels, &stored.keywords),
-            remove_keywords: subtract(&stored.keywords, labels),
-        };
-        if body.add_keywords.is_none() && body.remove_keywords.is_none() {
+        if has_labels(stored, labels) {
             return Ok(Outcome::Unchanged);
         }
-        if self.options.dry_run {
-            return Ok(Outcome::Relabeled { labels: labels.into() });
+        if !self.options.dry_run {
+            send_label_patch(self.gateway, self.partition, stored, labels).await?;
         }
-        let attach_body =
-            |request: RequestBuilder| request.header(IF_MATCH, &stored.etag).json(&body);
-        let path = build_document_path(&stored.id, "")?;
-        self.gateway
-            .send_request(self.partition, Method::PATCH, &path, attach_body, Response::bytes)
-            .await?;
         Ok(Outcome::Relabeled { labels: labels.into() })
     }
+}
+
+/// Whether `document` has exactly the distinct `labels`, in any order.
+fn has_labels(document: &DocumentResponse, labels: &[String]) -> bool {
+    labels.len() == document.keywords.len()
+        && labels.iter().all(|label| document.keywords.contains(label))
 }

@@ -2,13 +2,14 @@
 //!
 //! reqwest's `Form` nests a stream for each field, which takes time quadratic in the keywords.
 
-use std::path::Path;
-
+use aws_lc_rs::digest::{self, SHA256};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Body, RequestBuilder};
+use tokio::sync::mpsc::UnboundedSender;
 
+use super::input::InputFile;
 use crate::client::transfer::stream_input;
 
 /// The fields that precede the file.
@@ -27,19 +28,46 @@ impl UploadForm {
         Self { boundary, text_fields: fields.into() }
     }
 
-    /// Sets the body of `request` to the keywords and the streamed file at `path`.
-    pub fn attach_file(&self, request: RequestBuilder, path: &Path) -> RequestBuilder {
+    /// Sets the body of `request` to the keywords and the streamed `file`. If that cannot be read or
+    /// no longer has its SHA-256, the body never ends, and `errors` gets the cause.
+    pub fn attach_file(
+        &self,
+        request: RequestBuilder,
+        file: &InputFile,
+        errors: UnboundedSender<std::io::Error>,
+    ) -> RequestBuilder {
+        let path = &file.path;
+        let withhold_error = move |result: std::io::Result<Bytes>| {
+            let chunk = result.map_err(|error| errors.send(error)).ok();
+            async move {
+                match chunk {
+                    Some(chunk) => std::io::Result::Ok(chunk),
+                    None => std::future::pending().await,
+                }
+            }
+        };
         let boundary = &self.boundary;
         let is_reserved = |character: char| character.is_control() || "\\\"".contains(character);
         let name = path.file_name().unwrap_or_default().to_string_lossy().replace(is_reserved, "_");
         let header = format_field_header(boundary, &format!(r#"name="file"; filename="{name}""#));
         let body = stream::iter([Ok(self.text_fields.clone()), Ok(header.into())])
-            .chain(stream_input(Some(path.to_owned())))
+            .chain(stream_verified_file(file).then(withhold_error))
             .chain(stream::iter([Ok(format!("\r\n--{boundary}--\r\n").into())]));
         request
             .header(CONTENT_TYPE, format!("multipart/form-data; boundary={boundary}"))
             .body(Body::wrap_stream(body))
     }
+}
+
+/// Ends with an error unless the bytes have the SHA-256 of `file`.
+fn stream_verified_file(file: &InputFile) -> impl Stream<Item = std::io::Result<Bytes>> + use<> {
+    let (mut hasher, expected) = (digest::Context::new(&SHA256), file.sha256.clone());
+    let chunks = stream_input(Some(file.path.clone())).map(Some).chain(stream::iter([None]));
+    chunks.map(move |chunk| match chunk {
+        Some(chunk) => chunk.inspect(|chunk| hasher.update(chunk)),
+        None if hex::encode(hasher.clone().finish()) == expected => Ok(Bytes::new()),
+        None => Err(std::io::Error::other("it has changed during this command; run it again")),
+    })
 }
 
 fn format_field_header(boundary: &str, parameters: &str) -> String {

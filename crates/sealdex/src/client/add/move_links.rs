@@ -1,0 +1,189 @@
+//! While a moved file has both its old and its new document, either can get a label change.
+//!
+//! A link from one to the other holds the labels that the first had when they last agreed, so that
+//! a later command copies exactly the changes before it replaces or deletes that document.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use sealdex_api::hash_text;
+
+use super::added_files::{FileHistory, FileSet, hash_source};
+use super::label_patch::send_label_patch;
+use super::labeler::find_protected_labels;
+use super::options::AddOptions;
+use super::report::Report;
+use super::stored::{StoredFile, StoredFiles};
+use crate::client::GatewayClient;
+
+pub(super) struct MoveLink<'a> {
+    pub from_id: &'a str,
+    pub to_id: &'a str,
+    pub sha256: &'a str,
+    /// Those labels of `from_id` that need no copying.
+    pub labels: &'a [String],
+}
+
+fn build_link_key(id_hash: u32, sha256: &str) -> u64 {
+    hash_text(&format!("links of {id_hash} {sha256}"))
+}
+
+/// Every link has a value for the empty label.
+fn build_link_value(to_id: &str, label: &str) -> u64 {
+    u64::from(hash_source(to_id)) << 32 | u64::from(hash_source(label))
+}
+
+fn get_target_hash(value: u64) -> u32 {
+    (value >> 32) as u32
+}
+
+fn build_document_key(stored: &StoredFile) -> Option<u64> {
+    Some(build_link_key(hash_source(&stored.document.id), stored.get_content_identity()?))
+}
+
+/// Stores `links` in place of earlier ones between the same documents.
+pub(super) async fn store_links(gateway: &GatewayClient, links: &[MoveLink<'_>]) -> Result<()> {
+    let build_key = |link: &MoveLink| build_link_key(hash_source(link.from_id), link.sha256);
+    let stored = FileSet::from_keys(links.iter().map(build_key)).find_in_cluster(gateway).await?;
+    let (mut inserted, mut removed) = (FileSet::default(), FileSet::default());
+    for link in links {
+        let labels = link.labels.iter().map(String::as_str).chain([""]);
+        let values =
+            HashSet::<_>::from_iter(labels.map(|label| build_link_value(link.to_id, label)));
+        let key = build_key(link);
+        values.iter().for_each(|&value| inserted.add_value(key, value));
+        for value in stored.iter_values(key) {
+            if get_target_hash(value) == hash_source(link.to_id) && !values.contains(&value) {
+                removed.add_value(key, value);
+            }
+        }
+    }
+    inserted.insert_into_cluster(gateway).await?;
+    removed.remove_from_cluster(gateway).await
+}
+
+/// Removes the links from and to `documents`, which no longer exist with these bytes.
+pub(super) async fn remove_links(
+    gateway: &GatewayClient,
+    documents: &[&StoredFile<'_>],
+) -> Result<()> {
+    let keys = documents.iter().filter_map(|stored| build_document_key(stored));
+    let links = FileSet::from_keys(keys).find_in_cluster(gateway).await?;
+    let mut removed = FileSet::default();
+    let mut reverse_links = HashSet::new();
+    for stored in documents {
+        let Some((key, sha256)) = build_document_key(stored).zip(stored.get_content_identity())
+        else {
+            continue;
+        };
+        for value in links.iter_values(key) {
+            removed.add_value(key, value);
+            let reverse_key = build_link_key(get_target_hash(value), sha256);
+            reverse_links.insert((reverse_key, hash_source(&stored.document.id)));
+        }
+    }
+    let keys = reverse_links.iter().map(|&(key, _)| key);
+    for (key, value) in FileSet::from_keys(keys).find_in_cluster(gateway).await?.iter_pairs() {
+        if reverse_links.contains(&(key, get_target_hash(value))) {
+            removed.add_value(key, value);
+        }
+    }
+    removed.remove_from_cluster(gateway).await
+}
+
+/// For each outdated document, the IDs of the documents with the same bytes that it has links to.
+pub(super) type LinkedIds = BTreeMap<String, Vec<String>>;
+
+/// Copies the label changes of the outdated documents along their links, also in `stored_files`.
+pub(super) async fn copy_label_changes(
+    gateway: &GatewayClient,
+    stored_files: &mut StoredFiles<'_>,
+    options: &AddOptions,
+    report: &mut Report,
+) -> Result<LinkedIds> {
+    let outdated = || stored_files.values().filter(|stored| stored.is_outdated());
+    let keys = outdated().filter_map(build_document_key);
+    let mut links = FileSet::from_keys(keys).find_in_cluster(gateway).await?;
+    let ids_by_key: HashMap<_, _> = stored_files
+        .iter()
+        .filter_map(|(id, stored)| Some((build_document_key(stored)?, id)))
+        .collect();
+    let mut linked_ids = LinkedIds::new();
+    for stored in outdated() {
+        let Some((key, sha256)) = build_document_key(stored).zip(stored.get_content_identity())
+        else {
+            continue;
+        };
+        let targets = HashSet::<_>::from_iter(links.iter_values(key).map(get_target_hash));
+        let ids = targets.iter().filter_map(|&hash| ids_by_key.get(&build_link_key(hash, sha256)));
+        let mut ids = Vec::from_iter(ids.copied().cloned());
+        ids.sort();
+        if !ids.is_empty() {
+            linked_ids.insert(stored.document.id.clone(), ids);
+        }
+    }
+    // A file that has moved twice has a chain of links.
+    let mut pending_ids = Vec::from_iter(linked_ids.keys());
+    while let Some(from_id) = pending_ids.pop() {
+        for to_id in linked_ids.get(from_id).into_iter().flatten() {
+            match copy_changes(gateway, stored_files, &mut links, [from_id, to_id], options).await {
+                Ok(true) => pending_ids.push(to_id),
+                Ok(false) => {}
+                Err(error) => {
+                    let context = format!("cannot copy the change of its labels to {to_id:?}");
+                    report.record_failure(Path::new(from_id), &error.context(context));
+                    stored_files.entry(from_id.clone()).and_modify(|stored| {
+                        stored.has_pending_labels = true;
+                    });
+                }
+            }
+        }
+    }
+    Ok(linked_ids)
+}
+
+/// Returns whether the labels of `to_id` have changed.
+async fn copy_changes(
+    gateway: &GatewayClient,
+    stored_files: &mut StoredFiles<'_>,
+    links: &mut FileHistory,
+    [from_id, to_id]: [&String; 2],
+    options: &AddOptions,
+) -> Result<bool> {
+    let (from, to) = (&stored_files[from_id], &stored_files[to_id].document);
+    let (key, sha256) =
+        build_document_key(from).zip(from.get_content_identity()).context("it has no content")?;
+    let is_known = |label: &str| links.has_value(key, build_link_value(to_id, label));
+    let from_labels = &from.document.keywords;
+    let is_removed = |label: &&String| is_known(label) && !from_labels.contains(label);
+    let removed = HashSet::from_iter(to.keywords.iter().filter(is_removed));
+    // An admin removes a held label from the old document so that it can be deleted.
+    let protected = find_protected_labels(gateway, removed.clone()).await?;
+    let mut labels = to.keywords.clone();
+    labels.retain(|label| !removed.contains(label) || protected.contains(label));
+    let is_added = |label: &&String| !is_known(label) && !to.keywords.contains(label);
+    labels.extend(from_labels.iter().filter(is_added).cloned());
+    let has_changed = labels != to.keywords;
+
+    let values = from_labels.iter().map(String::as_str).chain([""]);
+    let values = Vec::from_iter(values.map(|label| build_link_value(to_id, label)));
+    let is_replaced = |value: u64| get_target_hash(value) == hash_source(to_id);
+    let is_link_changed = links.replace_values(key, is_replaced, values);
+    let mut patched = None;
+    if !options.dry_run {
+        if has_changed {
+            send_label_patch(gateway, 0, to, &labels).await?;
+            patched = gateway.find_document(0, to_id).await?;
+        }
+        if is_link_changed {
+            store_links(gateway, &[MoveLink { from_id, to_id, sha256, labels: from_labels }])
+                .await?;
+        }
+    }
+    stored_files.entry(to_id.clone()).and_modify(|stored| match patched {
+        Some(document) if document.sha256 == stored.document.sha256 => stored.document = document,
+        _ => stored.document.keywords = labels,
+    });
+    Ok(has_changed)
+}

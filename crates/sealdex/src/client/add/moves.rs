@@ -1,0 +1,62 @@
+//! Pairs each changed file with the documents that its bytes have moved from.
+
+use std::collections::{HashMap, HashSet};
+
+use super::input::InputFile;
+use super::stored::{StoredFile, StoredFiles};
+
+type Documents<'a> = Vec<&'a StoredFile<'a>>;
+
+#[derive(Default)]
+pub(super) struct Moves<'a> {
+    /// By the ID of the file.
+    former_documents: HashMap<&'a str, Documents<'a>>,
+    /// The IDs of all those documents.
+    paired_ids: HashSet<&'a str>,
+}
+
+impl<'a> Moves<'a> {
+    /// Among documents with equal bytes, a file gets those with the longest common end of the path,
+    /// and then with the longest common start.
+    pub fn new(changed_files: &[&'a InputFile], stored_files: &'a StoredFiles<'a>) -> Self {
+        let mut by_suffix = HashMap::<_, Documents>::new();
+        for stored in stored_files.values().filter(|stored| stored.is_outdated()) {
+            let Some(sha256) = stored.get_content_identity() else { continue };
+            for suffix in iter_suffixes(&stored.input_source) {
+                by_suffix.entry((sha256, suffix)).or_default().push(stored);
+            }
+        }
+        let mut moves = Self::default();
+        for file in changed_files {
+            let mut suffixes = iter_suffixes(&file.source);
+            let Some(candidates) = suffixes.find_map(|end| by_suffix.get(&(&*file.sha256, end)))
+            else {
+                continue;
+            };
+            let count_common = |stored: &StoredFile| {
+                let pairs = stored.input_source.split('/').zip(file.source.split('/'));
+                pairs.take_while(|(old, new)| old == new).count()
+            };
+            let max_count = candidates.iter().map(|stored| count_common(stored)).max();
+            let mut documents = candidates.clone();
+            documents.retain(|stored| Some(count_common(stored)) == max_count);
+            moves.paired_ids.extend(documents.iter().map(|stored| &*stored.document.id));
+            moves.former_documents.insert(&file.id, documents);
+        }
+        moves
+    }
+
+    pub fn get_former_documents(&self, file: &InputFile) -> &[&'a StoredFile<'a>] {
+        self.former_documents.get(&*file.id).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether some file inherits the labels of `stored`.
+    pub fn is_paired(&self, stored: &StoredFile) -> bool {
+        self.paired_ids.contains(&*stored.document.id)
+    }
+}
+
+/// Iterates over the ends of `source` that start a component, from the longest to the empty one.
+fn iter_suffixes(source: &str) -> impl Iterator<Item = &str> {
+    source.match_indices('/').map(|(index, _)| &source[index..]).chain([""])
+}

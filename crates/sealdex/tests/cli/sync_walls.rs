@@ -1,0 +1,116 @@
+//! `add` stores no walled bytes without their label.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use crate::drives::{move_path, run_commands, start_with_files, write_files};
+use crate::harness::capture_output;
+use crate::request_proxy::run_with_action;
+
+const SET_WALL: &str = "wall set w --deny client:acme --person ann";
+
+#[test]
+fn copy_of_a_file_that_is_new_in_the_same_command_is_refused() {
+    let cluster = start_with_files(&["d/acme/edited", "d/manual/a", "d/open/b"]);
+    run_commands(&cluster, &["add d/acme -k client:acme", "add d"]);
+    run_commands(&cluster, &["label d/manual/a --add client:acme", SET_WALL]);
+    for (directory, name) in [("acme", "edited"), ("acme", "new"), ("manual", "refused")] {
+        for directory in [directory, "open"] {
+            cluster.write_file(&format!("d/{directory}/{name}"), format!("secret {name}"));
+        }
+    }
+    let expected = ["failed: d/open/edited", "failed: d/open/new", "failed: d/open/refused"];
+    cluster.run_command("add d --sync").assert_failure(&expected);
+    assert_eq!(cluster.search_ids("secret"), ["d/acme/edited", "d/acme/new"]);
+}
+
+#[test]
+fn rules_apply_through_every_spelling_of_a_path() {
+    let cluster = start_with_files(&["c/beta/a", "v1/old", "d/b", "v2/policy", "v3/salaries"]);
+    for (target, link) in [("../v1", "c/acme"), ("../v2", "d/hr")] {
+        symlink(target, cluster.get_path(link)).unwrap();
+    }
+    run_commands(&cluster, &["add c --path-labels {client}", "add d/hr -k team:hr"]);
+    symlink("../v3", cluster.get_path("v2/payroll")).unwrap();
+    write_files(&cluster, &["v1/new", "v1/2027/memo", "v1/relative"]);
+    run_commands(&cluster, &["add c/acme/new", "add c/acme/2027", "add d --sync"]);
+    let directory = cluster.get_path("c/acme/2027");
+    let mut command = cluster.build_command("add ../relative");
+    capture_output(command.current_dir(&directory).env("PWD", &directory)).assert_success();
+    let expected = ["../relative", "c/acme/2027/memo", "c/acme/new", "c/acme/old"];
+    assert_eq!(cluster.search_ids("client:acme"), expected);
+    assert_eq!(cluster.search_ids("team:hr"), ["d/hr/payroll/salaries", "d/hr/policy"]);
+}
+
+#[test]
+fn replace_keeps_a_walled_label_unless_told_otherwise() {
+    let cluster = start_with_files(&["d/open", "d/same", "d/edited"]);
+    run_commands(&cluster, &["add d", "label d/same d/edited --add client:acme", SET_WALL]);
+    cluster.write_file("d/edited", "amended lease");
+    for command in ["add d --replace", "add d --replace --sync", "add d/same d/edited --replace"] {
+        let expected = ["failed: d/same", "failed: d/edited", "--keyword client:acme"];
+        cluster.run_command(command).assert_failure(&expected);
+    }
+    assert_eq!(cluster.search_ids("client:acme"), ["d/edited", "d/same"]);
+    run_commands(&cluster, &["add d/same --replace --allow-missing-labels"]);
+    assert_eq!(cluster.search_ids("client:acme"), ["d/edited"]);
+}
+
+#[test]
+fn file_that_changes_after_its_check_is_not_stored() {
+    let cluster = start_with_files(&["d/acme/a", "d/open"]);
+    run_commands(&cluster, &["add d/acme -k client:acme", SET_WALL, "add d"]);
+    cluster.write_file("d/notes", "other contents");
+    let copy_walled_file = || cluster.write_file("d/notes", "lease d/acme/a");
+    run_with_action(&cluster, "add d --sync", "POST /v1/directory-labels", copy_walled_file)
+        .assert_failure(&["failed: d/notes: it has changed"]);
+    assert_eq!(cluster.search_ids("lease -client:acme"), ["d/open"]);
+}
+
+#[test]
+fn replaced_version_leaves_its_labels_as_evidence() {
+    let cluster = start_with_files(&["d/a", "d/open"]);
+    run_commands(&cluster, &["add d", "label d/a --add client:acme", SET_WALL]);
+    cluster.write_file("d/a", "second draft");
+    run_commands(&cluster, &["add d/a"]);
+    cluster.write_file("d/first", "lease d/a");
+    cluster.run_command("add d --sync").assert_failure(&["failed: d/first", "its bytes had"]);
+}
+
+#[test]
+fn file_that_moves_to_another_client_is_refused() {
+    let cluster = start_with_files(&["d/acme/reused", "d/acme/over", "d/acme/deleted", "d/beta/b"]);
+    run_commands(&cluster, &["add d --path-labels {client}", SET_WALL, "delete d/acme/deleted"]);
+    for (old, new) in [("reused", "a"), ("over", "b"), ("deleted", "c")] {
+        move_path(&cluster, &format!("d/acme/{old}"), &format!("d/beta/{new}"));
+    }
+    cluster.write_file("d/acme/reused", "second draft");
+    let expected = ["failed: d/beta/a", "failed: d/beta/b", "failed: d/beta/c"];
+    cluster.run_command("add d --sync").assert_failure(&expected);
+    assert!(cluster.search_ids("acme -client:acme").is_empty());
+}
+
+#[test]
+fn file_from_outside_the_given_directories_needs_the_labels_of_its_document() {
+    let cluster = start_with_files(&["d/moved", "d/renamed", "d/edited", "d/form", "e/a"]);
+    run_commands(&cluster, &["add d e", "label d/edited --add client:acme", "add d --sync"]);
+    run_commands(&cluster, &["label d/moved d/renamed --add client:acme", SET_WALL]);
+    move_path(&cluster, "d/moved", "e/moved");
+    move_path(&cluster, "d/renamed", "e/second");
+    move_path(&cluster, "d/edited", "e/edited");
+    cluster.write_file("e/edited", "amended lease");
+    fs::copy(cluster.get_path("d/form"), cluster.get_path("e/form")).unwrap();
+    let expected = ["failed: e/moved", "failed: e/second", "failed: e/edited"];
+    for command in ["add d --sync --delete", "add d --sync"] {
+        cluster.run_command("add e --sync").assert_failure(&expected);
+        run_commands(&cluster, &[command]);
+    }
+    assert_eq!(cluster.search_ids("lease"), ["d/form", "e/a", "e/form"]);
+}
+
+#[test]
+fn file_with_the_name_of_an_existing_walled_file_is_stored() {
+    let cluster = start_with_files(&["d/notes.txt", "e/notes.txt"]);
+    run_commands(&cluster, &["add d -k client:acme", SET_WALL, "add e"]);
+    assert_eq!(cluster.search_ids("lease -client:acme"), ["e/notes.txt"]);
+}
