@@ -64,3 +64,15 @@ def test_unknown_outcome_is_not_masked_by_a_later_refusal() -> None:
         pytest.raises(SealdexError, match="outcome_unknown"),
     ):
         client.delete_document("memo")
+
+
+def test_refused_retry_reports_that_the_first_attempt_may_have_applied() -> None:
+    with (
+        start_proxy(lambda request, body: None) as silent_url,
+        start_proxy(lambda request, body: request.send_error(409)) as refusing_url,
+        Client(f"{silent_url},{refusing_url}", "key") as client,
+    ):
+        with pytest.raises(SealdexError, match=r"^outcome_unknown.*409"):
+            client.delete_document("memo")
+        with pytest.raises(SealdexError, match=r"^invalid_reply"):
+            client.search("memo")

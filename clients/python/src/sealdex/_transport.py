@@ -11,6 +11,7 @@ import httpx
 from sealdex._types import SealdexError
 
 RETRYABLE_STATUSES = {None, 408, 429, 502, 503, 504}
+READING_POST_SUFFIXES = ("/search", "/multi-search", "/text", "/export-by-query", "/backup")
 CONNECT_TIMEOUT_SECONDS = 5.0
 INITIAL_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 2.0
@@ -72,6 +73,9 @@ class Transport:
                     return response
                 error = parse_error(response)
             if error.status not in RETRYABLE_STATUSES:
+                if is_update(method, path) and any(map(is_outcome_unknown, errors)):
+                    message = f"an attempt may have applied, and its retry was refused: {error}"
+                    raise SealdexError("outcome_unknown", message, error.status) from error
                 raise error
             errors.append(error)
             deadline = deadline or time.monotonic() + self._retry_timeout
@@ -80,9 +84,18 @@ class Transport:
                 continue
             if time.monotonic() >= deadline:
                 # After an attempt with an unknown outcome, "unavailable" would be false.
-                raise next((item for item in errors if item.code == "outcome_unknown"), error)
+                raise next(filter(is_outcome_unknown, errors), error)
             time.sleep(backoff * random.uniform(0.5, 1.0))
             backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
+
+
+def is_update(method: str, path: str) -> bool:
+    is_reading_post = method == "POST" and path.partition("?")[0].endswith(READING_POST_SUFFIXES)
+    return method != "GET" and not is_reading_post
+
+
+def is_outcome_unknown(error: SealdexError) -> bool:
+    return error.code == "outcome_unknown"
 
 
 def read_body(response: httpx.Response, output: IO[bytes] | None) -> None:

@@ -9,7 +9,13 @@ use crate::deployment::WRONG_KEY_HINT;
 pub enum RequestError {
     /// The gateway replied with an error.
     #[error("{message}")]
-    Rejected { status: StatusCode, code: Option<ErrorCode>, message: String },
+    Rejected {
+        status: StatusCode,
+        code: Option<ErrorCode>,
+        message: String,
+        /// Whether an earlier attempt of the request may have applied.
+        follows_unknown_outcome: bool,
+    },
     /// The request was not sent.
     #[error("cannot connect to {url}: {cause}")]
     Unreachable { url: String, cause: String },
@@ -21,14 +27,19 @@ pub enum RequestError {
 impl RequestError {
     pub(super) async fn from_response(response: Response) -> Self {
         let status = response.status();
-        match response.json().await {
-            Ok(ErrorResponse { error }) => {
-                Self::Rejected { status, code: Some(error.code), message: error.message }
-            }
-            Err(_) => {
-                Self::Rejected { status, code: None, message: format!("HTTP status {status}") }
-            }
+        let (code, message) = match response.json().await {
+            Ok(ErrorResponse { error }) => (Some(error.code), error.message),
+            Err(_) => (None, format!("HTTP status {status}")),
+        };
+        Self::Rejected { status, code, message, follows_unknown_outcome: false }
+    }
+
+    /// Records that an earlier attempt of the request may have applied.
+    pub(super) fn after_unknown_outcome(mut self) -> Self {
+        if let Self::Rejected { follows_unknown_outcome, .. } = &mut self {
+            *follows_unknown_outcome = true;
         }
+        self
     }
 
     pub(super) fn from_transport(url: &str, error: reqwest::Error) -> Self {
@@ -66,6 +77,10 @@ impl RequestError {
             {
                 return "write one object with id, keywords and text on each line (LF or CRLF), \
                         with no enclosing array and no comma between lines";
+            }
+            Self::Rejected { follows_unknown_outcome: true, .. } => {
+                return "this refused a retry; if the request was an update, its first attempt may \
+                        have been applied in whole or in part, so check before you run it again";
             }
             Self::Interrupted { .. } => ErrorCode::OutcomeUnknown,
             Self::Rejected { code: Some(code), .. } => *code,

@@ -168,6 +168,12 @@ impl GatewayClient {
                     let _ = route.compare_exchange(index, next_index, Relaxed, Relaxed);
                     self.wait_before_retry(&mut retries, error).await?;
                 }
+                Err(error)
+                    if method != Method::GET
+                        && retries.error.as_ref().is_some_and(RequestError::is_outcome_unknown) =>
+                {
+                    return Err(error.after_unknown_outcome());
+                }
                 result => return result,
             }
         }

@@ -76,8 +76,12 @@ pub(super) async fn change_labels(arguments: LabelArguments) -> Result<()> {
     for id in ids {
         let reply = gateway.send_json(Method::PATCH, &build_document_path(&id, "")?, &body).await;
         let PatchResponse { keywords, .. } = reply.with_context(|| format!("stopped at {id:?}"))?;
+        let labels = match keywords {
+            Some(keywords) => format_value(&keywords.into()),
+            None => "changed; the reply with its labels was lost".to_owned(),
+        };
         // Unlike `write_output`, this does not end the command if standard output is closed.
-        println!("{}: {}", escape_text(&id), format_value(&keywords.into()));
+        println!("{}: {labels}", escape_text(&id));
     }
     Ok(())
 }
