@@ -12,9 +12,12 @@ pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
 /// A longer time between two samples counts as a pause. Another gateway waits this long for this one
 /// before it acknowledges an update.
 pub(crate) const MIN_PAUSE: Duration = Duration::from_millis(50);
+/// After a pause of this length, a caller may have given up and sent any other request instead.
+pub(crate) const MIN_STALL: Duration = Duration::from_secs(1);
 /// The index advances in such steps, because each change wakes every idle connection.
 const INDEX_STEP: u64 = DEDUPLICATION_WINDOW / 16;
 const MAX_RECORDED_PAUSES: usize = 256;
+const MAX_RECORDED_INDEXES: usize = 8192;
 
 /// A moment before a request arrived.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,8 +25,18 @@ pub struct Arrival {
     /// An index that the log had reached. No retry of the request applied at or before it.
     pub(crate) index: u64,
     pause_count: u64,
+    /// Pauses that lasted for at least [`MIN_STALL`].
+    pub(crate) stall_count: u32,
     /// Pauses that lasted for at least [`SESSION_TIMEOUT`].
     pub(crate) long_pause_count: u32,
+    pub(crate) reception_time: Option<Instant>,
+}
+
+impl Arrival {
+    /// Records that the request has waited in this process or its sockets at most since `time`.
+    pub fn with_reception_time(self, time: Instant) -> Self {
+        Self { reception_time: Some(time), ..self }
+    }
 }
 
 pub(crate) struct ArrivalClock {
@@ -38,6 +51,8 @@ struct Samples {
     last_index: u64,
     /// The `last_index` before each of the recent pauses, latest first.
     indexes_before_pauses: VecDeque<u64>,
+    /// Indexes that the log had reached at those times, oldest first.
+    recent_indexes: VecDeque<(Instant, u64)>,
 }
 
 impl ArrivalClock {
@@ -47,6 +62,7 @@ impl ArrivalClock {
             last_system_time: SystemTime::now(),
             last_index: index,
             indexes_before_pauses: VecDeque::new(),
+            recent_indexes: [(Instant::now(), index)].into(),
         };
         let current = watch::Sender::new(Arrival { index, ..Arrival::default() });
         Self { samples: samples.into(), current }
@@ -63,6 +79,13 @@ impl ArrivalClock {
             samples.indexes_before_pauses.push_front(samples.last_index);
             samples.indexes_before_pauses.truncate(MAX_RECORDED_PAUSES);
         }
+        let &(recorded_time, recorded_index) = samples.recent_indexes.back().expect("not empty");
+        if index > recorded_index && instant - recorded_time >= SAMPLE_INTERVAL {
+            if samples.recent_indexes.len() == MAX_RECORDED_INDEXES {
+                samples.recent_indexes.pop_front();
+            }
+            samples.recent_indexes.push_back((instant, index));
+        }
         samples.last_instant = instant;
         samples.last_system_time = system_time;
         samples.last_index = index;
@@ -71,6 +94,7 @@ impl ArrivalClock {
             if is_modified {
                 arrival.index = arrival.index.max(index);
                 arrival.pause_count += u64::from(gap >= MIN_PAUSE);
+                arrival.stall_count += u32::from(gap >= MIN_STALL);
                 arrival.long_pause_count += u32::from(gap >= SESSION_TIMEOUT);
             }
             is_modified
@@ -83,6 +107,13 @@ impl ArrivalClock {
         let samples = self.samples.lock();
         let age = self.current.borrow().pause_count.checked_sub(arrival.pause_count + 1)?;
         Some(samples.indexes_before_pauses.get(age as usize).copied().unwrap_or(arrival.index))
+    }
+
+    /// Returns an index that the log had reached at `time`, or 0 if the samples are all later.
+    pub fn get_index_at(&self, time: Instant) -> u64 {
+        let indexes = &self.samples.lock().recent_indexes;
+        let count = indexes.partition_point(|&(sample_time, _)| sample_time <= time);
+        count.checked_sub(1).map_or(0, |offset| indexes[offset].1)
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Arrival> {

@@ -15,7 +15,7 @@ use crate::memory::MemoryBudget;
 use crate::search::Searcher;
 use crate::settings::{Setting, get_setting};
 use crate::snapshot::Snapshots;
-use crate::update::Uploader;
+use crate::update::{ContendedDocuments, Uploader};
 use crate::{ClientConfig, IndexerConfig, Result};
 
 /// What a long-running client adds to its [`ClientConfig`].
@@ -40,6 +40,7 @@ pub(crate) struct Components {
     pub searcher: Arc<Searcher>,
     pub uploader: Uploader,
     pub holds: HoldCache,
+    pub contended_documents: ContendedDocuments,
     pub indexer: Arc<Indexer>,
     pub clock: Arc<ArrivalClock>,
     _shutdown: DropGuard,
@@ -84,6 +85,7 @@ impl Client {
         Ok(Self(Arc::new(Components {
             searcher: Searcher::start(snapshots.clone()),
             holds: HoldCache::default(),
+            contended_documents: ContendedDocuments::default(),
             uploader: Uploader::start(cluster.clone()),
             indexer: Indexer::start(snapshots.clone(), indexer)?,
             clock: start_clock(&cluster),

@@ -44,6 +44,27 @@ pub enum Body {
     },
 }
 
+impl Body {
+    /// Completes a [`Body::File`] with its text, and optionally its media type. They do not count when
+    /// a retry is compared with this request, because another process may extract something else.
+    pub fn add_extraction(&mut self, text: ExtractedText, detected_type: Option<String>) {
+        let Self::File { media_type, extracted, .. } = self else { return };
+        *extracted = Some(text);
+        if let Some(detected_type) = detected_type {
+            *media_type = detected_type;
+        }
+    }
+
+    /// Returns the fields of a file other than its name and content, as the request gave them.
+    pub(crate) fn encode_request_fields(&self) -> Option<Bytes> {
+        let Self::File { name: _, content: _, media_type, words, source, extracted } = self else {
+            return None;
+        };
+        let encode = || sealdex_protocol::codec::encode(&(media_type, words, source, extracted));
+        Some(encode().into())
+    }
+}
+
 /// Which [`Body`] a stored document was given.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BodyKind {
@@ -86,7 +107,13 @@ pub(crate) fn hash_content(content: &[u8]) -> [u8; 32] {
 
 impl From<Bytes> for Content {
     fn from(bytes: Bytes) -> Self {
-        Self(ContentSource::Memory(bytes))
+        ContentSource::Memory(bytes).into()
+    }
+}
+
+impl From<ContentSource> for Content {
+    fn from(source: ContentSource) -> Self {
+        Self(source)
     }
 }
 

@@ -51,9 +51,10 @@ pub enum Error {
     /// The idempotency key was used before, for different operations.
     #[error("the idempotency key was already used for different operations")]
     IdempotencyKeyReused,
-    /// A retry of the request, or an equal request that may be one, has finished first.
+    /// A retry of the request, or a request that may be one, has come first.
     #[error(
-        "an equal request finished while this one waited; send it again if that was not its retry"
+        "another request may have written the same data while this one waited; send it again if \
+         that was not its retry"
     )]
     Superseded,
     /// A queue is full.

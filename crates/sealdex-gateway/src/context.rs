@@ -61,6 +61,10 @@ impl GatewayState {
     }
 }
 
+/// Returns whether the client of a request has closed its connection.
+#[derive(Clone)]
+pub(crate) struct ConnectionMonitor(pub Arc<dyn Fn() -> bool + Send + Sync>);
+
 /// An admitted and authenticated request.
 pub(crate) struct RequestContext {
     pub state: Arc<GatewayState>,
@@ -98,7 +102,11 @@ impl RequestContext {
     pub fn begin_attempt(&mut self, request: &Request) -> Result<(), ApiError> {
         let key = self.read_idempotency_key(request)?;
         let arrival = request.extensions().get().copied();
-        self.attempt = Some(self.state.client.begin_attempt(key.as_deref(), arrival));
+        let attempt = self.state.client.begin_attempt(key.as_deref(), arrival);
+        if let Some(ConnectionMonitor(is_disconnected)) = request.extensions().get().cloned() {
+            attempt.monitor_connection(move || is_disconnected());
+        }
+        self.attempt = Some(attempt);
         Ok(())
     }
 

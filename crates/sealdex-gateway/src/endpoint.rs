@@ -20,5 +20,7 @@ pub(crate) struct Endpoint {
     pub path: &'static str,
     pub permission: Permission,
     pub class: RequestClass,
+    /// Whether the handler reads query parameters, and refuses unknown ones. Otherwise any is refused.
+    pub reads_query_string: bool,
     pub handler: for<'a> fn(&'a mut RequestContext, Request) -> BoxFuture<'a, HandlerResult>,
 }

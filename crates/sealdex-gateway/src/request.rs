@@ -44,7 +44,7 @@ pub(crate) async fn read_document_id(request: &mut Request) -> Result<String, Ap
 
 /// Returns the percent-decoded values of `names`, the route's query parameters. Any other is an
 /// error, because ignoring a misspelled one would change the operation.
-fn read_query_parameters<const COUNT: usize>(
+pub(crate) fn read_query_parameters<const COUNT: usize>(
     request: &Request,
     names: [&str; COUNT],
 ) -> Result<[Option<String>; COUNT], ApiError> {
@@ -56,9 +56,10 @@ fn read_query_parameters<const COUNT: usize>(
         });
         let Some((index, value)) = parameter.filter(|(index, _)| values[*index].is_none()) else {
             let expected = names.map(|name| format!("{name}=VALUE")).join("&");
-            return Err(ApiError::invalid_input(format!(
-                "the query string may only be {expected}"
-            )));
+            return Err(ApiError::invalid_input(match COUNT {
+                0 => format!("this route takes no query parameter, but got {pair:?}"),
+                _ => format!("the query string may only be {expected}"),
+            }));
         };
         // `form_urlencoded` would replace invalid UTF-8, and so name another document.
         let value = percent_decode_str(&value).decode_utf8().map(String::from);

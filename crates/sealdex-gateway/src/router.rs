@@ -18,11 +18,12 @@ use tower_service::Service;
 use crate::access::CallerKind;
 use crate::admission::RequestClass;
 use crate::audit::AuditRecord;
-use crate::context::{GatewayState, RequestContext};
+use crate::context::{ConnectionMonitor, GatewayState, RequestContext};
 use crate::endpoint::{Endpoint, HandlerResult};
 use crate::error::{ApiError, ErrorCode};
 use crate::head_exchange::{HEAD_PATH, answer_head_message};
 use crate::pending_read::PendingRead;
+use crate::request::read_query_parameters;
 use crate::response::charge_body;
 use crate::routes::table::ENDPOINTS;
 use crate::routes::{cluster, conditions, openapi, sign_in, web};
@@ -45,6 +46,7 @@ impl Dispatcher {
         &self,
         peer: SocketAddr,
         arrival: Arrival,
+        monitor: &ConnectionMonitor,
         read: &Arc<PendingRead>,
         mut request: Request,
     ) -> Response {
@@ -59,6 +61,7 @@ impl Dispatcher {
         }
         request.extensions_mut().insert(peer);
         request.extensions_mut().insert(arrival);
+        request.extensions_mut().insert(monitor.clone());
         request.extensions_mut().insert(read.clone());
         let Ok(response) = self.router.clone().call(request).await;
         response
@@ -157,6 +160,9 @@ async fn run_handler(
     request: Request,
 ) -> HandlerResult {
     context.caller.check_permission()?;
+    if !endpoint.reads_query_string {
+        read_query_parameters(&request, [])?;
+    }
     if endpoint.class != RequestClass::Read {
         context.begin_attempt(&request)?;
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use sealdex_protocol::KeyFingerprint;
 use sealdex_protocol::message::{Request, Response, Role, ServerError};
 use sealdex_server::Service;
 use sealdex_transport::{Handler, Lane, Peer};
@@ -16,10 +17,14 @@ pub type ResultEditor = Box<dyn FnOnce(&mut Result<Response, ServerError>) + Sen
 pub(crate) struct InterceptedService {
     pub service: Arc<Service>,
     pub interceptor: watch::Receiver<Option<Interceptor>>,
+    pub refused_key: watch::Receiver<Option<KeyFingerprint>>,
 }
 
 impl Handler for InterceptedService {
     fn admit_peer(&self, peer: &Peer) -> Result<(), ServerError> {
+        if *self.refused_key.borrow() == Some(peer.key) {
+            return Err(ServerError::Overloaded);
+        }
         self.service.admit_peer(peer)
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use interception::InterceptedService;
 pub use interception::{Interceptor, ResultEditor};
+use sealdex_protocol::KeyFingerprint;
 use sealdex_protocol::message::Request;
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::storage_message::StorageRequest;
@@ -33,6 +34,7 @@ pub struct InProcessCluster {
     cluster_id: ClusterId,
     authority: CertificateAuthority,
     log_options: LogOptions,
+    refused_key: watch::Sender<Option<KeyFingerprint>>,
     /// Declared before `directory`, so that the servers stop before their files are deleted.
     servers: Vec<Server>,
     directory: TempDir,
@@ -53,14 +55,18 @@ struct ServerThread {
 }
 
 impl ServerThread {
-    fn spawn(config: ServerConfig, interceptor: watch::Receiver<Option<Interceptor>>) -> Self {
+    fn spawn(
+        config: ServerConfig,
+        interceptor: watch::Receiver<Option<Interceptor>>,
+        refused_key: watch::Receiver<Option<KeyFingerprint>>,
+    ) -> Self {
         let shutdown = CancellationToken::new();
         let server_shutdown = shutdown.clone();
         let handle = std::thread::spawn(move || {
             let mut builder = tokio::runtime::Builder::new_multi_thread();
             let runtime =
                 builder.worker_threads(2).enable_all().build().expect("cannot build a runtime");
-            let wrap = |service| Arc::new(InterceptedService { service, interceptor });
+            let wrap = |service| Arc::new(InterceptedService { service, interceptor, refused_key });
             runtime
                 .block_on(run_wrapped_server(config, server_shutdown, wrap))
                 .expect("the server failed");
@@ -91,6 +97,7 @@ impl InProcessCluster {
     pub async fn start_with_options(server_count: usize, log_options: LogOptions) -> Self {
         let mut cluster = Self {
             log_options,
+            refused_key: watch::Sender::default(),
             cluster_id: ClusterId::generate(),
             authority: CertificateAuthority::generate().expect("cannot generate the authority"),
             servers: Vec::new(),
@@ -149,6 +156,13 @@ impl InProcessCluster {
         self.servers[index].interceptor.send_replace(interceptor);
     }
 
+    /// Makes all servers refuse the calls of the gateway with `identity`, or with `None` of no gateway.
+    pub fn set_refused_gateway(&self, identity: Option<&TlsIdentity>) {
+        let compute_key =
+            |identity: &TlsIdentity| identity.compute_fingerprint().expect("invalid certificate");
+        self.refused_key.send_replace(identity.map(compute_key));
+    }
+
     /// Stops the server at `index`. On return it has released its port and its files.
     pub async fn stop_server(&mut self, index: usize) {
         let thread = self.servers[index].thread.take().expect("the server is not running");
@@ -168,7 +182,11 @@ impl InProcessCluster {
             data_directory: self.data_directory(index),
             log: self.log_options.clone(),
         };
-        let thread = ServerThread::spawn(config, self.servers[index].interceptor.subscribe());
+        let thread = ServerThread::spawn(
+            config,
+            self.servers[index].interceptor.subscribe(),
+            self.refused_key.subscribe(),
+        );
         while TcpStream::connect(&address).await.is_err() {
             assert!(!thread.is_finished(), "server {number} stopped before it listened");
             tokio::time::sleep(POLL_INTERVAL).await;

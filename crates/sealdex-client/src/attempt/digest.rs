@@ -23,10 +23,4 @@ impl RequestDigest {
         let hash = blake3::keyed_hash(&self.0, &request_id.0);
         std::array::from_fn(|index| u64::from_le_bytes(hash.as_bytes().as_chunks().0[index]))
     }
-
-    /// Returns the mask of the number of changes in the fingerprint of a step of `final_id`.
-    pub(super) fn compute_step_mask(&self, final_id: RequestId, step_id: RequestId) -> u64 {
-        let hash = blake3::keyed_hash(&self.0, [final_id.0, step_id.0].as_flattened());
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
-    }
 }

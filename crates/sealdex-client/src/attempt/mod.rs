@@ -7,32 +7,44 @@
 //! Without a shared key, a retry is a *repeat*: an equal request that applied after this one arrived.
 //! Only gateways can recognize it. They look for one in the state that a command was derived from,
 //! and the command applies only if the documents or settings that it writes are unchanged since.
+//! An attempt that cannot see every command since its arrival fails.
+//!
+//! During a [stall](crate::arrival::MIN_STALL), the caller may have given up and sent any request instead.
+//! An update then relies on no equality: it must show that its documents were not written since it arrived.
 
 mod digest;
 pub(crate) mod proposal;
+pub(crate) mod step_record;
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 pub(crate) use digest::Guard;
 pub use digest::RequestDigest;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use proposal::FencedProposal;
 use sealdex_protocol::chain::AppliedRequest;
 use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::ids::RequestId;
-use sealdex_protocol::limits::SESSION_TIMEOUT;
+use sealdex_protocol::limits::{DEDUPLICATION_WINDOW, SESSION_TIMEOUT};
 use sealdex_protocol::proposal::{Proposal, SettingVersion};
 use sealdex_scheme::keys::{Purpose, SecretKey};
+use step_record::{StepCipher, StepRecord};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::arrival::{Arrival, ArrivalClock, MIN_PAUSE};
+use crate::arrival::{Arrival, ArrivalClock, MIN_PAUSE, SAMPLE_INTERVAL};
 use crate::cluster::{Cluster, run_blocking};
 use crate::settings::{encrypt_setting, get_setting};
 use crate::{Error, Result};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// See [`Attempt::with_precondition`].
+type Precondition = Arc<dyn Fn() -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 /// See [`Client::begin_attempt`](crate::Client::begin_attempt).
 #[derive(Clone)]
@@ -42,8 +54,11 @@ pub struct Attempt {
     identity: Option<(Arc<Identity>, Arc<AbortOnDropHandle<()>>)>,
     /// `None` for the final command.
     step: Option<Arc<Step>>,
-    /// The number of documents that the next command changes.
-    change_count: u16,
+    /// The task that keeps a slow step's search for repeats within the deduplication window.
+    _repeat_search: Option<Arc<AbortOnDropHandle<()>>>,
+    /// What the next command records for [`Self::list_other_steps`].
+    step_record: Option<StepRecord>,
+    precondition: Option<Precondition>,
     detects_repeats: bool,
     /// See [`Self::begin_optimistic_round`].
     assumed_write_count: Option<u64>,
@@ -58,10 +73,11 @@ struct Request {
     cluster: Arc<Cluster>,
     clock: Arc<ArrivalClock>,
     arrival: Arrival,
-    /// When the request was read, if it came from the network.
+    /// When the request reached this process, if it came from the network.
     reception_time: Option<Instant>,
-    /// An index that the log had reached when the attempt began.
+    /// An index that the log had reached at that time.
     start_index: u64,
+    is_disconnected: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     arrival_bounds: OnceCell<ArrivalBounds>,
 }
 
@@ -84,11 +100,13 @@ struct Step {
     digest: Option<RequestDigest>,
     /// No repeat applied at or before this index.
     checked_index: AtomicU64,
+    /// The IDs of this attempt's commands that have a [`StepRecord`].
+    own_ids: Mutex<BTreeSet<[u8; 16]>>,
 }
 
 pub(crate) struct LoggedStep {
     pub index: u64,
-    pub change_count: u16,
+    pub record: StepRecord,
     /// Whether it applied after [`Attempt::synchronize`].
     pub is_concurrent: bool,
 }
@@ -101,19 +119,30 @@ impl Attempt {
         arrival: Option<Arrival>,
     ) -> Self {
         let now = clock.take_sample(cluster.get_known_index());
+        let reception_time =
+            arrival.map(|arrival| arrival.reception_time.unwrap_or_else(Instant::now));
+        let start_index = match arrival.zip(reception_time) {
+            Some((arrival, time)) if time.elapsed() >= SAMPLE_INTERVAL => {
+                clock.get_index_at(time).max(arrival.index)
+            }
+            _ => now.index,
+        };
         let request = Request {
             cluster: cluster.clone(),
             clock: clock.clone(),
             arrival: arrival.unwrap_or(now),
-            reception_time: arrival.map(|_| Instant::now()),
-            start_index: now.index,
+            reception_time,
+            start_index,
+            is_disconnected: OnceLock::new(),
             arrival_bounds: OnceCell::new(),
         };
         Self {
             identity: key.map(|key| Identity::start(cluster, key, request.arrival.index)),
             request: Arc::new(request),
             step: None,
-            change_count: 0,
+            _repeat_search: None,
+            step_record: None,
+            precondition: None,
             // A caller in this process awaits the outcome, so it has no retry in progress.
             detects_repeats: key.is_none() && arrival.is_some(),
             assumed_write_count: None,
@@ -139,6 +168,44 @@ impl Attempt {
 
     pub(crate) fn detects_repeats(&self) -> bool {
         self.detects_repeats
+    }
+
+    /// Whether an update must fail if its documents change between their read and its commit.
+    pub(crate) fn needs_guard(&self) -> bool {
+        self.detects_repeats || self.precondition.is_some()
+    }
+
+    /// Makes `is_disconnected` tell whether the caller has closed its connection.
+    pub fn monitor_connection(&self, is_disconnected: impl Fn() -> bool + Send + Sync + 'static) {
+        _ = self.request.is_disconnected.set(Box::new(is_disconnected));
+    }
+
+    pub(crate) fn is_disconnected(&self) -> bool {
+        self.request.is_disconnected.get().is_some_and(|is_disconnected| is_disconnected())
+    }
+
+    /// Returns the number of [stalls](crate::arrival::MIN_STALL) of this process since the arrival.
+    pub(crate) fn count_stalls(&self) -> u32 {
+        let Request { cluster, clock, arrival, .. } = &*self.request;
+        clock.take_sample(cluster.get_known_index()).stall_count - arrival.stall_count
+    }
+
+    /// Returns an index at or before which no retry of the request applied.
+    pub(crate) async fn load_min_arrival_index(&self) -> Result<u64> {
+        Ok(self.load_arrival_bounds().await?.min_index)
+    }
+
+    /// Makes each commit fail with the error of `check`, which runs after the documents were read.
+    pub(crate) fn with_precondition<F: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        check: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Self {
+        Self { precondition: Some(Arc::new(move || Box::pin(check()))), ..self.clone() }
+    }
+
+    /// For a request whose precondition recognizes its retries.
+    pub(crate) fn without_repeat_detection(&self) -> Self {
+        Self { detects_repeats: false, ..self.clone() }
     }
 
     pub(crate) fn get_cluster(&self) -> &Arc<Cluster> {
@@ -168,28 +235,58 @@ impl Attempt {
     /// Returns the attempt for any number of commands that precede the final one, which has `digest`.
     /// They fail with [`Error::Superseded`] once another attempt has finished.
     pub fn begin_step(&self, digest: impl Into<Option<RequestDigest>>) -> Self {
-        let create_step = || Arc::new(Step { digest: digest.into(), checked_index: 0.into() });
-        Self { step: Some(self.step.clone().unwrap_or_else(create_step)), ..self.clone() }
+        if self.is_step() {
+            return self.clone();
+        }
+        let digest = digest.into();
+        let step = Arc::new(Step { digest, checked_index: 0.into(), own_ids: Mutex::default() });
+        let repeat_search = (digest.is_some() && self.detects_repeats).then(|| {
+            let (attempt, step) = (self.clone(), step.clone());
+            spawn_periodically(RENEWAL_INTERVAL, move || {
+                let (attempt, step) = (attempt.clone(), step.clone());
+                async move { _ = attempt.check_no_repeat(&step).await }
+            })
+        });
+        Self { step: Some(step), _repeat_search: repeat_search, ..self.clone() }
     }
 
-    /// Makes a step record `change_count` for [`Self::list_steps`].
+    /// Makes a step log `record` for [`Self::list_other_steps`].
+    pub(crate) fn with_step_record(&self, record: StepRecord) -> Self {
+        Self { step_record: Some(record), ..self.clone() }
+    }
+
+    /// Sets [`StepRecord::change_count`], if this step has a record.
     pub(crate) fn with_change_count(&self, change_count: u16) -> Self {
-        Self { change_count, ..self.clone() }
+        let step_record = self.step_record.map(|record| StepRecord { change_count, ..record });
+        Self { step_record, ..self.clone() }
     }
 
-    /// Returns the steps that all attempts with this key have logged for the request with `digest`.
-    pub(crate) async fn list_steps(&self, digest: RequestDigest) -> Result<Vec<LoggedStep>> {
-        let Some((identity, _)) = &self.identity else { return Ok(Vec::new()) };
-        let final_id = identity.request_id;
-        let max_index = self.load_arrival_bounds().await?.max_index;
-        let requests = self.get_cluster().read_requests(|window| window.list_requests_after(0));
-        let decode_step = move |AppliedRequest { id, fingerprint, index }| {
-            let change_count =
-                (fingerprint ^ digest.compute_step_mask(final_id, id)).try_into().ok()?;
-            Some(LoggedStep { index, change_count, is_concurrent: index > max_index })
+    fn get_step_cipher(&self) -> Option<StepCipher> {
+        let final_id = self.identity.as_ref()?.0.request_id;
+        Some(StepCipher { digest: self.step.as_ref()?.digest?, final_id })
+    }
+
+    /// Returns the steps that other attempts with this step's key have logged after `index`, or by
+    /// default in the whole deduplication window. Also returns an index up to which that is complete.
+    pub(crate) async fn list_other_steps(
+        &self,
+        index: Option<u64>,
+    ) -> Result<(Vec<LoggedStep>, u64)> {
+        let Some((cipher, step)) = self.get_step_cipher().zip(self.step.clone()) else {
+            return Ok((Vec::new(), 0));
         };
-        run_blocking(64 * requests.len(), move || {
-            requests.into_iter().filter_map(decode_step).collect()
+        let max_index = self.load_arrival_bounds().await?.max_index;
+        let end_index = self.get_cluster().get_index();
+        let requests = self.get_cluster().read_requests(|window| {
+            window.list_requests_after(index.unwrap_or(window.get_evicted_index()))
+        })?;
+        let decode_step = move |request: AppliedRequest| {
+            let (record, index) = (cipher.decrypt_record(&request)?, request.index);
+            (index <= end_index && !step.own_ids.lock().contains(&request.id.0))
+                .then_some(LoggedStep { index, record, is_concurrent: index > max_index })
+        };
+        run_blocking(requests.len(), move || {
+            (requests.into_iter().filter_map(decode_step).collect(), end_index)
         })
         .await
     }
@@ -210,10 +307,16 @@ impl Attempt {
     /// is still `write_count`. Any error but [`Error::OutcomeUnknown`] may come from an outdated
     /// replica: the caller must then synchronize, and repeat the update with `self`.
     pub fn begin_optimistic_round(&self, write_count: u64) -> Option<Self> {
-        let is_useful = !self.detects_repeats
+        let is_useful = !self.needs_guard()
             && !self.request.arrival_bounds.initialized()
             && self.get_cluster().is_replica_recent();
-        is_useful.then(|| Self { assumed_write_count: Some(write_count), ..self.clone() })
+        is_useful.then(|| self.require_write_count(write_count))
+    }
+
+    /// Returns an attempt whose setting write conflicts unless the number of all setting writes is
+    /// still `write_count`.
+    pub fn require_write_count(&self, write_count: u64) -> Self {
+        Self { assumed_write_count: Some(write_count), ..self.clone() }
     }
 
     pub(crate) fn is_optimistic(&self) -> bool {
@@ -271,8 +374,14 @@ impl Attempt {
         if !self.detects_repeats {
             return Ok(Vec::new());
         }
-        let index = self.load_arrival_bounds().await?.min_index.max(checked_index);
+        let index = self.load_min_arrival_index().await?.max(checked_index);
         let requests = self.get_cluster().read_requests(|window| window.list_requests_after(index));
+        let requests = requests.map_err(|_| Error::Unavailable {
+            reason: format!(
+                "the request waited for over {DEDUPLICATION_WINDOW} commands, so a retry of it may \
+                 have finished; send it again with an Idempotency-Key"
+            ),
+        })?;
         run_blocking(64 * requests.len(), move || {
             let equal = requests.iter().filter(|request| {
                 digest.compute_fingerprints(request.id).contains(&request.fingerprint)
@@ -385,20 +494,25 @@ impl Attempt {
         if let Some((identity, _)) = &self.identity {
             proposal.first_index = identity.first_index.load(Relaxed);
             match self.step {
-                Some(_) => {
-                    proposal.fence = Some(identity.request_id);
-                    let mask = digest.compute_step_mask(identity.request_id, proposal.request_id);
-                    proposal.fingerprint = mask ^ u64::from(self.change_count);
-                }
+                Some(_) => proposal.fence = Some(identity.request_id),
                 None => proposal.request_id = identity.request_id,
             }
         }
         match self.step.as_deref() {
-            Some(step) => self.check_no_repeat(step).await?,
+            Some(step) => {
+                if let Some((cipher, record)) = self.get_step_cipher().zip(self.step_record) {
+                    (proposal.request_id, proposal.fingerprint) = cipher.encrypt_record(record);
+                    step.own_ids.lock().insert(proposal.request_id.0);
+                }
+                self.check_no_repeat(step).await?;
+            }
             None => {
                 proposal.fingerprint =
                     digest.compute_fingerprints(proposal.request_id)[guard as usize];
             }
+        }
+        if let Some(check) = &self.precondition {
+            check().await?;
         }
         self.check_no_long_pause()?;
         let result = cluster.submit_proposal(FencedProposal(proposal)).await?;
@@ -436,6 +550,19 @@ impl Attempt {
     }
 }
 
+/// Runs `task` after each `interval`, until the handle is dropped.
+pub(crate) fn spawn_periodically<F: Future<Output = ()> + Send>(
+    interval: Duration,
+    task: impl Fn() -> F + Send + 'static,
+) -> Arc<AbortOnDropHandle<()>> {
+    Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(interval).await;
+            task().await;
+        }
+    })))
+}
+
 /// Earlier releases derived request IDs from the first master key, which a rotation destroys. While
 /// the log remembers such a request, its key must not begin another.
 fn derive_request_id(cluster: &Cluster, key: &str) -> RequestId {
@@ -460,13 +587,11 @@ impl Identity {
         let identity = Arc::new(Self { request_id, first_index: first_index.into() });
         let renewed = identity.clone();
         let cluster = cluster.clone();
-        let renewal = tokio::spawn(async move {
-            loop {
-                tokio::time::sleep(RENEWAL_INTERVAL).await;
-                _ = renewed.find_request(&cluster);
-            }
+        let renewal = spawn_periodically(RENEWAL_INTERVAL, move || {
+            _ = renewed.find_request(&cluster);
+            std::future::ready(())
         });
-        (identity, Arc::new(AbortOnDropHandle::new(renewal)))
+        (identity, renewal)
     }
 
     /// Looks for the request in the replica, and advances `first_index` if it is absent.

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 pub(crate) use contents::Repacking;
 use footprint::InputSize;
-pub use import::{EncodedDocuments, Importer};
+pub use import::{BatchImporter, EncodedDocuments, Importer};
 pub(crate) use policy::MergePlan;
 use policy::RunSummary;
 use sealdex_protocol::RunId;

@@ -43,6 +43,18 @@ impl Snapshot {
         }
     }
 
+    /// Returns the index at which the update at `index` read its documents, if the tail has it.
+    pub fn get_read_index(&self, index: u64) -> Option<u64> {
+        let offset = self.tail.updates.binary_search_by_key(&index, |(index, _)| *index).ok()?;
+        self.tail.updates[offset].1.guard.as_ref().map(|(read_index, _)| *read_index)
+    }
+
+    /// Whether the tail has a write to one of `hashes` that follows `index`.
+    pub fn has_write_after(&self, hashes: &[DocumentHash], index: u64) -> bool {
+        let mut writes = hashes.iter().filter_map(|hash| self.tail.versions.0.get(hash));
+        writes.any(|(written_index, _)| *written_index > index)
+    }
+
     fn count_sealed_updates(&self, catalog: &CatalogView) -> usize {
         self.tail.updates.partition_point(|(index, _)| *index <= catalog.source.sealed_index)
     }

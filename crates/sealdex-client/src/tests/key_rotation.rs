@@ -285,18 +285,36 @@ async fn swapped_or_equal_keys_do_not_pass_for_a_finished_rotation() {
     check_refusals(2).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn request_of_an_earlier_release_keeps_its_idempotency_key() {
-    let (_servers, client) = start_cluster(1).await;
+async fn log_request_of_earlier_release(client: &Client, idempotency_key: &str) {
     let cluster = &client.0.cluster;
-    let key = cluster.keys.installed[0].base_keys.derive_key(Purpose::RequestId, b"earlier");
+    let base_keys = &cluster.keys.installed[0].base_keys;
+    let key = base_keys.derive_key(Purpose::RequestId, idempotency_key.as_bytes());
     let id = sealdex_protocol::ids::RequestId(*key.as_bytes().first_chunk().unwrap());
     let proposal = Proposal::with_request_id(Command::RequestPurge, 0, id, 0);
     cluster.submit_proposal(proposal.into()).await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_of_an_earlier_release_keeps_its_idempotency_key() {
+    let (_servers, client) = start_cluster(1).await;
+    log_request_of_earlier_release(&client, "earlier").await;
     let attempt = client.begin_attempt(Some("earlier"), None);
     let operations = vec![Operation::Delete("a".into())];
     let result = client.apply_attempt(operations, &attempt, &Restriction::default()).await;
     assert!(matches!(result, Err(Error::IdempotencyKeyReused)), "{result:?}");
+}
+
+/// A known issue: the request's ID can be computed only with the removed key.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the retry applied as a new request")]
+async fn request_of_an_earlier_release_keeps_its_idempotency_key_after_a_rotation() {
+    let (servers, client) = start_with_both_keys(1).await;
+    log_request_of_earlier_release(&client, "earlier").await;
+    client.start_key_rotation().await.unwrap();
+    finish_rotation(&client).await;
+    let client = connect_with_keys(&servers, &[2]).await.unwrap();
+    let result = client.apply_batch(vec![Operation::Delete("a".into())], Some("earlier")).await;
+    assert!(result.is_err(), "the retry applied as a new request");
 }
 
 #[tokio::test(flavor = "multi_thread")]

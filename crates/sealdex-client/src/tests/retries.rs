@@ -1,9 +1,12 @@
 //! Attempts that resume after a retry of them was acknowledged.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use bytes::Bytes;
 use futures::StreamExt;
 use sealdex_protocol::command::{Command, Task};
-use sealdex_protocol::limits::{DEDUPLICATION_WINDOW, SESSION_TIMEOUT};
+use sealdex_protocol::limits::{DEDUPLICATION_WINDOW, MAX_MATCH_BATCH_DOCUMENTS, SESSION_TIMEOUT};
+use sealdex_protocol::message::Request;
 
 use super::*;
 
@@ -22,6 +25,11 @@ async fn import_corpus(client: &Client, key: Option<&str>, count: usize) -> Resu
 async fn delete_and_seal(client: &Client, id: &str) {
     client.delete_document(id).await.unwrap();
     client.seal().await.unwrap();
+}
+
+/// Begins an attempt without a key, as a gateway does.
+fn begin_remote_attempt(client: &Client) -> Attempt {
+    client.begin_attempt(None, Some(client.0.clock.take_sample(client.0.cluster.get_index())))
 }
 
 async fn put_attempt(client: &Client, attempt: &Attempt, id: &str) -> Result<()> {
@@ -86,6 +94,9 @@ async fn import_with_a_used_key_is_a_replay_or_an_error() {
 async fn attempt_older_than_the_window_applies_only_if_no_retry_has() {
     let (_servers, client) = start_cluster(1).await;
     let [retried, slow] = ["retried", "slow"].map(|key| client.begin_attempt(Some(key), None));
+    let without_key = begin_remote_attempt(&client);
+    without_key.synchronize().await.unwrap();
+    let slow_step = without_key.begin_step(without_key.hash_request(b"slow"));
     put_attempt(&client, &client.begin_attempt(Some("retried"), None), "retried").await.unwrap();
     client.delete_document("retried").await.unwrap();
 
@@ -105,6 +116,8 @@ async fn attempt_older_than_the_window_applies_only_if_no_retry_has() {
         put_attempt(&client, &retried, "retried").await,
         Err(Error::Unavailable { .. })
     ));
+    assert!(put_attempt(&client, &without_key, "retried").await.is_err());
+    assert!(slow_step.put_setting(&[], "slow", 0, &[]).await.unwrap());
     put_attempt(&client, &slow, "slow").await.unwrap();
     assert_eq!(search_ids(&client, "all").await, ["slow"]);
 }
@@ -193,4 +206,145 @@ async fn chunked_import_is_not_stopped_by_an_import_of_other_documents() {
     add_document(&mut importer, "b", "all").await.unwrap();
     importer.finish().await.unwrap();
     assert_eq!(search_ids(&client, "all").await, ["a", "b", "d0"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_whose_retry_has_left_the_recent_imports_does_not_undo_a_later_delete() {
+    let (servers, client) = start_cluster(1).await;
+    let other = connect_client(&servers).await;
+    let unread = begin_remote_attempt(&client);
+    let running = add_corpus(&client, client.begin_attempt(None, None), 2).await.unwrap();
+    let unrelated = client.begin_import().await.unwrap();
+    import_corpus(&other, None, 2).await.unwrap();
+    delete_and_seal(&other, "d0").await;
+    for _ in 0..256 {
+        import_corpus(&other, None, 0).await.unwrap();
+    }
+    let importer = add_corpus(&client, unread, 2).await.unwrap();
+    assert!(matches!(importer.finish().await, Err(Error::Superseded)));
+    assert_eq!(running.finish().await.unwrap(), 2);
+    finish_import(unrelated, vec![create_document("other", "all")]).await;
+    assert_eq!(search_ids(&client, "all").await, ["d1", "other"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_that_waited_during_a_stall_replaces_nothing_that_another_request_wrote() {
+    let (servers, client) = start_cluster(1).await;
+    let other = connect_client(&servers).await;
+    let [put, unrelated_put, import] = [(); 3].map(|()| begin_remote_attempt(&client));
+    other.put_document(create_document("d0", "final")).await.unwrap();
+    client.0.clock.simulate_pause(arrival::MIN_STALL);
+    assert!(matches!(put_attempt(&client, &put, "d0").await, Err(Error::Superseded)));
+    put_attempt(&client, &unrelated_put, "unrelated").await.unwrap();
+
+    import_documents(&other, vec![create_document("d1", "final")]).await;
+    let importer = add_corpus(&client, import, 2).await.unwrap();
+    assert!(matches!(importer.finish().await, Err(Error::Superseded)));
+    assert_eq!(search_ids(&client, "final").await, ["d0", "d1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn final_command_of_an_import_does_not_make_its_retry_skip_a_later_line() {
+    let (servers, client) = start_cluster(1).await;
+    let mut first = begin_chunked_import(&servers, Some("key")).await;
+    client.synchronize().await.unwrap();
+    let session = client.0.cluster.read_state(|state| *state.sessions.keys().next().unwrap());
+    let (reached_sender, mut reached) = tokio::sync::mpsc::unbounded_channel();
+    let (resume, resumed) = std::sync::mpsc::channel::<()>();
+    let resumed = parking_lot::Mutex::new(resumed);
+    let hold_final_command = move |request: &mut Request| -> sealdex_testkit::ResultEditor {
+        if let Request::Propose(proposal) = request
+            && matches!(*proposal.command, Command::CloseSession(id) if id == session)
+        {
+            _ = reached_sender.send(());
+            _ = tokio::task::block_in_place(|| resumed.lock().recv());
+        }
+        Box::new(|_| ())
+    };
+    servers.set_interceptor(0, Some(std::sync::Arc::new(hold_final_command)));
+    for keyword in ["old", "new"] {
+        add_document(&mut first, "d", keyword).await.unwrap();
+    }
+    let first = tokio::spawn(first.finish());
+    reached.recv().await.unwrap();
+    let mut retry = begin_chunked_import(&servers, Some("key")).await;
+    add_document(&mut retry, "d", "old").await.unwrap();
+    drop(resume);
+    _ = first.await.unwrap();
+    add_document(&mut retry, "d", "new").await.unwrap();
+    retry.finish().await.unwrap();
+    assert_eq!(search_ids(&client, "new").await, ["d"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn attempt_that_adopts_an_equal_request_records_its_key() {
+    let (_servers, client) = start_cluster(1).await;
+    let mut adopting = client.begin_attempt(Some("key"), None);
+    adopting.enable_repeat_detection();
+    adopting.synchronize().await.unwrap();
+    put_attempt(&client, &client.begin_attempt(None, None), "d").await.unwrap();
+    client.delete_document("d").await.unwrap();
+    put_attempt(&client, &adopting, "d").await.unwrap();
+    put_attempt(&client, &client.begin_attempt(Some("key"), None), "d").await.unwrap();
+    assert!(search_ids(&client, "all").await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_puts_of_one_document_log_a_bounded_number_of_commands() {
+    const PUT_COUNT: u64 = 100;
+    let (_servers, client) = start_cluster(1).await;
+    let start_index = client.0.cluster.get_index();
+    let put = async |number| {
+        let operations = vec![Operation::Put(create_document("d", &format!("v{number}")))];
+        client
+            .apply_attempt(operations, &begin_remote_attempt(&client), &Restriction::default())
+            .await
+    };
+    futures::future::try_join_all((0..PUT_COUNT).map(put)).await.unwrap();
+    let command_count = client.0.cluster.get_index() - start_index;
+    assert!(command_count < 4 * PUT_COUNT, "command_count = {command_count}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn attempts_of_a_change_by_query_change_each_document_once() {
+    const MATCH_COUNT: usize = MAX_MATCH_BATCH_DOCUMENTS + 10;
+    let relabel = MatchChange::Relabel(LabelChange::new(&["changed".into()], &[]).unwrap());
+    for change in [relabel, MatchChange::Delete { expected_count: MATCH_COUNT as u64 }] {
+        let (_servers, client) = start_cluster(1).await;
+        import_documents(&client, create_corpus(MATCH_COUNT)).await;
+        let ids = search_ids(&client, "all").await;
+        let begin_update = || {
+            let query = ("all", sealdex_text::query::Query::Term("all".into()));
+            let attempt = client.begin_attempt(Some("key"), None);
+            client.begin_query_update(query, change.clone(), attempt, Restriction::default())
+        };
+        // The retry has searched, and is about to apply its first batch, when the first attempt
+        // applies one batch and fails, and another client writes all documents again.
+        let has_interfered = AtomicBool::new(false);
+        let interfere = async || {
+            let has_batch = AtomicBool::new(false);
+            let fail_second_batch = || match has_batch.swap(true, Relaxed) {
+                true => Err(Error::WrongMasterKey),
+                false => Ok(()),
+            };
+            begin_update().apply_to_matches(ids.clone(), fail_second_batch).await.unwrap_err();
+            import_documents(&client, create_corpus(MATCH_COUNT)).await;
+        };
+        let check_access = || {
+            if !has_interfered.swap(true, Relaxed) {
+                let runtime = tokio::runtime::Handle::current();
+                tokio::task::block_in_place(|| runtime.block_on(interfere()));
+            }
+            Ok::<_, Error>(())
+        };
+        let mut retry = begin_update();
+        retry.apply_to_matches(ids.clone(), check_access).await.unwrap();
+        let unchanged_count =
+            search_ids(&client, "all").await.len() - search_ids(&client, "changed").await.len();
+        assert_eq!(unchanged_count, MAX_MATCH_BATCH_DOCUMENTS);
+        assert_eq!(
+            (retry.get_changed_count(), retry.count_all_changes().await),
+            (10, MATCH_COUNT as u64)
+        );
+    }
 }

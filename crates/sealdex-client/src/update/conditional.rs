@@ -19,7 +19,7 @@ use super::request::{Dependency, Records, UpdateRequest};
 use super::versions::Versions;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking};
 use crate::holds::HoldTable;
-use crate::snapshot::LoggedOperation;
+use crate::snapshot::{LoggedOperation, Snapshot};
 use crate::{Attempt, Client, Error, Restriction, Result};
 
 /// The result of one round.
@@ -61,6 +61,7 @@ impl Client {
         let decide = Arc::new(decide);
         let start_time = Instant::now();
         let mut round = update.attempt.clone();
+        let mut turn = None;
         loop {
             let run_round = || Box::pin(self.run_round(&update, &round, decide.clone()));
             let result = match round.is_optimistic() {
@@ -90,6 +91,9 @@ impl Client {
                 return Err(Error::Overloaded {
                     reason: "other updates keep changing the documents".into(),
                 });
+            }
+            if let (&[hash], None) = (update.hashes, &turn) {
+                turn = Some(self.0.contended_documents.wait_for_turn(hash).await);
             }
             // Only an immediate round can overtake a writer that never pauses. A backoff thins out
             // many writers, and leaves the replica behind.
@@ -152,7 +156,7 @@ impl Client {
         if matches!(dependency, Dependency::Request(_))
             && !update.restriction.needs_records()
             && holds.is_empty()
-            && !round.detects_repeats()
+            && !round.needs_guard()
         {
             let (operations, output) = decide(&Records::default())?;
             commit(operations, holds, None).await?;
@@ -182,15 +186,51 @@ impl Client {
             }
         })
         .await??;
-        let guarded_index = if operations.is_empty() {
+        if operations.is_empty() {
             self.record_completion(round, digest).await?;
-            None
-        } else if self.adopt_repeat(update, round).await? {
-            None
-        } else {
-            Some(commit(operations, holds, Some((index, resolution))).await?)
-        };
-        Ok(Round { guarded_index, output: Some(output) })
+            return Ok(Round { guarded_index: None, output: Some(output) });
+        }
+        if self.adopt_repeat(update, round).await? {
+            if round.has_key() {
+                self.record_completion(round, digest).await?;
+            }
+            return Ok(Round { guarded_index: None, output: Some(output) });
+        }
+        self.check_stalled_update(update, round).await?;
+        let guarded_index = commit(operations, holds, Some((index, resolution))).await?;
+        // With a key, that may be the index of another attempt's command.
+        let is_output_valid = round.is_step()
+            || !round.has_key()
+            || self.has_read_index(guarded_index, index).await?;
+        Ok(Round { guarded_index: Some(guarded_index), output: is_output_valid.then_some(output) })
+    }
+
+    /// Whether the update at `index` is known to derive from the versions at `read_index`.
+    async fn has_read_index(&self, index: u64, read_index: u64) -> Result<bool> {
+        self.inspect_snapshot(index, |snapshot| {
+            Ok(snapshot.get_read_index(index) == Some(read_index))
+        })
+        .await
+    }
+
+    /// Fails if this process has stalled, unless the documents of `update` were certainly
+    /// not written since its arrival. The guard extends that from their read to the commit.
+    async fn check_stalled_update(
+        &self,
+        update: &UpdateRequest<'_>,
+        round: &Attempt,
+    ) -> Result<()> {
+        if round.is_step() || !round.detects_repeats() || round.count_stalls() == 0 {
+            return Ok(());
+        }
+        let index = round.load_min_arrival_index().await?;
+        let snapshot = self.0.snapshots.lock_snapshot().await?;
+        // The tail shows neither the updates that a seal has removed nor the documents of an import.
+        let is_tail_complete = self.0.cluster.read_state(|state| state.min_read_index <= index);
+        if is_tail_complete && !snapshot.has_write_after(update.hashes, index) {
+            return Ok(());
+        }
+        Err(Error::Superseded)
     }
 
     /// Keeps `update` from undoing a write that followed its repeat. Returns whether the repeat
@@ -204,10 +244,8 @@ impl Client {
             if snapshot.is_update_refused(&self.0.cluster, index)? {
                 continue;
             }
-            let mut writes =
-                update.hashes.iter().filter_map(|hash| snapshot.tail.versions.0.get(hash));
             if index > snapshot.catalog.source.sealed_index
-                && writes.all(|(written_index, _)| *written_index <= index)
+                && !snapshot.has_write_after(update.hashes, index)
             {
                 return Ok(false);
             }
@@ -221,14 +259,24 @@ impl Client {
     }
 
     pub(super) async fn is_update_refused(&self, index: u64) -> Result<bool> {
+        self.inspect_snapshot(index, |snapshot| snapshot.is_update_refused(&self.0.cluster, index))
+            .await
+    }
+
+    /// Calls `inspect` with a snapshot that includes the committed update at `index`.
+    async fn inspect_snapshot(
+        &self,
+        index: u64,
+        inspect: impl Fn(&Snapshot) -> Result<bool>,
+    ) -> Result<bool> {
         let cluster = &self.0.cluster;
-        let is_refused = retry_operation(|| async {
+        let result = retry_operation(|| async {
             if cluster.get_index() < index {
                 cluster.run_barrier().await?;
             }
-            self.0.snapshots.lock_snapshot().await?.is_update_refused(cluster, index)
+            inspect(&*self.0.snapshots.lock_snapshot().await?)
         });
-        is_refused.await.map_err(|error| Error::OutcomeUnknown { reason: error.to_string() })
+        result.await.map_err(|error| Error::OutcomeUnknown { reason: error.to_string() })
     }
 }
 

@@ -39,6 +39,6 @@ impl Client {
         let session = Arc::new(self.0.cluster.open_session(Task::Upload).await?);
         let parts = futures::stream::iter([Ok(prefix.into())]).chain(chunks);
         let uploaded = write_parts(&self.0.cluster, session, parts).await?;
-        Ok(Content(ContentSource::Uploaded { uploaded, hash: hasher.finalize().into() }))
+        Ok(ContentSource::Uploaded { uploaded, hash: hasher.finalize().into() }.into())
     }
 }

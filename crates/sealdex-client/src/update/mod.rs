@@ -5,14 +5,17 @@ mod commit;
 mod condition;
 mod conditional;
 mod content;
+mod contention;
 mod labels;
 mod prepare;
+mod query_progress;
 mod request;
 mod uploader;
 mod versions;
 
 pub use by_query::{MatchChange, QueryUpdate};
 pub use condition::{Condition, VersionSet};
+pub(crate) use contention::ContendedDocuments;
 pub use labels::LabelChange;
 use prepare::PreparedBatch;
 pub(crate) use prepare::hash_document;
@@ -76,7 +79,8 @@ impl Client {
     ) -> Result<()> {
         attempt.check_no_long_pause()?;
         if operations.is_empty() {
-            return Ok(());
+            // Fails if the idempotency key was used for other operations.
+            return attempt.find_applied_index(attempt.hash_request(&[])).await.map(drop);
         }
         let batch = PreparedBatch::encode(&self.0.cluster, operations, attempt).await?;
         self.commit_batch(batch, restriction, None).await

@@ -69,13 +69,11 @@ fn hash_operation(hasher: &mut blake3::Hasher, operation: &Operation) {
     }
 }
 
-/// Hashes every field of `document`.
+/// Hashes every field of `document` that the request gave.
 pub(crate) fn hash_document(hasher: &mut blake3::Hasher, document: &Document) {
     let Document { id, keywords, body } = document;
     hasher.update(&codec::encode(&(id, Some((keywords, hash_body(body))))));
-    if let Body::File { name: _, content: _, media_type, words, source, extracted } = body {
-        hasher.update(&codec::encode(&(media_type, words, source, extracted)));
-    }
+    hasher.update(&body.encode_request_fields().unwrap_or_default());
 }
 
 /// Returns the file name and the hash of the content.

@@ -2,6 +2,9 @@
 //!
 //! Bytes that are read from a socket arrived after every moment that was sampled before a system
 //! call found the socket empty. The same holds for connections in the listen backlog.
+//!
+//! Bytes also wait while this process runs but does not read: behind another request of their
+//! connection, or for a connection slot. So each read also has a reception time.
 
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
@@ -9,15 +12,19 @@ use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use sealdex_client::Arrival;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+
+/// A write checks that the socket is empty only if the reception time is older than this.
+const RECEPTION_TIME_TOLERANCE: Duration = Duration::from_millis(5);
 
 /// Follows the last moment at which one socket was empty.
 pub(crate) struct ArrivalTracker {
@@ -25,10 +32,17 @@ pub(crate) struct ArrivalTracker {
     changes: BoxStream<'static, Arrival>,
     latest: Arrival,
     last_empty: Arrival,
+    /// Unread input has not waited for a reader since before this time.
+    reception_time: Instant,
+    /// Whether the reader waits for input, and so reads it as soon as it arrives.
+    is_waiting: bool,
 }
 
+/// A socket whose state the task of a request can also read.
+pub(crate) type SharedSocket = Arc<Mutex<TcpStream>>;
+
 pub(crate) struct ArrivalStream {
-    pub socket: TcpStream,
+    pub socket: SharedSocket,
     tracker: ArrivalTracker,
     /// A moment before the bytes of the last read arrived.
     pub arrival: Arc<Mutex<Arrival>>,
@@ -44,7 +58,14 @@ impl ArrivalTracker {
             let latest = *subscription.borrow_and_update();
             Some((latest, subscription))
         });
-        Self { receiver, changes: changes.fuse().boxed(), latest: last_empty, last_empty }
+        Self {
+            receiver,
+            changes: changes.fuse().boxed(),
+            latest: last_empty,
+            last_empty,
+            reception_time: Instant::now(),
+            is_waiting: false,
+        }
     }
 
     /// Accepts a connection from `listener`, which is the tracked socket.
@@ -54,14 +75,37 @@ impl ArrivalTracker {
     ) -> io::Result<(ArrivalStream, SocketAddr)> {
         let (socket, peer) = std::future::poll_fn(|context| {
             let poll = listener.poll_accept(context);
-            if poll.is_pending() {
-                self.advance_if_empty(listener, context);
-            }
+            self.record_read(listener, poll.is_pending(), context);
             poll
         })
         .await?;
-        let tracker = Self::new(self.receiver.clone(), self.last_empty);
-        Ok((ArrivalStream { socket, tracker, arrival: Arc::new(self.last_empty.into()) }, peer))
+        let mut tracker = Self::new(self.receiver.clone(), self.last_empty);
+        tracker.reception_time = self.reception_time;
+        let arrival = Arc::new(tracker.get_arrival().into());
+        Ok((ArrivalStream { socket: Arc::new(socket.into()), tracker, arrival }, peer))
+    }
+
+    fn get_arrival(&self) -> Arrival {
+        self.last_empty.with_reception_time(self.reception_time)
+    }
+
+    fn record_read(&mut self, socket: impl AsFd, is_pending: bool, context: &mut Context) {
+        if is_pending {
+            self.advance_if_empty(socket, context);
+        } else if self.is_waiting {
+            self.reception_time = Instant::now();
+        }
+        self.is_waiting = is_pending;
+    }
+
+    /// The next request may follow a response at once, and must not inherit the waits before it.
+    fn record_write(&mut self, socket: &TcpStream, context: &mut Context) {
+        self.advance_if_empty(socket, context);
+        self.is_waiting = false;
+        let now = Instant::now();
+        if now - self.reception_time >= RECEPTION_TIME_TOLERANCE && is_empty(socket) {
+            self.reception_time = now;
+        }
     }
 
     /// Also makes the next moment wake the task.
@@ -69,14 +113,24 @@ impl ArrivalTracker {
         while let Poll::Ready(Some(latest)) = self.changes.poll_next_unpin(context) {
             self.latest = latest;
         }
-        // tokio's readiness is cached, and is out of date right after a pause.
-        let descriptors = &mut [PollFd::new(&socket, PollFlags::IN)];
-        if self.last_empty != self.latest
-            && rustix::event::poll(descriptors, Some(&Timespec::default())) == Ok(0)
-        {
+        if self.last_empty != self.latest && is_empty(socket) {
             self.last_empty = self.latest;
         }
     }
+}
+
+fn is_empty(socket: impl AsFd) -> bool {
+    count_ready(socket, PollFlags::IN) == Ok(0)
+}
+
+/// Whether the peer has closed `socket`, or at least its sending half. Unread input does not hide that.
+pub(super) fn is_closed_by_peer(socket: &TcpStream) -> bool {
+    count_ready(socket, PollFlags::RDHUP) == Ok(1)
+}
+
+/// tokio's readiness is cached, and is out of date right after a pause.
+fn count_ready(socket: impl AsFd, events: PollFlags) -> rustix::io::Result<usize> {
+    rustix::event::poll(&mut [PollFd::new(&socket, events)], Some(&Timespec::default()))
 }
 
 impl AsyncRead for ArrivalStream {
@@ -86,20 +140,21 @@ impl AsyncRead for ArrivalStream {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let Self { socket, tracker, arrival } = self.get_mut();
+        let socket = &mut *socket.lock();
         let poll = Pin::new(&mut *socket).poll_read(context, buffer);
-        match poll {
-            Poll::Ready(_) => *arrival.lock() = tracker.last_empty,
-            Poll::Pending => tracker.advance_if_empty(socket, context),
+        tracker.record_read(socket, poll.is_pending(), context);
+        if poll.is_ready() {
+            *arrival.lock() = tracker.get_arrival();
         }
         poll
     }
 }
 
 impl ArrivalStream {
-    /// The next request may follow a response at once, and must not inherit the pauses before it.
-    fn prepare_write(&mut self, context: &mut Context) -> Pin<&mut TcpStream> {
-        self.tracker.advance_if_empty(&self.socket, context);
-        Pin::new(&mut self.socket)
+    fn prepare_write(&mut self, context: &mut Context) -> Pin<MutexGuard<'_, TcpStream>> {
+        let socket = self.socket.lock();
+        self.tracker.record_write(&socket, context);
+        Pin::new(socket)
     }
 }
 
@@ -109,7 +164,7 @@ impl AsyncWrite for ArrivalStream {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.prepare_write(context).poll_write(context, bytes)
+        self.prepare_write(context).as_mut().poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -117,18 +172,18 @@ impl AsyncWrite for ArrivalStream {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.prepare_write(context).poll_write_vectored(context, slices)
+        self.prepare_write(context).as_mut().poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
+        self.socket.lock().is_write_vectored()
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.socket.lock()).poll_flush(context)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.socket.lock()).poll_shutdown(context)
     }
 }

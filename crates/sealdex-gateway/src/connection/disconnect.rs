@@ -8,6 +8,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Interval, interval};
@@ -21,7 +22,7 @@ const MAX_DISCARDED_BYTES: usize = 64 << 10;
 
 pub(super) struct MonitoredStream<'a, S> {
     stream: &'a mut S,
-    get_socket: fn(&S) -> &TcpStream,
+    socket: &'a Mutex<TcpStream>,
     read: &'a PendingRead,
     /// Set while the prefix is sent, but the response is not.
     reset_timer: Option<Interval>,
@@ -29,8 +30,8 @@ pub(super) struct MonitoredStream<'a, S> {
 }
 
 impl<'a, S: AsyncWrite + Unpin> MonitoredStream<'a, S> {
-    pub fn new(stream: &'a mut S, get_socket: fn(&S) -> &TcpStream, read: &'a PendingRead) -> Self {
-        Self { stream, get_socket, read, reset_timer: None, discarded_bytes: 0 }
+    pub fn new(stream: &'a mut S, socket: &'a Mutex<TcpStream>, read: &'a PendingRead) -> Self {
+        Self { stream, socket, read, reset_timer: None, discarded_bytes: 0 }
     }
 
     /// Returns `Ready` once the client is gone.
@@ -39,15 +40,13 @@ impl<'a, S: AsyncWrite + Unpin> MonitoredStream<'a, S> {
             Some(timer) => timer,
             None => {
                 // Any input may be a close, because TLS announces it with a record.
-                ready!(
-                    (self.get_socket)(self.stream).poll_peek(context, &mut ReadBuf::new(&mut [0]))
-                )?;
+                ready!(self.socket.lock().poll_peek(context, &mut ReadBuf::new(&mut [0])))?;
                 ready!(Pin::new(&mut *self.stream).poll_write(context, RESPONSE_PREFIX))?;
                 self.reset_timer.insert(interval(DISCONNECT_POLL_INTERVAL))
             }
         };
         ready!(Pin::new(&mut *self.stream).poll_flush(context))?;
-        while (self.get_socket)(self.stream).take_error()?.is_none() {
+        while self.socket.lock().take_error()?.is_none() {
             ready!(timer.poll_tick(context));
         }
         Poll::Ready(Ok(()))

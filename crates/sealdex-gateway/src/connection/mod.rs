@@ -21,16 +21,16 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use sealdex_client::Arrival;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
-use self::arrival::ArrivalStream;
 pub(crate) use self::arrival::ArrivalTracker;
+use self::arrival::{ArrivalStream, SharedSocket, is_closed_by_peer};
 use self::disconnect::MonitoredStream;
 use self::shared_body::SharedBody;
 use self::slots::ConnectionSlot;
 pub(crate) use self::slots::ConnectionSlots;
+use crate::context::ConnectionMonitor;
 use crate::limits::{LINGER_TIMEOUT, REQUEST_HEAD_TIMEOUT, TLS_HANDSHAKE_TIMEOUT};
 use crate::pending_read::PendingRead;
 use crate::router::Dispatcher;
@@ -52,28 +52,34 @@ impl Connection {
         stream: ArrivalStream,
         tls: Option<TlsAcceptor>,
     ) -> io::Result<()> {
-        stream.socket.set_nodelay(true)?;
+        let socket = stream.socket.clone();
+        socket.lock().set_nodelay(true)?;
         let arrival = stream.arrival.clone();
         let Some(tls) = tls else {
-            return self.serve_requests(stream, |stream| &stream.socket, &arrival).await;
+            return self.serve_requests(stream, &socket, &arrival).await;
         };
         // Boxing keeps the large TLS state out of the tasks of plain connections.
         let handshake = Box::pin(async { tls.accept(stream).await.map(Box::new) });
         let stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
-        self.serve_requests(stream, |stream| &stream.get_ref().0.socket, &arrival).await
+        self.serve_requests(stream, &socket, &arrival).await
     }
 
     async fn serve_requests<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         mut stream: S,
-        get_socket: fn(&S) -> &TcpStream,
+        socket: &SharedSocket,
         arrival: &Mutex<Arrival>,
     ) -> io::Result<()> {
         {
             let read = Arc::new(PendingRead::default());
-            let stream = MonitoredStream::new(&mut stream, get_socket, &read);
-            let service =
-                service_fn(|request| self.answer_request(request, *arrival.lock(), &read));
+            let stream = MonitoredStream::new(&mut stream, socket, &read);
+            let weak_socket = Arc::downgrade(socket);
+            let monitor = ConnectionMonitor(Arc::new(move || {
+                weak_socket.upgrade().is_none_or(|socket| is_closed_by_peer(&socket.lock()))
+            }));
+            let service = service_fn(|request| {
+                self.answer_request(request, *arrival.lock(), &monitor, &read)
+            });
             let mut connection = pin!(
                 http1::Builder::new()
                     // Otherwise the end of the input drops a complete request, at times unstarted.
@@ -105,6 +111,7 @@ impl Connection {
         &self,
         request: Request<Incoming>,
         arrival: Arrival,
+        monitor: &ConnectionMonitor,
         read: &Arc<PendingRead>,
     ) -> Result<Response, Infallible> {
         let request = request.map(SharedBody::new);
@@ -113,7 +120,7 @@ impl Connection {
         let may_read = !request.headers().contains_key(header::EXPECT);
         let mut response = self
             .dispatcher
-            .dispatch_request(self.peer, arrival, read, request.map(axum::body::Body::new))
+            .dispatch_request(self.peer, arrival, monitor, read, request.map(axum::body::Body::new))
             .await;
         if !(body.is_end_stream() || (may_read && body.discard_rest().await)) {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));

@@ -68,16 +68,16 @@ async fn change_matches(
     let attempt = context.get_attempt().clone();
     attempt.synchronize().await?;
     let is_deletion = matches!(change, MatchChange::Delete { .. });
-    let (query, DryRunResponse { count: matched, ids, .. }) =
+    let (query, DryRunResponse { count, ids, .. }) =
         select_documents(context, query_text, is_deletion).await?;
     let restriction = context.caller.restriction.clone();
     let mut update =
         context.state.client.begin_query_update((query_text, query), change, attempt, restriction);
     let result = update.apply_to_matches(ids, || context.check_not_revoked()).await;
-    let updated = update.get_changed_count();
+    let (matched, updated) = (update.get_matched_count(), update.count_all_changes().await);
     let mut target = json!(body);
-    target["matched"] = matched.into();
-    target["changed"] = updated.into();
+    target["matched"] = count.into();
+    target["changed"] = update.get_changed_count().into();
     context.set_audit_target(&target);
     result.map_err(|error| error.with_applied_count(updated))?;
     Ok(UpdateByQueryResponse { matched, updated })

@@ -7,13 +7,13 @@ use axum::extract::Request;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use sealdex_api::{BucketsBody, BucketsResponse, DocumentLine, FileField, ImportResponse};
-use sealdex_client::{Attempt, Body, Document, EncodedDocuments, MemoryReservation, Operation};
+use sealdex_client::{BatchImporter, Body, Document, EncodedDocuments, MemoryReservation};
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::extraction::{estimate_parser_memory, extract_bytes};
 use super::import_guard::{ImportGuard, LinesWithoutContent};
-use super::updates::{apply_operations, build_document};
+use super::updates::build_document;
 use crate::admission::UserShare;
 use crate::content_encoding::decode_body;
 use crate::context::{GatewayState, RequestContext};
@@ -49,8 +49,6 @@ pub(crate) async fn import_documents(
     let [is_atomic, may_erase] = read_boolean_parameters(&request, ["atomic", "replace"])?;
     let guard = (!may_erase).then(|| Arc::new(ImportGuard::new(context)));
     let reader = LineBlockReader::new(decode_body(request)?, BLOCK_BYTES, MAX_DOCUMENT_JSON_BYTES);
-    // A user who runs the command again sends a new key.
-    context.attempt.iter_mut().for_each(Attempt::enable_repeat_detection);
     let imported = if is_atomic {
         import_as_one_batch(context, reader.limit_body(MAX_DOCUMENT_JSON_BYTES), guard).await?
     } else if context.caller.restriction.needs_records() {
@@ -108,30 +106,28 @@ async fn import_as_checked_batches(
     guard: Option<Arc<ImportGuard>>,
 ) -> Result<u64, ApiError> {
     context.get_permit().reserve_memory(CHECKED_BATCH_BYTES * MEMORY_PER_TEXT_BYTE)?;
-    let mut parser = ParallelParser::<SizedOperations>::new(context, reader, guard);
-    let mut document_count = 0;
+    let mut importer = begin_batch_import(context, guard.is_some()).await?;
+    let mut parser = ParallelParser::<SizedDocuments>::new(context, reader, guard);
     let apply_batches = async {
         let mut batch = Vec::new();
         let mut batch_bytes = 0;
-        while let Some((operations, _reservation)) = parser.next_block().await? {
-            for (operation, line_bytes) in operations {
-                batch.push(operation);
+        while let Some((documents, _reservation)) = parser.next_block().await? {
+            for (document, line_bytes) in documents {
+                batch.push(document);
                 batch_bytes += line_bytes;
                 // Batches depend only on the lines, so that a retry skips those that applied.
                 if batch.len() == CHECKED_BATCH_OPERATIONS || batch_bytes >= CHECKED_BATCH_BYTES {
-                    let batch_length = batch.len() as u64;
-                    apply_operations(context, std::mem::take(&mut batch), parser.guard.is_some())
-                        .await?;
-                    context.attempt = Some(context.get_attempt().begin_next_part());
-                    document_count += batch_length;
+                    context.check_not_revoked()?;
+                    importer.apply_batch(std::mem::take(&mut batch)).await?;
                     batch_bytes = 0;
                 }
             }
         }
-        let total_count = document_count + batch.len() as u64;
-        apply_operations(context, batch, parser.guard.is_some()).await.map(|()| total_count)
+        context.check_not_revoked()?;
+        Ok::<_, ApiError>(importer.finish(batch).await?)
     };
-    apply_batches.await.map_err(|error| error.with_applied_count(document_count))
+    let result = apply_batches.await;
+    result.map_err(|error| error.with_applied_count(importer.get_applied_count()))
 }
 
 /// A few documents are faster to log than to build a segment for.
@@ -140,20 +136,33 @@ async fn import_as_one_batch(
     reader: LineBlockReader,
     guard: Option<Arc<ImportGuard>>,
 ) -> Result<u64, ApiError> {
-    let mut parser = ParallelParser::<SizedOperations>::new(context, reader, guard);
-    let (mut operations, mut reservations) = (Vec::new(), Vec::new());
-    while let Some((block_operations, reservation)) = parser.next_block().await? {
-        operations.extend(block_operations.into_iter().map(|(operation, _)| operation));
+    let mut importer = begin_batch_import(context, guard.is_some()).await?;
+    let mut parser = ParallelParser::<SizedDocuments>::new(context, reader, guard);
+    let (mut documents, mut reservations) = (Vec::new(), Vec::new());
+    while let Some((block_documents, reservation)) = parser.next_block().await? {
+        documents.extend(block_documents.into_iter().map(|(document, _)| document));
         reservations.push(reservation);
-        if operations.len() > MAX_BATCH_OPERATIONS {
+        if documents.len() > MAX_BATCH_OPERATIONS {
             let message =
                 format!("an atomic import exceeds the limit of {MAX_BATCH_OPERATIONS} documents");
             return Err(ApiError::new(ErrorCode::TooLarge, message));
         }
     }
-    let document_count = operations.len() as u64;
-    apply_operations(context, operations, parser.guard.is_some()).await?;
-    Ok(document_count)
+    // The body can arrive long after the request head was authenticated.
+    context.check_not_revoked()?;
+    let result = importer.finish(documents).await;
+    result.map_err(|error| ApiError::from(error).with_applied_count(importer.get_applied_count()))
+}
+
+async fn begin_batch_import(
+    context: &RequestContext,
+    protects_content: bool,
+) -> Result<BatchImporter, ApiError> {
+    let mut restriction = context.caller.restriction.clone();
+    if protects_content {
+        restriction = restriction.with_protected_content();
+    }
+    Ok(context.state.client.begin_batch_import(context.get_attempt().clone(), restriction).await?)
 }
 
 /// The documents of one block.
@@ -178,10 +187,10 @@ impl DocumentCollection for EncodedDocuments {
     }
 }
 
-/// Puts, each with the length of its line.
-type SizedOperations = Vec<(Operation, usize)>;
+/// Documents, each with the length of its line.
+type SizedDocuments = Vec<(Document, usize)>;
 
-impl DocumentCollection for SizedOperations {
+impl DocumentCollection for SizedDocuments {
     fn estimate_memory(block: &LineBlock) -> usize {
         block.lines().map(|(_, line)| estimate_line_memory(line)).sum()
     }
@@ -193,7 +202,7 @@ impl DocumentCollection for SizedOperations {
     ) -> sealdex_client::Result<()> {
         // Checks the limits while the line number is known.
         EncodedDocuments::default().push(document.clone())?;
-        self.push((Operation::Put(document), line_bytes));
+        self.push((document, line_bytes));
         Ok(())
     }
 }
@@ -303,14 +312,15 @@ async fn add_deferred_lines<T: DocumentCollection>(
     mut memory_bytes: usize,
 ) -> Result<ParsedBlock<T>, ApiError> {
     for DeferredLine { mut document, line_number, line_bytes } in deferred {
-        if let Body::File { name, content, extracted: extracted @ None, .. } = &mut document.body
+        if let Body::File { name, content, extracted: None, .. } = &document.body
             && let Some(bytes) = content.get_bytes()
         {
             let parser_bytes = estimate_parser_memory(bytes.len())
                 .min(user.get_memory_account().get_max_bytes() / 16);
             resize_reservation(&mut reservation, memory_bytes + parser_bytes).await?;
-            let file = extracted.insert(extract_bytes(state, user, name.clone(), bytes).await?);
+            let file = extract_bytes(state, user, name.clone(), bytes).await?;
             memory_bytes += file.text.len() * MEMORY_PER_TEXT_BYTE;
+            document.body.add_extraction(file, None);
             resize_reservation(&mut reservation, memory_bytes).await?;
         }
         let add_document = move || documents.add_document(document, line_bytes).map(|()| documents);

@@ -11,13 +11,14 @@ use crate::admission::RequestClass;
 use crate::endpoint::Endpoint;
 
 macro_rules! endpoint {
-    ($method:ident $path:literal, $permission:ident, $class:ident, $module:ident::$handler:ident) => {
+    ($method:ident $path:literal, $permission:ident, $class:ident, $module:ident::$handler:ident $(, $flag:ident)?) => {
         &Endpoint {
             operation: stringify!($handler),
             method: MethodFilter::$method,
             path: $path,
             permission: Permission::$permission,
             class: RequestClass::$class,
+            reads_query_string: matches!(stringify!($($flag)?).as_bytes(), b"reads_query_string"),
             handler: |context, request| Box::pin($module::$handler(context, request)),
         }
     };
@@ -26,20 +27,20 @@ macro_rules! endpoint {
 pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/search", Read, Read, search::search_documents),
     endpoint!(POST "/v1/multi-search", Read, Read, multi_search::search_many),
-    endpoint!(GET "/v1/documents/{id}", Read, Read, documents::get_document),
-    endpoint!(GET "/v1/documents/{id}/content", Read, Read, documents::get_content),
-    endpoint!(POST "/v1/documents/{id}/text", Read, Read, text::get_text),
-    endpoint!(GET "/v1/export", Export, Transfer, export::export_documents),
+    endpoint!(GET "/v1/documents/{id}", Read, Read, documents::get_document, reads_query_string),
+    endpoint!(GET "/v1/documents/{id}/content", Read, Read, documents::get_content, reads_query_string),
+    endpoint!(POST "/v1/documents/{id}/text", Read, Read, text::get_text, reads_query_string),
+    endpoint!(GET "/v1/export", Export, Transfer, export::export_documents, reads_query_string),
     endpoint!(GET "/v1/status", Monitor, Read, cluster::get_status),
     endpoint!(GET "/metrics", Monitor, Read, cluster::get_metrics),
-    endpoint!(PUT "/v1/documents/{id}", Write, Update, updates::put_document),
-    endpoint!(DELETE "/v1/documents/{id}", Write, Update, updates::delete_document),
-    endpoint!(PATCH "/v1/documents/{id}", Write, Update, updates::patch_document),
+    endpoint!(PUT "/v1/documents/{id}", Write, Update, updates::put_document, reads_query_string),
+    endpoint!(DELETE "/v1/documents/{id}", Write, Update, updates::delete_document, reads_query_string),
+    endpoint!(PATCH "/v1/documents/{id}", Write, Update, updates::patch_document, reads_query_string),
     endpoint!(POST "/v1/update-by-query", Write, Transfer, by_query::update_by_query),
     endpoint!(POST "/v1/delete-by-query", Write, Transfer, by_query::delete_by_query),
     endpoint!(POST "/v1/export-by-query", Export, Transfer, archive::export_by_query),
     endpoint!(POST "/v1/batch", Write, Update, updates::apply_batch),
-    endpoint!(POST "/v1/import", Write, Transfer, import::import_documents),
+    endpoint!(POST "/v1/import", Write, Transfer, import::import_documents, reads_query_string),
     endpoint!(POST "/v1/import/buckets", Write, Read, import::get_import_buckets),
     endpoint!(GET "/v1/directory-rules", Write, Administration, drives::list_directory_rules),
     endpoint!(POST "/v1/directory-rules", Write, Administration, drives::create_directory_rule),
@@ -60,7 +61,7 @@ pub(crate) static ENDPOINTS: &[&Endpoint] = &[
     endpoint!(POST "/v1/nodes", Admin, Administration, membership::add_node),
     endpoint!(DELETE "/v1/nodes/{number}", Admin, Administration, membership::remove_node),
     endpoint!(PUT "/v1/nodes/{number}/zone", Admin, Administration, membership::set_node_zone),
-    endpoint!(DELETE "/v1/gateways/{id}", Admin, Administration, membership::revoke_gateway),
+    endpoint!(DELETE "/v1/gateways/{id}", Admin, Administration, membership::revoke_gateway, reads_query_string),
     endpoint!(GET "/v1/api-keys", Admin, Administration, directory::list_api_keys),
     endpoint!(POST "/v1/api-keys", Admin, Administration, directory::create_api_key),
     endpoint!(DELETE "/v1/api-keys/{name}", Admin, Administration, directory::revoke_api_key),

@@ -112,7 +112,11 @@ pub(crate) async fn apply_batch(context: &mut RequestContext, request: Request) 
     let missing = if report_missing { find_missing_ids(context, &operations).await? } else { None };
     let response = BatchResponse { applied: operations.len(), missing };
     let operations = operations.into_iter().enumerate().map(convert_operation);
-    apply_operations(context, operations.collect::<Result<_, _>>()?, false).await?;
+    let operations = operations.collect::<Result<_, _>>()?;
+    // The body can arrive long after the request head was authenticated.
+    context.check_not_revoked()?;
+    let restriction = &context.caller.restriction;
+    context.state.client.apply_attempt(operations, context.get_attempt(), restriction).await?;
     Ok(respond_with_json(&response))
 }
 
@@ -177,18 +181,4 @@ fn convert_operation((index, operation): (usize, BatchOperation)) -> Result<Oper
             "operations[{index}]: a delete takes neither keywords nor text"
         ))),
     }
-}
-
-pub(super) async fn apply_operations(
-    context: &RequestContext,
-    operations: Vec<Operation>,
-    protects_content: bool,
-) -> Result<(), ApiError> {
-    // The body can arrive long after the request head was authenticated.
-    context.check_not_revoked()?;
-    let mut restriction = context.caller.restriction.clone();
-    if protects_content {
-        restriction = restriction.with_protected_content();
-    }
-    Ok(context.state.client.apply_attempt(operations, context.get_attempt(), &restriction).await?)
 }

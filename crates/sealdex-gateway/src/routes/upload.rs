@@ -130,14 +130,15 @@ pub(super) async fn receive_upload(
         (extracted, analyzer.iter_words().len(), warning)
     };
     let (extracted, word_count, warning) = permit.user.run_blocking(count_words).await?;
-    let body = Body::File {
+    let mut body = Body::File {
         name: file.name,
-        media_type,
+        media_type: String::new(),
         words: Vec::new(),
         content: content?,
         source,
-        extracted: Some(extracted),
+        extracted: None,
     };
+    body.add_extraction(extracted, Some(media_type));
     Ok(Upload { keywords, body, word_count, warning, reservation })
 }
 

@@ -1,7 +1,8 @@
-//! Pauses every changing route at each of its commits, while a retry finishes and is then undone.
+//! Delays every changing route at each of its waits and commits, while a retry finishes and is then undone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::{Condvar, Mutex};
@@ -12,6 +13,8 @@ use sealdex_protocol::message::{Request, Response};
 use sealdex_testkit::ResultEditor;
 use sealdex_transport::ReservedPort;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::harness::{Api, ExpectResponse, TestSystem, start_single_server, wait_until};
 use crate::provider::{sign_in, start_provider};
@@ -50,6 +53,30 @@ enum Sender {
     Admin,
     RestrictedKey,
     Person,
+}
+
+/// What a request waits for before its first commit, while its gateway is cut off from the servers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Wait {
+    /// The gateway does not know the credential yet.
+    Authentication,
+    /// The request follows a read on its connection, and the gateway has read both at once.
+    PipelineInBuffer,
+    /// The request is still in the socket while the read before it runs.
+    PipelineInSocket,
+    Barrier,
+}
+
+/// Longer than any wait that a gateway may overlook.
+const DELAY: Duration = Duration::from_millis(100);
+
+fn encode_request(api: &Api, (route, body): &Call, headers: &str) -> Vec<u8> {
+    let head = format!(
+        "{route} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {}\r\n{headers}Content-Length: {}\r\n\r\n",
+        api.key,
+        body.len()
+    );
+    [head.as_bytes(), body].concat()
 }
 
 fn create_call(route: &str, body: Value) -> Call {
@@ -277,6 +304,12 @@ impl Drop for Pause {
     }
 }
 
+fn build_config(system: &TestSystem, gateway_name: &str) -> sealdex_gateway::GatewayConfig {
+    let mut config = system.build_config(gateway_name);
+    config.client.indexer.enabled = false;
+    config
+}
+
 async fn read_state(api: &Api, person: &Api) -> (BTreeMap<String, Value>, Vec<Value>) {
     let status = api.request("GET /v1/status").expect_json().await;
     let servers = status["servers"].as_array().unwrap().iter();
@@ -309,28 +342,75 @@ impl Scenario {
         if self.sign_on.is_some() { sign_in(api).await } else { api.clone() }
     }
 
-    /// Returns `false` if the request ends before it reaches `point`.
-    async fn check_pause(&self, point: usize, key: Option<&str>) -> bool {
-        let case = format!("{} at point {point} with the key {key:?}", self.request.0);
-        let system = TestSystem::start(1).await;
-        let start_gateway = |name| {
-            let mut config = system.build_config(name);
-            config.client.indexer.enabled = false;
-            system.start_gateway_with(config)
-        };
-        let paused = start_gateway("paused").await;
-        let admin = start_gateway("other").await;
+    /// Prepares the state for the request, and returns its sender.
+    async fn create_sender(&self, admin: &Api) -> Api {
         if let Some(call) = &self.sign_on {
-            build_request(&admin, call).expect_json().await;
+            build_request(admin, call).expect_json().await;
         }
-        let person = self.undo_request(&admin, true).await;
-        let other = match self.sender {
+        let person = self.undo_request(admin, true).await;
+        match self.sender {
             Sender::Admin => admin.clone(),
             Sender::RestrictedKey => {
                 admin.create_key(json!({"name": "r", "scope": "write", "deny": ["a:b"]})).await
             }
             Sender::Person => person,
+        }
+    }
+
+    async fn check_wait(&self, wait: Wait, key: Option<&str>) {
+        let case = format!("{} at {wait:?} with the key {key:?}", self.request.0);
+        let system = TestSystem::start(1).await;
+        let config = build_config(&system, "delayed");
+        let identity = config.client.tls.clone();
+        let delayed = system.start_gateway_with(config).await;
+        let admin = system.start_gateway_with(build_config(&system, "other")).await;
+        if wait == Wait::Authentication {
+            system.cluster.set_refused_gateway(Some(&identity));
+        }
+        let mut sender = self.create_sender(&admin).await;
+        if wait != Wait::Authentication {
+            delayed.request("GET /v1/holds").expect_json().await;
+            system.cluster.set_refused_gateway(Some(&identity));
+        } else if matches!(self.sender, Sender::Admin) {
+            sender = admin.create_key(json!({"name": "new", "scope": "admin"})).await;
+        }
+
+        let key_header = key.map_or(String::new(), |key| format!("Idempotency-Key: {key}\r\n"));
+        let request =
+            encode_request(&sender, &self.request, &(key_header + "Connection: close\r\n"));
+        let read = encode_request(&admin, &create_call("GET /v1/documents/x", Value::Null), "");
+        let writes = match wait {
+            Wait::PipelineInBuffer => vec![[read, request].concat()],
+            Wait::PipelineInSocket => vec![read, request],
+            Wait::Authentication | Wait::Barrier => vec![request],
         };
+        let mut connection = TcpStream::connect(delayed.address).await.unwrap();
+        for bytes in writes {
+            connection.write_all(&bytes).await.unwrap();
+            tokio::time::sleep(DELAY).await;
+        }
+        let retry = build_request(&sender, &self.request);
+        key.iter()
+            .fold(retry, |retry, key| retry.header("idempotency-key", *key))
+            .expect_json()
+            .await;
+        let person = self.undo_request(&admin, false).await;
+        let expected = read_state(&admin, &person).await;
+
+        system.cluster.set_refused_gateway(None);
+        let mut responses = String::new();
+        connection.read_to_string(&mut responses).await.unwrap();
+        assert!(!responses.contains("HTTP/1.1 500"), "{case}: {responses}");
+        assert!(read_state(&admin, &person).await == expected, "{case} applied after its retry");
+    }
+
+    /// Returns `false` if the request ends before it reaches `point`.
+    async fn check_pause(&self, point: usize, key: Option<&str>) -> bool {
+        let case = format!("{} at point {point} with the key {key:?}", self.request.0);
+        let system = TestSystem::start(1).await;
+        let paused = system.start_gateway_with(build_config(&system, "paused")).await;
+        let admin = system.start_gateway_with(build_config(&system, "other")).await;
+        let other = self.create_sender(&admin).await;
         let paused = paused.with_key(&other.key);
         let build_attempt = |api, call| {
             key.iter().fold(build_request(api, call), |request, key| {
@@ -410,6 +490,26 @@ async fn no_route_applies_after_its_retry() {
         }
     };
     futures::stream::iter(cases).for_each_concurrent(4, check_all_points).await;
+}
+
+/// [`no_route_applies_after_its_retry`] checks that the scenarios cover the route table.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_route_applies_after_a_wait_during_which_its_retry_finished() {
+    let unused_port = ReservedPort::reserve_any().unwrap();
+    let mut scenarios = list_administration_scenarios(&unused_port).await;
+    scenarios.extend(list_document_scenarios());
+    let waits = [
+        (Wait::Authentication, Some("key")),
+        (Wait::Authentication, None),
+        (Wait::PipelineInBuffer, None),
+        (Wait::PipelineInSocket, None),
+        (Wait::Barrier, None),
+    ];
+    let cases =
+        scenarios.iter().flat_map(|scenario| waits.map(|(wait, key)| (scenario, wait, key)));
+    let check_wait =
+        async |(scenario, wait, key): (&Scenario, _, _)| scenario.check_wait(wait, key).await;
+    futures::stream::iter(cases).for_each_concurrent(6, check_wait).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -93,7 +93,7 @@ async fn change_by_query_spans_batches_and_skips_hidden_documents() {
     }
     assert_eq!(delete(4500).expect_json().await["deleted"], 4500);
     admin.put_document("later", json!({"keywords": ["all", "old"]})).await;
-    assert_eq!(delete(4500).expect_json().await["deleted"], 0);
+    assert_eq!(delete(4500).expect_json().await["deleted"], 4500);
     assert_eq!(admin.search_ids("all").await.len(), 501);
 }
 

@@ -21,6 +21,7 @@ mod provider;
 mod queries;
 mod query_model;
 mod restores;
+mod retries;
 mod startup;
 mod transfer;
 mod wall_labels;

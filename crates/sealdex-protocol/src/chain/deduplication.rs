@@ -78,15 +78,22 @@ impl DeduplicationWindow {
         self.look_up_key((id, true), first_index)
     }
 
-    /// Returns the gateways' commands in the window that follow `index`, oldest first.
-    pub fn list_requests_after(&self, index: u64) -> Vec<AppliedRequest> {
-        let offset = index.saturating_sub(self.evicted_index).min(self.requests.len() as u64);
+    /// Returns the index of the last command that has left the window.
+    pub fn get_evicted_index(&self) -> u64 {
+        self.evicted_index
+    }
+
+    /// Returns the gateways' commands that follow `index`, oldest first. Fails with
+    /// [`Rejection::Expired`] if some have left the window.
+    pub fn list_requests_after(&self, index: u64) -> Result<Vec<AppliedRequest>, Rejection> {
+        let offset = index.checked_sub(self.evicted_index).ok_or(Rejection::Expired)?;
+        let offset = offset.min(self.requests.len() as u64);
         let requests =
             self.requests.range(offset as usize..).zip(self.evicted_index + offset + 1..);
         let select_request = |(&((id, is_gateway), fingerprint), index): (&(RequestKey, _), _)| {
             is_gateway.then_some(AppliedRequest { id, fingerprint, index })
         };
-        requests.filter_map(select_request).collect()
+        Ok(requests.filter_map(select_request).collect())
     }
 
     fn look_up_key(

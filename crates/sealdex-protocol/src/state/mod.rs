@@ -55,7 +55,7 @@ pub struct ClusterState {
     /// The index of the last [`Command::RequestPurge`].
     pub purge_index: u64,
     /// The index at which the last seal began or the last import committed.
-    min_read_index: u64,
+    pub min_read_index: u64,
 }
 
 /// An open session.

@@ -16,6 +16,7 @@ mod process;
 mod queries;
 mod records;
 mod request_proxy;
+mod retries;
 mod sync_deletions;
 mod sync_model;
 mod sync_walls;

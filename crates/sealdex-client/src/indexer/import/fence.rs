@@ -7,43 +7,65 @@
 //! An import that publishes a chunk before its input has ended cannot compare its whole input with
 //! another's. So every import registers its first document before it publishes, and a chunk of
 //! one cannot follow a publication of a later import with the same first document.
+//!
+//! A user who interrupts an import may run it again with its input divided in another way. So an
+//! import whose caller has disconnected publishes nothing after any later import, and one whose
+//! process has stalled nothing after an import that began during the stall.
 
-use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use sealdex_protocol::codec;
 use sealdex_protocol::command::{Command, Publication, Rejection, Task};
 use sealdex_protocol::proposal::SettingVersion;
-use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::label_keeper::LabelSource;
-use crate::attempt::{Attempt, Guard, RequestDigest};
-use crate::cluster::{Cluster, SessionGuard};
-use crate::settings::{decode_setting, get_setting};
+use super::recent::{
+    Fingerprint, IMPORTS_SETTING, LaterImports, Phase, RecentImport, insert_import,
+    list_recent_imports,
+};
+use crate::attempt::{Attempt, Guard, RequestDigest, spawn_periodically};
+use crate::cluster::{Cluster, POLL_INTERVAL, SessionGuard};
 use crate::snapshot::HashedRecord;
-use crate::{BodyKind, ContentCheck, Error, Result};
+use crate::update::hash_document;
+use crate::{BodyKind, ContentCheck, Document, Error, Result};
 
-const IMPORTS_SETTING: &str = "recent-imports";
-const MAX_RECENT_IMPORTS: usize = 256;
+/// Computes the fingerprint of an input, however it is divided and published.
+#[derive(Default)]
+pub(super) struct InputHasher(blake3::Hasher);
 
-/// A hash of a sequence of documents.
-pub(super) type Fingerprint = [u8; 16];
+impl InputHasher {
+    /// Adds the concatenated results of [`hash_input_document`], and tells `fence` the first.
+    pub fn add_hashes(&mut self, fence: &ImportFence, hashes: &[u8]) {
+        self.0.update(hashes);
+        if let Some(&hash) = hashes.first_chunk() {
+            _ = fence.first_document.set(hash);
+        }
+    }
 
-#[derive(Serialize, Deserialize)]
-struct RecentImport {
-    start_index: u64,
-    first_document: Option<Fingerprint>,
-    phase: Phase,
+    /// Adds what identifies a request that changes more than documents.
+    pub fn add_request(&mut self, request: &[u8]) {
+        self.0.update(request);
+    }
+
+    pub fn compute_fingerprint(&self) -> Fingerprint {
+        *self.0.finalize().as_bytes().first_chunk().expect("32 bytes")
+    }
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Phase {
-    /// It may have published a version that a later document of its input replaces.
-    PublishingChunks,
-    /// It began to publish after its input had ended.
-    PublishingWholeInput,
-    Finished(Fingerprint),
+pub(super) fn hash_input_document(document: &Document) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new();
+    hash_document(&mut hasher, document);
+    hasher.finalize().into()
+}
+
+/// What an import is about to do.
+#[derive(Clone, Copy, PartialEq)]
+enum NextStep {
+    Change,
+    Completion,
 }
 
 pub(in crate::indexer) struct ImportFence {
@@ -51,14 +73,16 @@ pub(in crate::indexer) struct ImportFence {
     attempt: Attempt,
     /// Lasts for the whole import. It also tells the indexers to postpone large merges.
     session: SessionGuard,
-    /// Set if the request was delayed between its arrival and the start of `session`. An
-    /// import that started after this index may be an earlier one or a retry.
-    index_before_delay: Option<u64>,
-    pub(super) first_document: OnceLock<Fingerprint>,
+    /// If the request was delayed between its arrival and the start of `session`, those that
+    /// started in between may be earlier ones or retries.
+    later_imports: Arc<Mutex<LaterImports>>,
+    /// Keeps `later_imports` complete while a slow import outlasts the entries of the setting.
+    _reader: Arc<AbortOnDropHandle<()>>,
+    first_document: Arc<OnceLock<Fingerprint>>,
     /// Set once the input has ended.
     pub(super) fingerprint: OnceLock<Fingerprint>,
     /// Set if the request has other steps than the import.
-    request_digest: OnceLock<RequestDigest>,
+    request_step: OnceLock<(RequestDigest, Attempt)>,
     may_have_published: AtomicBool,
     /// Set if documents without content must not erase content.
     pub(super) content_check: OnceLock<Arc<ContentCheck>>,
@@ -70,14 +94,26 @@ impl ImportFence {
     pub(super) async fn open(cluster: &Arc<Cluster>, attempt: Attempt) -> Result<Self> {
         attempt.check_no_long_pause()?;
         let session = cluster.open_session(Task::Import).await?;
+        let min_index = attempt.get_index_before_delay().unwrap_or(session.id.0);
+        let later_imports = Arc::new(Mutex::new(LaterImports::new(session.id.0, min_index)));
+        let first_document = Arc::new(OnceLock::new());
+        let reader_state = (attempt.clone(), later_imports.clone(), first_document.clone());
+        let reader = spawn_periodically(POLL_INTERVAL, move || {
+            let (attempt, imports, first_document) = reader_state.clone();
+            async move {
+                let first_document = first_document.get().copied();
+                _ = imports.lock().await.read_setting(&attempt, first_document).await;
+            }
+        });
         Ok(Self {
             cluster: cluster.clone(),
-            index_before_delay: attempt.get_index_before_delay(),
             attempt,
             session,
-            first_document: OnceLock::new(),
+            later_imports,
+            _reader: reader,
+            first_document,
             fingerprint: OnceLock::new(),
-            request_digest: OnceLock::new(),
+            request_step: OnceLock::new(),
             may_have_published: AtomicBool::new(false),
             content_check: OnceLock::new(),
             kept_labels: OnceLock::new(),
@@ -86,29 +122,40 @@ impl ImportFence {
 
     /// Whether another attempt has done this import's work. Call it after a barrier.
     pub(super) async fn is_superseded(&self) -> Result<bool> {
-        self.is_superseded_by(&self.list_recent_imports()?.1).await
+        self.is_superseded_before(NextStep::Change).await
     }
 
-    async fn is_superseded_by(&self, imports: &VecDeque<RecentImport>) -> Result<bool> {
-        let start_index = self.session.id.0;
-        let min_index = self.index_before_delay.unwrap_or(start_index);
-        let retries = Vec::from_iter(imports.iter().filter(|other| {
-            other.start_index > min_index
-                && other.start_index != start_index
-                && other.first_document.as_ref() == self.first_document.get()
-        }));
+    /// Fails unless the import can show that `next_step` undoes nothing that followed its retry.
+    async fn is_superseded_before(&self, next_step: NextStep) -> Result<bool> {
+        if self.attempt.is_applied().await? {
+            return Ok(true);
+        }
+        let first_document = self.first_document.get().copied();
+        let mut later = self.later_imports.lock().await;
+        later.read_setting(&self.attempt, first_document).await?;
+        let mut retries =
+            later.candidates.values().filter(|other| other.first_document == first_document);
         let finished = self.fingerprint.get().copied().map(Phase::Finished);
         let is_equal = |other: &RecentImport| Some(other.phase) == finished;
-        // An equal import that began later has replaced every version that this one must replace.
-        if retries.iter().any(|other| is_equal(other) && other.start_index > start_index)
-            || self.attempt.is_applied().await?
+        let is_chunked = |other: &RecentImport| other.phase == Phase::PublishingChunks;
+        // The final command would make an attempt with the same key skip its remaining chunks.
+        if next_step == NextStep::Completion
+            && self.attempt.has_key()
+            && retries.clone().any(is_chunked)
         {
+            return Err(Error::Superseded);
+        }
+        // An equal import that began later has replaced every version that this one must replace.
+        if retries.clone().any(|other| is_equal(other) && other.start_index > self.session.id.0) {
             return Ok(true);
         }
         self.check_session()?;
-        if retries.iter().any(|other| {
-            is_equal(other) || finished.is_none() || other.phase == Phase::PublishingChunks
-        }) {
+        let may_be_abandoned =
+            later.has_any_during_stall || (later.has_any && self.attempt.is_disconnected());
+        if later.has_gap
+            || (next_step == NextStep::Change && may_be_abandoned)
+            || retries.any(|other| is_equal(other) || finished.is_none() || is_chunked(other))
+        {
             return Err(Error::Superseded);
         }
         Ok(false)
@@ -121,24 +168,22 @@ impl ImportFence {
             None => Phase::PublishingChunks,
         };
         // Unlike a publication, a registration that applies late changes no document.
-        self.record_phase(phase).await.map_err(|error| match error {
+        self.record_phase(phase, NextStep::Change).await.map_err(|error| match error {
             Error::OutcomeUnknown { reason } => Error::Unavailable { reason },
             error => error,
         })
     }
 
     /// A superseded import replaces no version, so it records nothing that would supersede others.
-    async fn record_phase(&self, phase: Phase) -> Result<()> {
+    async fn record_phase(&self, phase: Phase, next_step: NextStep) -> Result<()> {
         let start_index = self.session.id.0;
         loop {
-            let (version, mut imports) = self.list_recent_imports()?;
-            if self.is_superseded_by(&imports).await? {
+            let (version, mut imports) = list_recent_imports(&self.cluster)?;
+            if self.is_superseded_before(next_step).await? {
                 return Ok(());
             }
             let first_document = self.first_document.get().copied();
-            imports.retain(|other| other.start_index != start_index);
-            imports.push_front(RecentImport { start_index, first_document, phase });
-            imports.truncate(MAX_RECENT_IMPORTS);
+            insert_import(&mut imports, RecentImport { start_index, first_document, phase });
             let step = self.attempt.begin_step(None);
             match step.put_setting(&[], IMPORTS_SETTING, version, &codec::encode(&imports)).await {
                 Ok(true) => return Ok(()),
@@ -150,8 +195,8 @@ impl ImportFence {
 
     /// See [`Importer::begin_step`](super::Importer::begin_step).
     pub(super) fn begin_step(&self, request: &[u8]) -> Attempt {
-        self.attempt
-            .begin_step(*self.request_digest.get_or_init(|| self.attempt.hash_request(request)))
+        let digest = self.attempt.hash_request(request);
+        self.request_step.get_or_init(|| (digest, self.attempt.begin_step(digest))).1.clone()
     }
 
     /// Fails if `records` would erase protected content. Call it after loading the catalog whose
@@ -179,7 +224,7 @@ impl ImportFence {
             return Ok(Ok(()));
         }
         self.may_have_published.store(true, Relaxed);
-        let step = self.attempt.begin_step(self.request_digest.get().copied());
+        let step = self.request_step.get().map_or(&self.attempt, |(_, step)| step).begin_step(None);
         let identity = (step.hash_request(&[]), Guard::Absent);
         match step.commit_command(Command::Publish(publication), identity, required_setting).await?
         {
@@ -201,11 +246,27 @@ impl ImportFence {
 
     /// Records that the import is complete, which fences its other attempts.
     pub(super) async fn record_completion(&self, fingerprint: Fingerprint) -> Result<()> {
-        self.record_phase(Phase::Finished(fingerprint)).await?;
-        let digest = *self.request_digest.get_or_init(|| self.attempt.hash_request(&fingerprint));
-        let command = Command::CloseSession(self.session.id);
-        self.attempt.commit_command(command, (digest, Guard::Absent), None).await??;
-        Ok(())
+        self.record_phase(Phase::Finished(fingerprint), NextStep::Completion).await?;
+        let digest = match self.request_step.get() {
+            Some((digest, _)) => *digest,
+            None => self.attempt.hash_request(&fingerprint),
+        };
+        loop {
+            // No attempt with this key may register between the check and the final command.
+            let mut required_setting = None;
+            if self.attempt.has_key() {
+                let version =
+                    self.cluster.read_state(|state| state.get_setting_version(IMPORTS_SETTING));
+                self.is_superseded_before(NextStep::Completion).await?;
+                required_setting = Some(SettingVersion { name: IMPORTS_SETTING.into(), version });
+            }
+            let command = Command::CloseSession(self.session.id);
+            let identity = (digest, Guard::Absent);
+            match self.attempt.commit_command(command, identity, required_setting).await? {
+                Err(Rejection::Conflict) => {}
+                result => return Ok(result.map(drop)?),
+            }
+        }
     }
 
     /// Replaces an error that promises that nothing was applied, if something may have been.
@@ -223,11 +284,6 @@ impl ImportFence {
             }
             error => error,
         }
-    }
-
-    /// Returns the setting's version and the imports, newest first.
-    fn list_recent_imports(&self) -> Result<(u64, VecDeque<RecentImport>)> {
-        decode_setting(get_setting(&self.cluster, IMPORTS_SETTING)?)
     }
 
     pub(super) fn may_have_published(&self) -> bool {

@@ -1,9 +1,11 @@
 //! Bulk import, which builds runs directly instead of writing to the log.
 
+mod batches;
 mod chunk;
 pub(super) mod fence;
 pub(super) mod label_keeper;
 mod plan;
+mod recent;
 mod spool;
 
 use std::path::PathBuf;
@@ -12,13 +14,15 @@ use std::sync::Arc;
 use sealdex_transport::runtimes::get_bulk_runtime;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::batches::BatchImporter;
 use self::chunk::Chunk;
-use self::fence::{Fingerprint, ImportFence};
+use self::fence::{ImportFence, InputHasher, hash_input_document};
+use self::recent::Fingerprint;
 use self::spool::Spool;
 use super::Indexer;
 use crate::cluster::run_blocking;
 use crate::record::Record;
-use crate::update::{Uploaded, hash_document};
+use crate::update::Uploaded;
 use crate::{Attempt, Client, Document, Error, Result};
 
 /// Records go to the disk whenever they reach this size in memory.
@@ -41,9 +45,7 @@ impl EncodedDocuments {
     /// Validates, tokenizes and appends `document`.
     pub fn push(&mut self, document: Document) -> Result<()> {
         let record = Record::encode(&document)?;
-        let mut hasher = blake3::Hasher::new();
-        hash_document(&mut hasher, &document);
-        self.hashes.extend(hasher.finalize().as_bytes());
+        self.hashes.extend(hash_input_document(&document));
         self.byte_count += record.0.len() + RECORD_OVERHEAD_BYTES;
         self.records.push(record);
         self.streamed.extend(document.body.into_uploaded());
@@ -64,7 +66,7 @@ pub struct Importer {
     /// `None` after a failed or cancelled call, so that `finish` cannot succeed then.
     spool: Option<Spool>,
     pending: EncodedDocuments,
-    hasher: blake3::Hasher,
+    hasher: InputHasher,
     document_count: u64,
     has_earlier_chunk: bool,
 }
@@ -98,7 +100,7 @@ impl Client {
             )),
             spool_directory,
             pending: EncodedDocuments::default(),
-            hasher: blake3::Hasher::new(),
+            hasher: InputHasher::default(),
             document_count: 0,
             has_earlier_chunk: false,
         })
@@ -130,10 +132,7 @@ impl Importer {
     pub async fn add_documents(&mut self, documents: EncodedDocuments) -> Result<()> {
         assert!(self.fence.fingerprint.get().is_none(), "`publish_documents` ends the input");
         self.document_count += documents.records.len() as u64;
-        self.hasher.update(&documents.hashes);
-        if let Some(&hash) = documents.hashes.first_chunk() {
-            _ = self.fence.first_document.set(hash);
-        }
+        self.hasher.add_hashes(&self.fence, &documents.hashes);
         self.pending.records.extend(documents.records);
         self.pending.streamed.extend(documents.streamed);
         self.pending.byte_count += documents.byte_count;
@@ -159,7 +158,7 @@ impl Importer {
     /// precede [`Self::finish`]. `request` identifies the whole input. Call it before adding documents.
     pub fn begin_step(&mut self, request: &[u8]) -> Attempt {
         // Another request with the same documents does not do these steps, so it is no retry.
-        self.hasher.update(request);
+        self.hasher.add_request(request);
         self.fence.begin_step(request)
     }
 
@@ -189,7 +188,7 @@ impl Importer {
     }
 
     async fn end_input(&mut self) -> Result<Fingerprint> {
-        let fingerprint = *self.hasher.finalize().as_bytes().first_chunk().expect("32 bytes");
+        let fingerprint = self.hasher.compute_fingerprint();
         if self.fence.fingerprint.set(fingerprint).is_ok() || self.spool.is_none() {
             self.flush_records(true).await?;
         }

@@ -1,0 +1,132 @@
+//! The setting that lists recent imports, and what one import has seen of it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::attempt::Attempt;
+use crate::cluster::Cluster;
+use crate::settings::{decode_setting, get_setting};
+
+pub(super) const IMPORTS_SETTING: &str = "recent-imports";
+const MAX_RECENT_IMPORTS: usize = 256;
+
+/// A hash of a sequence of documents.
+pub(super) type Fingerprint = [u8; 16];
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct RecentImport {
+    pub start_index: u64,
+    pub first_document: Option<Fingerprint>,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Phase {
+    /// It may have published a version that a later document of its input replaces.
+    PublishingChunks,
+    /// It began to publish after its input had ended.
+    PublishingWholeInput,
+    Finished(Fingerprint),
+    /// The last entry of a full list. It stands for all imports that have left the list, and has
+    /// their highest `start_index`.
+    Evicted,
+}
+
+/// Returns the setting's version and the imports, the last written first.
+pub(super) fn list_recent_imports(cluster: &Cluster) -> Result<(u64, VecDeque<RecentImport>)> {
+    decode_setting(get_setting(cluster, IMPORTS_SETTING)?)
+}
+
+/// Adds `import` to `imports`, or replaces its earlier phase.
+pub(super) fn insert_import(imports: &mut VecDeque<RecentImport>, import: RecentImport) {
+    imports
+        .retain(|other| other.start_index != import.start_index || other.phase == Phase::Evicted);
+    imports.push_front(import);
+    let evicted = imports.drain(MAX_RECENT_IMPORTS.min(imports.len())..);
+    if let Some(start_index) = evicted.map(|other| other.start_index).max() {
+        imports.push_back(RecentImport {
+            start_index,
+            first_document: None,
+            phase: Phase::Evicted,
+        });
+    }
+}
+
+/// The imports that began after one import may have arrived.
+pub(super) struct LaterImports {
+    own_index: u64,
+    min_index: u64,
+    /// By `start_index`. Those with another first document are dropped once the own one is known.
+    pub candidates: BTreeMap<u64, RecentImport>,
+    /// Whether there is any.
+    pub has_any: bool,
+    /// Whether one began while this process stalled.
+    pub has_any_during_stall: bool,
+    /// Whether one may have left the setting before it was read.
+    pub has_gap: bool,
+    read_version: Option<u64>,
+    /// An index that precedes every stall after the first `stall_count`.
+    index_before_stall: u64,
+    stall_count: u32,
+    stalls: Vec<RangeInclusive<u64>>,
+}
+
+impl LaterImports {
+    /// `own_index` is the import's `start_index`, and `min_index` precedes its arrival.
+    pub fn new(own_index: u64, min_index: u64) -> Self {
+        Self {
+            own_index,
+            min_index,
+            candidates: BTreeMap::new(),
+            has_any: false,
+            has_any_during_stall: false,
+            has_gap: false,
+            read_version: None,
+            index_before_stall: min_index,
+            stall_count: 0,
+            stalls: Vec::new(),
+        }
+    }
+
+    /// Reads the replica. Call it before [`MAX_RECENT_IMPORTS`] further writes to the setting.
+    pub async fn read_setting(
+        &mut self,
+        attempt: &Attempt,
+        first_document: Option<Fingerprint>,
+    ) -> Result<()> {
+        let cluster = attempt.get_cluster();
+        let index = cluster.get_index();
+        let stall_count = attempt.count_stalls();
+        if stall_count != self.stall_count {
+            cluster.run_barrier().await?;
+            self.stalls.push(self.index_before_stall + 1..=cluster.get_index());
+            self.stall_count = stall_count;
+        } else if self.read_version
+            == Some(cluster.read_state(|state| state.get_setting_version(IMPORTS_SETTING)))
+        {
+            self.index_before_stall = index;
+            return Ok(());
+        }
+        let (version, imports) = list_recent_imports(cluster)?;
+        let has_all_writes =
+            self.read_version.is_some_and(|read| version - read <= MAX_RECENT_IMPORTS as u64);
+        for other in imports.into_iter().filter(|other| other.start_index > self.min_index) {
+            if other.phase == Phase::Evicted {
+                self.has_gap |= !has_all_writes;
+            } else if other.start_index != self.own_index {
+                self.has_any = true;
+                self.has_any_during_stall |=
+                    self.stalls.iter().any(|stall| stall.contains(&other.start_index));
+                self.candidates.insert(other.start_index, other);
+            }
+        }
+        if first_document.is_some() {
+            self.candidates.retain(|_, other| other.first_document == first_document);
+        }
+        (self.read_version, self.index_before_stall) = (Some(version), index);
+        Ok(())
+    }
+}

@@ -1,0 +1,13 @@
+# A retry of the second release's request applies again once the first master key is gone
+
+**Found by** a model review. **This is still open.** A put is logged with a key by release `fab3d6f`. The cluster is upgraded, its master key rotated and the old one removed, all within 262,144 commands. The retry is then a new request.
+
+**Cause.** That release derived the request ID and the fingerprint directly from the master key with a PRF. The log has only their outputs, so no migration can convert them, and without that key nothing tells the retry from a new request.
+
+| Option | Verdict |
+|---|---|
+| Keep the first key under the new one while the window has such a request | The new key and any disk image of that period would then read all earlier data for good, which the rotation exists to prevent |
+| Refuse every request with a key until those have left the window | Stops all of the product's own clients, for ever on a quiet cluster |
+| Fill the window with empty commands during the rotation | The retry still applies again |
+
+**Test.** `request_of_an_earlier_release_keeps_its_idempotency_key_after_a_rotation` is marked as expected to fail.
