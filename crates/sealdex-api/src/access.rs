@@ -35,8 +35,8 @@ pub struct ApiKeyDescription {
     /// write includes read, and admin includes write. monitor allows only status and metrics
     #[arg(long, default_value = "read")]
     pub scope: Scope,
-    /// Allow only documents with all of these keywords
-    #[arg(long, value_name = "KEYWORD")]
+    /// Allow only documents with all of these labels
+    #[arg(long, value_name = "LABEL")]
     #[serde(default)]
     pub require: Vec<String>,
     /// Hide documents with any of these keywords

@@ -2,7 +2,6 @@
 
 use std::ops::RangeInclusive;
 
-use foldhash::HashSet;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
@@ -55,12 +54,7 @@ pub(crate) fn convert_query(keys: &LookupKeys, query: &Query) -> Formula<Conditi
         }),
         Query::Not(part) => Formula::Not(Box::new(convert_query(keys, part))),
         Query::All(parts) => {
-            let mut implied = HashSet::default();
-            for pattern in parts.iter().filter_map(get_pattern) {
-                if let Query::All(terms) = pattern.build_candidate_query() {
-                    implied.extend(terms);
-                }
-            }
+            let implied = Query::list_pattern_terms(parts);
             let needed = parts.iter().filter(|&part| !implied.contains(part));
             Formula::All(needed.map(convert_part).collect())
         }

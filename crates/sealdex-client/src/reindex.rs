@@ -4,7 +4,6 @@
 use foldhash::HashMap;
 use sealdex_text::ExtractedText;
 use sealdex_text::query::Query;
-use sealdex_text::term::{HAS_PREVIOUS_ANALYSIS, IS_OUTDATED};
 
 use crate::snapshot::LoggedOperation;
 use crate::update::{Dependency, Records, UpdateRequest};
@@ -33,7 +32,7 @@ impl Client {
     }
 
     pub(crate) async fn search_outdated(&self, limit: usize) -> Result<SearchResults> {
-        let query = Some(Query::any([IS_OUTDATED, HAS_PREVIOUS_ANALYSIS].map(Query::from_term)));
+        let query = Some(Query::select_outdated_documents());
         let request = SearchRequest { query, limit: Some(limit), ..SearchRequest::default() };
         self.search(request).await
     }

@@ -11,7 +11,7 @@ use crate::term::{Field, Term};
 use crate::tokenizer::{Token, iter_groups, join_group, visit_token_spans};
 
 /// Version of the analyzer and its Unicode data. It changes whenever a text would give other terms.
-pub const ANALYZER_VERSION: u8 = 3;
+pub const ANALYZER_VERSION: u8 = 4;
 
 /// The words and the token stream of one document, as its parts are added.
 pub struct Analyzer {

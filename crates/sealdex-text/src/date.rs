@@ -23,9 +23,10 @@ impl DocumentDate {
         Self(seconds << 2 | (day_shift + 1))
     }
 
-    /// Reads a label of the form `date:2002-08-31`.
+    /// Reads a label of the form `date:2002-08-31`, with or without spaces around its colon.
     pub fn from_label(label: &[u8]) -> Option<Self> {
-        let day = parse_day(str::from_utf8(label.strip_prefix(b"date:")?).ok()?)?;
+        let value = label.strip_prefix(b"date")?.trim_ascii_start().strip_prefix(b":")?;
+        let day = parse_day(str::from_utf8(value.trim_ascii_start()).ok()?)?;
         Some(Self((i64::from(day) * SECONDS_PER_DAY) << 2 | 1))
     }
 

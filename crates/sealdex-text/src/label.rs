@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use indexmap::IndexSet;
+
 use crate::fold::{is_invisible, is_letter, is_letter_or_digit, is_mark};
 
 pub(crate) const QUOTES: [char; 4] = ['"', '“', '”', '„'];
@@ -49,7 +51,7 @@ pub(crate) fn iter_apostrophe_spellings(keyword: &str) -> impl Iterator<Item = C
 
 /// Whether [`list_implied_labels`] can return anything for `keyword`. It is much faster.
 #[inline]
-pub fn may_imply_labels(keyword: &[u8]) -> bool {
+pub(crate) fn may_imply_labels(keyword: &[u8]) -> bool {
     // A fold has no early exit, so the compiler vectorizes it. Curly quotes and invisible
     // characters start with the last three bytes.
     keyword.iter().fold(false, |has_separator, byte| {
@@ -74,7 +76,7 @@ pub fn may_imply_labels(keyword: &[u8]) -> bool {
 
 /// Returns the other labels that the normalized `keyword` evidently stands for: `client:acme` for
 /// `client: acme` or `client:"acme"`, and both labels for `client:acme year:2019`.
-pub fn list_implied_labels(keyword: &str) -> Vec<String> {
+pub(crate) fn list_implied_labels(keyword: &str) -> Vec<String> {
     if !may_imply_labels(keyword.as_bytes()) {
         return Vec::new();
     }
@@ -97,4 +99,60 @@ pub fn list_implied_labels(keyword: &str) -> Vec<String> {
     labels.sort_unstable();
     labels.dedup();
     labels
+}
+
+/// Returns the normalized `keyword`, followed by the distinct other keywords that it may stand for.
+pub(crate) fn list_label_readings(keyword: &str) -> IndexSet<String> {
+    let mut readings = IndexSet::from([keyword.to_owned()]);
+    let list = &remove_enclosures(keyword);
+    readings.extend(list_implied_labels(keyword));
+    readings.extend(list_implied_labels(list));
+    let mut name = None;
+    for item in split_items(list) {
+        let item = item.replace(QUOTES, "");
+        match (split_label(&item), &name) {
+            (Some((item_name, value)), _) => {
+                readings.insert(format!("{item_name}:{}", value.trim_start()));
+                name = Some(item_name.to_owned());
+            }
+            // `matter:a|b` continues the label before it.
+            (None, Some(name)) => _ = readings.insert(format!("{name}:{item}")),
+            (None, None) => _ = readings.insert(item),
+        }
+    }
+    readings.retain(|reading| !reading.is_empty());
+    readings
+}
+
+/// Splits at `|`, `;`, `,` and `or` outside quotes, but not inside `acme, inc.` or `1,000`.
+pub(crate) fn split_items(list: &str) -> Vec<&str> {
+    let mut items = Vec::new();
+    let mut is_quoted = false;
+    let mut start = 0;
+    for (index, character) in list.char_indices() {
+        is_quoted ^= QUOTES.contains(&character);
+        let rest = &list[index + character.len_utf8()..];
+        let is_in_number = || list.chars().all(|next| next.is_ascii_digit() || ",.".contains(next));
+        let separator_length = match character {
+            _ if is_quoted || index < start => continue,
+            '|' | ';' => 1,
+            ',' if !is_company_suffix(rest) && !is_in_number() => 1,
+            ' ' if rest.starts_with("or ") => 4,
+            _ => continue,
+        };
+        items.push(list[start..index].trim());
+        start = index + separator_length;
+    }
+    items.push(list[start..].trim());
+    items.retain(|item| !item.is_empty());
+    items
+}
+
+/// Whether `text` starts with a word that follows a comma inside a name.
+fn is_company_suffix(text: &str) -> bool {
+    const SUFFIXES: [&str; 14] = [
+        "inc", "llc", "llp", "lp", "ltd", "plc", "co", "corp", "na", "sa", "pc", "jr", "sr", "esq",
+    ];
+    let word = text.trim_start().split([' ', ',', ';', '|']).next().unwrap_or_default();
+    SUFFIXES.contains(&word.replace('.', "").as_str())
 }

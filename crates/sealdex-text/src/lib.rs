@@ -9,7 +9,6 @@
 
 #![forbid(unsafe_code)]
 
-mod accents;
 mod amount;
 mod analyzer;
 mod compound;
@@ -19,6 +18,7 @@ mod extract;
 mod extracted;
 mod fold;
 mod label;
+mod label_variants;
 pub mod limits;
 mod normalize;
 pub mod previous_version;
@@ -28,7 +28,6 @@ pub mod stream;
 pub mod term;
 mod tokenizer;
 
-pub use accents::{build_accented_term, list_deniable_labels, remove_label_accents};
 pub use analyzer::{ANALYZER_VERSION, Analyzer, extract_words};
 pub use date::DocumentDate;
 #[cfg(feature = "extract")]
@@ -37,7 +36,10 @@ pub use extract::{
     run_extraction_worker,
 };
 pub use extracted::{ExtractedText, FileDate, FileFields, Member};
-pub use label::{list_implied_labels, may_imply_labels};
+pub use label_variants::{
+    build_variant_term, list_covering_terms, list_deniable_labels, list_label_variants,
+    may_have_variants,
+};
 pub use normalize::normalize_keyword;
 pub use restore::restore_text;
 

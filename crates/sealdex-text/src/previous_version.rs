@@ -1,18 +1,15 @@
-//! What version 2 of the analyzer left out: amounts, abbreviations with spaces such as `U. S. C.`,
-//! and which of a file's dates are those of attachments. Only queries for those wait for reindexing.
+//! What is known of a document that an earlier version of the analyzer indexed. Its labels are, but
+//! reindexing may find any word, position, field or date.
 
 use foldhash::HashSet;
 
-use crate::amount::iter_amount_tokens;
 use crate::fold::is_unspaced;
 use crate::query::Query;
 use crate::stream::{Symbol, iter_symbols};
-use crate::term::{
-    HAS_PREVIOUS_ANALYSIS, HAS_SEVERAL_DATES, IS_OUTDATED, Term, build_possible_term, is_internal,
-};
+use crate::term::{HAS_MEMBERS, HAS_PREVIOUS_ANALYSIS, IS_OUTDATED, can_be_word, is_extracted};
 use crate::tokenizer::is_single_letter;
 
-/// The last version before [`ANALYZER_VERSION`](crate::ANALYZER_VERSION).
+/// The version that did not join abbreviations with spaces, such as `U. S. C.`.
 pub const PREVIOUS_ANALYZER_VERSION: u8 = 2;
 const MAX_ABBREVIATION_LETTERS: usize = 6;
 /// Single letters spell these by chance, as in `A's` or `W I T N E S S`, and queries mean the word.
@@ -21,10 +18,9 @@ const FUNCTION_WORDS: [&str; 24] = [
     "me", "no", "not", "of", "on", "or", "so", "the", "to",
 ];
 
-/// Returns a term for each abbreviation that consecutive single letters of `stream` may be, ascending.
-///
-/// A search could instead look for the letters, but their tokens would spell its word to the servers.
-pub fn list_possible_abbreviations(words: &[&str], stream: &[u8]) -> Vec<Term> {
+/// Returns each abbreviation that consecutive single letters of `stream` may be, so that a wall on
+/// one hides the document before it is reindexed.
+pub fn list_possible_abbreviations(words: &[&str], stream: &[u8]) -> HashSet<String> {
     let mut terms = HashSet::default();
     let mut letters = Vec::new();
     for symbol in iter_symbols(stream) {
@@ -34,7 +30,7 @@ pub fn list_possible_abbreviations(words: &[&str], stream: &[u8]) -> Vec<Term> {
                 for letter_count in 2..=letters.len().min(MAX_ABBREVIATION_LETTERS) {
                     let word = letters[letters.len() - letter_count..].concat();
                     if !FUNCTION_WORDS.contains(&word.as_str()) {
-                        terms.insert(build_possible_term(&word));
+                        terms.insert(word);
                     }
                 }
             }
@@ -45,8 +41,6 @@ pub fn list_possible_abbreviations(words: &[&str], stream: &[u8]) -> Vec<Term> {
             break;
         }
     }
-    let mut terms = Vec::from_iter(terms);
-    terms.sort_unstable();
     terms
 }
 
@@ -61,50 +55,27 @@ pub fn is_exported_by_previous_version(text: &str) -> bool {
 }
 
 impl Query {
+    /// Returns the query for the documents that are waiting to be indexed again.
+    pub fn select_outdated_documents() -> Self {
+        Self::any([IS_OUTDATED, HAS_PREVIOUS_ANALYSIS].map(Self::from_term))
+    }
+
     /// Returns a query for the documents that match `self`, or may do so once they are reindexed.
     pub fn include_outdated_documents(&self) -> Self {
-        Self::any([self.clone(), Self::from_term(IS_OUTDATED), self.select_affected_documents()])
+        Self::any([self.clone(), self.select_affected_documents()])
     }
 
-    /// Returns a query that each document of that version matches if reindexing may change whether
-    /// it matches `self`.
+    /// Returns the query for the outdated documents that may match `self` once they are reindexed.
     pub fn select_affected_documents(&self) -> Self {
-        let has_checks = self.has_leaf(|leaf| matches!(leaf, Self::Check(_)));
-        let mut changes = Vec::new();
-        let mut dates = Vec::new();
-        self.visit_leaves(&mut |leaf| match leaf {
-            // A further position of a word that a document has can only change a check.
-            Self::Term(word) if !has_checks => {
-                changes.push(Self::all([select_possible_word(word), !leaf.clone()]))
-            }
-            Self::Term(word) | Self::Prefix(word) => changes.push(select_possible_word(word)),
-            Self::Date(days) => dates.push(days.clone()),
-            _ => {}
-        });
-        changes.extend(dates.into_iter().map(|days| {
-            let later_date = Self::from_any_date(days.clone());
-            Self::all([Self::from_term(HAS_SEVERAL_DATES), !Self::Date(days), later_date])
-        }));
-        let possible = self.replace_leaves(&|leaf, is_positive| match leaf {
-            Self::Check(_) => Self::from_constant(is_positive),
-            Self::Term(word) | Self::Prefix(word) if is_positive => {
-                Self::any([leaf.clone(), select_possible_word(word)])
-            }
-            _ => leaf.clone(),
-        });
-        Self::all([Self::from_term(HAS_PREVIOUS_ANALYSIS), Self::any(changes), possible])
+        Self::all([
+            Self::select_outdated_documents(),
+            self.remove_leaves(Self::depends_on_analysis),
+        ])
     }
-}
 
-/// Returns the query for the documents in which this version may find `word` at further positions.
-fn select_possible_word(word: &str) -> Query {
-    let tokens = Vec::from_iter(iter_amount_tokens(word).map(Query::from_term));
-    if !tokens.is_empty() {
-        Query::all(tokens)
-    } else if is_internal(word.as_bytes()) || word.contains([':', ' ']) {
-        Query::from_constant(false)
-    } else {
-        // Long words have this term too, so that servers do not learn the length of a word.
-        Query::Term(build_possible_term(word))
+    /// Whether reindexing can change the value of this leaf.
+    pub fn depends_on_analysis(&self) -> bool {
+        let Self::Term(term) = self else { return true };
+        can_be_word(term) || is_extracted(term) || term == HAS_MEMBERS
     }
 }

@@ -19,12 +19,12 @@ pub const HAS_SEVERAL_DATES: &str = "M:dates";
 pub const HAS_FOREIGN_DATES: &str = "M:foreign-dates";
 /// The document is a mailbox or archive that may have several members.
 pub const HAS_MEMBERS: &str = "M:members";
-/// The [previous version](crate::previous_version) of the analyzer indexed the document's content.
-pub const HAS_PREVIOUS_ANALYSIS: &str = "M:analyzer-2";
+/// One of its labels is no date, but has a [variant](crate::list_label_variants) that is one.
+pub const HAS_VARIANT_DATE: &str = "M:variant-date";
+/// An [earlier version](crate::previous_version) of the analyzer indexed the content with positions.
+pub const HAS_PREVIOUS_ANALYSIS: &str = "M:previous-analyzer";
 /// Only the words of the document's content are known, without positions or fields.
 pub const IS_OUTDATED: &str = "M:outdated";
-/// That content is a file, so even its list of words may be incomplete.
-pub const IS_OUTDATED_FILE: &str = "M:outdated-file";
 
 /// The part of a document that a word comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,9 +68,14 @@ pub fn is_address(term: &str) -> bool {
     term.starts_with(['F', 'T'])
 }
 
-/// Returns the term of the documents in which reindexing may find the abbreviation `word`.
-pub(crate) fn build_possible_term(word: &str) -> Term {
-    build_tagged_term("A:", word)
+/// Returns the term of the documents with text that have the label `word`, whatever their words are.
+pub fn build_labeled_term(word: &str) -> Term {
+    build_tagged_term("G", word)
+}
+
+/// Whether `keyword` has a form that a word of a text can have.
+pub fn can_be_word(keyword: &str) -> bool {
+    !keyword.contains([':', ' '])
 }
 
 /// Whether `term` is neither a label nor a word of the text.

@@ -93,7 +93,7 @@ fn terms_of_every_character_are_pinned() {
             .bytes()
             .for_each(|byte| hash = (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
     }
-    assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (3, 8_912_198_519_339_257_378));
+    assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (4, 8_912_198_519_339_257_378));
 }
 
 #[test]

@@ -51,7 +51,9 @@ pub(crate) struct HoldTable {
     pub(super) version: u64,
     pub(super) holds: Vec<Hold>,
     queries: Vec<Query>,
-    /// For each of `queries`, the result of [`include_unindexed_text`].
+    /// For each of `queries`, the result of [`Query::include_label_variants`].
+    variant_queries: Vec<Query>,
+    /// For each of `variant_queries`, the result of [`include_unindexed_text`].
     covering_queries: Vec<Query>,
     /// The disjunction of `covering_queries`.
     pub(super) union: Query,
@@ -83,12 +85,15 @@ impl HoldTable {
             None => (0, Vec::new()),
         };
         let queries: Vec<_> = holds.iter().map(Hold::parse_query).collect::<Result<_>>()?;
-        let covering_queries = Vec::from_iter(queries.iter().cloned().map(include_unindexed_text));
+        let variant_queries = Vec::from_iter(queries.iter().map(Query::include_label_variants));
+        let covering_queries =
+            Vec::from_iter(variant_queries.iter().cloned().map(include_unindexed_text));
         Ok(Self {
             version,
             holds,
             union: Query::any(covering_queries.clone()),
             queries,
+            variant_queries,
             covering_queries,
             formula: OnceLock::new(),
         })
@@ -130,11 +135,13 @@ impl HoldTable {
             })
         };
         // A document with a warning stays covered without an indexed word, but searches would lose it.
-        let mut pairs = self.queries.iter().zip(&self.covering_queries);
-        let index = pairs.position(|(query, covering)| is_violated(query) || is_violated(covering));
+        let index = (0..self.holds.len()).find(|&index| {
+            let readings = [&self.queries, &self.variant_queries, &self.covering_queries];
+            readings.iter().any(|queries| is_violated(&queries[index]))
+        });
         index.map_or(Ok(()), |index| {
             let hold = Some(self.holds[index].name.clone());
-            let is_uncertain = !old.matches(&self.queries[index]);
+            let is_uncertain = !old.matches(&self.variant_queries[index]);
             Err(Error::OnHold { id: old.get_id(), hold, is_uncertain })
         })
     }

@@ -13,11 +13,9 @@ use sealdex_text::previous_version::{
 use sealdex_text::query::Query;
 use sealdex_text::term::{self, Field};
 use sealdex_text::{ANALYZER_VERSION, Analyzer, DocumentDate, ExtractedText};
-use sealdex_text::{
-    build_accented_term, list_implied_labels, may_imply_labels, remove_label_accents,
-};
+use sealdex_text::{build_variant_term, list_label_variants, may_have_variants};
 
-use super::layout::{ContentLocation, Details, RECORD_FORMAT, Record};
+use super::layout::{ContentLocation, Details, FIRST_FORMAT_WITH_DETAILS, RECORD_FORMAT, Record};
 use crate::document::{Body, BodyKind, Content, ContentSource, Document};
 use crate::document::{hash_content, validate_id, validate_keyword};
 use crate::error::{Result, check_limit};
@@ -88,21 +86,15 @@ impl Record {
     }
 
     /// Returns this version in the current format, as far as that needs no content: its words are
-    /// folded and its labels get their evident meaning. It stays outdated.
+    /// folded and its other terms are derived again. It stays outdated.
     pub fn upgrade(&self) -> Self {
-        if self.get_header().format == RECORD_FORMAT {
-            let may_lack_terms = match self.get_analyzer_version() {
-                0 => self.get_header().iter_keywords().any(has_accents),
-                version => version == PREVIOUS_ANALYZER_VERSION,
-            };
-            let is_current = !may_lack_terms
-                || self.get_details().is_some_and(|details| details.members.is_some());
-            return if is_current { self.clone() } else { Parts::decode(self).encode() };
+        let header = self.get_header();
+        if header.format == RECORD_FORMAT {
+            return self.clone();
         }
         let name = match self.get_kind() {
-            BodyKind::Empty if self.get_header().iter_keywords().all(is_plain_label) => {
-                return self.clone();
-            }
+            BodyKind::Empty if header.iter_keywords().all(is_plain_label) => return self.clone(),
+            _ if header.format >= FIRST_FORMAT_WITH_DETAILS => return Parts::decode(self).encode(),
             BodyKind::File { name, .. } => name,
             _ => String::new(),
         };
@@ -221,6 +213,7 @@ impl<'a> Parts<'a> {
         } else {
             terms.append_terms(&self.words);
             self.append_labels(&mut terms);
+            self.append_variants(&mut terms);
             self.assign_dates(&mut terms);
             self.append_markers(&mut terms);
             details = codec::encode(&self.details);
@@ -235,9 +228,8 @@ impl<'a> Parts<'a> {
     /// Dates the document by its labels, or else by its file, and appends the markers of those dates.
     fn assign_dates(&mut self, terms: &mut PackedTerms) {
         let Details { labels, fields, members, dates, .. } = &mut self.details;
-        let implied = Vec::from_iter(labels.iter().flat_map(|label| list_implied_labels(label)));
-        let labels = labels.iter().copied().chain(implied.iter().map(String::as_str));
-        *dates = labels.map(str::as_bytes).filter_map(DocumentDate::from_label).collect();
+        *dates =
+            labels.iter().filter_map(|label| DocumentDate::from_label(label.as_bytes())).collect();
         let mut file_dates = fields.list_own_dates(members.get_or_insert_default());
         file_dates.retain(|_| dates.is_empty());
         terms.append_terms(
@@ -249,20 +241,40 @@ impl<'a> Parts<'a> {
 
     fn append_labels(&self, terms: &mut PackedTerms) {
         let labels = self.details.labels.iter().copied();
-        let implied = Vec::from_iter(labels.clone().flat_map(list_implied_labels));
-        let labels = labels.chain(implied.iter().map(String::as_str));
-        let accented = labels.clone().filter(|label| has_accents(label.as_bytes()));
-        terms.append_terms(BTreeSet::from_iter(accented.filter_map(build_accented_term)));
+        if self.kind != BodyKind::Empty {
+            let words = labels.clone().filter(|label| term::can_be_word(label));
+            terms.append_terms(BTreeSet::from_iter(words.map(term::build_labeled_term)));
+        }
         let mut missing = HashSet::from_iter(labels.clone());
         for word in &self.words {
             missing.remove(word);
         }
         for label in labels.filter(|label| missing.remove(label)) {
             terms.append_terms([label]);
-            if self.details.analyzer_version > 0 && !label.contains([':', ' ']) {
+            if self.details.analyzer_version > 0 && term::can_be_word(label) {
                 terms.append_terms([term::build_label_only_term(label)]);
             }
         }
+    }
+
+    /// Appends the terms that only walls and holds match.
+    fn append_variants(&self, terms: &mut PackedTerms) {
+        let Details { labels, analyzer_version, stream, .. } = &self.details;
+        let is_date = |label: &str| DocumentDate::from_label(label.as_bytes()).is_some();
+        let mut variants = Vec::new();
+        let mut has_variant_date = false;
+        for label in labels {
+            let own = list_label_variants(label);
+            has_variant_date |= own.iter().any(|variant| is_date(variant)) && !is_date(label);
+            variants.extend(own);
+        }
+        terms.append_terms(has_variant_date.then_some(term::HAS_VARIANT_DATE));
+        if *analyzer_version == PREVIOUS_ANALYZER_VERSION {
+            variants.extend(list_possible_abbreviations(&self.words, stream));
+        }
+        terms.append_terms(BTreeSet::from_iter(
+            variants.iter().map(|next| build_variant_term(next)),
+        ));
     }
 
     fn append_markers(&self, terms: &mut PackedTerms) {
@@ -276,13 +288,11 @@ impl<'a> Parts<'a> {
                 || has_unknown_members(&self.kind, details.analyzer_version))
             .then_some(term::HAS_MEMBERS),
             is_outdated.then_some(term::IS_OUTDATED),
-            (is_outdated && self.kind != BodyKind::Text).then_some(term::IS_OUTDATED_FILE),
+            (1..ANALYZER_VERSION)
+                .contains(&details.analyzer_version)
+                .then_some(term::HAS_PREVIOUS_ANALYSIS),
         ];
         terms.append_terms(markers.into_iter().flatten());
-        if details.analyzer_version == PREVIOUS_ANALYZER_VERSION {
-            terms.append_terms([term::HAS_PREVIOUS_ANALYSIS]);
-            terms.append_terms(list_possible_abbreviations(&self.words, details.stream));
-        }
         let source = details.source.unwrap_or_default();
         let directories = source.match_indices('/').map(|(index, _)| &source[..=index]);
         terms.append_terms(directories.map(build_source_term));
@@ -316,16 +326,11 @@ pub(super) fn has_unknown_members(kind: &BodyKind, analyzer_version: u8) -> bool
         && matches!(kind, BodyKind::File { media_type, .. } if MEDIA_TYPES.contains(&&**media_type))
 }
 
-fn has_accents(label: &[u8]) -> bool {
-    !label.is_ascii() && remove_label_accents(&String::from_utf8_lossy(label)).is_some()
-}
-
 /// Whether nothing is derived from `label`: no date and no other term.
 fn is_plain_label(label: &[u8]) -> bool {
     !label.starts_with(b"date:")
-        && !has_accents(label)
-        && (!may_imply_labels(label)
-            || list_implied_labels(&String::from_utf8_lossy(label)).is_empty())
+        && (!may_have_variants(label)
+            || list_label_variants(&String::from_utf8_lossy(label)).is_empty())
 }
 
 /// Returns the distinct, normalized `labels` in their order.

@@ -5,6 +5,8 @@
 //! format 2 = header details body_kind content_location
 //! ```
 //!
+//! Format 3 has the layout of format 2, which indexed the variants of a label as labels.
+//!
 //! The details are empty for a document that has only plain labels. Earlier releases wrote them
 //! without the last field.
 
@@ -18,7 +20,8 @@ use crate::cluster::Extents;
 use crate::document::BodyKind;
 use crate::error::Result;
 
-pub(super) const RECORD_FORMAT: u8 = 2;
+pub(super) const RECORD_FORMAT: u8 = 3;
+pub(super) const FIRST_FORMAT_WITH_DETAILS: u8 = 2;
 /// Contents up to this size stay in the record when it is stored in an object.
 const MAX_INLINE_CONTENT_BYTES: usize = 256;
 /// A build needs as much memory for this many bytes of a token stream as for one index term.
@@ -230,7 +233,7 @@ impl Record {
 /// Advances `record` past its header and details, and returns the encoded details.
 fn split_details<'a>(record: &mut &'a [u8]) -> Result<&'a [u8]> {
     let header: RecordHeader = codec::decode_next(record)?;
-    Ok(if header.format < RECORD_FORMAT { &[] } else { codec::decode_next(record)? })
+    Ok(if header.format < FIRST_FORMAT_WITH_DETAILS { &[] } else { codec::decode_next(record)? })
 }
 
 fn to_str(term: &[u8]) -> &str {

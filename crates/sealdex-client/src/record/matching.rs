@@ -3,12 +3,10 @@
 use std::cell::LazyCell;
 
 use foldhash::HashSet;
-use sealdex_text::previous_version::PREVIOUS_ANALYZER_VERSION;
 use sealdex_text::query::{DocumentText, Query};
-use sealdex_text::term::{can_match_prefix, is_internal};
+use sealdex_text::term::can_match_prefix;
 
 use super::layout::Record;
-use crate::document::BodyKind;
 
 /// After this many linear searches of a record's terms, a hash set is cheaper.
 const MAX_LINEAR_SEARCHES: usize = 8;
@@ -16,19 +14,10 @@ const MAX_LINEAR_SEARCHES: usize = 8;
 impl Record {
     /// Like [`Self::matches`], but also true if that is unknown until it is indexed again.
     pub fn may_match(&self, query: &Query) -> bool {
-        if !self.is_outdated() {
-            return self.matches(query);
+        match self.is_outdated() {
+            true => self.matches(&query.remove_leaves(Query::depends_on_analysis)),
+            false => self.matches(query),
         }
-        let record = self.upgrade();
-        if record.get_analyzer_version() == PREVIOUS_ANALYZER_VERSION {
-            return record.matches(query) || record.matches(&query.select_affected_documents());
-        }
-        let is_file = matches!(record.get_kind(), BodyKind::File { .. });
-        record.matches(&query.remove_leaves(|leaf| {
-            let is_label = matches!(leaf, Query::Term(term) if term.contains(':') && !is_internal(term.as_bytes()));
-            // A new extraction may find any word.
-            leaf.needs_current_analyzer() || (is_file && !is_label && !record.matches(leaf))
-        }))
     }
 
     /// Whether this version of the document matches `query`.

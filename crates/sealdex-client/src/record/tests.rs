@@ -377,3 +377,34 @@ fn denied_label_covers_an_accented_one_that_an_earlier_release_stored() {
         assert_eq!(record.upgrade().list_labels(), ["client:café"]);
     }
 }
+
+/// Encodes a text as analyzer 3 did. `terms` are its one word, and then those of `label`.
+fn encode_format_2(label: &str, terms: &[&str]) -> Record {
+    let packed = terms.iter().flat_map(|term| [&[term.len() as u8 - 1], term.as_bytes()].concat());
+    let header = ("a", 2u8, 0u32, terms.len() as u32, Bytes::from_iter(packed));
+    let details = super::layout::Details {
+        analyzer_version: 3,
+        word_count: 1,
+        labels: vec![label],
+        members: Some(Vec::new()),
+        ..Default::default()
+    };
+    let body = (BodyKind::Text, ContentLocation::Inline(Bytes::new()));
+    Record(codec::encode(&(header, Bytes::from(codec::encode(&details)), body)).into())
+}
+
+#[test]
+fn variants_that_format_2_indexed_as_labels_remain_only_for_walls() {
+    let label = "adverse client:acme";
+    let record = encode_format_2(label, &["public", label, "client:acme", "M:text"]);
+    assert_matches(&record, "public;\"adverse client:acme\"", "client:acme");
+    assert!(is_denied(&record, "client:acme") && record.upgrade().is_outdated());
+    assert!(record.matches(&Query::select_outdated_documents()));
+    assert!(record.may_match(&parse_query("lease").unwrap()));
+    for (required, expected) in [(label, true), ("client:acme", false), ("public", false)] {
+        let restriction = Restriction::new(&[required.into()], &[]).unwrap();
+        assert_eq!(restriction.allows_record(&record), expected, "{required}");
+    }
+    let labeled = encode_format_2("public", &["public", "M:text"]);
+    assert!(Restriction::new(&["public".into()], &[]).unwrap().allows_record(&labeled));
+}

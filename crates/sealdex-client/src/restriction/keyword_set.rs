@@ -4,8 +4,8 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use sealdex_scheme::keys::LookupKeys;
+use sealdex_text::list_covering_terms;
 use sealdex_text::query::{Query, parse_denied_keyword};
-use sealdex_text::{build_accented_term, remove_label_accents};
 
 use crate::document::validate_keywords;
 use crate::formula::Wall;
@@ -23,7 +23,7 @@ struct ParsedKeywords {
 }
 
 impl KeywordSet {
-    /// Normalizes and validates required or granted `keywords`.
+    /// Normalizes and validates required or granted `keywords`, which match only labels.
     pub fn from_allowed(keywords: &[String]) -> Result<Self> {
         Ok(Self::parse_allowed(validate_keywords("require", keywords)?))
     }
@@ -31,16 +31,16 @@ impl KeywordSet {
     /// Normalizes and validates denied `keywords`. Each covers everything that it may have been
     /// meant as, such as both labels of `matter:a|matter:b`, and is refused if that is unknown.
     pub fn from_denied(keywords: &[String]) -> Result<Self> {
-        let keywords = validate_keywords("deny", keywords)?;
+        let normalized = validate_keywords("deny", keywords)?;
         match keywords.iter().find_map(|keyword| parse_denied_keyword(keyword).err()) {
             Some(error) => Err(Error::from_input("deny", error.to_string())),
-            None => Ok(Self::parse_denied(keywords)),
+            None => Ok(Self::parse_denied(normalized)),
         }
     }
 
     /// Like [`Self::from_allowed`], for `keywords` that were validated when they were stored.
     pub fn parse_allowed(keywords: Vec<String>) -> Self {
-        let queries = keywords.iter().map(|keyword| Query::from_keyword(keyword)).collect();
+        let queries = keywords.iter().map(|keyword| Query::from_label(keyword)).collect();
         Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
     }
 
@@ -50,11 +50,11 @@ impl KeywordSet {
         let queries = keywords.iter().flat_map(|keyword| {
             parse_denied_keyword(keyword).unwrap_or_else(|_| vec![Query::from_keyword(keyword)])
         });
-        let queries = queries.flat_map(include_other_accents).collect();
+        let queries = queries.flat_map(list_covering_queries).collect();
         Self(Arc::new(ParsedKeywords { keywords, queries, walls: OnceLock::new() }))
     }
 
-    /// Returns a query for each meaning of a keyword. The leaves of denied ones are all terms.
+    /// Returns a query for each meaning of a keyword.
     pub fn get_queries(&self) -> &[Query] {
         &self.0.queries
     }
@@ -68,13 +68,10 @@ impl KeywordSet {
     }
 }
 
-/// Returns `query` and, if it is a label, the terms of its spellings with other accents.
-fn include_other_accents(query: Query) -> impl Iterator<Item = Query> {
-    let terms = match &query {
-        Query::Term(label) => [remove_label_accents(label), build_accented_term(label)],
-        _ => [None, None],
-    };
-    [query].into_iter().chain(terms.into_iter().flatten().map(Query::from_term))
+/// Returns `query` and, if it is one term, the terms of the labels that may stand for it.
+fn list_covering_queries(query: Query) -> Vec<Query> {
+    let Query::Term(term) = &query else { return vec![query] };
+    list_covering_terms(term).into_iter().map(Query::Term).collect()
 }
 
 impl PartialEq for KeywordSet {

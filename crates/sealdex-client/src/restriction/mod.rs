@@ -87,7 +87,7 @@ impl PartialEq for Rule {
 }
 
 impl Restriction {
-    /// Allows the documents that have every keyword of `require` and none of `deny`.
+    /// Allows the documents that have every label of `require` and none of `deny`.
     pub fn new(require: &[String], deny: &[String]) -> Result<Self> {
         Ok(Self::from_sets(KeywordSet::from_allowed(require)?, KeywordSet::from_denied(deny)?))
     }
@@ -208,7 +208,7 @@ impl Restriction {
             .chain(granted)
     }
 
-    /// Returns the queries that it does not match. Their leaves are all terms.
+    /// Returns the queries that it does not match.
     pub fn iter_denied(&self) -> impl Iterator<Item = &Query> + Clone {
         self.iter_denied_sets().flat_map(KeywordSet::get_queries)
     }

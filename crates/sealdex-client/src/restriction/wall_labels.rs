@@ -10,7 +10,7 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::{Formula, Terms};
 use sealdex_text::query::Query;
-use sealdex_text::{build_accented_term, list_deniable_labels};
+use sealdex_text::{list_covering_terms, list_deniable_labels};
 
 use super::keyword_set::KeywordSet;
 use crate::formula::{Condition, retain_possible};
@@ -29,8 +29,8 @@ struct LabelCounts {
 
 impl WallLabels {
     pub(crate) fn from_labels(labels: &[String]) -> Self {
-        let accented = labels.iter().filter_map(|label| build_accented_term(label));
-        let counts = labels.iter().cloned().chain(accented).map(|label| (label, 1)).collect();
+        let terms = labels.iter().flat_map(|label| list_covering_terms(label));
+        let counts = terms.map(|term| (term.into(), 1)).collect();
         Self(Arc::new(RwLock::new(LabelCounts { counts, terms: OnceLock::new() })))
     }
 
@@ -49,14 +49,12 @@ impl WallLabels {
         terms.take();
         for (set, increment) in [(new, 1), (old, -1)] {
             for query in set.into_iter().flat_map(KeywordSet::get_queries) {
-                query.visit_leaves(&mut |leaf| {
-                    let Query::Term(term) = leaf else { return };
-                    let count = counts.entry(term.to_string()).or_default();
-                    *count = count.saturating_add_signed(increment);
-                    if *count == 0 {
-                        counts.remove(&**term);
-                    }
-                });
+                let Query::Term(term) = query else { continue };
+                let count = counts.entry(term.to_string()).or_default();
+                *count = count.saturating_add_signed(increment);
+                if *count == 0 {
+                    counts.remove(&**term);
+                }
             }
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sealdex_protocol::limits::REINDEXING_TIMEOUT;
 use sealdex_text::query::Query;
-use sealdex_text::term::{IS_OUTDATED, IS_OUTDATED_FILE};
+use sealdex_text::term::IS_OUTDATED;
 use tokio::time::{Instant, sleep};
 
 use super::request::{PreparedSearch, SearchRequest};
@@ -20,7 +20,7 @@ pub(super) async fn search_current_documents(
     epoch: Option<u64>,
     first_attempt: impl Future<Output = Result<SearchResults>>,
 ) -> Result<SearchResults> {
-    let is_independent = || !search.query.has_leaf(|leaf| is_unknown_for_files(search, leaf));
+    let is_independent = || !search.query.has_leaf(|leaf| is_unknown(search, leaf));
     if epoch.is_some() || is_independent() {
         let results = first_attempt.await;
         if client.0.snapshots.get_current_epoch() == epoch || is_independent() {
@@ -31,11 +31,9 @@ pub(super) async fn search_current_documents(
     Box::pin(client.0.searcher.run_search(search)).await
 }
 
-/// A new extraction can find words that the old one did not, but never a label with a colon.
-fn is_unknown_for_files(search: &PreparedSearch, leaf: &Query) -> bool {
-    leaf.needs_current_analyzer()
-        || !search.allows_outdated
-            && matches!(leaf, Query::Term(term) if !term.contains([':', ' ']))
+/// Whether `search` must not take the value of `leaf` from an earlier analysis.
+fn is_unknown(search: &PreparedSearch, leaf: &Query) -> bool {
+    leaf.depends_on_analysis() && (!search.allows_outdated || leaf.needs_current_analyzer())
 }
 
 async fn wait_for_reindexing(client: &Client, search: &PreparedSearch) -> Result<()> {
@@ -60,15 +58,13 @@ async fn has_outdated_candidate(client: &Client, search: &PreparedSearch) -> Res
     if outdated_version.await?.is_none() {
         return Ok(false);
     }
-    let files = search.query.remove_leaves(|leaf| is_unknown_for_files(search, leaf));
-    let mut candidates = vec![Query::all([Query::from_term(IS_OUTDATED_FILE), files])];
-    if search.query.has_leaf(Query::needs_current_analyzer) {
-        let texts = search.query.remove_leaves(Query::needs_current_analyzer);
-        candidates.push(Query::all([Query::from_term(IS_OUTDATED), texts]));
-    }
-    candidates.extend((!search.allows_outdated).then(|| search.query.select_affected_documents()));
+    let outdated = match search.allows_outdated {
+        true => Query::from_term(IS_OUTDATED),
+        false => Query::select_outdated_documents(),
+    };
+    let possible = search.query.remove_leaves(|leaf| is_unknown(search, leaf));
     let request = SearchRequest {
-        query: Some(Query::any(candidates)),
+        query: Some(Query::all([outdated, possible])),
         restriction: search.restriction.clone(),
         limit: Some(1),
         skip_count: true,

@@ -48,6 +48,8 @@ pub(crate) enum RunFormat {
     /// The data starts with the document hashes.
     Segment5,
     Segment6(Segment6Sections),
+    /// Its index has the terms of record format 2, in which a variant of a label is a label.
+    Segment7Record2(RunSections),
     Segment7(RunSections),
 }
 
@@ -87,13 +89,20 @@ impl Segment6Sections {
 impl RunDescriptor {
     /// Returns the epoch of the keys of the run's segment.
     pub fn get_key_epoch(&self) -> u32 {
-        if let RunFormat::Segment7(sections) = self.format { sections.key_epoch } else { 0 }
+        match self.format {
+            RunFormat::Segment7Record2(sections) | RunFormat::Segment7(sections) => {
+                sections.key_epoch
+            }
+            RunFormat::Segment5 | RunFormat::Segment6(_) => 0,
+        }
     }
 
     /// Returns the sum of [`Record::count_weighted_pairs`], or the pair count if that is unknown.
     pub fn count_weighted_pairs(&self) -> u64 {
         match self.format {
-            RunFormat::Segment7(sections) => sections.weighted_pair_count,
+            RunFormat::Segment7Record2(sections) | RunFormat::Segment7(sections) => {
+                sections.weighted_pair_count
+            }
             RunFormat::Segment5 | RunFormat::Segment6(_) => self.pair_count,
         }
     }
@@ -104,7 +113,9 @@ impl RunFormat {
         match self {
             Self::Segment5 => None,
             Self::Segment6(sections) => Some(sections.table_bytes),
-            Self::Segment7(sections) => Some(sections.table_bytes),
+            Self::Segment7Record2(sections) | Self::Segment7(sections) => {
+                Some(sections.table_bytes)
+            }
         }
     }
 
@@ -314,7 +325,9 @@ impl RunView {
                 u64::from(self.descriptor.document_count) * size_of::<DocumentHash>() as u64
             }
             RunFormat::Segment6(sections) => sections.count_bytes(),
-            RunFormat::Segment7(sections) => sections.table_bytes,
+            RunFormat::Segment7Record2(sections) | RunFormat::Segment7(sections) => {
+                sections.table_bytes
+            }
         }
     }
 

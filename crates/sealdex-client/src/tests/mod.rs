@@ -9,6 +9,7 @@ mod error_causes;
 mod false_files;
 mod imports;
 mod key_rotation;
+mod label_meanings;
 mod lost_replies;
 mod lying_log;
 mod lying_replicas;

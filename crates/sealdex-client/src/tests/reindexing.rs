@@ -104,26 +104,29 @@ async fn only_queries_that_depend_on_an_outdated_document_are_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_new_analyzer_delays_only_the_queries_that_it_changes() {
+async fn a_new_analyzer_delays_the_queries_that_labels_do_not_decide() {
     let (_servers, client) = start_cluster(1).await;
     let mut document = create_outdated_file("letter", "Pay $500 under 42 U. S. C. ");
     let Body::File { extracted, .. } = &mut document.body else { unreachable!() };
     let text = "p a y pay 500 under 42 u s c ".into();
     *extracted = Some(ExtractedText { text, ..ExtractedText::default() });
     import_documents(&client, vec![document]).await;
-    for query in ["pay", "\"500 under\"", "und* -$7", "500 w/3 42", "client:a"] {
-        assert_eq!(query_ids(&client, query).await, ["letter"], "{query}");
+    assert_eq!(query_ids(&client, "client:a").await, ["letter"]);
+    assert!(query_ids(&client, "client:b usc").await.is_empty());
+    for query in ["pay", "\"500 under\"", "und* -$7", "500 w/3 42"] {
+        let search = SearchRequest { allow_outdated: true, ..create_query(query) };
+        assert_eq!(Vec::from_iter(collect_matches(&client, search).await), ["letter"], "{query}");
     }
-    for query in ["llc", "$7", "$500 lease", "client:b usc", "date:2002", "from:ann"] {
-        assert!(query_ids(&client, query).await.is_empty(), "{query}");
-    }
-    let affected = ["$500", "\"42 usc\"", "pay -$500"];
+    let restriction = Restriction::new(&[], &["usc".into()]).unwrap();
+    let walled = SearchRequest { restriction, ..create_query("client:a") };
+    assert!(collect_matches(&client, walled).await.is_empty());
+    let affected = ["$500", "\"42 usc\"", "pay -$500", "$5*", "llc", "date:2002", "from:ann"];
     let searches = affected.map(|query| client.search(create_query(query)));
     for result in futures::future::join_all(searches).await {
         assert!(result.err().unwrap().to_string().contains("being indexed again"));
     }
     assert_eq!(client.reindex_documents(read_reindexings(&client).await).await.unwrap(), 1);
-    for (query, expected_count) in affected.into_iter().zip([1, 1, 0]) {
+    for (query, expected_count) in affected.into_iter().zip([1, 1, 0, 1, 0, 0, 0]) {
         assert_eq!(query_ids(&client, query).await.len(), expected_count, "{query}");
     }
 }

@@ -17,15 +17,16 @@ pub(super) fn normalize_rule(require: &mut [String], deny: &mut [String]) -> Res
         return Err(ApiError::new(ErrorCode::TooLarge, message));
     }
     normalize_single_keywords("require", require)?;
+    let typed = deny.to_vec();
     normalize_keywords("deny", deny)?;
     if let Some(keyword) = require.iter().find(|keyword| deny.contains(keyword)) {
         return Err(ApiError::invalid_input(format!("{keyword:?} is in both require and deny")));
     }
-    KeywordSet::from_denied(deny)?;
+    KeywordSet::from_denied(&typed)?;
     Ok(())
 }
 
-/// Replaces each of `keywords` with the one keyword that it evidently means.
+/// Replaces each of `keywords` with the label that it spells.
 pub(super) fn normalize_single_keywords(
     field: &str,
     keywords: &mut [String],

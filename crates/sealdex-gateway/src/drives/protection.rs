@@ -9,9 +9,9 @@ use std::collections::{HashMap, HashSet};
 use sealdex_api::{
     DirectoryLabels, get_source_directory, hash_label, is_label_replaced, iter_source_directories,
 };
-use sealdex_client::{Client, Restriction, SearchRequest, build_source_query};
-use sealdex_text::query::{Query, parse_denied_keyword};
-use sealdex_text::{list_deniable_labels, list_implied_labels, remove_label_accents};
+use sealdex_client::{Client, KeywordSet, Restriction, SearchRequest, build_source_query};
+use sealdex_text::list_deniable_labels;
+use sealdex_text::query::Query;
 
 use super::rules::RuleSet;
 use crate::access::DirectoryEntry;
@@ -26,17 +26,16 @@ impl ProtectedLabels {
         labels.add_terms(holds);
         for entry in entries {
             let DirectoryEntry::Wall(wall) = entry else { continue };
-            let queries = wall.deny.iter().flat_map(|keyword| parse_denied_keyword(keyword));
-            queries.flatten().for_each(|query| labels.add_terms(&query));
+            let set = KeywordSet::parse_denied(wall.deny.clone());
+            let terms = set.get_queries().iter().filter(|query| matches!(query, Query::Term(_)));
+            terms.for_each(|term| labels.add_terms(term));
         }
         labels
     }
 
     fn add_terms(&mut self, query: &Query) {
         match query {
-            Query::Term(term) => {
-                self.0.extend(remove_label_accents(term).into_iter().chain([term.to_string()]))
-            }
+            Query::Term(term) => _ = self.0.insert(term.to_string()),
             Query::All(parts) | Query::Any(parts) => {
                 parts.iter().for_each(|part| self.add_terms(part));
             }
@@ -69,8 +68,11 @@ impl ProtectedLabels {
     }
 }
 
-fn iter_terms(label: &str) -> impl Iterator<Item = String> + use<> {
-    list_implied_labels(label).into_iter().chain([label.to_owned()])
+/// Whether a document with only `labels` matches `query`.
+fn matches_labels(query: &Query, labels: &[String]) -> bool {
+    let has_label = |term: &str| labels.iter().any(|label| label == term);
+    query.evaluate(&mut |leaf| Some(matches!(leaf, Query::Term(term) if has_label(term))))
+        == Some(true)
 }
 
 /// A directory that has stored files, at any depth.
@@ -113,12 +115,9 @@ impl LabelFinder<'_> {
     }
 
     fn allows_labels(&self, labels: &[String]) -> bool {
-        let terms: HashSet<_> = labels.iter().flat_map(|label| iter_terms(label)).collect();
-        let has_term =
-            |leaf: &Query| Some(matches!(leaf, Query::Term(term) if terms.contains(term.as_str())));
-        let matches = |query: &Query| query.evaluate(&mut &has_term) == Some(true);
-        self.restriction.iter_required().all(|query| matches(&query))
-            && !self.restriction.iter_denied().any(matches)
+        let deniable = Vec::from_iter(labels.iter().flat_map(|label| list_deniable_labels(label)));
+        self.restriction.iter_required().all(|query| matches_labels(&query, labels))
+            && !self.restriction.iter_denied().any(|query| matches_labels(query, &deniable))
     }
 
     async fn find_required_labels(

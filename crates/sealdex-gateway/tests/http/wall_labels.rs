@@ -21,8 +21,8 @@ async fn no_route_lets_a_writer_remove_the_label_of_a_wall() {
     let document = json!({ "id": "a.txt", "keywords": ["lease"] });
     let put = json!({ "op": "put", "id": "a.txt", "keywords": ["lease"] });
     let batch = json!({ "operations": [{ "op": "delete", "id": "a.txt" }, put] });
-    let removal = json!({ "remove_keywords": ["client:acme"] });
-    let removal_by_query = json!({ "query": "lease", "remove_keywords": ["client:acme"] });
+    let removal = json!({ "remove_keywords": ["client: acme"] });
+    let removal_by_query = json!({ "query": "lease", "remove_keywords": ["client: acme"] });
     for _ in 0..2 {
         for request in [
             writer.request("PUT /v1/documents/a.txt").json(&document),
@@ -42,6 +42,7 @@ async fn no_route_lets_a_writer_remove_the_label_of_a_wall() {
     writer.put_document("a.txt", json!({ "keywords": ["lease", "client:acme"] })).await;
     assert!(walled.search_ids("lease").await.is_empty());
     let deputy = admin.create_key(json!({ "name": "deputy", "scope": "admin" })).await;
+    let removal = json!({ "remove_keywords": ["client:acme"] });
     deputy.request("PATCH /v1/documents/a.txt").json(&removal).expect_json().await;
     assert_eq!(walled.search_ids("lease").await, ["a.txt"]);
     writer.put_document("a.txt", json!({ "keywords": ["client:acme"] })).await;

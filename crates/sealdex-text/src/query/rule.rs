@@ -3,18 +3,25 @@
 //! A rule that is misread must hide too much, never too little. So a denied keyword covers every
 //! reading, and a required one has only one.
 
+use indexmap::IndexSet;
+
+use super::arguments::join_arguments;
+use super::parser::parse_query;
 use super::range::expand_range;
 use super::tree::Query;
 use crate::label::{
-    QUOTES, iter_apostrophe_spellings, list_implied_labels, remove_enclosures, split_label,
+    QUOTES, iter_apostrophe_spellings, list_implied_labels, list_label_readings, remove_enclosures,
+    split_items, split_label,
 };
+use crate::normalize::normalize_keyword;
 
 /// Why a keyword of an access rule has no safe reading.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RuleError {
-    /// The `keyword` has a wildcard, an exclusion or an invalid range.
+    /// The `keyword` has a wildcard, an exclusion, a conjunction or an invalid range.
     #[error(
-        "{keyword:?} has an operator that access rules do not support; list each keyword whole"
+        "{keyword:?} has an operator that access rules do not support; list each keyword whole, \
+         or put it in quotes"
     )]
     UnsupportedOperator { keyword: String },
     /// The required `keyword` lists several.
@@ -23,93 +30,121 @@ pub enum RuleError {
          each one separately, or put a value with this punctuation in quotes"
     )]
     SeveralKeywords { keyword: String },
+    /// The required `keyword` may be a mistyped `label`.
+    #[error(
+        "{keyword:?} is not the label {label:?}; write that one, or put the whole keyword in quotes"
+    )]
+    AmbiguousKeyword { keyword: String, label: String },
 }
 
-/// Returns the documents that the normalized `keyword` hides, as queries of terms: those with the
-/// keyword itself, and those with any item of it if it reads as a list or a range.
+/// Returns the queries for the documents that `keyword` hides: those with the keyword itself, those
+/// with any item of it if it reads as a list or a range, and those that a search for either finds.
 pub fn parse_denied_keyword(keyword: &str) -> Result<Vec<Query>, RuleError> {
+    // A stored keyword is normalized, so it cannot tell these operators from words.
+    if has_narrowing_operator(keyword) {
+        return Err(RuleError::UnsupportedOperator { keyword: keyword.to_owned() });
+    }
+    let keyword = &normalize_keyword(keyword);
     let readings = list_readings(keyword)?;
-    let queries = readings
-        .iter()
-        .flat_map(|reading| iter_apostrophe_spellings(reading))
-        .map(|spelling| Query::from_keyword(&spelling));
-    Ok(queries.map(|query| query.remove_leaves(|leaf| matches!(leaf, Query::Check(_)))).collect())
+    let values = list_range_values(keyword, &readings)?;
+    let spellings = readings.iter().chain(&values).flat_map(|next| iter_apostrophe_spellings(next));
+    let mut queries = IndexSet::new();
+    for spelling in spellings {
+        let query = Query::from_keyword(&spelling);
+        add_alternatives(&mut queries, query.remove_leaves(|leaf| matches!(leaf, Query::Check(_))));
+    }
+    // The other readings have lost the quotes that keep their punctuation from being an operator.
+    let argument_count = if keyword.contains(QUOTES) { 1 } else { readings.len() };
+    for query in readings.iter().take(argument_count).filter_map(|next| parse_argument(next)) {
+        add_alternatives(&mut queries, query);
+    }
+    Ok(queries.into_iter().collect())
 }
 
-/// Returns the one label or word that the normalized `keyword` evidently requires.
+/// Returns the label that the normalized `keyword` requires: all of it, or all that is in quotes.
 pub fn parse_required_keyword(keyword: &str) -> Result<String, RuleError> {
-    let mut readings = list_readings(keyword)?;
-    if readings.len() > 2 {
+    let readings = list_readings(keyword)?;
+    if let Some(label) = remove_quotes(keyword) {
+        return Ok(label);
+    }
+    let list = &remove_enclosures(keyword);
+    let mut implied = list_implied_labels(keyword);
+    if split_items(list).len() > 1
+        || implied.len() > 1 && split_label(list).is_some()
+        || !list_range_values(keyword, &readings)?.is_empty()
+    {
         return Err(RuleError::SeveralKeywords { keyword: keyword.to_owned() });
     }
-    Ok(readings.pop().unwrap_or_default())
+    match implied.pop().filter(|_| split_label(list).is_some() && !keyword.contains(QUOTES)) {
+        Some(label) => Err(RuleError::AmbiguousKeyword { keyword: keyword.to_owned(), label }),
+        None => Ok(keyword.to_owned()),
+    }
+}
+
+/// Returns the label that `"label"` or `name:"value"` spells.
+fn remove_quotes(keyword: &str) -> Option<String> {
+    let (name, rest) = keyword.split_once(QUOTES)?;
+    let value = rest.strip_suffix(QUOTES).filter(|value| !value.contains(QUOTES))?;
+    ((name.is_empty() || name.ends_with(':')) && !value.trim().is_empty())
+        .then(|| format!("{name}{value}").trim().to_owned())
+}
+
+/// Whether `keyword` has an unquoted `NOT`, or an `AND` that no label follows.
+fn has_narrowing_operator(keyword: &str) -> bool {
+    keyword.split(QUOTES).step_by(2).any(|part| {
+        let mut operators = part.match_indices(" AND ");
+        part.contains(" NOT ")
+            || operators.any(|(index, and)| split_label(&part[index + and.len()..]).is_none())
+    })
+}
+
+/// Returns the query of a search for `argument`, without its exclusions.
+fn parse_argument(argument: &str) -> Option<Query> {
+    let query = parse_query(&join_arguments(&[argument.to_owned()])).ok()?;
+    let query = query.replace_leaves(&|leaf, is_positive| match is_positive {
+        true => leaf.clone(),
+        false => Query::from_constant(false),
+    });
+    query.is_bounded().then_some(query)
+}
+
+/// Adds each alternative of `query` that can match a document which no term of `queries` matches.
+fn add_alternatives(queries: &mut IndexSet<Query>, query: Query) {
+    if let Query::Any(parts) = query {
+        parts.into_iter().for_each(|part| add_alternatives(queries, part));
+    } else if query.evaluate(&mut |leaf| queries.contains(leaf).then_some(false)) != Some(false) {
+        queries.insert(query);
+    }
 }
 
 /// Returns `keyword`, followed by the distinct other keywords that it may stand for.
-fn list_readings(keyword: &str) -> Result<Vec<String>, RuleError> {
-    let build_error = || RuleError::UnsupportedOperator { keyword: keyword.to_owned() };
+fn list_readings(keyword: &str) -> Result<IndexSet<String>, RuleError> {
     let has_wildcard = keyword.split(QUOTES).step_by(2).any(|part| part.contains(['*', '?']));
     let negated = keyword.strip_prefix(['-', '!']).or(keyword.strip_prefix("not "));
     if has_wildcard || negated.and_then(split_label).is_some() {
-        return Err(build_error());
+        return Err(RuleError::UnsupportedOperator { keyword: keyword.to_owned() });
     }
-    let mut readings = indexmap::IndexSet::from([keyword.to_owned()]);
-    let list = &remove_enclosures(keyword);
-    readings.extend(list_implied_labels(list));
-    let mut name = None;
-    for item in split_items(list) {
-        let item = item.replace(QUOTES, "");
-        match (split_label(&item), &name) {
-            (Some((item_name, value)), _) => {
-                readings.insert(format!("{item_name}:{}", value.trim_start()));
-                name = Some(item_name.to_owned());
-            }
-            // `matter:a|b` continues the label before it.
-            (None, Some(name)) => _ = readings.insert(format!("{name}:{item}")),
-            (None, None) => _ = readings.insert(item),
+    let mut readings = list_label_readings(keyword);
+    if !keyword.contains(QUOTES) {
+        // In a query, the `b` of `matter:a|b` is a word.
+        let list = remove_enclosures(keyword);
+        let alternatives = list.split('|').skip(1).map(str::trim);
+        readings.extend(alternatives.filter(|word| !word.is_empty()).map(str::to_owned));
+    }
+    Ok(readings)
+}
+
+/// Returns the labels of each range among the `readings` of `keyword`.
+fn list_range_values(keyword: &str, readings: &IndexSet<String>) -> Result<Vec<String>, RuleError> {
+    if keyword.contains(QUOTES) {
+        return Ok(Vec::new());
+    }
+    let mut values = Vec::new();
+    for reading in readings.iter().filter(|reading| !reading.contains([' ', ',', ';', '|'])) {
+        match expand_range(reading) {
+            Ok(range) => values.extend(range.into_iter().flatten()),
+            Err(_) => return Err(RuleError::UnsupportedOperator { keyword: keyword.to_owned() }),
         }
     }
-    if !keyword.contains(QUOTES) {
-        let is_item = |reading: &&String| !reading.contains([' ', ',', ';', '|']);
-        let ranges = readings.iter().filter(is_item).map(|reading| expand_range(reading));
-        let ranges: Vec<_> = ranges.collect::<Result<_, _>>().map_err(|_| build_error())?;
-        readings.extend(ranges.into_iter().flatten().flatten());
-        // In a query, the `b` of `matter:a|b` is a word.
-        let alternatives = list.split('|').skip(1).map(str::trim);
-        readings.extend(alternatives.map(str::to_owned));
-    }
-    Ok(readings.into_iter().filter(|reading| !reading.is_empty()).collect())
-}
-
-/// Splits at `|`, `;`, `,` and `or` outside quotes, but not inside `acme, inc.` or `1,000`.
-fn split_items(list: &str) -> Vec<&str> {
-    let mut items = Vec::new();
-    let mut is_quoted = false;
-    let mut start = 0;
-    for (index, character) in list.char_indices() {
-        is_quoted ^= QUOTES.contains(&character);
-        let rest = &list[index + character.len_utf8()..];
-        let is_in_number = || list.chars().all(|next| next.is_ascii_digit() || ",.".contains(next));
-        let separator_length = match character {
-            _ if is_quoted || index < start => continue,
-            '|' | ';' => 1,
-            ',' if !is_company_suffix(rest) && !is_in_number() => 1,
-            ' ' if rest.starts_with("or ") => 4,
-            _ => continue,
-        };
-        items.push(list[start..index].trim());
-        start = index + separator_length;
-    }
-    items.push(list[start..].trim());
-    items.retain(|item| !item.is_empty());
-    items
-}
-
-/// Whether `text` starts with a word that follows a comma inside a name.
-fn is_company_suffix(text: &str) -> bool {
-    const SUFFIXES: [&str; 14] = [
-        "inc", "llc", "llp", "lp", "ltd", "plc", "co", "corp", "na", "sa", "pc", "jr", "sr", "esq",
-    ];
-    let word = text.trim_start().split([' ', ',', ';', '|']).next().unwrap_or_default();
-    SUFFIXES.contains(&word.replace('.', "").as_str())
+    Ok(values)
 }

@@ -8,12 +8,36 @@ use crate::compound::is_word_or_compound;
 use crate::fold::{fold_words, is_unspaced};
 use crate::label::split_label;
 use crate::normalize::normalize_keyword;
-use crate::term::{Field, HAS_TEXT, Term, build_label_only_term, is_internal};
+use crate::term::{
+    Field, HAS_TEXT, Term, build_label_only_term, build_labeled_term, can_be_word, is_internal,
+};
 
 /// A longer phrase selects its candidates by this many of its words, the longest ones.
 const MAX_SELECTING_WORDS: usize = 24;
 
 impl Query {
+    /// Returns the query for exactly the normalized `label`. No text satisfies it.
+    pub fn from_label(label: &str) -> Self {
+        let is_label = can_be_word(label).then(|| {
+            Self::any([!Self::from_term(HAS_TEXT), Self::Term(build_labeled_term(label))])
+        });
+        Self::all([Self::from_term(label)].into_iter().chain(is_label))
+    }
+
+    /// Returns those parts of a conjunction that the check of a pattern among `parts` implies.
+    pub fn list_pattern_terms(parts: &[Self]) -> foldhash::HashSet<Self> {
+        let mut implied = foldhash::HashSet::default();
+        for part in parts {
+            if let Self::Check(check) = part
+                && let Condition::Pattern(pattern) = &check.0
+                && let Self::All(terms) = pattern.build_candidate_query()
+            {
+                implied.extend(terms);
+            }
+        }
+        implied
+    }
+
     /// Returns the query for one label or word, in which nothing is an operator.
     pub fn from_keyword(keyword: &str) -> Self {
         let keyword = normalize_keyword(keyword);

@@ -1,0 +1,32 @@
+# Walls and holds missed spellings of a label
+
+Found by a model review and a model tester.
+
+## How it showed
+
+A hold on `client:cafe` let a document with `client:café` be deleted. A wall or hold on `client:acme` missed that label with two
+spaces inside its value, with a final U+061C or U+3164, and in `client:acme;beta` or `client:beta,acme`. A wall on `usc` did not
+hide "U. S. C." in a document of the second release before it was reindexed.
+
+## Cause
+
+Each spelling had its own special case, and only walls had the one for accents. The quick test for unusual labels looked for three
+lead bytes. Lists were split in a wall's keyword, but not in a document's label.
+
+## Fix
+
+One function lists the readings of a keyword, for rules and for stored labels, and one folds them. A wall or a hold matches the
+label, its folded form and that form's variant term. A hold widens only the terms that it does not exclude, and not the words
+beside the check of a phrase, which servers would then receive. The abbreviations that single letters of an older text may spell
+are variant terms until that text is reindexed.
+
+Not fixed: a document of 0.1.0 has no positions, so until it is reindexed a wall on an abbreviation, a phrase or a field does not
+hide it. That release did not hide it either.
+
+## Cost
+
+A wall on `client:smith` also hides `client:smith, john`. A label with a list or an accent has further terms.
+
+## Tests
+
+`typed_labels_select_exactly_and_protect_their_variants` and `a_new_analyzer_delays_the_queries_that_labels_do_not_decide`.
