@@ -8,7 +8,7 @@ use tokio_util::sync::DropGuard;
 
 use crate::arrival::{Arrival, ArrivalClock, SAMPLE_INTERVAL};
 use crate::attempt::Attempt;
-use crate::cluster::{Cluster, HeadFile, HeadTransport};
+use crate::cluster::{Cluster, HeadFile, HeadTransport, read_member_file};
 use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::memory::MemoryBudget;
@@ -58,9 +58,12 @@ impl Client {
     pub async fn connect_gateway(config: ClientConfig, options: GatewayOptions) -> Result<Self> {
         let table_directory = Some(options.head_file.with_file_name("."));
         let urls_path = options.head_file.with_extension("peers");
-        let head_file = HeadFile::open(options.head_file, config.cluster_id);
-        let (cluster, shutdown) = Cluster::start(&config, head_file)?;
+        let members_path = options.head_file.with_extension("members");
+        let members = read_member_file(&members_path).await;
+        let head_file = HeadFile::open(options.head_file, config.cluster_id)?;
+        let (cluster, shutdown) = Cluster::start_with_members(&config, head_file, members)?;
         cluster.start_head_exchange(options.head_transport, urls_path).await?;
+        cluster.spawn_task(cluster.clone().store_members(members_path));
         cluster.spawn_task(cluster.clone().run_registration(options.url));
         Self::follow_cluster(cluster, table_directory, config.indexer, shutdown)
     }
@@ -118,6 +121,12 @@ impl Client {
     /// Answers a message that the [`HeadTransport`] of another gateway has sent.
     pub fn answer_head_message(&self, message: &[u8]) -> Result<Vec<u8>> {
         self.0.cluster.answer_head_message(message)
+    }
+
+    /// Waits briefly until the head that [`Self::answer_head_message`] has received would outlive
+    /// this process. Call it before sending the answer.
+    pub async fn store_received_head(&self) {
+        self.0.cluster.store_received_head().await
     }
 
     /// Reads a setting from this client's replica of the log, which follows the servers within

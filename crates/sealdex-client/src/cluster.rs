@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::keyring::Keyring;
 pub use crate::log::HeadTransport;
 use crate::log::Log;
-pub(crate) use crate::log::{HeadFile, SessionGuard};
+pub(crate) use crate::log::{HeadFile, SessionGuard, read_member_file};
 use crate::memory::MemoryBudget;
 pub(crate) use crate::servers::{
     Assignment, Extent, Extents, Fanout, Layouts, ObjectWriter, Payload, SegmentIndexes,
@@ -47,6 +47,15 @@ pub(crate) struct Cluster {
 impl Cluster {
     /// Starts the background tasks, which run until the returned guard is dropped.
     pub fn start(config: &ClientConfig, head_file: HeadFile) -> Result<(Arc<Self>, DropGuard)> {
+        Self::start_with_members(config, head_file, Vec::new())
+    }
+
+    /// Like [`Self::start`], for a gateway that knew `stored_members` before its restart.
+    pub fn start_with_members(
+        config: &ClientConfig,
+        head_file: HeadFile,
+        stored_members: Vec<ServerAddress>,
+    ) -> Result<(Arc<Self>, DropGuard)> {
         if config.seeds.is_empty() {
             return Err(Error::from_input("seeds", "must name at least one server"));
         }
@@ -54,7 +63,7 @@ impl Cluster {
         let author = head_file.get_head().author;
         let keys = Arc::new(Keyring::new(&config.master_key, config.cluster_id, author));
         let cluster = Arc::new(Self {
-            log: Log::new(head_file),
+            log: Log::new(head_file, stored_members),
             keys,
             connections: Connections::new(&config.tls).map_err(describe_error)?,
             fingerprint: config.tls.compute_fingerprint().map_err(describe_error)?,
@@ -76,6 +85,7 @@ impl Cluster {
         cluster.spawn_task(cluster.clone().run_downloads());
         cluster.spawn_task(cluster.clone().run_garbage_collection());
         cluster.spawn_task(cluster.clone().run_object_audits());
+        cluster.spawn_task(cluster.clone().run_removal_checks());
         let guard = cluster.shutdown.clone().drop_guard();
         Ok((cluster, guard))
     }
@@ -140,7 +150,7 @@ impl Cluster {
     pub fn list_addresses(&self) -> Vec<ServerAddress> {
         let membership = self.get_membership();
         let seeds = self.seeds.iter().filter(|seed| !membership.is_removed(seed.number));
-        membership.members.iter().map(|member| &member.address).chain(seeds).cloned().collect()
+        self.list_members().into_iter().chain(seeds.cloned()).collect()
     }
 
     /// Returns the server count by which batches and messages scale. Smaller clusters count as 5.

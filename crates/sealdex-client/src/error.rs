@@ -89,6 +89,20 @@ pub enum Error {
 }
 
 impl Error {
+    /// Replaces an error which says that nothing was applied, for a request of which an earlier
+    /// command may have been.
+    pub(crate) fn qualify_after_change(self) -> Self {
+        match self {
+            Self::Unavailable { .. }
+            | Self::Overloaded { .. }
+            | Self::Superseded
+            | Self::WrongMasterKey => Self::OutcomeUnknown {
+                reason: format!("a part may have been applied, then: {self}"),
+            },
+            error => error,
+        }
+    }
+
     pub(crate) fn from_input(field: &str, reason: impl Into<String>) -> Self {
         Self::InvalidInput { field: field.to_owned(), reason: reason.into() }
     }

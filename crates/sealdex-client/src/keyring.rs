@@ -143,13 +143,9 @@ impl Keyring {
         Some(DataKeys { current, previous, installed_index })
     }
 
-    /// Adopts the keys of `state`, whose sync has passed [`Self::has_keys_for`].
-    pub fn follow_state(&self, state: &LogState) {
-        let is_known = self.lookup_keys.get().is_some();
-        if is_known && self.data_keys.read().current.get_epoch() == state.get_key_epoch() {
-            return;
-        }
-        let data_keys = match state.get_key_rotation() {
+    /// Returns the keys of the data in `state`, unless its key is not installed.
+    pub fn open_state(&self, state: &LogState) -> Option<DataKeys> {
+        match state.get_key_rotation() {
             Some(rotation) => self.open_rotation(&rotation),
             None => {
                 let installed_index =
@@ -157,8 +153,16 @@ impl Keyring {
                 let current = self.installed[installed_index].base_keys.clone();
                 Some(DataKeys { current, previous: None, installed_index })
             }
-        };
-        let Some(mut data_keys) = data_keys else { return };
+        }
+    }
+
+    /// Adopts the keys of `state`, whose sync has passed [`Self::has_keys_for`].
+    pub fn follow_state(&self, state: &LogState) {
+        let is_known = self.lookup_keys.get().is_some();
+        if is_known && self.data_keys.read().current.get_epoch() == state.get_key_epoch() {
+            return;
+        }
+        let Some(mut data_keys) = self.open_state(state) else { return };
         if is_known && data_keys.previous.is_none() {
             data_keys.previous = Some(self.data_keys.read().current.clone());
         }

@@ -59,7 +59,7 @@ impl Attempt {
         let step = self.begin_step(self.hash_request(&codec::encode(&set_zone)));
         match step.change_membership(MembershipCommand::AddServer(address)).await {
             Err(error) if !self.is_applied().await? => Err(error),
-            _ => self.change_membership(set_zone).await,
+            _ => self.change_membership(set_zone).await.map_err(Error::qualify_after_change),
         }
     }
 
@@ -87,17 +87,22 @@ impl Attempt {
         let member = membership.get_member_by_number(number);
         let is_repeated = member.is_some_and(|member| member.state == MemberState::Leaving);
         let remove = || self.change_membership(MembershipCommand::RemoveServer(number));
+        let mut may_have_applied = false;
         if !is_leader() || !(is_repeated || cluster.get_failed_checks(number).is_some()) {
             match remove().await {
                 Err(error @ (Error::Superseded | Error::IdempotencyKeyReused)) => {
                     return Err(error);
                 }
-                Err(_) if is_leader() && membership.members.len() > 1 => {}
+                Err(error) if is_leader() && membership.members.len() > 1 => {
+                    may_have_applied =
+                        matches!(error, Error::OutcomeUnknown { .. } | Error::Internal { .. });
+                }
                 result => return result,
             }
         }
         cluster.depose_leader(number).await;
-        remove().await
+        let result = remove().await;
+        if may_have_applied { result.map_err(Error::qualify_after_change) } else { result }
     }
 
     async fn change_membership(&self, command: MembershipCommand) -> Result<()> {

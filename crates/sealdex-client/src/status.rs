@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::future::join_all;
-use sealdex_protocol::ServerId;
+use sealdex_protocol::chain::ChainHead;
 use sealdex_protocol::command::Task;
 use sealdex_protocol::membership::{Member, MemberState};
 use sealdex_protocol::message::{Request, Response, ServerStatus};
 use sealdex_protocol::state::ClusterState;
 use sealdex_protocol::zone::Zone;
+use sealdex_protocol::{ObjectId, ServerId};
 use sealdex_storage::repair_plan;
 use sealdex_transport::Lane;
 use sealdex_transport::process;
@@ -48,12 +49,14 @@ pub struct ClusterStatus {
     pub object_count: usize,
     /// Their bytes before erasure coding.
     pub object_bytes: u64,
-    /// How many of the reachable servers can still be destroyed without loss of data or majority.
+    /// How many of the servers without a `fault` can still be destroyed without loss of data or majority.
     pub tolerated_server_losses: usize,
     /// Whether searches would continue without any one zone. `None` if no server has a zone.
     pub tolerates_zone_loss: Option<bool>,
     /// Whether a server is being added or removed.
     pub membership_change_pending: bool,
+    /// The numbers of the servers that vote, in either set of a change.
+    pub voters: BTreeSet<u16>,
     /// Merges that are due or running.
     pub pending_merges: usize,
     /// The kind of each task that is running in the cluster.
@@ -114,6 +117,8 @@ pub struct ServerSummary {
     pub last_failed_check: Option<String>,
     /// Whether the files of its log are complete. It rewrites damaged ones within seconds.
     pub log_intact: bool,
+    /// Why it counts as lost in `tolerated_server_losses`, although it is reachable.
+    pub fault: Option<&'static str>,
     /// Segments of which it has a replica.
     pub segment_count: usize,
     /// Bytes in its files.
@@ -133,6 +138,7 @@ impl Client {
             Ok(Err(error @ crate::Error::WrongMasterKey)) => return Err(error),
             result => matches!(result, Ok(Ok(()))),
         };
+        let head = cluster.log.replica.read().get_head();
         snapshots.adopt_latest_catalog(STATUS_TIMEOUT / 2).await;
         _ = timeout(STATUS_TIMEOUT, snapshots.lock_snapshot()).await;
         let catalog = snapshots.get_cached_catalog();
@@ -160,7 +166,8 @@ impl Client {
         let membership = cluster.get_membership();
         let members = membership.members.iter();
         let statuses = join_all(members.clone().map(|member| self.fetch_status(member)));
-        let (statuses, outdated_document_count) = tokio::join!(statuses, async {
+        let heads = join_all(members.clone().map(|member| self.has_applied(member, head)));
+        let (statuses, heads, outdated_document_count) = tokio::join!(statuses, heads, async {
             if !may_be_outdated {
                 return Some(0);
             }
@@ -172,8 +179,9 @@ impl Client {
             .filter(|gateway| gateway.active && gateway.reachable == Some(false))
             .count();
         let log_forked = cluster.log.peers.has_fork();
-        let describe = |(member, status)| self.describe_server(member, status, &catalog);
-        let servers = Vec::from_iter(members.zip(statuses).map(describe));
+        let describe =
+            |((member, status), has_head)| self.describe_server(member, status, has_head, &catalog);
+        let servers = Vec::from_iter(members.zip(statuses).zip(heads).map(describe));
         let pending_merges = self.0.indexer.plan_merges(&catalog, 0).len();
         let stalled_tasks = self.0.indexer.watchdog.list_stalled_tasks();
         let restarted_task_count = self.0.indexer.watchdog.count_restarts();
@@ -184,9 +192,19 @@ impl Client {
             .filter(|run| !cluster.has_usable_replica(&run.segment))
             .count();
         let voter_sets = cluster.get_voter_sets();
+        let voters = BTreeSet::from_iter(voter_sets.iter().flatten().map(|voter| voter.number));
+        let suspects = cluster.list_suspect_objects();
         let leader = cluster.get_leader_number().filter(|_| has_leader);
         Ok(tokio::task::spawn_blocking(move || {
             let (segments, objects) = repair_plan::count_pending_repairs(&state);
+            let objects = objects.max(suspects.len());
+            let losses = LossCounter {
+                state: &state,
+                voter_sets: &voter_sets,
+                servers: &servers,
+                suspects: &suspects,
+            };
+            let membership = &state.membership;
             ClusterStatus {
                 leader,
                 log_index: state.index,
@@ -199,14 +217,11 @@ impl Client {
                 index_bytes: catalog.runs.iter().map(|run| run.run.segment.length).sum(),
                 object_count: state.objects.count_objects(),
                 object_bytes: state.objects.iter_range(..).map(|(_, layout)| layout.length).sum(),
-                tolerated_server_losses: count_tolerated_losses(
-                    &state,
-                    &voter_sets,
-                    &list_intact_servers(&servers, None),
-                )
-                .unwrap_or(0),
-                tolerates_zone_loss: check_zone_losses(&state, &voter_sets, &servers),
-                membership_change_pending: state.membership.is_changing(),
+                tolerated_server_losses: losses.count_tolerated_losses(None).unwrap_or(0),
+                tolerates_zone_loss: losses.check_zone_losses(),
+                membership_change_pending: membership.is_changing()
+                    || voters.iter().any(|&number| membership.is_removed(number)),
+                voters,
                 pending_merges,
                 active_tasks: state.sessions.values().map(|open| name_task(&open.task)).collect(),
                 stalled_tasks,
@@ -238,22 +253,38 @@ impl Client {
         }
     }
 
+    /// Whether the chain of `member` includes `head`, or reaches it within a short wait.
+    async fn has_applied(&self, member: &Member, head: ChainHead) -> bool {
+        let reply = self.0.cluster.request_digest(&member.address, head.index).await;
+        reply.is_some_and(|reply| reply.digest == Some(head.digest))
+    }
+
     fn describe_server(
         &self,
         member: &Member,
         status: ServerStatus,
+        has_head: bool,
         catalog: &CatalogView,
     ) -> ServerSummary {
         let segments = catalog.runs.iter().map(|run| &run.run.segment);
         let checks = self.0.cluster.get_failed_checks(member.id.number);
+        let reachable = status.server == Some(member.id);
+        let conditions = [
+            (status.is_log_intact, "has damaged log files"),
+            (status.is_writable, "cannot write to its disk"),
+            (status.has_leader, "hears from no leader"),
+            (has_head, "lacks the latest commands"),
+        ];
+        let fault = conditions.into_iter().find(|(is_met, _)| reachable && !is_met);
         ServerSummary {
+            fault: fault.map(|(_, fault)| fault),
             number: member.id.number,
             incarnation: member.id.incarnation,
             address: member.address.address.clone(),
             zone: member.zone.clone(),
             key_fingerprint: member.key.map(|key| key.to_string()),
             state: member.state,
-            reachable: status.server == Some(member.id),
+            reachable,
             quarantined: self.0.cluster.is_quarantined(member.id.number),
             failed_checks: checks.as_ref().map_or(0, |checks| checks.count),
             last_failed_check: checks.map(|checks| checks.last_reason),
@@ -266,48 +297,61 @@ impl Client {
     }
 }
 
-/// Returns the numbers of the servers outside `lost_zone` that answer and have their log.
-fn list_intact_servers(servers: &[ServerSummary], lost_zone: Option<&Zone>) -> HashSet<u16> {
-    let is_intact = |server: &&ServerSummary| {
-        server.reachable
-            && server.log_intact
-            && (lost_zone.is_none() || server.zone.as_ref() != lost_zone)
-    };
-    servers.iter().filter(is_intact).map(|server| server.number).collect()
+/// Counts only the servers and the fragments against which nothing is known.
+struct LossCounter<'a> {
+    state: &'a ClusterState,
+    voter_sets: &'a [Vec<ServerId>],
+    servers: &'a [ServerSummary],
+    /// The objects of which a server that has failed a check may hold a wrong fragment.
+    suspects: &'a BTreeSet<ObjectId>,
 }
 
-/// Returns `None` if the servers `intact` already lack a majority or an object.
-fn count_tolerated_losses(
-    state: &ClusterState,
-    voter_sets: &[Vec<ServerId>],
-    intact: &HashSet<u16>,
-) -> Option<usize> {
-    let is_intact = |member: &Member| intact.contains(&member.id.number);
-    let spare_voters = voter_sets.iter().map(|voters| {
-        let members = voters.iter().filter_map(|&id| state.membership.get_member(id));
-        members.filter(|member| is_intact(member)).count().checked_sub(voters.len() / 2 + 1)
-    });
-    let spare_holders = state.objects.iter_range(..).map(|(_, layout)| {
-        state.membership.count_holders(layout, is_intact).checked_sub(layout.data_fragments.into())
-    });
-    spare_voters.chain(spare_holders).min()?
-}
-
-fn check_zone_losses(
-    state: &ClusterState,
-    voter_sets: &[Vec<ServerId>],
-    servers: &[ServerSummary],
-) -> Option<bool> {
-    let zones = BTreeSet::from_iter(servers.iter().filter_map(|server| server.zone.as_ref()));
-    let is_tolerated = |zone: &&Zone| {
-        let intact = list_intact_servers(servers, Some(zone));
-        let is_intact = |&id: &ServerId| {
-            intact.contains(&id.number) && state.membership.get_member(id).is_some()
+impl LossCounter<'_> {
+    /// Returns the numbers of the servers outside `lost_zone` that answer and have no fault.
+    fn list_intact_servers(&self, lost_zone: Option<&Zone>) -> HashSet<u16> {
+        let is_intact = |server: &&ServerSummary| {
+            server.reachable
+                && server.fault.is_none()
+                && (lost_zone.is_none() || server.zone.as_ref() != lost_zone)
         };
-        state.catalog.iter_segment_runs().all(|run| run.segment.replicas.iter().any(is_intact))
-            && count_tolerated_losses(state, voter_sets, &intact).is_some()
-    };
-    (!zones.is_empty()).then(|| zones.iter().all(is_tolerated))
+        self.servers.iter().filter(is_intact).map(|server| server.number).collect()
+    }
+
+    /// Returns `None` if the intact servers outside `lost_zone` already lack a majority or an object.
+    fn count_tolerated_losses(&self, lost_zone: Option<&Zone>) -> Option<usize> {
+        let membership = &self.state.membership;
+        let intact = self.list_intact_servers(lost_zone);
+        let mut trusted = intact.clone();
+        for server in self.servers.iter().filter(|server| server.failed_checks > 0) {
+            trusted.remove(&server.number);
+        }
+        let spare_voters = self.voter_sets.iter().map(|voters| {
+            let members = voters.iter().filter_map(|&id| membership.get_member(id));
+            let intact_count = members.filter(|member| intact.contains(&member.id.number)).count();
+            intact_count.checked_sub(voters.len() / 2 + 1)
+        });
+        let spare_holders = self.state.objects.iter_range(..).map(|(object, layout)| {
+            let holders = if self.suspects.contains(&object) { &trusted } else { &intact };
+            let count =
+                membership.count_holders(layout, |member| holders.contains(&member.id.number));
+            count.checked_sub(layout.data_fragments.into())
+        });
+        spare_voters.chain(spare_holders).min()?
+    }
+
+    fn check_zone_losses(&self) -> Option<bool> {
+        let Self { state, servers, .. } = self;
+        let zones = BTreeSet::from_iter(servers.iter().filter_map(|server| server.zone.as_ref()));
+        let is_tolerated = |zone: &&Zone| {
+            let intact = self.list_intact_servers(Some(zone));
+            let is_intact = |&id: &ServerId| {
+                intact.contains(&id.number) && state.membership.get_member(id).is_some()
+            };
+            state.catalog.iter_segment_runs().all(|run| run.segment.replicas.iter().any(is_intact))
+                && self.count_tolerated_losses(Some(zone)).is_some()
+        };
+        (!zones.is_empty()).then(|| zones.iter().all(is_tolerated))
+    }
 }
 
 fn name_task(task: &Task) -> &'static str {

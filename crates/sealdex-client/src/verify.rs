@@ -1,5 +1,6 @@
 //! Checks every stored object and segment.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -29,7 +30,7 @@ pub struct VerifyReport {
 }
 
 impl Client {
-    /// Makes every server check its files and start repairs, and authenticates every object.
+    /// Makes every server check its files and start repairs, and authenticates every fragment.
     pub async fn verify(&self) -> Result<VerifyReport> {
         let cluster = &self.0.cluster;
         let _scan = cluster.open_session(Task::Scan).await?;
@@ -74,21 +75,28 @@ impl Client {
             members.iter().map(|member| get_checks(member).map(|checks| checks.count)),
         );
         let objects = Vec::from_iter(state.objects.iter_range(..).map(|(object, _)| object));
-        let mut reads = futures::stream::iter(objects)
-            .map(|object| async move { (object, cluster.read_whole_object(object).await.err()) })
+        let mut checks = futures::stream::iter(objects)
+            .map(|object| async move { (object, cluster.verify_object(object).await) })
             .buffer_unordered(8);
-        while let Some((object, error)) = reads.next().await {
+        let mut wrong_counts = BTreeMap::<u16, u64>::new();
+        while let Some((object, result)) = checks.next().await {
             report.object_count += 1;
-            report.problems.extend(error.map(|error| format!("object {object}: {error}")));
+            match result {
+                Ok(numbers) => numbers
+                    .into_iter()
+                    .for_each(|number| *wrong_counts.entry(number).or_default() += 1),
+                Err(error) => report.problems.push(format!("object {object}: {error}")),
+            }
         }
         for (member, earlier_count) in members.iter().zip(earlier_counts) {
-            if let Some(checks) =
-                get_checks(member).filter(|checks| Some(checks.count) > earlier_count)
-            {
-                report
-                    .problems
-                    .push(format!("server {}: {}", member.id.number, checks.last_reason));
-            }
+            let number = member.id.number;
+            let checks = get_checks(member).filter(|checks| Some(checks.count) > earlier_count);
+            let problem = match (wrong_counts.get(&number), checks) {
+                (None | Some(1), Some(checks)) => checks.last_reason,
+                (Some(count), _) => format!("{count} of its fragments are wrong"),
+                (None, None) => continue,
+            };
+            report.problems.push(format!("server {number}: {problem}"));
         }
         Ok(report)
     }

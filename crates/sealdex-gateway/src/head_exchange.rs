@@ -46,7 +46,9 @@ pub(crate) async fn answer_head_message(
 ) -> Result<Vec<u8>, ApiError> {
     let message = tokio::time::timeout(BODY_TIMEOUT, to_bytes(body, MAX_HEAD_MESSAGE_BYTES)).await;
     let message = message.ok().and_then(Result::ok).unwrap_or_default();
-    state.client.answer_head_message(&message).map_err(|_| {
+    let reply = state.client.answer_head_message(&message).map_err(|_| {
         ApiError::new(ErrorCode::Forbidden, "the message is not from a gateway of this cluster")
-    })
+    })?;
+    state.client.store_received_head().await;
+    Ok(reply)
 }

@@ -13,6 +13,7 @@ pub mod membership;
 pub mod message;
 pub mod placement;
 pub mod proposal;
+pub mod removal;
 mod replica_groups;
 pub mod segment_trailer;
 pub mod state;

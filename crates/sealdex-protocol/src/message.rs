@@ -10,8 +10,10 @@ use crate::chain::{ChainHead, CheckpointedLog, Digest};
 use crate::command::Rejection;
 pub use crate::ids::Role;
 use crate::limits::MAX_SYNC_BYTES;
+use crate::membership::Membership;
 use crate::proposal::{Origin, Proposal};
-use crate::storage_message::{StorageRequest, StorageResponse};
+use crate::removal::{ObjectRanges, Removal};
+use crate::storage_message::{HeadDeposit, StorageRequest, StorageResponse};
 use crate::{EntryId, KeyFingerprint, SegmentId, ServerAddress, ServerId};
 
 /// A request to a server. It has no `Debug`, so that tokens cannot be logged.
@@ -35,8 +37,8 @@ pub enum Request {
     /// A message between the log modules of two servers.
     Consensus(Bytes),
     /// States the last committed entry that the gateway has seen. The server then supports no
-    /// leader whose log lacks it.
-    ReportHead(EntryId),
+    /// leader whose log lacks it. It also learns those `members` that its own log lacks.
+    ReportHead { entry: EntryId, members: Vec<ServerAddress> },
     /// Asks for the digest at `index`, for which the server waits up to
     /// [`DIGEST_WAIT`](crate::limits::DIGEST_WAIT).
     GetDigest { index: u64 },
@@ -47,6 +49,10 @@ pub enum Request {
     GetCommands { after_index: u64 },
     /// Like `Sync`, without its limit on the reply's size. A gateway sends one at a time.
     DownloadBacklog { after_index: u64 },
+    /// Asks for a [`StateDescription`], which a server gives before its log is verified too.
+    DescribeState,
+    /// Tells the leader that the objects in `checked` are safe without the servers that `removal` takes.
+    ReportCheckedObjects { removal: Removal, checked: ObjectRanges },
 }
 
 impl Request {
@@ -58,7 +64,9 @@ impl Request {
             | Self::GetCommands { .. }
             | Self::DownloadBacklog { .. }
             | Self::Purge { .. }
-            | Self::ReportHead(_)
+            | Self::ReportHead { .. }
+            | Self::DescribeState
+            | Self::ReportCheckedObjects { .. }
             | Self::GetDigest { .. }
             | Self::DeposeLeader(_)
             | Self::Storage(
@@ -116,6 +124,23 @@ pub enum Response {
     Digest(DigestReply),
     /// Answers [`Request::DeposeLeader`].
     LeaderDeposed,
+    /// Answers [`Request::DescribeState`].
+    StateDescribed(StateDescription),
+    /// Answers [`Request::ReportCheckedObjects`], with the ranges that any gateway has reported.
+    CheckedObjects(ObjectRanges),
+}
+
+/// What a server knows that can contradict the state of a leader.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StateDescription {
+    /// The end of its chain.
+    pub head: ChainHead,
+    /// The membership at `head`.
+    pub membership: Arc<Membership>,
+    /// The servers of the newest configuration that it knows, which may follow `head`.
+    pub addresses: Vec<ServerAddress>,
+    /// The heads that gateways have deposited with it.
+    pub deposits: Vec<HeadDeposit>,
 }
 
 /// The state of a server when it received a request.
@@ -178,6 +203,10 @@ pub struct ServerStatus {
     pub applied_index: u64,
     /// Whether the files of its log would restore it after a restart.
     pub is_log_intact: bool,
+    /// Whether it can write its log and new files.
+    pub is_writable: bool,
+    /// Whether it leads, or has just heard from a leader.
+    pub has_leader: bool,
     /// Bytes in the server's files.
     pub disk_bytes: u64,
     /// User and system time of the process.

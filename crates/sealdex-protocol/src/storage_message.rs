@@ -58,7 +58,7 @@ pub enum StorageResponse {
 /// gateway whose chain includes every deposit of a server orders deletions there.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeadDeposit {
-    /// See [`Authenticator::author`](crate::proposal::Authenticator::author).
+    /// Identifies the gateway's process, so that a restart with an old disk replaces no later head.
     pub author: u64,
     /// The encrypted head.
     pub ciphertext: Bytes,

@@ -1,12 +1,13 @@
 //! Runs the log and the storage, and dispatches requests to them.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use sealdex_protocol::message::{
-    Request, Response, Role, SegmentRequest, ServerError, ServerStatus,
+    Request, Response, Role, SegmentRequest, ServerError, ServerStatus, StateDescription,
 };
 use sealdex_protocol::storage_message::{StorageRequest, StorageResponse};
 use sealdex_transport::process::get_cpu_seconds;
@@ -18,11 +19,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::gateway_contacts::GatewayContacts;
 use crate::log::{CheckDepth, Log, LogHandle};
-use crate::storage::Storage;
+use crate::storage::{HeadDeposits, Storage};
 use crate::{Error, ServerConfig};
 
-/// A log whose disk is stalled for this long does not count as intact.
-const LOG_CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A disk that is stalled for this long counts as neither intact nor writable.
+const DISK_CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Runs a server until `shutdown` is cancelled. On return its port and its files are released.
 pub async fn run_server(config: ServerConfig, shutdown: CancellationToken) -> Result<(), Error> {
@@ -42,6 +43,7 @@ pub async fn run_wrapped_server<H: Handler>(
         TcpListener::bind(&address).await.map_err(|error| Error::Listen { address, error })?;
     let service = Arc::new(Service {
         log,
+        file_directory: config.data_directory.join("files"),
         storage: watch::Sender::default(),
         gateway_contacts: GatewayContacts::default(),
         search_reply_bytes: AtomicU64::new(0),
@@ -56,7 +58,7 @@ pub async fn run_wrapped_server<H: Handler>(
     };
     let incarnations = async {
         let _cancel_on_return = shutdown.drop_guard_ref();
-        let running = service.run_incarnations(&config, &connections);
+        let running = service.run_incarnations(&connections);
         let result = shutdown.run_until_cancelled(running).await;
         service.log.stop_replica().await;
         service.wait_for_storage().await;
@@ -70,6 +72,7 @@ pub async fn run_wrapped_server<H: Handler>(
 /// Answers the requests to one server.
 pub struct Service {
     log: Log,
+    file_directory: PathBuf,
     /// `None` until the log has verified the disk.
     storage: watch::Sender<Option<Arc<Storage>>>,
     search_reply_bytes: AtomicU64,
@@ -78,16 +81,12 @@ pub struct Service {
 
 impl Service {
     /// Runs the storage beside each incarnation of the server. Returns only on an error.
-    async fn run_incarnations(
-        &self,
-        config: &ServerConfig,
-        connections: &Connections,
-    ) -> Result<(), Error> {
+    async fn run_incarnations(&self, connections: &Connections) -> Result<(), Error> {
         loop {
             let log = self.log.start_replica().await?;
             let stop = CancellationToken::new();
             let _cancel_on_drop = stop.drop_guard_ref();
-            let path = config.data_directory.join("files");
+            let path = self.file_directory.clone();
             let storage = Storage::start(&path, log.clone(), connections.clone(), stop.clone())
                 .map_err(|error| Error::DataDirectory { path, error })?;
             self.storage.send_replace(Some(storage));
@@ -130,15 +129,34 @@ impl Service {
         Ok(response)
     }
 
+    async fn describe_state(&self) -> StateDescription {
+        let deposits = match self.get_storage() {
+            Ok(storage) => storage.list_head_deposits(),
+            Err(_) => {
+                let directory = self.file_directory.clone();
+                let read = move || HeadDeposits::open(&directory).list_deposits();
+                tokio::task::spawn_blocking(read).await.unwrap_or_default()
+            }
+        };
+        StateDescription { deposits, ..self.log.describe_state() }
+    }
+
     async fn get_status(&self) -> ServerStatus {
-        let is_log_intact = timeout(LOG_CHECK_TIMEOUT, self.log.is_intact()).await == Ok(true);
+        let check_space = async { self.get_storage()?.handle(StorageRequest::CheckSpace).await };
+        let (is_log_intact, space) = tokio::join!(
+            timeout(DISK_CHECK_TIMEOUT, self.log.is_intact()),
+            timeout(DISK_CHECK_TIMEOUT, check_space)
+        );
         let (log, storage) = self.log.get_handle().ok().zip(self.get_storage().ok()).unzip();
         ServerStatus {
             server: log.as_ref().map(LogHandle::server_id),
             applied_index: log.as_ref().map_or(0, |log| log.read_state(|state| state.index)),
+            is_writable: matches!(space, Ok(Ok(_)))
+                && log.as_ref().is_some_and(LogHandle::is_writable),
+            has_leader: log.as_ref().is_some_and(LogHandle::has_leader),
             disk_bytes: log.map_or(0, |log| log.get_disk_bytes())
                 + storage.map_or(0, |storage| storage.get_disk_bytes()),
-            is_log_intact,
+            is_log_intact: is_log_intact == Ok(true),
             gateway_contacts: self.gateway_contacts.list_contacts(),
             cpu_seconds: get_cpu_seconds(),
             search_reply_bytes: self.search_reply_bytes.load(Ordering::Relaxed),
@@ -166,6 +184,9 @@ impl Handler for Service {
         lane: Lane,
         request: Request,
     ) -> Result<Response, ServerError> {
+        if !matches!(request, Request::Consensus(_)) {
+            self.log.require_member(peer)?;
+        }
         Ok(match request {
             Request::Evaluate(requests) => self.evaluate_requests(lane, requests).await,
             Request::Sync { after_index } => {
@@ -180,7 +201,14 @@ impl Handler for Service {
             Request::Propose(proposal) => {
                 self.log.get_handle()?.commit_proposal(peer, proposal).await?
             }
-            Request::ReportHead(head) => self.log.record_gateway_head(head)?,
+            Request::ReportHead { entry, members } => {
+                self.log.record_gateway_head(entry, members)?
+            }
+            Request::DescribeState => Response::StateDescribed(self.describe_state().await),
+            Request::ReportCheckedObjects { removal, checked } => {
+                let log = self.log.get_handle()?;
+                Response::CheckedObjects(log.record_checked_objects(removal, checked)?)
+            }
             Request::GetStatus => Response::Status(Box::pin(self.get_status()).await),
             Request::GetDigest { index } => {
                 Response::Digest(self.log.get_handle()?.wait_for_digest(index).await)

@@ -171,13 +171,18 @@ impl InProcessCluster {
 
     /// Starts the stopped server at `index` and waits until it listens.
     pub async fn start_server(&mut self, index: usize) {
+        self.start_server_with_seeds(index, self.seeds()).await;
+    }
+
+    /// Like [`Self::start_server`], for a server whose settings name only `seeds`.
+    pub async fn start_server_with_seeds(&mut self, index: usize, seeds: Vec<ServerAddress>) {
         assert!(self.servers[index].thread.is_none(), "the server at index {index} is running");
         let ServerAddress { number, address } = self.servers[index].address.clone();
         let config = ServerConfig {
             cluster_id: self.cluster_id,
             number,
             listen_address: address.clone(),
-            seeds: self.seeds(),
+            seeds,
             tls: self.server_identity(index),
             data_directory: self.data_directory(index),
             log: self.log_options.clone(),
@@ -199,6 +204,24 @@ impl InProcessCluster {
         let address = self.register_server();
         self.start_server(self.servers.len() - 1).await;
         address
+    }
+
+    /// Waits until the server at `index` considers itself the leader.
+    pub async fn wait_for_leader(&self, index: usize) {
+        let connections = Connections::new(&self.gateway_identity()).expect("invalid certificate");
+        let (address, request) =
+            (&self.servers[index].address, Request::Sync { after_index: None });
+        let poll = async {
+            while connections
+                .call(address, Lane::Interactive, &request, START_TIMEOUT)
+                .await
+                .is_err()
+            {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        let result = tokio::time::timeout(START_TIMEOUT, poll).await;
+        result.expect("the server did not lead before START_TIMEOUT");
     }
 
     /// A write skips the servers that are not ready, and repair would then move its files.

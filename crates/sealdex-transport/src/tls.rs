@@ -20,7 +20,7 @@ use sealdex_protocol::message::Role;
 use serde::{Deserialize, Serialize};
 
 /// The version of frames and messages. The handshake fails between different versions (ALPN).
-const PROTOCOL_VERSION: &[u8] = b"sealdex/8";
+const PROTOCOL_VERSION: &[u8] = b"sealdex/9";
 const GATEWAY_NAME: &str = "gateway.sealdex.invalid";
 const SERVER_NAME_PREFIX: &str = "server-";
 const NAME_SUFFIX: &str = ".sealdex.invalid";

@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use reqwest::Method;
+use sealdex_protocol::membership::MemberState;
 use sealdex_protocol::zone::Zone;
 use sealdex_protocol::{KeyFingerprint, ServerAddress};
 use sealdex_transport::ReservedPort;
@@ -88,13 +89,35 @@ impl NodeOptions {
 /// The part of `GET /v1/status` that describes membership.
 #[derive(Deserialize)]
 struct MembershipStatus {
-    membership_change_pending: bool,
+    /// `None` if the gateway has no quorum, and shows the last state that it saw.
+    leader: Option<u16>,
+    voters: Vec<u16>,
     servers: Vec<MemberStatus>,
+}
+
+impl MembershipStatus {
+    /// Whether the addition or the removal of server `number` has finished. Fails if another
+    /// command has reversed it.
+    fn is_change_finished(&self, number: u16, is_addition: bool) -> Result<bool> {
+        let member = self.servers.iter().find(|server| server.number == number);
+        let state = member.map(|member| member.state);
+        match (is_addition, state) {
+            _ if self.leader.is_none() => Ok(false),
+            (true, None | Some(MemberState::Leaving)) => {
+                bail!("another command has removed server {number}")
+            }
+            (true, _) => Ok(state == Some(MemberState::Active)),
+            (false, None) => Ok(!self.voters.contains(&number)),
+            (false, Some(MemberState::Leaving)) => Ok(false),
+            (false, Some(_)) => bail!("another command has added server {number} again"),
+        }
+    }
 }
 
 #[derive(Deserialize)]
 struct MemberStatus {
     number: u16,
+    state: MemberState,
     zone: Option<Zone>,
 }
 
@@ -204,8 +227,7 @@ async fn wait_for_membership(gateway: &GatewayClient, number: u16, is_member: bo
         match gateway.request_json(Method::GET, "/v1/status", None).await {
             Ok(status) => {
                 let status: MembershipStatus = serde_json::from_value(status)?;
-                let is_listed = status.servers.iter().any(|server| server.number == number);
-                if is_listed == is_member && !status.membership_change_pending {
+                if status.is_change_finished(number, is_member)? {
                     return Ok(());
                 }
                 failure_count = 0;
@@ -217,5 +239,35 @@ async fn wait_for_membership(gateway: &GatewayClient, number: u16, is_member: bo
             }
         }
         tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn check_change(
+        leader: Option<u16>,
+        voters: &[u16],
+        state: Option<&str>,
+        is_addition: bool,
+    ) -> bool {
+        let server = state.map(|state| json!({"number": 2, "state": state}));
+        let unrelated_learner = json!({"number": 9, "state": "learner"});
+        let servers = Vec::from_iter(server.into_iter().chain([unrelated_learner]));
+        let status = json!({"leader": leader, "voters": voters, "servers": servers});
+        let status: MembershipStatus = serde_json::from_value(status).unwrap();
+        status.is_change_finished(2, is_addition).unwrap()
+    }
+
+    #[test]
+    fn change_is_finished_only_in_a_confirmed_state_and_whatever_else_is_pending() {
+        assert!(!check_change(None, &[1], None, false));
+        assert!(!check_change(Some(1), &[1, 2], Some("leaving"), false));
+        assert!(!check_change(Some(1), &[1, 2], None, false));
+        assert!(check_change(Some(1), &[1], None, false));
+        assert!(!check_change(None, &[1, 2], Some("active"), true));
+        assert!(!check_change(Some(1), &[1, 2], Some("joining"), true));
+        assert!(check_change(Some(1), &[1, 2], Some("active"), true));
     }
 }

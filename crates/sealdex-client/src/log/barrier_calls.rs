@@ -104,6 +104,7 @@ impl Cluster {
 
     async fn retry_barrier(&self, options: &mut BarrierOptions<'_>) -> Result<()> {
         let start_time = Instant::now();
+        let mut first_state_refusal = None;
         loop {
             match BarrierCalls::new(self, start_time, options.is_download)
                 .run_attempt(options, start_time)
@@ -112,8 +113,14 @@ impl Cluster {
                 Ok(ControlFlow::Break(())) => return Ok(()),
                 Ok(ControlFlow::Continue(())) => {}
                 Err(error @ Error::WrongMasterKey) => return Err(error),
-                Err(error) if start_time.elapsed() >= OPERATION_TIMEOUT => return Err(error),
-                Err(_) => {
+                Err(error) if start_time.elapsed() >= OPERATION_TIMEOUT => {
+                    // Its leader is avoided, so the last attempt may have found none.
+                    return Err(first_state_refusal.filter(|_| !self.has_state()).unwrap_or(error));
+                }
+                Err(error) => {
+                    if matches!(error, Error::LogDiverged { .. }) {
+                        first_state_refusal = Some(error);
+                    }
                     self.log.audit.request_audit();
                     self.log.report_requested.notify_one();
                     self.wait_for_discovery().await;

@@ -24,7 +24,7 @@ use super::heads::GatewayHead;
 use super::peers::{HeadTransport, LinkProgress, PeerLink};
 use crate::Result;
 use crate::cluster::Cluster;
-use crate::keyring::InstalledKey;
+use crate::keyring::{DataKeys, InstalledKey};
 
 /// How long a writer waits for another gateway before it acknowledges.
 const WRITER_TIMEOUT: Duration = Duration::from_millis(50);
@@ -89,7 +89,7 @@ impl Cluster {
     /// Returns this client's head, for a server to keep.
     pub fn create_head_deposit(&self) -> HeadDeposit {
         let ciphertext = self.encrypt_head(&self.keys.get_data_keys().current, DEPOSIT_CONTEXT);
-        HeadDeposit { author: self.log.head_file.get_head().author, ciphertext: ciphertext.into() }
+        HeadDeposit { author: self.log.deposit_author, ciphertext: ciphertext.into() }
     }
 
     /// Returns the index of a head among `deposits` that the replica lacks, or a lower bound on it.
@@ -102,13 +102,16 @@ impl Cluster {
         if versions.any(|version| !known_versions.contains(version)) {
             return Some(self.get_index() + 1);
         }
-        let mut heads = deposits.iter().flat_map(|deposit| {
-            keys.iter_keys()
-                .flat_map(|keys| decrypt_head(keys, DEPOSIT_CONTEXT, &deposit.ciphertext))
-        });
-        heads
-            .find(|(_, head)| head.is_missing_from(&self.log.replica.read()))
-            .map(|(_, head)| head.seen.index)
+        decrypt_deposits(&keys, deposits.iter())
+            .find(|head| head.is_missing_from(&self.log.replica.read()))
+            .map(|head| head.seen.index)
+    }
+
+    /// Waits until a received head that the replica lacks is durable, for less than a writer waits.
+    pub async fn store_received_head(&self) {
+        if self.log.peers.heads.lock().iter_heads().next().is_some() {
+            _ = timeout(WRITER_TIMEOUT / 2, self.log.head_file.flush()).await;
+        }
     }
 
     /// Records the head in `message`, and returns this gateway's in a reply that is bound to it.
@@ -215,8 +218,22 @@ impl Cluster {
         }
         let replica = self.log.replica.read();
         peers.update_heads(&replica, |heads| heads.record_head(sender, head, &replica));
+        if head.is_missing_from(&replica) {
+            self.log.head_file.record_received_head(sender, head);
+        }
         Ok(sender)
     }
+}
+
+/// Returns the heads in those `deposits` that are authentic under `keys`.
+pub(super) fn decrypt_deposits<'a>(
+    keys: &DataKeys,
+    deposits: impl Iterator<Item = &'a HeadDeposit>,
+) -> impl Iterator<Item = GatewayHead> {
+    deposits.flat_map(move |deposit| {
+        let mut keys = keys.iter_keys();
+        keys.find_map(|keys| Some(decrypt_head(keys, DEPOSIT_CONTEXT, &deposit.ciphertext).ok()?.1))
+    })
 }
 
 fn decrypt_head(

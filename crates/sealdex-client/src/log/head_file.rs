@@ -1,5 +1,7 @@
 //! The file in which a gateway keeps its head: the latest point of the log that it has seen.
 //!
+//! It also keeps the latest head that another gateway has sent.
+//!
 //! The file is evidence against a rollback, never required state. It has two slots, which are
 //! overwritten in turn, so a torn write leaves the previous head and a full disk stops no write.
 
@@ -11,13 +13,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use sealdex_protocol::{ClusterId, codec};
+use sealdex_protocol::{ClusterId, EntryId, KeyFingerprint, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::heads::GatewayHead;
+use crate::{Error, Result};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// Its slots end before `received`.
+const PREVIOUS_VERSION: u8 = 1;
+/// An acknowledgment waits for this many failed writes. Later ones are [`WRITE_DELAY`] apart.
+const WRITE_ATTEMPT_COUNT: usize = 3;
 /// One block of the file system, so that a write to one slot cannot damage the other.
 const SLOT_BYTES: usize = 4096;
 /// How long a change may stay in memory if no acknowledgment waits for it.
@@ -40,7 +47,8 @@ struct Shared {
 #[derive(Default)]
 struct State {
     head: GatewayHead,
-    /// Increases with each change of `head`, across restarts.
+    received: Option<(KeyFingerprint, GatewayHead)>,
+    /// Increases with each change of those two, across restarts.
     change_count: u64,
     /// The highest `change_count` that a caller waits for.
     required_count: u64,
@@ -54,12 +62,25 @@ struct Slot {
     cluster_id: ClusterId,
     change_count: u64,
     head: GatewayHead,
+    received: Option<(KeyFingerprint, GatewayHead)>,
 }
 
 impl HeadFile {
     /// Loads the head at `path`. A file that is missing, damaged or of another cluster has none.
-    pub fn open(path: PathBuf, cluster_id: ClusterId) -> Self {
-        let bytes = fs::read(&path).unwrap_or_default();
+    /// Fails if a file exists and cannot be read.
+    pub fn open(path: PathBuf, cluster_id: ClusterId) -> Result<Self> {
+        use io::ErrorKind::{IsADirectory, NotADirectory, NotFound};
+        let bytes = match fs::read(&path) {
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory | IsADirectory) => {
+                Vec::new()
+            }
+            result => result.map_err(|error| Error::Unavailable {
+                reason: format!(
+                    "cannot read {}: {error}. Delete it to start without this evidence of a rollback",
+                    path.display()
+                ),
+            })?,
+        };
         let slots = bytes.chunks(SLOT_BYTES).take(2).enumerate().filter_map(|(index, bytes)| {
             let slot = decode_slot(bytes).filter(|slot| slot.cluster_id == cluster_id)?;
             Some((index, slot))
@@ -67,8 +88,8 @@ impl HeadFile {
         let shared = Arc::new(Shared::default());
         let mut next_index = 0;
         if let Some((index, slot)) = slots.max_by_key(|(_, slot)| slot.change_count) {
-            let Slot { head, change_count, .. } = slot;
-            *shared.state.lock() = State { head, change_count, ..State::default() };
+            let Slot { head, received, change_count, .. } = slot;
+            *shared.state.lock() = State { head, received, change_count, ..State::default() };
             next_index = 1 - index;
         } else if !bytes.is_empty() {
             tracing::warn!(path = %path.display(), "the head file is damaged or of another cluster");
@@ -78,11 +99,32 @@ impl HeadFile {
         let writer = Writer { path, cluster_id, next_index, written_count: sender };
         let thread_shared = shared.clone();
         std::thread::spawn(move || writer.write_changes(&thread_shared));
-        Self { shared, written_count: Some(receiver) }
+        Ok(Self { shared, written_count: Some(receiver) })
     }
 
     pub fn get_head(&self) -> GatewayHead {
         self.shared.state.lock().head
+    }
+
+    /// Returns the latest head that another gateway has sent while the replica lacked it.
+    pub fn get_received_head(&self) -> Option<(KeyFingerprint, GatewayHead)> {
+        self.shared.state.lock().received
+    }
+
+    /// Returns the highest entry that this gateway knows to be committed.
+    pub fn get_highest_entry(&self) -> EntryId {
+        let State { head, received, .. } = *self.shared.state.lock();
+        received.map_or(head.entry, |(_, received)| received.entry.max(head.entry))
+    }
+
+    /// Keeps the `head` of gateway `sender`, unless a later one was received.
+    pub fn record_received_head(&self, sender: KeyFingerprint, head: GatewayHead) {
+        let get_order = |head: GatewayHead| (head.entry, head.seen.index);
+        let mut state = self.shared.state.lock();
+        if state.received.is_none_or(|(_, known)| get_order(known) < get_order(head)) {
+            state.received = Some((sender, head));
+            self.record_change(&mut state);
+        }
     }
 
     /// Changes the head. The write starts within [`WRITE_DELAY`].
@@ -91,10 +133,14 @@ impl HeadFile {
         let previous = state.head;
         update(&mut state.head);
         if state.head != previous {
-            state.change_count += 1;
-            if !std::mem::replace(&mut state.is_dirty, true) {
-                self.shared.has_work.notify_one();
-            }
+            self.record_change(&mut state);
+        }
+    }
+
+    fn record_change(&self, state: &mut State) {
+        state.change_count += 1;
+        if !std::mem::replace(&mut state.is_dirty, true) {
+            self.shared.has_work.notify_one();
         }
     }
 
@@ -130,7 +176,9 @@ impl Writer {
     fn write_changes(mut self, shared: &Shared) {
         let mut has_failed = false;
         while let Some(slot) = self.wait_for_change(shared) {
-            let result = write_slot(&self.path, self.next_index, &slot);
+            let write = || write_slot(&self.path, self.next_index, &slot);
+            let result =
+                (1..WRITE_ATTEMPT_COUNT).fold(write(), |last, _| last.or_else(|_| write()));
             match &result {
                 Ok(()) => self.next_index = 1 - self.next_index,
                 Err(_) if has_failed => {}
@@ -140,6 +188,7 @@ impl Writer {
                 ),
             }
             has_failed = result.is_err();
+            shared.state.lock().is_dirty |= has_failed;
             self.written_count.send_replace(slot.change_count);
         }
     }
@@ -153,16 +202,22 @@ impl Writer {
         has_work.wait_while(&mut state, |state| !state.is_dirty && may_wait(state));
         has_work.wait_while_for(&mut state, may_wait, WRITE_DELAY);
         state.is_dirty = false;
-        let State { head, change_count, is_closed, .. } = *state;
+        let State { head, received, change_count, is_closed, .. } = *state;
         let cluster_id = self.cluster_id;
-        (!is_closed).then_some(Slot { version: VERSION, cluster_id, change_count, head })
+        (!is_closed).then_some(Slot { version: VERSION, cluster_id, change_count, head, received })
     }
 }
 
 fn decode_slot(bytes: &[u8]) -> Option<Slot> {
     let (checksum, payload): ([u8; blake3::OUT_LEN], &[u8]) = codec::decode(bytes).ok()?;
-    let slot: Slot = codec::decode(payload).ok()?;
-    (blake3::hash(payload) == checksum && slot.version == VERSION).then_some(slot)
+    let mut rest = Some(payload).filter(|payload| blake3::hash(payload) == checksum)?;
+    let (version, cluster_id, change_count, head) = codec::decode_next(&mut rest).ok()?;
+    let received = match version {
+        VERSION => codec::decode(rest).ok()?,
+        PREVIOUS_VERSION => None,
+        _ => return None,
+    };
+    Some(Slot { version, cluster_id, change_count, head, received })
 }
 
 /// Opens `path` each time, so that a file that was deleted is created again.
@@ -195,9 +250,9 @@ mod tests {
         let directory = tempfile::TempDir::new().unwrap();
         let path = directory.path().join("data/head");
         let read_index =
-            |cluster_id| HeadFile::open(path.clone(), cluster_id).get_head().seen.index;
+            |cluster_id| HeadFile::open(path.clone(), cluster_id).unwrap().get_head().seen.index;
         for index in 1..=3 {
-            let file = HeadFile::open(path.clone(), CLUSTER_ID);
+            let file = HeadFile::open(path.clone(), CLUSTER_ID).unwrap();
             file.update_head(|head| head.seen.index = index);
             file.flush().await;
             assert_eq!(read_index(CLUSTER_ID), index);
@@ -212,10 +267,43 @@ mod tests {
         }
     }
 
+    #[test]
+    fn unreadable_file_is_an_error() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let path = directory.path().join("head");
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        assert!(matches!(HeadFile::open(path, CLUSTER_ID), Err(Error::Unavailable { .. })));
+    }
+
+    #[tokio::test]
+    async fn failed_write_is_repeated_without_another_change() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let path = directory.path().join("head");
+        fs::create_dir(&path).unwrap();
+        let file = HeadFile::open(path.clone(), CLUSTER_ID).unwrap();
+        file.update_head(|head| head.seen.index = 7);
+        file.flush().await;
+        fs::remove_dir(&path).unwrap();
+        let poll = async {
+            while HeadFile::open(path.clone(), CLUSTER_ID).unwrap().get_head().seen.index != 7 {
+                tokio::time::sleep(WRITE_DELAY).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), poll).await.unwrap();
+    }
+
+    #[test]
+    fn slot_of_the_previous_version_keeps_its_head() {
+        let head = GatewayHead::default();
+        let payload = codec::encode(&(PREVIOUS_VERSION, CLUSTER_ID, 9u64, head));
+        let slot = decode_slot(&codec::encode(&(blake3::hash(&payload).as_bytes(), &payload)));
+        assert!(slot.is_some_and(|slot| slot.head == head && slot.change_count == 9));
+    }
+
     #[tokio::test]
     async fn unwritable_file_keeps_the_head_in_memory() {
         let directory = tempfile::TempDir::new().unwrap();
-        let file = HeadFile::open(directory.path().into(), CLUSTER_ID);
+        let file = HeadFile::open(directory.path().into(), CLUSTER_ID).unwrap();
         file.update_head(|head| head.seen.index = 7);
         file.flush().await;
         assert_eq!(file.get_head().seen.index, 7);

@@ -40,7 +40,7 @@ impl Cluster {
                     called.remove(&address);
                     if let Some(Response::HeadRecorded { last_entry, peers }) = response {
                         learned.extend(peers.into_iter().take(MAX_CONCURRENT_REPORTS));
-                        rollback.record_log(self.log.head_file.get_head().entry, last_entry);
+                        rollback.record_log(self.log.head_file.get_highest_entry(), last_entry);
                     }
                 }
             }
@@ -48,7 +48,8 @@ impl Cluster {
     }
 
     async fn report_head(&self, address: ServerAddress) -> (ServerAddress, Option<Response>) {
-        let request = Request::ReportHead(self.log.head_file.get_head().entry);
+        let entry = self.log.head_file.get_highest_entry();
+        let request = Request::ReportHead { entry, members: self.list_members() };
         let call = self.connections.call(&address, Lane::Interactive, &request, REPORT_TIMEOUT);
         let (response, ()) = tokio::join!(call, sleep(REPORT_INTERVAL));
         if let Err(CallError::Server(error @ ServerError::CertificateRefused { .. })) = &response {

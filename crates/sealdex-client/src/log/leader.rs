@@ -18,7 +18,7 @@ const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 impl Cluster {
     /// Makes one attempt, which ends early when another server becomes the leader. Also returns
     /// the number of the server that responded.
-    pub(super) async fn call_leader(
+    pub async fn call_leader(
         &self,
         request: &Request,
         deadline: Instant,

@@ -193,11 +193,7 @@ impl Cluster {
         join_all(calls).await.into_iter().flatten().collect()
     }
 
-    pub(super) async fn request_digest(
-        &self,
-        address: &ServerAddress,
-        index: u64,
-    ) -> Option<DigestReply> {
+    pub async fn request_digest(&self, address: &ServerAddress, index: u64) -> Option<DigestReply> {
         let request = Request::GetDigest { index };
         match self.connections.call(address, Lane::Interactive, &request, CALL_TIMEOUT).await {
             Ok(Response::Digest(reply)) if reply.witness.server.number == address.number => {

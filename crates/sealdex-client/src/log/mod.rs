@@ -14,6 +14,7 @@ mod leader;
 mod leader_audit;
 mod leader_state;
 pub(crate) mod log_key;
+mod member_file;
 #[cfg(test)]
 mod model_tests;
 mod peers;
@@ -21,6 +22,7 @@ mod proposals;
 mod quorum;
 mod registration;
 mod sessions;
+mod survey;
 mod sync;
 pub(crate) mod verified_sync;
 
@@ -28,10 +30,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 pub(crate) use head_file::HeadFile;
+pub(crate) use member_file::read_member_file;
 use parking_lot::{Mutex, RwLock};
 pub use peers::HeadTransport;
-use sealdex_protocol::ServerId;
 use sealdex_protocol::chain::LogState;
+use sealdex_protocol::{ServerAddress, ServerId};
 pub(crate) use sessions::SessionGuard;
 use tokio::sync::Notify;
 
@@ -52,6 +55,10 @@ pub(crate) struct Log {
     /// The voters that confirmed the last barrier.
     voter_sets: Mutex<Arc<Vec<Vec<ServerId>>>>,
     head_file: HeadFile,
+    /// The members that the gateway knew before its start.
+    stored_members: Vec<ServerAddress>,
+    /// Identifies the head deposits of this process.
+    deposit_author: u64,
     /// Notified by a barrier that finds no confirmed leader.
     report_requested: Notify,
     /// Notified by a barrier whose backlog is too large for a sync.
@@ -60,8 +67,14 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn new(head_file: HeadFile) -> Self {
+    pub fn new(head_file: HeadFile, stored_members: Vec<ServerAddress>) -> Self {
+        let peers = peers::Peers::default();
+        if let Some((sender, head)) = head_file.get_received_head() {
+            peers.heads.lock().record_head(sender, head, &LogState::default());
+        }
         Self {
+            stored_members,
+            deposit_author: rand::random(),
             replica: RwLock::default(),
             member_count: AtomicU32::new(0),
             has_refused_adoption: AtomicBool::new(false),
@@ -69,7 +82,7 @@ impl Log {
             follower_download: Default::default(),
             audit: Default::default(),
             barriers: Default::default(),
-            peers: Default::default(),
+            peers,
             voter_sets: Mutex::default(),
             head_file,
             report_requested: Notify::new(),

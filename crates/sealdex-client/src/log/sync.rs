@@ -8,12 +8,16 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::time::Instant;
 
+use super::survey::Survey;
 use super::verified_sync::{Refusal, VerifiedSync, Violation};
 use crate::cluster::{Cluster, run_blocking};
 use crate::{Error, Result};
 
 /// More commands than this are hashed on a blocking thread.
 const MAX_INLINE_COMMANDS: usize = 1024;
+
+/// How long the leader of a contradicted state is ignored, so that another one can be found.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(1);
 
 const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -36,6 +40,10 @@ impl Cluster {
                 Some(after_index) if is_download => Request::DownloadBacklog { after_index },
                 _ => Request::Sync { after_index },
             };
+            let survey = match after_index.is_none() && self.get_leader_number().is_some() {
+                true => Some(self.survey_servers().await),
+                false => None,
+            };
             let cause = match self.call_leader(&request, deadline).await {
                 Ok((number, Response::Synced(reply))) => {
                     if after_index.is_none()
@@ -48,7 +56,13 @@ impl Cluster {
                             Ok(sync) => {
                                 sync.get_forgery()
                                     .inspect(|forgery| self.report_leader(number, forgery));
-                                return Ok(sync);
+                                match (after_index, &survey) {
+                                    (Some(_), _) => return Ok(sync),
+                                    (None, Some(survey)) => {
+                                        return self.check_first_state(sync, survey);
+                                    }
+                                    (None, None) => continue,
+                                }
                             }
                             Err(Violation::MissingKey) => return Err(Error::WrongMasterKey),
                             Err(Violation::NoCheckpoint { .. })
@@ -77,6 +91,21 @@ impl Cluster {
             }
             self.wait_for_discovery().await;
         }
+    }
+
+    /// Fails if `survey` contradicts the state in `sync`, and then looks for another leader.
+    fn check_first_state(&self, sync: VerifiedSync, survey: &Survey) -> Result<VerifiedSync> {
+        // The barrier refuses a chain with a forged command, and has the servers remove that.
+        let Some(state) = sync.predict_whole_state().filter(|_| sync.get_forgery().is_none())
+        else {
+            return Ok(sync);
+        };
+        let Some(seen_index) = survey.find_missing_head(&state, &self.keys) else {
+            return Ok(sync);
+        };
+        *self.log.peers.first_membership.lock() = state.membership.clone();
+        self.log.leader.avoid_server(sync.leader.server.number, AVOIDANCE_PERIOD);
+        Err(Error::LogDiverged { seen_index, server_index: sync.leader.head.index })
     }
 
     /// Returns the commands that the sender of `witness` has applied beyond the replica.

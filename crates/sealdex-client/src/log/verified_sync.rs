@@ -149,6 +149,13 @@ impl VerifiedSync {
         copy.membership.clone()
     }
 
+    /// Returns the state at the end of a reply that has a whole state.
+    pub fn predict_whole_state(&self) -> Option<Box<LogState>> {
+        let mut state = self.base.clone()?;
+        _ = self.apply_commands(&mut state);
+        Some(state)
+    }
+
     /// Applies the reply, whose head a quorum has confirmed, to the `replica` of a client that has seen
     /// `own_head`. Calls `record_state` before any reader sees the result.
     pub fn apply_to_replica(

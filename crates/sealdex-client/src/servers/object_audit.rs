@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use futures::StreamExt;
 use rand::seq::SliceRandom;
 use sealdex_protocol::catalog::ObjectLayout;
-use sealdex_protocol::command::{LayoutVerification, Task};
+use sealdex_protocol::command::{LayoutVerification, Rejection, Task};
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::{ObjectId, SessionId};
 use sealdex_scheme::envelope::ObjectCipher;
@@ -22,13 +22,15 @@ use crate::cluster::{Cluster, run_blocking};
 use crate::{Error, Result};
 
 const AUDIT_INTERVAL: Duration = Duration::from_millis(500);
-const RETRY_DELAY: Duration = Duration::from_secs(5);
-const MAX_CONCURRENT_AUDITS: usize = 16;
+pub(super) const RETRY_DELAY: Duration = Duration::from_secs(5);
+pub(super) const MAX_CONCURRENT_AUDITS: usize = 16;
 
 /// An authentic object, and the fragments of one layout that equal its encoding.
-struct CheckedLayout {
+pub(super) struct CheckedLayout {
     object_bytes: Bytes,
-    intact: ObjectLayout,
+    pub intact: ObjectLayout,
+    /// The numbers of the holders that returned other bytes.
+    wrong_holders: Vec<u16>,
 }
 
 impl Cluster {
@@ -60,12 +62,35 @@ impl Cluster {
         })
     }
 
+    /// Checks every fragment of `object` that its holder returns. Returns the numbers of the holders
+    /// of wrong ones, and schedules their repair.
+    pub async fn verify_object(&self, object: ObjectId) -> Result<Vec<u16>> {
+        let layout = self.read_state(|state| state.objects.get_layout(object).cloned());
+        let layout = layout.ok_or(Rejection::ObjectMissing(object))?;
+        let permit = self.reserve_check(&layout).await?;
+        let checked = self.check_layout(object, &layout, None).await?;
+        drop(permit);
+        let Some(CheckedLayout { wrong_holders, .. }) = checked else {
+            // Repair may have replaced the layout in the meantime.
+            return self.read_whole_object(object).await.map(|_| Vec::new());
+        };
+        if !wrong_holders.is_empty() {
+            self.servers.suspect_objects.lock().insert(object);
+        }
+        Ok(wrong_holders)
+    }
+
+    /// Returns the objects that may have a wrong fragment and wait for their audit.
+    pub fn list_suspect_objects(&self) -> BTreeSet<ObjectId> {
+        self.servers.suspect_objects.lock().clone()
+    }
+
     pub async fn run_object_audits(self: Arc<Self>) {
         let mut retry_times = HashMap::default();
         loop {
             sleep(AUDIT_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
             retry_times.retain(|_, time| Instant::now() < *time);
-            let suspects = std::mem::take(&mut *self.servers.suspect_objects.lock());
+            let suspects = self.list_suspect_objects();
             let mut objects = Vec::from_iter(suspects.iter().copied());
             self.read_state(|state| objects.extend(state.unverified_changes.keys()));
             objects.retain(|object| !retry_times.contains_key(object));
@@ -77,16 +102,25 @@ impl Cluster {
             });
             let mut audits = audits.buffer_unordered(MAX_CONCURRENT_AUDITS);
             while let Some((object, result)) = audits.next().await {
-                if let Err(error) = result {
-                    tracing::debug!(%object, %error, "cannot verify the layout of an object");
-                    retry_times.insert(object, Instant::now() + RETRY_DELAY);
+                match result {
+                    Ok(true) => _ = self.servers.suspect_objects.lock().remove(&object),
+                    Ok(false) => {}
+                    Err(error) => {
+                        tracing::debug!(%object, %error, "cannot verify the layout of an object");
+                        retry_times.insert(object, Instant::now() + RETRY_DELAY);
+                    }
                 }
             }
         }
     }
 
     /// Gives `object` a verified layout: the intact part of its current one, or else a new one.
-    async fn audit_object(self: &Arc<Self>, object: ObjectId, is_suspect: bool) -> Result<()> {
+    /// Returns `false` if the layout or the membership changed first.
+    pub(super) async fn audit_object(
+        self: &Arc<Self>,
+        object: ObjectId,
+        is_suspect: bool,
+    ) -> Result<bool> {
         let read_layout = || {
             self.read_state(|state| {
                 let change = state.unverified_changes.get(&object).cloned();
@@ -97,9 +131,9 @@ impl Cluster {
                 is_due.then_some((layout, change))
             })
         };
-        let Some((layout, _)) = read_layout() else { return Ok(()) };
+        let Some((layout, _)) = read_layout() else { return Ok(true) };
         let _permit = self.reserve_check(&layout).await?;
-        let Some((expected, change)) = read_layout() else { return Ok(()) };
+        let Some((expected, change)) = read_layout() else { return Ok(true) };
         let repair_session = change.as_ref().and_then(|change| change.session);
         let checked = self.check_layout(object, &expected, repair_session).await?;
         let membership = self.get_membership();
@@ -127,12 +161,11 @@ impl Cluster {
             session: session.as_ref().map(|session| session.id),
         };
         // After a rejection, the next audit sees the new layout or membership.
-        _ = self.propose_command(Maintenance::VerifyLayout(verification)).await?;
-        Ok(())
+        Ok(self.propose_command(Maintenance::VerifyLayout(verification)).await?.is_ok())
     }
 
     /// Reads every fragment of `layout`. Returns `None` if they yield no authentic object.
-    async fn check_layout(
+    pub(super) async fn check_layout(
         &self,
         object: ObjectId,
         layout: &ObjectLayout,
@@ -164,13 +197,26 @@ impl Cluster {
         if self.read_state(|state| {
             state.list_layouts(object).last().is_some_and(|last| **last == *layout)
         }) {
-            for number in wrong_holders {
+            for &number in &wrong_holders {
+                if !self.is_quarantined(number) {
+                    self.suspect_fragments(number);
+                }
                 self.quarantine_server(
                     number,
                     format_args!("its fragment of object {object} is wrong"),
                 );
             }
         }
-        Ok(Some(CheckedLayout { object_bytes, intact }))
+        Ok(Some(CheckedLayout { object_bytes, intact, wrong_holders }))
+    }
+
+    /// Schedules the audit of every object of which server `number` holds a fragment. Its checksums
+    /// have passed a wrong one, and reads seldom use the parity.
+    fn suspect_fragments(&self, number: u16) {
+        let objects = self.read_state(|state| state.objects.clone());
+        let held = objects.iter_range(..).filter(|(_, layout)| {
+            layout.holders.iter().flatten().any(|holder| holder.number == number)
+        });
+        self.servers.suspect_objects.lock().extend(held.map(|(object, _)| object));
     }
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::*;
 
-fn create_file(id: &str, content: Content) -> Document {
+pub(super) fn create_file(id: &str, content: Content) -> Document {
     let body = Body::File {
         name: id.into(),
         media_type: "image/png".into(),
@@ -16,7 +16,7 @@ fn create_file(id: &str, content: Content) -> Document {
     Document { body, ..create_document(id, "file") }
 }
 
-fn create_bytes(length: usize) -> Bytes {
+pub(super) fn create_bytes(length: usize) -> Bytes {
     (0..length).map(|index| (index % 251 + index / 65_536) as u8).collect()
 }
 

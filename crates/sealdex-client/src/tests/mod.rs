@@ -7,6 +7,8 @@ mod contents;
 mod early_stopping;
 mod error_causes;
 mod false_files;
+mod gateways;
+mod grown_clusters;
 mod imports;
 mod key_rotation;
 mod label_meanings;
@@ -23,6 +25,8 @@ mod races;
 mod reindexing;
 mod residents;
 mod retries;
+mod rollback_evidence;
+mod safe_losses;
 mod searches;
 mod snapshot_lock;
 mod transitions;
@@ -149,6 +153,15 @@ async fn plan_full_merge(client: &Client, depth: u8) -> MergePlan {
     let catalog = client.0.indexer.load_latest_catalog().await.unwrap();
     let inputs = catalog.runs.iter().map(|run| run.run.id).collect();
     MergePlan { inputs, depth, weight: 0, repacking: Repacking::Sparse, is_paced: false }
+}
+
+/// Waits until no server is being added or removed.
+async fn wait_for_membership(client: &Client) {
+    wait_until(async || {
+        let status = client.get_status().await;
+        status.is_ok_and(|status| status.leader.is_some() && !status.membership_change_pending)
+    })
+    .await;
 }
 
 async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {

@@ -1,17 +1,13 @@
 //! Decides which certificates may call this server.
 
-use std::time::Duration;
-
 use sealdex_protocol::message::Role;
 use sealdex_transport::Peer;
 
 use super::replica::Replica;
 use super::types::to_server_id;
 
-/// After this long without a leader, the state may be missing servers that were added meanwhile.
-const MAX_STATE_AGE: Duration = Duration::from_secs(2);
-
-/// Whether `peer` is a gateway that is not revoked, or a member with the recorded key.
+/// Whether `peer` is a gateway that is not revoked, a member with the recorded key, or a server
+/// that a later state may have added. That one may only announce itself until [`is_member`].
 pub(super) fn is_admitted(replica: &Replica, peer: &Peer) -> bool {
     let membership = replica.get_membership();
     let Role::Server(number) = peer.role else {
@@ -19,15 +15,16 @@ pub(super) fn is_admitted(replica: &Replica, peer: &Peer) -> bool {
     };
     match membership.get_member_by_number(number) {
         Some(member) => member.key.is_none_or(|key| key == peer.key),
-        None if replica.has_node_with_number(number) => true,
-        None if membership.is_removed(number) => false,
-        None => membership.members.is_empty() || may_be_new_member(replica, number),
+        None => !membership.is_removed(number) || replica.has_node_with_number(number),
     }
 }
 
-/// A server that missed several changes may find no peer left that it knows.
-fn may_be_new_member(replica: &Replica, number: u16) -> bool {
+/// Whether the admitted server `number` is a member as far as this server knows.
+pub(super) fn is_member(replica: &Replica, number: u16) -> bool {
+    let membership = replica.get_membership();
     let vote = replica.store.get_vote();
-    vote.is_some_and(|vote| to_server_id(vote.leader_id.voted_for).number == number)
-        || (!replica.raft.is_leader() && replica.timer.get_time_without_leader() > MAX_STATE_AGE)
+    membership.members.is_empty()
+        || membership.get_member_by_number(number).is_some()
+        || replica.has_node_with_number(number)
+        || vote.is_some_and(|vote| to_server_id(vote.leader_id.voted_for).number == number)
 }

@@ -9,10 +9,13 @@ use std::sync::Arc;
 use tokio::time::{Instant, timeout_at};
 
 use super::election_timer::STEPS_PER_TIMEOUT;
+use super::log_summary::LogSummary;
 use super::replica::Replica;
 use super::types::to_server_id;
 
-pub(super) async fn run_elections(replica: Arc<Replica>) {
+/// With `must_skip_terms`, a campaign that precedes every contact with a leader uses a term that no
+/// other log has.
+pub(super) async fn run_elections(replica: Arc<Replica>, mut must_skip_terms: bool) {
     let Replica { timer, raft, store, .. } = &*replica;
     let timeout = replica.options.get_election_timeout();
     loop {
@@ -34,9 +37,13 @@ pub(super) async fn run_elections(replica: Arc<Replica>) {
         } else if is_leader
             || store.is_flushing()
             || replica.check_candidate(store.get_last_log_id()).is_err()
+            || LogSummary::new(&replica).lacks_server_of(&replica.get_newest_configuration())
         {
             timer.restart();
         } else {
+            if std::mem::take(&mut must_skip_terms) && timer.is_before_first_leader() {
+                replica.skip_terms().await;
+            }
             timer.record_campaign();
             _ = raft.trigger().elect(true).await;
         }

@@ -8,8 +8,6 @@ use tokio::time::Instant;
 
 use super::types::LogId;
 
-/// The minimum time after its start for which a replica requires the longest known log.
-const LONGEST_LOG_PERIOD: Duration = Duration::from_secs(3);
 pub(super) const STEPS_PER_TIMEOUT: u32 = 10;
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 
@@ -29,8 +27,16 @@ struct TimerState {
     has_granted_pre_vote: bool,
     /// The leader has failed a ping, and no campaign or vote has followed yet.
     is_leader_suspected: bool,
-    /// The longest log among the peers at the start, and the end of [`LONGEST_LOG_PERIOD`].
-    longest_log: Option<(LogId, Instant)>,
+    /// Set from the start until a leader is heard.
+    longest_logs: Option<LongestLogs>,
+}
+
+/// The longest log among the peers that answered.
+#[derive(Clone, Copy)]
+struct LongestLogs {
+    since_start: Option<LogId>,
+    /// In the last two rounds of reports, so that one lost reply does not end the requirement.
+    recent: [Option<LogId>; 2],
 }
 
 impl ElectionTimer {
@@ -84,19 +90,33 @@ impl ElectionTimer {
         }
     }
 
-    /// Prefers a candidate whose log reaches `log_id`.
+    /// Requires of every candidate that its log reaches `log_id`, until a leader is heard.
     ///
     /// If all servers stop at once, evidence of the last writes is lost with their memory, and a
     /// rollback of just those writes cannot be proved. The longest log still has their entries.
-    pub fn prefer_log(&self, log_id: Option<LogId>) {
-        self.state.lock().longest_log = log_id.map(|id| (id, Instant::now() + LONGEST_LOG_PERIOD));
+    pub fn require_log(&self, log_id: Option<LogId>) {
+        let logs = LongestLogs { since_start: log_id, recent: [log_id; 2] };
+        self.state.lock().longest_logs = Some(logs);
     }
 
-    /// Returns the argument of [`Self::prefer_log`] until a leader is heard. Its last entries may be
-    /// uncommitted and on a failed server only, so the gateways' heads replace it after a timeout.
-    pub fn get_preferred_log(&self, has_gateway_heads: impl Fn() -> bool) -> Option<LogId> {
-        let (longest, deadline) = self.state.lock().longest_log?;
-        (Instant::now() < deadline || !has_gateway_heads()).then_some(longest)
+    /// Updates the requirement of [`Self::require_log`] with the longest log in new reports.
+    pub fn record_longest_log(&self, log_id: Option<LogId>) {
+        if let Some(LongestLogs { since_start, recent }) = &mut self.state.lock().longest_logs {
+            *since_start = log_id.max(*since_start);
+            *recent = [log_id, recent[0]];
+        }
+    }
+
+    /// Whether no leader has been heard since [`Self::require_log`].
+    pub fn is_before_first_leader(&self) -> bool {
+        self.state.lock().longest_logs.is_some()
+    }
+
+    /// Returns the log that a candidate needs. The last entries of a log may be uncommitted and on a
+    /// failed server only, so the gateways' heads replace the log of a server that no longer answers.
+    pub fn get_required_log(&self, has_gateway_heads: impl Fn() -> bool) -> Option<LogId> {
+        let LongestLogs { since_start, recent } = self.state.lock().longest_logs?;
+        if has_gateway_heads() { recent[0].max(recent[1]) } else { since_start }
     }
 
     pub fn get_deadline(&self, timeout: Duration, rank: u32) -> Instant {
@@ -129,7 +149,7 @@ impl TimerState {
             campaign_count: 0,
             has_granted_pre_vote: false,
             is_leader_suspected: false,
-            longest_log: None,
+            longest_logs: None,
         }
     }
 }

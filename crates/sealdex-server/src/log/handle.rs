@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use sealdex_protocol::ServerId;
 use sealdex_protocol::catalog::FileId;
-use sealdex_protocol::command::Command;
+use sealdex_protocol::command::{Command, Rejection};
 use sealdex_protocol::limits::{DEPOSITION_PERIOD, DIGEST_WAIT};
 use sealdex_protocol::message::{DigestReply, Response, Role, ServerError, SyncReply, Witness};
 use sealdex_protocol::proposal::Proposal;
+use sealdex_protocol::removal::{ObjectRanges, Removal};
 use sealdex_protocol::state::ClusterState;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -150,6 +151,32 @@ impl LogHandle {
             voter_sets: applied.voter_sets.clone(),
             changes,
         })
+    }
+
+    /// Answers `Request::ReportCheckedObjects`.
+    pub(crate) fn record_checked_objects(
+        &self,
+        removal: Removal,
+        checked: ObjectRanges,
+    ) -> Result<ObjectRanges, ServerError> {
+        let term = self.0.get_leader_term().ok_or_else(|| self.0.create_redirect())?;
+        if Removal::from_membership(&self.0.get_membership()).as_ref() != Some(&removal) {
+            return Err(Rejection::Conflict.into());
+        }
+        Ok(self.0.removal_check.add_ranges(term, removal, checked))
+    }
+
+    /// Whether the last write to the log succeeded.
+    pub(crate) fn is_writable(&self) -> bool {
+        self.0.store.check_writable().is_ok()
+    }
+
+    /// Whether this server leads, or has heard from a leader within a call timeout.
+    pub(crate) fn has_leader(&self) -> bool {
+        let Replica { timer, network, .. } = &*self.0;
+        self.is_leader()
+            || !timer.is_before_first_leader()
+                && timer.get_time_without_leader() < network.call_timeout
     }
 
     /// Answers `Request::Propose` from `peer`.

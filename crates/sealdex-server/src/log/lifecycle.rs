@@ -11,17 +11,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use sealdex_protocol::command::{Command, MembershipCommand};
-use sealdex_protocol::message::{Response, Role, ServerError};
+use sealdex_protocol::membership::Membership;
+use sealdex_protocol::message::{Response, Role, ServerError, StateDescription};
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{EntryId, KeyFingerprint, ServerAddress, ServerId, codec};
 use sealdex_transport::{Connections, Peer};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::TaskTracker;
 
+use super::announced_peers::AnnouncedPeers;
 use super::disk::{CheckDepth, Identity, LogDirectory, is_corruption, is_disk_full};
 use super::gateway_heads::GatewayHeads;
 use super::handle::LogHandle;
-use super::leader::measure_latency;
+use super::leader::{ANNOUNCEMENT_INTERVAL, measure_latency};
 use super::replica::{Replica, ReplicaFiles};
 use super::rpc::{Message, forward_proposal};
 use super::types::{list_addresses, to_entry_id, to_server_id};
@@ -30,6 +32,9 @@ use super::{admission, election, failure_detector, integrity, leader, truncation
 use crate::{Error, ServerConfig};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a restarted server listens for the announcements of servers that its log lacks, before
+/// it lets the servers in that log vouch for it without a leader.
+const LISTENING_PERIOD: Duration = ANNOUNCEMENT_INTERVAL.saturating_mul(4);
 /// A replica that hears from no leader asks this often whether it has been replaced.
 const REVERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
 /// Raft reads the files only at the start. Without a periodic check of their checksums, damage
@@ -49,8 +54,7 @@ pub(crate) struct Log {
     gateway_heads: Arc<GatewayHeads>,
     /// Held during a scrub. Says that the last one left damage unrepaired.
     is_damaged: tokio::sync::Mutex<bool>,
-    /// One more seed, because all configured ones may have left the cluster.
-    announced_leader: Mutex<Option<ServerAddress>>,
+    announced_peers: AnnouncedPeers,
     /// Why there is no active replica.
     wait_reason: Mutex<&'static str>,
 }
@@ -65,7 +69,7 @@ impl Log {
         let directory = Arc::new(LogDirectory::lock(&config.data_directory)?);
         let wait_reason = Mutex::new("it is starting");
         Ok(Self {
-            announced_leader: Mutex::default(),
+            announced_peers: AnnouncedPeers::default(),
             config,
             connections,
             directory,
@@ -104,7 +108,12 @@ impl Log {
     pub async fn monitor_replica(&self, handle: &LogHandle) -> Result<(), Error> {
         let replica = &handle.0;
         let mut scrub_time = Instant::now();
-        while replica.stop.run_until_cancelled(sleep(REVERIFICATION_INTERVAL)).await.is_some() {
+        let wait_for_request = async || {
+            sleep(RETRY_INTERVAL).await;
+            let requested = self.announced_peers.verification_requested.notified();
+            timeout(REVERIFICATION_INTERVAL - RETRY_INTERVAL, requested).await.is_ok()
+        };
+        while let Some(is_requested) = replica.stop.run_until_cancelled(wait_for_request()).await {
             if let Err(error) = replica.get_metrics().running_state
                 && replica.is_active()
             {
@@ -116,13 +125,25 @@ impl Log {
                 scrub_time = Instant::now();
             }
             _ = self.scrub_files(depth).await;
-            if replica.get_leader_term().is_none()
-                && replica.timer.get_time_without_leader() > REVERIFICATION_INTERVAL
+            if replica.get_leader_term().is_some() {
+                replica.timer.record_leader_contact();
+            }
+            let member = replica.get_membership().get_member_by_number(self.config.number).cloned();
+            if is_requested
+                || replica.timer.get_time_without_leader() > REVERIFICATION_INTERVAL
+                || member.is_some_and(|member| member.id != handle.server_id())
             {
-                let reports = Reports::collect_for_replica(replica, &self.list_seeds()).await;
-                if reports.verify_replica(replica) == Verdict::Stale {
+                let (reports, verdict) = self.collect_reports(replica).await;
+                if verdict == Verdict::Stale {
                     break;
                 }
+                replica.timer.record_longest_log(reports.find_longest_log());
+                // Another data directory has replaced this incarnation, which is intact and still votes.
+                if let Some((leader, report)) = reports.find_leader() {
+                    _ = self.propose_incarnation(leader, report, handle.server_id()).await;
+                }
+            } else {
+                self.announced_peers.clear();
             }
         }
         self.retire_replica(replica).await
@@ -187,6 +208,16 @@ impl Log {
         }
     }
 
+    /// Fails for a server that [`Self::admit_peer`] has admitted only to announce itself.
+    pub fn require_member(&self, peer: Role) -> Result<(), ServerError> {
+        match (peer, self.get_replica()) {
+            (Role::Server(number), Ok(replica)) if !admission::is_member(&replica, number) => {
+                Err(ServerError::Forbidden)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Checks the leader if it is server `number`, whose connection has ended.
     pub fn record_disconnection(&self, number: u16) {
         if let Ok(replica) = self.get_replica()
@@ -202,14 +233,32 @@ impl Log {
     }
 
     /// Answers `Request::ReportHead`, also before the log is verified.
-    pub fn record_gateway_head(&self, head: EntryId) -> Result<Response, ServerError> {
+    pub fn record_gateway_head(
+        &self,
+        head: EntryId,
+        members: Vec<ServerAddress>,
+    ) -> Result<Response, ServerError> {
         self.gateway_heads.record_head(head);
+        for address in members.into_iter().filter(|address| !self.has_address(address)) {
+            if self.announced_peers.record_address(address) {
+                self.announced_peers.verification_requested.notify_one();
+            }
+        }
         let replica = self.get_replica()?;
         replica.timer.check_requested.notify_one();
         Ok(Response::HeadRecorded {
             last_entry: to_entry_id(replica.store.get_last_log_id()),
             peers: list_addresses(&replica.get_configuration()),
         })
+    }
+
+    /// Returns the log's part of the answer to `Request::DescribeState`.
+    pub fn describe_state(&self) -> StateDescription {
+        let Ok(replica) = self.get_replica() else { return StateDescription::default() };
+        let addresses = list_addresses(&replica.get_newest_configuration());
+        let state = &replica.machine.applied.read().state;
+        let (head, membership) = (state.get_head(), state.membership.clone());
+        StateDescription { head, membership, addresses, deposits: Vec::new() }
     }
 
     /// Answers a message from the log of the server `peer`.
@@ -219,22 +268,24 @@ impl Log {
                 if peer != Role::Server(to_server_id(sender.node).number) {
                     return Err(ServerError::Forbidden);
                 }
+                self.require_member(peer)?;
                 // Boxing keeps the future of every other request small.
                 Box::pin(self.get_handle()?.0.answer_call(sender, receiver, call)).await?
             }
             // An unverified replica reports too, so that a whole cluster can restart.
-            Message::GetReport(subject) => {
+            Message::GetReport { subject, address } => {
+                if let Some(address) = address.filter(|address| !self.has_address(address)) {
+                    self.record_announcement(peer, address)?;
+                }
                 codec::encode(&Report::new(&*self.get_replica()?, subject))
             }
             Message::AnnounceLeader(leader) => {
-                if peer != Role::Server(leader.number) {
-                    return Err(ServerError::Forbidden);
-                }
-                *self.announced_leader.lock() = Some(leader);
+                self.record_announcement(peer, leader)?;
                 codec::encode(&())
             }
             Message::Ping => codec::encode(&()),
             Message::MeasureLatency => {
+                self.require_member(peer)?;
                 let LogHandle(replica) = self.get_handle()?;
                 replica.store.check_writable()?;
                 codec::encode(&Box::pin(measure_latency(&replica)).await)
@@ -243,8 +294,29 @@ impl Log {
         Ok(reply.into())
     }
 
-    fn list_seeds(&self) -> Vec<ServerAddress> {
-        self.config.seeds.iter().cloned().chain(self.announced_leader.lock().clone()).collect()
+    /// Whether the configuration in the local log has `address`.
+    fn has_address(&self, address: &ServerAddress) -> bool {
+        let configuration = self.get_replica().map(|replica| replica.get_configuration());
+        configuration.is_ok_and(|found| found.nodes().any(|(_, known)| known == address))
+    }
+
+    fn record_announcement(&self, peer: Role, address: ServerAddress) -> Result<(), ServerError> {
+        if peer != Role::Server(address.number) {
+            return Err(ServerError::Forbidden);
+        }
+        self.announced_peers.record_address(address);
+        self.announced_peers.verification_requested.notify_one();
+        Ok(())
+    }
+
+    /// Returns the announced addresses, and the seeds that `membership` has not removed.
+    fn list_contacts(&self, membership: &Membership) -> Vec<ServerAddress> {
+        let seeds = self.config.seeds.iter().filter(|seed| !membership.is_removed(seed.number));
+        seeds.cloned().chain(self.announced_peers.list_addresses()).collect()
+    }
+
+    async fn collect_reports(&self, replica: &Replica) -> (Reports, Verdict) {
+        Reports::verify_replica(replica, self.list_contacts(&replica.get_membership())).await
     }
 
     fn get_replica(&self) -> Result<Arc<Replica>, ServerError> {
@@ -277,15 +349,23 @@ impl Log {
 
     /// Activates `replica` and returns `true`, unless it is stale.
     async fn verify_replica(&self, replica: &Arc<Replica>) -> bool {
+        let start_time = Instant::now();
+        let is_first_start = replica.store.get_write_count() == 0;
         loop {
-            let reports = Reports::collect_for_replica(replica, &self.list_seeds()).await;
-            match reports.verify_replica(replica) {
-                verdict @ (Verdict::Intact | Verdict::IntactExceptVotes) => {
+            let has_listened = is_first_start || start_time.elapsed() >= LISTENING_PERIOD;
+            let (reports, verdict) = self.collect_reports(replica).await;
+            match verdict {
+                Verdict::IntactWithoutLeader | Verdict::IntactExceptVotes if !has_listened => {
+                    self.wait_for_retry("it listens for servers that its log lacks").await
+                }
+                Verdict::Intact | Verdict::IntactWithoutLeader | Verdict::IntactExceptVotes => {
                     if verdict == Verdict::IntactExceptVotes {
                         replica.skip_terms().await;
                     }
                     replica.activate(reports.find_longest_log());
-                    replica.spawn_task(election::run_elections(replica.clone()));
+                    let must_skip_terms =
+                        verdict == Verdict::IntactWithoutLeader && !is_first_start;
+                    replica.spawn_task(election::run_elections(replica.clone(), must_skip_terms));
                     replica.spawn_task(failure_detector::run_failure_detection(replica.clone()));
                     replica.spawn_task(truncation::run_truncation(replica.clone()));
                     replica.spawn_task(truncation::run_requested_purges(replica.clone()));
@@ -330,14 +410,15 @@ impl Log {
             // A counter could repeat after the server is removed and added again.
             let incarnation = rand::random_range(1..=u32::MAX);
             let server = ServerId { number: self.config.number, incarnation };
-            let seeds = self.list_seeds();
-            let reports = Reports::collect(&self.connections, server, seeds, timeout).await;
+            let contacts = self.list_contacts(&Membership::default());
+            let reports =
+                Reports::collect(&self.connections, (server, None), contacts, timeout).await;
             let reason = match reports.find_leader() {
-                Some((leader, Report { member: Some(previous), index, .. })) => {
-                    let command =
-                        MembershipCommand::ReplaceServer { previous: *previous, incarnation };
-                    let proposal = Proposal::new(Command::Membership(command), *index);
-                    if forward_proposal(&self.connections, leader, proposal).await.is_ok() {
+                Some((_, report)) if report.is_member_running => {
+                    "the leader still hears from another process with its number"
+                }
+                Some((leader, report @ Report { member: Some(_), .. })) => {
+                    if self.propose_incarnation(leader, report, server).await {
                         return server;
                     }
                     "the leader has not committed its new incarnation"
@@ -349,6 +430,20 @@ impl Log {
             };
             self.wait_for_retry(reason).await;
         }
+    }
+
+    /// Returns whether `leader` has committed `server` in place of another member in its `report`.
+    async fn propose_incarnation(
+        &self,
+        leader: &ServerAddress,
+        report: &Report,
+        server: ServerId,
+    ) -> bool {
+        let Some(previous) = report.member.filter(|&member| member != server) else { return false };
+        let command =
+            MembershipCommand::ReplaceServer { previous, incarnation: server.incarnation };
+        let proposal = Proposal::new(Command::Membership(command), report.index);
+        forward_proposal(&self.connections, leader, proposal).await.is_ok()
     }
 
     fn create_identity(&self, server: ServerId, is_stale: bool) -> Identity {

@@ -10,11 +10,13 @@
 //! | `admission` | which certificates may call this server |
 //! | `replica` | one incarnation's Raft node with its background tasks |
 //! | `evidence`, `gateway_heads`, `verification` | detection of a disk that lost writes |
+//! | `announced_peers`, `log_summary` | detection of a log that lacks later members |
 //! | `integrity` | detection and repair of damage to the files of a running replica |
 //! | `election`, `failure_detector`, `truncation` | duties of every replica |
 //! | `leader` | group commit, timeouts, membership, leadership transfer |
 
 mod admission;
+mod announced_peers;
 mod disk;
 mod election;
 mod election_timer;
@@ -25,9 +27,11 @@ mod handle;
 mod integrity;
 mod leader;
 mod lifecycle;
+mod log_summary;
 mod machine;
 mod network;
 mod proposal_queue;
+mod removal_check;
 mod replica;
 mod rpc;
 #[cfg(test)]
@@ -37,6 +41,6 @@ mod types;
 mod verification;
 
 pub use disk::format_data_directory;
-pub(crate) use disk::{CheckDepth, read_file, write_file};
+pub(crate) use disk::{CheckDepth, is_corruption, read_file, write_file};
 pub use handle::LogHandle;
 pub(crate) use lifecycle::Log;

@@ -23,6 +23,7 @@ use super::gateway_heads::GatewayHeads;
 use super::machine::StateMachine;
 use super::network::Network;
 use super::proposal_queue::ProposalQueue;
+use super::removal_check::RemovalCheck;
 use super::rpc::{AppendRefusal, RaftCall, Stamp};
 use super::types::{
     Configuration, LogId, Metrics, NodeId, RaftSnapshot, Types, Vote, to_entry_id, to_node_id,
@@ -73,6 +74,7 @@ pub(super) struct Replica {
     pub machine: Arc<StateMachine>,
     pub network: Arc<Network>,
     pub proposals: ProposalQueue,
+    pub removal_check: RemovalCheck,
     pub timer: ElectionTimer,
     pub gateway_heads: Arc<GatewayHeads>,
     /// The number of a server whose calls are refused, and until when.
@@ -83,7 +85,7 @@ pub(super) struct Replica {
     pub is_quorum_full: AtomicBool,
     /// Cancelled when the replica must stop: at shutdown, or on proof that it has lost writes.
     pub stop: CancellationToken,
-    /// The newest configuration among the last reports of the peers.
+    /// The newest configuration that a peer has reported.
     pub reported_configuration: Mutex<Arc<Configuration>>,
     /// The longest log in the cluster at the start, or a later entry that a leader has committed.
     expected_entry: Mutex<Option<LogId>>,
@@ -129,6 +131,7 @@ impl Replica {
             machine,
             network,
             proposals: ProposalQueue::default(),
+            removal_check: RemovalCheck::default(),
             timer: ElectionTimer::new(),
             gateway_heads,
             deposed_leader: Default::default(),
@@ -147,7 +150,7 @@ impl Replica {
     pub fn activate(&self, longest_log: Option<LogId>) {
         self.store.count_start();
         self.timer.record_leader_contact();
-        self.timer.prefer_log(longest_log);
+        self.timer.require_log(longest_log);
         self.raise_expected_entry(longest_log.max(self.store.get_last_log_id()));
         self.is_verified.store(true, Ordering::SeqCst);
     }
@@ -255,8 +258,8 @@ impl Replica {
     }
 
     fn get_required_entry(&self) -> EntryId {
-        let preferred = self.timer.get_preferred_log(|| self.has_gateway_heads());
-        to_entry_id(preferred).max(self.gateway_heads.get_highest())
+        let longest_log = self.timer.get_required_log(|| self.has_gateway_heads());
+        to_entry_id(longest_log).max(self.gateway_heads.get_highest())
     }
 
     /// Returns the address of the last known leader, unless that is this server.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::types::{LogId, NodeId, SnapshotMeta, Types, Vote};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(3);
 /// Larger messages use another connection, so that they do not delay heartbeats.
 const MAX_SMALL_MESSAGE_BYTES: usize = 64 << 10;
@@ -26,13 +26,14 @@ const MIN_BYTES_PER_SECOND: f64 = 1e6;
 pub(super) enum Message {
     /// The reply is the receiver's write count and openraft's response.
     Raft { sender: Stamp, receiver: Stamp, call: RaftCall },
-    /// The reply is a [`Report`](super::verification::Report) about this server.
-    GetReport(ServerId),
+    /// The reply is a [`Report`](super::verification::Report) about `subject`, which is the sender.
+    /// It has an `address` if its log names it.
+    GetReport { subject: ServerId, address: Option<ServerAddress> },
     /// The reply is `()`.
     Ping,
     /// The reply is the `Duration` of a round of replication if the receiver were the leader.
     MeasureLatency,
-    /// Gives the leader's address to a member that may have no seed left. The reply is `()`.
+    /// Gives the leader's address to a member that does not answer its calls. The reply is `()`.
     AnnounceLeader(ServerAddress),
 }
 

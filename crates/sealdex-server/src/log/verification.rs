@@ -11,11 +11,11 @@ use sealdex_protocol::{ServerAddress, ServerId};
 use sealdex_transport::{CallError, Connections};
 use serde::{Deserialize, Serialize};
 
+use super::log_summary::LogSummary;
+use super::network::Network;
 use super::replica::Replica;
 use super::rpc::Message;
-use super::types::{
-    Configuration, LogId, NodeId, has_quorum, list_addresses, to_node_id, to_server_id,
-};
+use super::types::{LogId, NodeId, has_quorum, list_addresses, to_node_id, to_server_id};
 
 /// What a peer knows about the cluster and about the server that asks.
 #[derive(Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub(super) struct Report {
     /// The highest write count that the asking server has reported.
     write_count: u64,
     last_log_id: Option<LogId>,
-    configuration: Configuration,
+    summary: LogSummary,
     leader_term: Option<u64>,
     /// The term that the reporter witnesses, or `None` if its own log is not verified.
     witness_term: Option<u64>,
@@ -32,34 +32,45 @@ pub(super) struct Report {
     pub index: u64,
     /// The member that has the asking server's number in that state.
     pub member: Option<ServerId>,
+    /// Whether `member` answers the calls of the reporter.
+    pub is_member_running: bool,
 }
 
 impl Report {
     pub fn new(replica: &Replica, subject: ServerId) -> Self {
         let leader_term = replica.get_leader_term();
-        let configuration = Configuration::clone(&replica.get_configuration());
+        let summary = LogSummary::new(replica);
         let state = &replica.machine.applied.read().state;
+        let member = state.membership.get_member_by_number(subject.number).map(|member| member.id);
         Self {
             reporter: replica.node,
             write_count: replica.machine.evidence.get_count(to_node_id(subject)),
             last_log_id: replica.store.get_last_log_id(),
-            configuration,
+            summary,
             leader_term,
             witness_term: replica.is_active().then(|| replica.get_followed_leader().0),
             index: state.index,
-            member: state.membership.get_member_by_number(subject.number).map(|member| member.id),
+            member,
+            is_member_running: member
+                .is_some_and(|id| replica.network.is_reachable(to_node_id(id))),
         }
+    }
+
+    /// Whether the reporter's configuration gives `node` a vote.
+    fn has_voter(&self, node: NodeId) -> bool {
+        self.summary.configuration.voter_ids().any(|voter| voter == node)
     }
 }
 
 #[derive(PartialEq, Eq)]
 pub(super) enum Verdict {
-    /// No peer knows of a write that the log lacks, and every acknowledged entry is known: from a
-    /// confirmed leader or from all peers.
+    /// No peer knows of a write that the log lacks, and a confirmed leader has every acknowledged entry.
     Intact,
+    /// The same from all peers.
+    IntactWithoutLeader,
     /// The same from a quorum and the gateways. An absent server may know of votes that the log lacks.
     IntactExceptVotes,
-    /// The log has lost writes, or its incarnation has been replaced.
+    /// The log has lost writes or is not the cluster's, or another incarnation has taken its vote.
     Stale,
     /// Too few peers or gateways have answered.
     Unknown,
@@ -74,9 +85,10 @@ pub(super) struct Reports {
 
 impl Reports {
     /// Asks the servers at `addresses` about `subject`, and all servers that their reports name.
+    /// Announces `own_address` to each.
     pub async fn collect(
         connections: &Connections,
-        subject: ServerId,
+        (subject, own_address): (ServerId, Option<&ServerAddress>),
         mut addresses: Vec<ServerAddress>,
         timeout: Duration,
     ) -> Self {
@@ -88,7 +100,7 @@ impl Reports {
             for address in addresses.drain(..) {
                 if address.number != subject.number && contacted.insert(address.clone()) {
                     calls.push(async move {
-                        let message = Message::GetReport(subject);
+                        let message = Message::GetReport { subject, address: own_address.cloned() };
                         let result =
                             message.send_to::<Report>(connections, &address, timeout).await;
                         result.map(|report| (address, report))
@@ -97,7 +109,7 @@ impl Reports {
             }
             match calls.next().await {
                 Some(Ok((address, report))) => {
-                    addresses.extend(list_addresses(&report.configuration));
+                    addresses.extend(list_addresses(&report.summary.configuration));
                     reports.push((address, report));
                 }
                 Some(Err(CallError::Server(ServerError::CertificateRefused { .. }))) => {
@@ -109,52 +121,73 @@ impl Reports {
         }
     }
 
-    /// Asks `seeds` and the nodes in the log of `replica` about that replica.
-    pub async fn collect_for_replica(replica: &Replica, seeds: &[ServerAddress]) -> Self {
-        let mut addresses = seeds.to_vec();
-        let membership = replica.get_membership();
-        addresses.retain(|seed| !membership.is_removed(seed.number));
-        addresses.extend(list_addresses(&replica.get_configuration()));
-        let (network, subject) = (&replica.network, to_server_id(replica.node));
-        let reports =
-            Self::collect(&network.connections, subject, addresses, network.call_timeout).await;
-        let configurations = reports.iter().map(|report| &report.configuration);
-        let newest = configurations.max_by_key(|configuration| *configuration.log_id());
-        *replica.reported_configuration.lock() = Arc::new(newest.cloned().unwrap_or_default());
-        if let Some(term) = reports.find_confirmed_term() {
-            replica.gateway_heads.record_confirmed_term(term);
+    /// Asks `addresses` and the nodes of the newest known configuration about `replica`, and returns
+    /// their reports with the verdict.
+    pub async fn verify_replica(
+        replica: &Replica,
+        mut addresses: Vec<ServerAddress>,
+    ) -> (Self, Verdict) {
+        let known = replica.get_newest_configuration();
+        addresses.extend(list_addresses(&known));
+        let Network { connections, call_timeout, .. } = &*replica.network;
+        let subject = (to_server_id(replica.node), known.get_node(&replica.node));
+        let mut reports = Self::collect(connections, subject, addresses, *call_timeout).await;
+        let configurations = reports.iter().map(|report| &report.summary.configuration);
+        let newest = configurations.chain([&*known]).max_by_key(|found| *found.log_id());
+        let newest = Arc::new(newest.cloned().unwrap_or_default());
+        let own_summary = LogSummary::new(replica);
+        if own_summary.is_forked_from(&newest) {
+            return (reports, Verdict::Stale);
         }
-        reports
+        reports.reports.retain(|(_, report)| !report.summary.is_forked_from(&newest));
+        if reports.proves_staleness(replica, &own_summary) {
+            return (reports, Verdict::Stale);
+        }
+        *replica.reported_configuration.lock() = newest;
+        let verdict = match reports.find_confirmed_term() {
+            Some(term) => {
+                replica.gateway_heads.record_confirmed_term(term);
+                Verdict::Intact
+            }
+            None => reports.verify_without_leader(replica),
+        };
+        (reports, verdict)
     }
 
+    /// Returns the leader with the highest term whose log has every server that the reports name.
     pub fn find_leader(&self) -> Option<&(ServerAddress, Report)> {
-        let leaders = self.reports.iter().filter(|(_, report)| report.leader_term.is_some());
+        let leaders = self.reports.iter().filter(|(_, report)| {
+            report.leader_term.is_some()
+                && !self
+                    .iter()
+                    .any(|other| report.summary.lacks_server_of(&other.summary.configuration))
+        });
         leaders.max_by_key(|(_, report)| report.leader_term)
     }
 
+    /// Returns the longest log among the reporters that can campaign. A learner's copy of an entry
+    /// counts toward no commit.
     pub fn find_longest_log(&self) -> Option<LogId> {
-        self.iter().filter_map(|report| report.last_log_id).max()
+        let voters = self.iter().filter(|report| report.has_voter(report.reporter));
+        voters.filter_map(|report| report.last_log_id).max()
     }
 
-    pub fn verify_replica(&self, replica: &Replica) -> Verdict {
+    /// An incarnation that has been replaced is stale only once it has lost its vote: the quorum may
+    /// need that vote, and its successor may never run.
+    fn proves_staleness(&self, replica: &Replica, own_summary: &LogSummary) -> bool {
         let write_count = replica.store.get_write_count();
-        let leader = self.find_leader();
-        let member = leader.and_then(|(_, report)| report.member);
-        if self.iter().any(|report| report.write_count > write_count)
-            || member.is_some_and(|member| to_node_id(member) != replica.node)
-        {
-            Verdict::Stale
-        } else if self.find_confirmed_term().is_some() {
-            Verdict::Intact
-        } else {
-            self.verify_without_leader(replica)
-        }
+        self.iter().any(|report| report.write_count > write_count)
+            || self.find_leader().is_some_and(|(_, leader)| {
+                leader.member.is_some_and(|member| to_node_id(member) != replica.node)
+                    && !leader.has_voter(replica.node)
+                    && leader.summary.applied_index >= own_summary.applied_index
+            })
     }
 
     /// The read barrier, without the asking server: it may have lost its vote for a later leader.
     fn find_confirmed_term(&self) -> Option<u64> {
         let (_, leader) = self.find_leader()?;
-        let is_confirmed = has_quorum(&leader.configuration, |node| {
+        let is_confirmed = has_quorum(&leader.summary.configuration, |node| {
             let term = self.find_report(node).and_then(|report| report.witness_term);
             term.is_some() && term <= leader.leader_term
         });
@@ -166,7 +199,7 @@ impl Reports {
         let newest = &replica.get_newest_configuration();
         let has_answered = |node| node == replica.node || self.find_report(node).is_some();
         match has_quorum(newest, has_answered) {
-            true if newest.voter_ids().all(has_answered) => Verdict::Intact,
+            true if newest.voter_ids().all(has_answered) => Verdict::IntactWithoutLeader,
             true if replica.has_gateway_heads() => Verdict::IntactExceptVotes,
             _ => Verdict::Unknown,
         }

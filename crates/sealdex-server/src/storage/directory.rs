@@ -52,7 +52,6 @@ pub struct SegmentState {
 /// The stored files. Methods that return a `Result` block on I/O, and the others never do.
 pub struct Directory {
     path: PathBuf,
-    handle: File,
     entries: RwLock<BTreeMap<FileKey, FileEntry>>,
     total_bytes: AtomicU64,
     /// Held while a name and its entry change together.
@@ -76,7 +75,6 @@ impl Directory {
             }
         }
         Ok(Self {
-            handle: File::open(&path)?,
             path,
             total_bytes: AtomicU64::new(entries.values().map(|entry| entry.disk_bytes).sum()),
             entries: RwLock::new(entries),
@@ -110,6 +108,22 @@ impl Directory {
     /// Returns the keys that were created or renamed since the previous call.
     pub fn take_new_keys(&self) -> Vec<FileKey> {
         std::mem::take(&mut self.new_keys.lock())
+    }
+
+    /// Creates the directory again if it was deleted. Fails without the data directory, whose file
+    /// system may no longer be mounted.
+    pub fn recreate_directory(&self) -> Result<(), ServerError> {
+        match fs::create_dir(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            result => result.and_then(|()| File::open(self.path.join(".."))?.sync_all()),
+        }
+        .map_err(convert_io_error)
+    }
+
+    /// Whether the file of `key` is in the index and has its name on the disk.
+    pub fn has_file(&self, key: FileKey) -> Result<bool, ServerError> {
+        let Some(entry) = self.get_entry(key) else { return Ok(false) };
+        self.get_path(key, &entry).try_exists().map_err(convert_io_error)
     }
 
     /// Fails with `DiskFull` unless `byte_count` more bytes leave the reserve free.
@@ -193,7 +207,7 @@ impl Directory {
 
     /// Makes all creations, renames and deletions durable.
     pub fn sync_names(&self) -> Result<(), ServerError> {
-        self.handle.sync_all().map_err(convert_io_error)
+        File::open(&self.path).and_then(|handle| handle.sync_all()).map_err(convert_io_error)
     }
 
     fn record_entry(&self, key: FileKey, entry: FileEntry) {

@@ -1,7 +1,7 @@
 //! The heads that gateways have deposited with this server, and their file.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use sealdex_protocol::codec;
@@ -9,7 +9,10 @@ use sealdex_protocol::limits::MAX_AUTHORS;
 use sealdex_protocol::storage_message::HeadDeposit;
 use tokio::sync::Notify;
 
-use crate::log::{read_file, write_file};
+use crate::log::{is_corruption, read_file, write_file};
+
+/// A file that fails this many reads counts as damaged.
+const READ_ATTEMPT_COUNT: usize = 3;
 
 pub struct HeadDeposits {
     path: PathBuf,
@@ -19,9 +22,19 @@ pub struct HeadDeposits {
 }
 
 impl HeadDeposits {
-    /// Loads the file at `path`. Running gateways replace what a missing or damaged one has lost.
-    pub fn open(path: PathBuf) -> Self {
-        let deposits = read_file(&path).ok().and_then(|bytes| codec::decode(&bytes).ok());
+    /// Loads the file beside `file_directory`. Running gateways replace what a missing or damaged
+    /// one has lost. Blocks.
+    pub fn open(file_directory: &Path) -> Self {
+        let path = file_directory.with_file_name("heads");
+        let bytes = (0..READ_ATTEMPT_COUNT).find_map(|_| {
+            let result = read_file(&path).inspect_err(|error| {
+                if !is_corruption(error) {
+                    tracing::error!(path = %path.display(), %error, "cannot read the gateways' heads");
+                }
+            });
+            result.ok()
+        });
+        let deposits = bytes.and_then(|bytes| codec::decode(&bytes).ok());
         Self { path, deposits: Mutex::new(deposits.unwrap_or_default()), changed: Notify::new() }
     }
 

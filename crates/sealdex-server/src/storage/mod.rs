@@ -24,12 +24,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use directory::Directory;
+pub(crate) use head_deposits::HeadDeposits;
 use pools::{BlockingPool, EvaluationPools, MAX_QUEUED_READS};
 use sealdex_protocol::catalog::FileId;
 use sealdex_protocol::limits::MAX_OBJECT_BYTES;
 use sealdex_protocol::message::ServerError;
 use sealdex_protocol::storage_message::{
-    ChunkSource, FileKey, NewFile, StorageRequest, StorageResponse,
+    ChunkSource, FileKey, HeadDeposit, NewFile, StorageRequest, StorageResponse,
 };
 use sealdex_transport::runtimes::get_bulk_runtime;
 use sealdex_transport::{Connections, Lane};
@@ -55,7 +56,7 @@ pub struct Storage {
     write_pool: BlockingPool,
     evaluation: EvaluationPools,
     suspect_files: SuspectFiles,
-    head_deposits: head_deposits::HeadDeposits,
+    head_deposits: HeadDeposits,
     /// The files that the catalog has not listed for a grace period.
     expired_files: parking_lot::Mutex<Vec<FileKey>>,
     tasks: TaskTracker,
@@ -71,7 +72,7 @@ impl Storage {
     ) -> io::Result<Arc<Self>> {
         let path: PathBuf = directory.into();
         let storage = Arc::new(Self {
-            head_deposits: head_deposits::HeadDeposits::open(path.with_file_name("heads")),
+            head_deposits: HeadDeposits::open(&path),
             directory: Directory::open(path)?,
             log,
             connections,
@@ -115,6 +116,11 @@ impl Storage {
         self.directory.get_total_bytes()
     }
 
+    /// Returns the heads that gateways have deposited.
+    pub fn list_head_deposits(&self) -> Vec<HeadDeposit> {
+        self.head_deposits.list_deposits()
+    }
+
     /// Executes a request from a gateway or another server.
     pub async fn handle(
         self: &Arc<Self>,
@@ -132,7 +138,7 @@ impl Storage {
             StorageRequest::ListGarbage { includes_recent, deposit } => {
                 self.head_deposits.add_deposit(deposit);
                 let files = self.list_garbage(includes_recent).await?;
-                let deposits = self.head_deposits.list_deposits();
+                let deposits = self.list_head_deposits();
                 return Ok(StorageResponse::Garbage { files, deposits });
             }
             StorageRequest::DeleteFiles(files) => self.delete_files(files).await?,

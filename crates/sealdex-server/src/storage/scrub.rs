@@ -78,12 +78,18 @@ impl Storage {
         tokio::join!(scrub_suspects, self.find_missing_files(), self.scrub_continuously());
     }
 
-    async fn find_missing_files(&self) {
+    async fn find_missing_files(self: &Arc<Self>) {
         loop {
             let mut cursor = Some(Bound::Unbounded);
             while let Some(mut keys) = self.list_assigned_files(&mut cursor) {
-                keys.retain(|&key| self.directory.get_entry(key).is_none());
-                keys.into_iter().for_each(|key| self.suspect_files.add_key(key));
+                let missing = self.access_files(move |directory| {
+                    directory.recreate_directory()?;
+                    keys.retain(|&key| directory.has_file(key) != Ok(true));
+                    Ok(keys)
+                });
+                for key in missing.await.unwrap_or_default() {
+                    self.suspect_files.add_key(key);
+                }
                 sleep(COMPARISON_INTERVAL).await;
             }
         }

@@ -68,7 +68,8 @@ async fn revoked_gateway_cannot_stall_a_server_that_missed_the_revocation() {
 
     cluster.servers.start_server(2).await;
     let address = &cluster.servers.seeds()[2];
-    let report = Request::ReportHead(sealdex_protocol::EntryId { term: u64::MAX, index: 0 });
+    let entry = sealdex_protocol::EntryId { term: u64::MAX, index: 0 };
+    let report = Request::ReportHead { entry, members: Vec::new() };
     wait_until(async || revoked.call(address, Lane::Interactive, &report, TIMEOUT).await.is_ok())
         .await;
     for index in 0..2 {

@@ -68,7 +68,9 @@ impl Cluster {
         for index in 0..self.servers.seeds().len() {
             let head = *self.head.lock();
             if self.reports_head {
-                _ = self.call_server(index, Request::ReportHead(head)).await;
+                _ = self
+                    .call_server(index, Request::ReportHead { entry: head, members: Vec::new() })
+                    .await;
             }
             witnesses.extend(self.get_witness(index).await);
             let mut response = self.call_server(index, Request::Sync { after_index }).await;

@@ -7,3 +7,4 @@ mod membership;
 mod permissions;
 mod rejoin;
 mod replication;
+mod superseded;

@@ -10,7 +10,7 @@ use sealdex_transport::CallError;
 
 use crate::cluster::{Cluster, read_files, wait_until};
 
-fn replace_files(directory: &Path, files: &[(PathBuf, Vec<u8>)]) {
+pub fn replace_files(directory: &Path, files: &[(PathBuf, Vec<u8>)]) {
     fs::remove_dir_all(directory).unwrap();
     for (path, bytes) in files {
         fs::create_dir_all(path.parent().unwrap()).unwrap();

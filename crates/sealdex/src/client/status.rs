@@ -133,13 +133,10 @@ fn format_summary(status: &Value, servers: &[Value]) -> String {
             format!("server {} failed {checks}: {reason}", server["number"]),
         ]);
     }
-    for server in
-        servers.iter().filter(|server| server["reachable"] == true && server["log_intact"] == false)
-    {
-        rows.push([
-            "Warning".to_owned(),
-            format!("server {} has damaged log files", server["number"]),
-        ]);
+    for server in servers {
+        if let Some(fault) = server["fault"].as_str() {
+            rows.push(["Warning".to_owned(), format!("server {} {fault}", server["number"])]);
+        }
     }
     if let Some(is_tolerated) = status["tolerates_zone_loss"].as_bool() {
         let text =

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use sealdex_faults::campaign::{CampaignOptions, run_campaign, run_heavy_campaign};
-use sealdex_faults::cluster::{Cluster, NodeId};
+use sealdex_faults::cluster::{Cluster, ClusterOptions, NodeId};
 use sealdex_faults::faults::{Fault, FaultKind};
 use sealdex_faults::heavy::HeavyOptions;
 use sealdex_faults::retry::{RECOVERY_TIMEOUT, retry_until_success};
@@ -163,6 +163,24 @@ async fn server_can_be_lost_as_soon_as_the_status_says_so() -> Result<()> {
     kill_servers(&mut cluster, &[leader])?;
     cluster.network.set_delay(follower, Duration::ZERO);
     retry_until_success("a search", || search_ids(&gateway, &["keyword"])).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn server_with_a_full_disk_counts_as_lost() -> Result<()> {
+    let options = ClusterOptions { has_host_faults: true, ..build_options(3) };
+    let mut cluster = Cluster::start(options).await?;
+    let gateway = cluster.gateways[0].clone();
+    let disk = &cluster.get_node(NodeId::Server(1)).disk;
+    // Without the permission to mount, a missing data directory fails the same writes.
+    match disk.is_tmpfs() {
+        true => disk.fill_free_space()?,
+        false => {
+            std::fs::rename(disk.get_directory(), disk.get_directory().with_extension("moved"))?
+        }
+    }
+    let status = gateway.get_status().await?;
+    assert_eq!(status["tolerated_server_losses"], 0, "{status}");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -271,19 +271,7 @@ impl ImportFence {
 
     /// Replaces an error that promises that nothing was applied, if something may have been.
     pub(super) fn qualify_error(&self, error: Error) -> Error {
-        match error {
-            Error::Unavailable { .. }
-            | Error::Overloaded { .. }
-            | Error::Superseded
-            | Error::WrongMasterKey
-                if self.may_have_published() =>
-            {
-                Error::OutcomeUnknown {
-                    reason: format!("a part may have been imported, then: {error}"),
-                }
-            }
-            error => error,
-        }
+        if self.may_have_published() { error.qualify_after_change() } else { error }
     }
 
     pub(super) fn may_have_published(&self) -> bool {

@@ -203,8 +203,9 @@ async fn initial_state_does_not_erase_the_head_of_a_restarted_gateway() {
     let Scenario { servers, writer, .. } = Scenario::start(3).await;
     let seen = ChainHead { index: writer.0.cluster.get_index(), ..ChainHead::default() };
     let directory = tempfile::tempdir().unwrap();
-    let open_head_file =
-        || crate::cluster::HeadFile::open(directory.path().join("head"), servers.cluster_id());
+    let open_head_file = || {
+        crate::cluster::HeadFile::open(directory.path().join("head"), servers.cluster_id()).unwrap()
+    };
     let head_file = open_head_file();
     head_file.update_head(|head| head.seen = seen);
     head_file.flush().await;

@@ -1,67 +1,18 @@
 //! Servers show gateways logs that are authentic, but stale or forked.
 
-use std::collections::HashMap;
-use std::io;
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use sealdex_protocol::SessionId;
 use sealdex_protocol::storage_message::{FileKey, StorageRequest, StorageResponse};
-use tempfile::TempDir;
 
 use super::*;
+use crate::tests::gateways::{Gateways, copy_directory};
 
-/// The gateways that others can reach, by URL.
-#[derive(Default)]
-struct Network(Mutex<HashMap<String, Arc<Cluster>>>);
-
-impl HeadTransport for Network {
-    fn send_message(&self, url: &str, message: Vec<u8>) -> BoxFuture<'static, io::Result<Vec<u8>>> {
-        let reply =
-            self.0.lock().get(url).map(|cluster| cluster.answer_head_message(&message).unwrap());
-        Box::pin(async { reply.ok_or(io::ErrorKind::ConnectionRefused.into()) })
+/// Lets a new gateway start on a log that lacks a deposited head.
+fn hide_deposits(response: &mut Response) {
+    if let Response::StateDescribed(description) = response {
+        description.deposits.clear();
     }
-}
-
-struct Gateways {
-    network: Arc<Network>,
-    directory: TempDir,
-}
-
-impl Gateways {
-    fn new() -> Self {
-        Self { network: Arc::default(), directory: TempDir::new().unwrap() }
-    }
-
-    /// Starts the gateway `name`, which the others cannot reach yet.
-    async fn start_gateway(&self, servers: &InProcessCluster, name: &str) -> Result<Client> {
-        let head_file = self.directory.path().join(name);
-        let options =
-            GatewayOptions { head_file, url: name.into(), head_transport: self.network.clone() };
-        let client = Client::connect_gateway(create_config(servers), options).await?;
-        let cluster = &client.0.cluster;
-        wait_until(async || cluster.get_membership().get_gateway(cluster.fingerprint).is_some())
-            .await;
-        Ok(client)
-    }
-
-    fn make_reachable(&self, name: &str, client: &Client) {
-        self.network.0.lock().insert(name.into(), client.0.cluster.clone());
-    }
-}
-
-fn copy_directory(source: &Path, target: &Path) {
-    _ = std::fs::remove_dir_all(target);
-    assert!(
-        std::process::Command::new("cp")
-            .arg("-a")
-            .args([source, target])
-            .status()
-            .unwrap()
-            .success()
-    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -70,17 +21,17 @@ async fn fork_is_refused_by_the_writer_also_after_a_restart_and_detected_when_ga
     servers.set_interceptor(
         0,
         Some(Arc::new(|request| {
-            if let Request::ReportHead(entry) = request {
+            if let Request::ReportHead { entry, .. } = request {
                 *entry = Default::default();
             }
-            edit_response(|_| ())
+            edit_response(hide_deposits)
         })),
     );
     let gateways = Gateways::new();
     let first = gateways.start_gateway(&servers, "first").await.unwrap();
     let documents = ["kept", "deleted"].map(|id| Operation::Put(create_document(id, "case")));
     first.apply_batch(documents.into(), None).await.unwrap();
-    let (disk, copy) = (servers.data_directory(0), gateways.directory.path().join("disk"));
+    let (disk, copy) = (servers.data_directory(0), gateways.get_head_path("disk"));
     servers.stop_server(0).await;
     copy_directory(&disk, &copy);
     servers.start_server(0).await;
@@ -174,7 +125,7 @@ async fn lying_leader_and_lagging_follower_cannot_hide_an_update_from_another_ga
     // A passive reader learns of the deletion only from a barrier or from the writer's head.
     let reader = create_passive_client(&servers);
     let cluster = &reader.0.cluster;
-    let urls_path = gateways.directory.path().join("reader.peers");
+    let urls_path = gateways.get_head_path("reader.peers");
     cluster.start_head_exchange(gateways.network.clone(), urls_path).await.unwrap();
     cluster.spawn_task(cluster.clone().run_registration("reader".into()));
     wait_until(async || {
@@ -269,7 +220,7 @@ async fn gateway_that_finds_a_rollback_at_its_start_tells_the_others() {
         let fork = create_fork(&servers, &writer).await;
         drop(reader);
         writer.delete_document("deleted").await.unwrap();
-        let urls_path = gateways.directory.path().join("writer.peers");
+        let urls_path = gateways.get_head_path("writer.peers");
         wait_until(async || urls_path.exists()).await;
         drop(writer);
 
@@ -327,12 +278,13 @@ async fn gateway_without_a_head_deletes_no_live_file_after_a_rollback() {
                 Ok(Response::Storage(StorageResponse::Garbage { files, .. })) => {
                     files.push(live_file)
                 }
+                Ok(response @ Response::StateDescribed(_)) => hide_deposits(response),
                 _ => edit_log(result),
             })
         })),
     );
     let options = GatewayOptions {
-        head_file: gateways.directory.path().join("new"),
+        head_file: gateways.get_head_path("new"),
         url: "new".into(),
         head_transport: gateways.network.clone(),
     };

@@ -113,7 +113,7 @@ pub(in crate::log) fn create_corruption_error(cause: impl ToString) -> io::Error
 }
 
 /// Whether `error` means that files are missing or damaged, rather than inaccessible.
-pub(in crate::log) fn is_corruption(error: &io::Error) -> bool {
+pub(crate) fn is_corruption(error: &io::Error) -> bool {
     use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
 }

@@ -19,9 +19,9 @@ use sealdex_protocol::{ClusterId, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
 use self::file::ignore_missing;
-pub(crate) use self::file::{CheckDepth, read_file, write_file};
+pub(crate) use self::file::{CheckDepth, is_corruption, read_file, write_file};
 pub(super) use self::file::{
-    check_file, create_corruption_error, decode_payload, is_corruption, is_disk_full, upgrade_file,
+    check_file, create_corruption_error, decode_payload, is_disk_full, upgrade_file,
 };
 pub(super) use self::store::LogStore;
 use super::machine::encode_initial_snapshot;

@@ -9,6 +9,7 @@ use openraft::{ChangeMembers, LogIdOptionExt, Precondition};
 use sealdex_protocol::ServerAddress;
 use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::membership::{Member, MemberState, Membership};
+use sealdex_protocol::removal::{ObjectRanges, Removal};
 use sealdex_protocol::state::ClusterState;
 
 use super::group_commit::commit_command;
@@ -42,8 +43,9 @@ async fn reconcile_membership(replica: &Replica) {
         (applied.meta.clone(), applied.state.membership.clone())
     };
     let has_change = |member: &Member| member.state.is_current() != member.state.is_target();
-    let is_finishing =
-        membership.members.iter().any(has_change) && can_finish_change(replica).await;
+    let is_finishing = is_removal_checked(replica, &membership)
+        && membership.members.iter().any(has_change)
+        && can_finish_change(replica).await;
     let progress = replica.get_metrics().replication.unwrap_or_default();
     let is_caught_up = |node| {
         let matching = progress.get(&node).copied().flatten();
@@ -74,6 +76,22 @@ async fn reconcile_membership(replica: &Replica) {
         }
         None => {}
     }
+}
+
+/// Whether no server is leaving, or gateways have read all objects from the remaining ones.
+fn is_removal_checked(replica: &Replica, membership: &Membership) -> bool {
+    let Some(removal) = Removal::from_membership(membership) else {
+        replica.removal_check.clear();
+        return true;
+    };
+    let has_objects = {
+        let state = &replica.machine.applied.read().state;
+        state.get_checkpoint().is_some() && state.objects.count_objects() > 0
+    };
+    !has_objects
+        || replica.get_leader_term().is_some_and(|term| {
+            replica.removal_check.add_ranges(term, removal, ObjectRanges::NONE) == ObjectRanges::ALL
+        })
 }
 
 /// Checks a copy of the state, because the check reads every object and must not hold the lock.

@@ -7,14 +7,14 @@ mod timeouts;
 mod transfer;
 
 use std::sync::Arc;
-
-use futures::future::join_all;
+use std::time::Duration;
 
 pub(super) use self::group_commit::commit_proposal;
 pub(super) use self::transfer::measure_latency;
-use super::network::Network;
 use super::replica::Replica;
 use super::rpc::Message;
+
+pub(super) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) fn spawn_duties(replica: &Arc<Replica>) {
     replica.spawn_task(group_commit::run_rounds(replica.clone()));
@@ -25,21 +25,25 @@ pub(super) fn spawn_duties(replica: &Arc<Replica>) {
     replica.spawn_task(announce_leadership(replica.clone()));
 }
 
-/// Tells silent members where the leader is. One without a log knows only its configured seeds.
+/// Tells silent members where the leader is. One without a log knows only its configured seeds,
+/// and one with an earlier log may not know this server.
 async fn announce_leadership(replica: Arc<Replica>) {
-    let Network { connections, call_timeout, .. } = &*replica.network;
     loop {
         schedule::wait_for_leadership(&replica).await;
-        tokio::time::sleep(*call_timeout).await;
+        tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await;
         let configuration = replica.get_configuration();
         let Some(address) = replica.get_leader_term().and(configuration.get_node(&replica.node))
         else {
             continue;
         };
-        let message = Message::AnnounceLeader(address.clone());
         let silent =
             configuration.nodes().filter(|(node, _)| !replica.network.is_reachable(**node));
-        join_all(silent.map(|(_, peer)| message.send_to::<()>(connections, peer, *call_timeout)))
-            .await;
+        for (_, peer) in silent {
+            let message = Message::AnnounceLeader(address.clone());
+            let (network, peer) = (replica.network.clone(), peer.clone());
+            replica.spawn_task(async move {
+                _ = message.send_to::<()>(&network.connections, &peer, network.call_timeout).await;
+            });
+        }
     }
 }

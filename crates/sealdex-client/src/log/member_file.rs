@@ -1,0 +1,48 @@
+//! The file in which a gateway keeps the members' addresses, because all its seeds may be lost.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use sealdex_protocol::{ServerAddress, codec};
+use tokio::fs;
+use tokio::io::AsyncWriteExt;
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, POLL_INTERVAL};
+
+/// Returns no address if the file at `path` is missing or damaged. A wrong one fails its handshake.
+pub(crate) async fn read_member_file(path: &Path) -> Vec<ServerAddress> {
+    codec::decode(&fs::read(path).await.unwrap_or_default()).unwrap_or_default()
+}
+
+impl Cluster {
+    /// Keeps the file at `path` up to date.
+    pub async fn store_members(self: Arc<Self>, path: PathBuf) {
+        let mut stored = self.log.stored_members.clone();
+        loop {
+            let members = self.list_members();
+            if members != stored && write_member_file(&path, &members).await.is_ok() {
+                stored = members;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the members' addresses from the replica, or from the file until there is a state.
+    pub fn list_members(&self) -> Vec<ServerAddress> {
+        match self.get_membership().members.as_slice() {
+            [] => self.log.stored_members.clone(),
+            members => members.iter().map(|member| member.address.clone()).collect(),
+        }
+    }
+}
+
+async fn write_member_file(path: &Path, members: &[ServerAddress]) -> io::Result<()> {
+    let temporary_path = path.with_added_extension("new");
+    let mut file = fs::File::create(&temporary_path).await?;
+    file.write_all(&codec::encode(members)).await?;
+    file.flush().await?;
+    file.sync_all().await?;
+    fs::rename(temporary_path, path).await
+}

@@ -1,0 +1,79 @@
+//! Asks every known server about the log before the client accepts its first state.
+//!
+//! That state names the servers that confirm it. So does the state of servers that returned with
+//! disks from before a membership change and elected a leader of their own. Only the others can
+//! contradict it.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use sealdex_protocol::chain::LogState;
+use sealdex_protocol::membership::Membership;
+use sealdex_protocol::message::{Request, Response, StateDescription};
+use sealdex_transport::Lane;
+
+use super::head_exchange::decrypt_deposits;
+use crate::cluster::Cluster;
+use crate::keyring::Keyring;
+
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the connections that a server can cause by naming peers.
+const MAX_SURVEYED_SERVERS: usize = 1024;
+
+/// What the servers stated before a sync began.
+#[derive(Default)]
+pub(super) struct Survey(Vec<StateDescription>);
+
+impl Cluster {
+    /// Asks the seeds, and all servers that their answers name.
+    pub(super) async fn survey_servers(&self) -> Survey {
+        let mut addresses = self.list_addresses();
+        let mut contacted = HashSet::new();
+        let mut calls = FuturesUnordered::new();
+        let mut descriptions = Vec::new();
+        loop {
+            for address in addresses.drain(..) {
+                if contacted.len() < MAX_SURVEYED_SERVERS && contacted.insert(address.clone()) {
+                    calls.push(async move {
+                        let request = Request::DescribeState;
+                        self.connections
+                            .call(&address, Lane::Interactive, &request, SURVEY_TIMEOUT)
+                            .await
+                    });
+                }
+            }
+            match calls.next().await {
+                Some(Ok(Response::StateDescribed(description))) => {
+                    addresses.extend(description.addresses.iter().cloned());
+                    descriptions.push(description);
+                }
+                Some(_) => {}
+                None => return Survey(descriptions),
+            }
+        }
+    }
+}
+
+impl Survey {
+    /// Returns the index of a head that `state` lacks, and that a gateway has deposited or that
+    /// follows a change of the members of `state`.
+    pub fn find_missing_head(&self, state: &LogState, keys: &Keyring) -> Option<u64> {
+        let superseding = self.0.iter().filter(|description| {
+            state.lacks_head(description.head)
+                && supersedes(&description.membership, &state.membership)
+        });
+        let deposits = self.0.iter().flat_map(|description| &description.deposits);
+        let data_keys = keys.open_state(state);
+        let deposited = data_keys.iter().flat_map(|keys| decrypt_deposits(keys, deposits.clone()));
+        let missing = deposited.filter(|head| head.is_missing_from(state)).map(|head| head.seen);
+        superseding.map(|description| description.head).chain(missing).map(|head| head.index).max()
+    }
+}
+
+/// Whether `later` has added a server to `earlier`, or has removed one of its members.
+fn supersedes(later: &Membership, earlier: &Membership) -> bool {
+    later.highest_number > earlier.highest_number
+        || earlier.members.iter().any(|member| later.is_removed(member.id.number))
+}
