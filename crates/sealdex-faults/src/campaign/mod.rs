@@ -3,6 +3,7 @@
 //! Each round injects overlapping faults into a minority of the servers and into any gateways,
 //! heals them, and waits for progress. The minority changes only once the cluster is repaired.
 
+mod resizing;
 mod rotation;
 mod scenarios;
 
@@ -27,6 +28,8 @@ use crate::workload::{Workload, WorkloadOptions};
 /// Longer than the timeouts after which sessions expire and a server's files are re-replicated.
 const LONG_FAULT_MILLIS: u64 = 25_000;
 const SCENARIO_COUNT: usize = 3;
+/// The cluster is resized after this many faults, each time.
+const RESIZING_INTERVAL: usize = 60;
 
 /// Which faults to inject, and how many.
 #[derive(Clone, Debug, clap::Args)]
@@ -146,9 +149,18 @@ struct Campaign<'a> {
 
 impl Campaign<'_> {
     async fn run_rounds(&mut self) -> Result<()> {
-        while self.fault_counts.values().sum::<usize>() < self.options.fault_count
+        let mut resizing_count = 0;
+        while self.count_faults() < self.options.fault_count
             && !self.heavy.is_some_and(HeavyWorkload::has_failed)
         {
+            if self.count_faults() / RESIZING_INTERVAL > resizing_count
+                && self.heavy.is_none()
+                && self.options.selected_kinds.is_empty()
+            {
+                resizing_count += 1;
+                self.run_resizing_scenario().await?;
+                self.cluster.wait_until_healthy().await?;
+            }
             self.advance_rotation(false).await?;
             let mut servers = self.list_servers_from_leader().await?;
             if self.generator.random() {
@@ -315,6 +327,10 @@ impl Campaign<'_> {
 
     async fn sleep_up_to(&mut self, max_millis: u64) {
         tokio::time::sleep(Duration::from_millis(self.generator.random_range(0..max_millis))).await;
+    }
+
+    fn count_faults(&self) -> usize {
+        self.fault_counts.values().sum()
     }
 
     fn count_fault(&mut self, name: &str, detail: &str) {
