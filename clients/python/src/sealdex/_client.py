@@ -2,8 +2,8 @@
 
 import dataclasses
 import os
+import struct
 import tempfile
-import zipfile
 from collections.abc import Iterable
 from pathlib import Path
 from typing import IO, Any, Literal, TypeVar
@@ -14,6 +14,11 @@ from sealdex._transport import Transport
 from sealdex._types import Delete, Document, Hold, Put, SealdexError, Search, SearchResult, Upload
 
 Reply = TypeVar("Reply", Document, Hold, SearchResult, Upload)
+
+# The ZIP64 locator, which only a large archive has, and the end record without a comment.
+ZIP_END = struct.Struct("<4s4xQ4x4s8xII2x")
+ZIP_END_RECORD_BYTES = 22
+ZIP64_END_RECORD_BYTES = 56
 
 
 class Client:
@@ -267,11 +272,20 @@ def list_keywords(keywords: Iterable[str]) -> list[str]:
 
 
 def check_archive(file: IO[bytes]) -> None:
-    """Detect a truncated download, which an HTTP/1.0 proxy ends like a complete one."""
-    try:
-        zipfile.ZipFile(file).getinfo("manifest.csv")
-    except (zipfile.BadZipFile, KeyError) as cause:
-        raise SealdexError("invalid_reply", f"the download is incomplete: {cause}") from cause
+    """Detect a truncated download, which an HTTP/1.0 proxy ends like a complete one.
+
+    A match can be an archive too. The offsets in its end record are relative to its own start.
+    """
+    length = file.seek(0, os.SEEK_END)
+    file.seek(max(0, length - ZIP_END.size))
+    fields = ZIP_END.unpack(file.read().rjust(ZIP_END.size, b"\0"))
+    zip64_signature, zip64_offset, signature, directory_length, directory_offset = fields
+    expected_lengths = [directory_offset + directory_length + ZIP_END_RECORD_BYTES]
+    if zip64_signature == b"PK\x06\x07":
+        expected_lengths.append(zip64_offset + ZIP64_END_RECORD_BYTES + ZIP_END.size)
+    if signature != b"PK\x05\x06" or length not in expected_lengths:
+        message = f"the download is incomplete: its {length} bytes lack the archive's end record"
+        raise SealdexError("invalid_reply", message)
 
 
 def encode_condition(if_match: str | None, if_none_match: str | None = None) -> dict[str, str]:

@@ -5,7 +5,7 @@ use std::io::{SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::TryFutureExt;
 use indicatif::HumanBytes;
 use reqwest::{Body, Method, RequestBuilder};
@@ -21,7 +21,12 @@ pub(super) const READ_BUFFER_BYTES: usize = 1 << 20;
 /// The record that ends a ZIP archive without a comment.
 const ZIP_END_BYTES: usize = 22;
 const ZIP_END_SIGNATURE: &[u8] = b"PK\x05\x06";
-const MAX_END_MARKER_BYTES: usize = BACKUP_TRAILER_BYTES + ZIP_END_BYTES;
+/// In a large archive, it follows the ZIP64 end record and its locator.
+const ZIP64_END_BYTES: u64 = 56;
+const ZIP64_LOCATOR_BYTES: usize = 20;
+const ZIP64_LOCATOR_SIGNATURE: &[u8] = b"PK\x06\x07";
+const ZIP_TRAILER_BYTES: usize = ZIP64_LOCATOR_BYTES + ZIP_END_BYTES;
+const MAX_END_MARKER_BYTES: usize = BACKUP_TRAILER_BYTES + ZIP_TRAILER_BYTES;
 
 /// What shows that a download is complete. Behind an HTTP/1.0 proxy, an aborted response ends like
 /// any other.
@@ -111,11 +116,13 @@ pub(super) async fn download_chunks(
     // An empty export is one empty line, as if it followed the end of a line.
     let mut last_bytes = vec![b'\n'];
     let mut withheld = Bytes::new();
+    let mut byte_count = 0;
     while let Some(mut chunk) = gateway
         .wait_for_reply(&url, response.chunk())
         .await
         .context("the download is incomplete")?
     {
+        byte_count += chunk.len() as u64;
         last_bytes.drain(..last_bytes.len().saturating_sub(MAX_END_MARKER_BYTES));
         last_bytes.extend(&chunk[chunk.len().saturating_sub(MAX_END_MARKER_BYTES)..]);
         if *end_marker == EndMarker::EmptyLine && !chunk.is_empty() {
@@ -126,9 +133,7 @@ pub(super) async fn download_chunks(
     let is_complete = match end_marker {
         EndMarker::ContentLength => true,
         EndMarker::BackupTrailer => decode_backup_trailer(&last_bytes).is_some(),
-        EndMarker::ZipEnd => last_bytes
-            .last_chunk::<ZIP_END_BYTES>()
-            .is_some_and(|end| end.starts_with(ZIP_END_SIGNATURE)),
+        EndMarker::ZipEnd => last_bytes.last_chunk().is_some_and(|end| is_zip_end(end, byte_count)),
         EndMarker::EmptyLine => last_bytes.ends_with(b"\n\n"),
     };
     ensure!(
@@ -137,6 +142,19 @@ pub(super) async fn download_chunks(
          hint: the gateway's log has the cause; run the command again"
     );
     Ok(())
+}
+
+/// Whether `trailer` ends an archive of `length` bytes. A member can be an archive too, but the
+/// offsets in its end record are relative to its own start.
+fn is_zip_end(trailer: &[u8; ZIP_TRAILER_BYTES], length: u64) -> bool {
+    let (locator, end) = trailer.split_at(ZIP64_LOCATOR_BYTES);
+    let [directory_length, directory_offset] =
+        [12, 16].map(|offset| u64::from((&end[offset..]).get_u32_le()));
+    let zip64_offset = length.checked_sub(ZIP64_END_BYTES + ZIP_TRAILER_BYTES as u64);
+    end.starts_with(ZIP_END_SIGNATURE)
+        && (directory_offset + directory_length + ZIP_END_BYTES as u64 == length
+            || locator.starts_with(ZIP64_LOCATOR_SIGNATURE)
+                && zip64_offset == Some((&locator[8..]).get_u64_le()))
 }
 
 /// Turns Ctrl-C into an error, so that the caller can clean up and say how to resume.
