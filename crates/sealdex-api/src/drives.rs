@@ -31,7 +31,7 @@ pub struct DirectoryLabelsBody {
     pub directories: Vec<DirectoryQuery>,
     /// Applied besides the stored rules. Their directories are those that are being added.
     pub rules: Vec<DirectoryRule>,
-    /// Labels to test for `protected`.
+    /// Labels to normalize, and to test for `protected`.
     pub labels: Vec<String>,
     /// Hexadecimal values of label fingerprints, to test for `protected_hashes`.
     pub label_hashes: Vec<String>,
@@ -51,6 +51,9 @@ pub struct DirectoryQuery {
 pub struct DirectoryLabelsResponse {
     /// In the order of the request. Null if the labels are outside the caller's access.
     pub directories: Vec<Option<DirectoryLabels>>,
+    /// Each of `labels` as a document would store it.
+    #[serde(default)]
+    pub normalized: Vec<String>,
     /// Those of `labels` that a wall denies or a hold selects.
     pub protected: Vec<String>,
     /// The same for `label_hashes`.

@@ -6,7 +6,7 @@ use sealdex_text::limits::{MAX_FIELD_WORDS, MAX_FILE_WORDS, MAX_TERM_BYTES};
 const _: () = assert!(MAX_TERM_BYTES == MAX_KEYWORD_BYTES);
 const _: () = assert!(MAX_FILE_WORDS + MAX_FIELD_WORDS < MAX_DOCUMENT_KEYWORDS);
 
-/// Bytes of one of the 256 buckets of added files. A file takes 48 bytes, and 48 for each label.
+/// Bytes of one of the 256 buckets of added files. A file takes 64 bytes, and 64 for each label.
 pub(crate) const MAX_ADDED_FILE_BUCKET_BYTES: usize = 64 << 20;
 /// A larger bucket is stored in objects instead of the replicated state.
 pub(crate) const MAX_INLINE_ADDED_FILE_BYTES: usize = 2 << 10;

@@ -1,14 +1,24 @@
 // Signs in, and shows what the address names.
 
 import { buildAddress, navigateTo, readView } from "./address.js";
-import { hasStatus, requestJson, retryUpdate, sendRequest } from "./api.js";
+import { hasStatus, requestJson, sendRequest } from "./api.js";
 import { pollStatus } from "./cluster.js";
-import { describeError, getElement, getInput, handleSubmit, setText, sleep } from "./dom.js";
+import {
+  createElement,
+  describeError,
+  getElement,
+  getInput,
+  handleSubmit,
+  setText,
+  sleep,
+} from "./dom.js";
 import { showDocument } from "./reader.js";
 import { searchDocuments } from "./results.js";
 import {
+  clearUnconfirmedSignOut,
   getCredential,
   isSignOutPending,
+  isSignOutUnconfirmed,
   recordSignOut,
   removeCredential,
   SIGN_IN_ERROR_ITEM,
@@ -22,6 +32,8 @@ const RETURN_ADDRESS_ITEM = "sealdex-return-address";
 const RETRY_INTERVAL_MS = 3000;
 const NO_ACCESS_MESSAGE =
   "You are signed in, but have no access to documents. Ask your administrator to add you to a group.";
+const UNCONFIRMED_SIGN_OUT_MESSAGE =
+  "Sealdex could not confirm the sign-out. Sign out of your firm account before you leave this computer.";
 
 let shownSearch = "";
 
@@ -53,6 +65,8 @@ async function showSignIn() {
   setText("sign-in-error", takeStoredItem(SIGN_IN_ERROR_ITEM));
   getElement("sign-in").hidden = false;
   getElement("api-key").focus();
+  if (isSignOutUnconfirmed() && !(await sendSignOut()))
+    setText("sign-in-error", UNCONFIRMED_SIGN_OUT_MESSAGE);
   const availability = await requestJson("sign-on/availability").catch(() => null);
   getElement("sign-on").hidden = !availability?.enabled;
 }
@@ -83,29 +97,37 @@ async function showSearchPage() {
   showView();
 }
 
+/** Revokes `credential` and the tokens that this browser's cookie names. Returns null on a failure.
+ * @returns {Promise<{ end_session_url?: string } | null>} */
+async function sendSignOut(credential = "") {
+  const headers = { Authorization: `Bearer ${credential}` };
+  const reply = await sendRequest("sign-out", { method: "POST", headers, keepalive: true })
+    .then((response) => response.json())
+    .catch((error) => (hasStatus(error, 401) ? {} : null));
+  if (reply) clearUnconfirmedSignOut();
+  return reply;
+}
+
 /** Revokes the token of this tab, if any tab has signed out since this one signed in.
  * With `endsProviderSession`, it then opens the identity provider's sign-out page. */
 async function applySignOut(endsProviderSession = false) {
   if (!isSignOutPending()) return;
-  const headers = { Authorization: `Bearer ${getCredential()}` };
+  const credential = getCredential();
   removeCredential();
-  document.body.hidden = true;
   history.replaceState(null, "", location.pathname);
-  /** @type {{ end_session_url?: string } | undefined} */
-  let reply;
-  await retryUpdate(() =>
-    sendRequest("sign-out", { method: "POST", headers, keepalive: true })
-      .then(async (response) => (reply = await response.json()))
-      .catch((error) => {
-        if (!hasStatus(error, 401)) throw error;
-      }),
-  ).catch(() =>
-    sessionStorage.setItem(
-      SIGN_IN_ERROR_ITEM,
-      "Sealdex could not confirm the sign-out. Sign out of your firm account before you leave this computer.",
-    ),
-  );
-  if (endsProviderSession && reply?.end_session_url) location.assign(reply.end_session_url);
+  // Without a connection, a reload would show the browser's error page instead of the warning.
+  const notice = createElement("p", { className: "card", role: "alert" }, "Signing out…");
+  document.body = createElement("body", {}, notice);
+  setTimeout(() => {
+    notice.textContent = UNCONFIRMED_SIGN_OUT_MESSAGE;
+    notice.classList.add("error");
+  }, RETRY_INTERVAL_MS);
+  let reply = await sendSignOut(credential);
+  while (!reply) {
+    await sleep(RETRY_INTERVAL_MS);
+    reply = isSignOutUnconfirmed() ? await sendSignOut(credential) : {};
+  }
+  if (endsProviderSession && reply.end_session_url) location.assign(reply.end_session_url);
   else location.reload();
 }
 

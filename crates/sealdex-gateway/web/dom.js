@@ -1,9 +1,11 @@
 // DOM and formatting helpers. Text from users and documents enters the DOM only as text nodes.
 
 const MAX_LIST_ITEMS = 200;
+/** A sign-out takes it out of the document, while replies may still arrive. */
+const pageBody = document.body;
 
 /** @param {string} id */
-export const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+export const getElement = (id) => /** @type {HTMLElement} */ (pageBody.querySelector(`#${id}`));
 /** @param {string} id */
 export const getInput = (id) => /** @type {HTMLInputElement} */ (getElement(id));
 /** @param {string} id */

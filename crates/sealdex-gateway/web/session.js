@@ -5,6 +5,10 @@ const CREDENTIAL_ITEM = "sealdex-api-key";
 /** In `localStorage`, the time of the last sign-out in any tab. In `sessionStorage`, its value when
  * this tab signed in. Unlike a broadcast, it also reaches a tab that is restored later. */
 const SIGN_OUT_TIME_ITEM = "sealdex-sign-out-time";
+/** In `localStorage`, from a sign-out until the gateway confirms it or someone signs in. */
+const UNCONFIRMED_SIGN_OUT_ITEM = "sealdex-unconfirmed-sign-out";
+/** Makes the next sign-in ask for a login. The gateway sets it too, and removes it after one. */
+const SIGNED_OUT_COOKIE = "sealdex-signed-out=1; Path=/; Max-Age=31536000; SameSite=Lax";
 export const SIGN_IN_ERROR_ITEM = "sealdex-sign-in-error";
 /** A listener that cancels this event must reload the page itself. */
 export const EXPIRY_EVENT = "sealdex-expiry";
@@ -14,12 +18,24 @@ export const removeCredential = () => sessionStorage.removeItem(CREDENTIAL_ITEM)
 
 /** @param {Storage} storage */
 const getSignOutTime = (storage) => storage.getItem(SIGN_OUT_TIME_ITEM) ?? "";
-export const recordSignOut = () => localStorage.setItem(SIGN_OUT_TIME_ITEM, String(Date.now()));
 export const isSignOutPending = () =>
   Boolean(getCredential()) && getSignOutTime(localStorage) !== getSignOutTime(sessionStorage);
 
+export const isSignOutUnconfirmed = () => Boolean(localStorage.getItem(UNCONFIRMED_SIGN_OUT_ITEM));
+export const clearUnconfirmedSignOut = () => localStorage.removeItem(UNCONFIRMED_SIGN_OUT_ITEM);
+
+/** Does what needs no connection, because the gateway may be unreachable. */
+export function recordSignOut() {
+  document.cookie =
+    location.protocol === "http:" ? SIGNED_OUT_COOKIE : `__Host-${SIGNED_OUT_COOKIE}; Secure`;
+  localStorage.setItem(UNCONFIRMED_SIGN_OUT_ITEM, "1");
+  localStorage.setItem(SIGN_OUT_TIME_ITEM, String(Date.now()));
+}
+
 /** @param {string} credential */
 export function storeCredential(credential) {
+  // A repeat of the sign-out would now revoke this credential.
+  clearUnconfirmedSignOut();
   sessionStorage.setItem(CREDENTIAL_ITEM, credential.trim());
   sessionStorage.setItem(SIGN_OUT_TIME_ITEM, getSignOutTime(localStorage));
 }

@@ -24,7 +24,14 @@ import {
 import { searchDocuments } from "./results.js";
 import { EXPIRY_EVENT, getCredential } from "./session.js";
 
-/** @typedef {{ id: string, file: File, existing?: import("./api.js").StoredDocument }} Upload */
+/**
+ * @typedef {object} Upload
+ * @property {string} id
+ * @property {File} file
+ * @property {boolean} isDuplicate Whether another of the selected files has its name.
+ * @property {import("./api.js").StoredDocument} [existing]
+ * @property {boolean} [hasConflictingLabels]
+ */
 
 export let isUploading = false;
 
@@ -51,12 +58,16 @@ function resetForm() {
 
 /** Returns whether the document and `labels` each have a label that the other lacks. The file may
  * then be another client's: a union would mix two clients, and a replacement could remove a wall.
- * @param {Upload} upload @param {string[]} labels */
-function hasConflictingLabels({ existing }, labels) {
-  const [stored, typed] = [existing?.keywords ?? [], labels].map(
-    (list) => new Set(list.map((label) => label.normalize("NFKC").toUpperCase())),
-  );
-  return new Set([...stored, ...typed]).size > Math.max(stored.size, typed.size);
+ * @param {string[]} storedLabels @param {string[]} labels */
+async function checkLabelConflict(storedLabels, labels) {
+  if (!storedLabels.length || !labels.length) return false;
+  // JavaScript has no case folding, and only the gateway knows which spellings are one label.
+  const body = { labels: [...storedLabels, ...labels] };
+  /** @type {{ normalized: string[] }} */
+  const { normalized } = await requestJson("directory-labels", undefined, body);
+  const stored = new Set(normalized.slice(0, storedLabels.length));
+  const typed = new Set(normalized.slice(storedLabels.length));
+  return new Set(normalized).size > Math.max(stored.size, typed.size);
 }
 
 function showDialog() {
@@ -66,10 +77,16 @@ function showDialog() {
 async function uploadFiles() {
   const labels = readLabels();
   const prefix = getInput("upload-prefix").value.trim();
+  const files = Array.from(getInput("upload-files").files ?? []);
+  const lastFiles = new Map(files.map((file) => [file.name, file]));
+  const duplicateNames = new Set(
+    files.filter((file) => lastFiles.get(file.name) !== file).map((file) => file.name),
+  );
   /** @type {Upload[]} */
-  const uploads = Array.from(getInput("upload-files").files ?? [], (file) => ({
+  const uploads = files.map((file) => ({
     id: prefix + file.name,
     file,
+    isDuplicate: duplicateNames.has(file.name),
   }));
   setText("upload-report", "");
   setText("upload-progress", "Checking for existing documents…");
@@ -88,7 +105,7 @@ async function uploadFiles() {
         `Uploading file ${index + 1} of ${uploads.length}. Keep this tab open.`,
       );
       const row = getElement("upload-report").appendChild(createElement("li", {}));
-      if (upload.existing && choice === "skip" && !hasConflictingLabels(upload, labels))
+      if (upload.existing && choice === "skip" && !upload.hasConflictingLabels)
         showOutcome(row, "warning", `${upload.id}: skipped`);
       else if (await uploadFile(upload, labels, row)) savedCount++;
       else failedFiles.items.add(upload.file);
@@ -107,14 +124,13 @@ async function uploadFiles() {
 /** Asks once about all replaceable documents. Returns "replace", "skip" or "cancel".
  * @param {Upload[]} uploads @param {string[]} labels @returns {Promise<string>} */
 async function resolveConflicts(uploads, labels) {
-  for (const upload of uploads) {
+  for (const upload of uploads.filter(({ isDuplicate }) => !isDuplicate)) {
     upload.existing = await requestJson(buildDocumentPath(upload.id)).catch((error) => {
       if (!hasStatus(error, 404)) throw error;
     });
+    upload.hasConflictingLabels = await checkLabelConflict(upload.existing?.keywords ?? [], labels);
   }
-  const conflicts = uploads.filter(
-    (upload) => upload.existing && !hasConflictingLabels(upload, labels),
-  );
+  const conflicts = uploads.filter((upload) => upload.existing && !upload.hasConflictingLabels);
   if (!conflicts.length) return "skip";
   setText("upload-progress", "");
   setText(
@@ -150,7 +166,15 @@ const createLabelList = (labels) =>
  * @param {Upload} upload @param {string[]} labels @param {HTMLElement} row */
 async function uploadFile(upload, labels, row) {
   const { id, file, existing } = upload;
-  if (existing && hasConflictingLabels(upload, labels)) {
+  if (upload.isDuplicate) {
+    showOutcome(
+      row,
+      "error",
+      `${id}: not saved, because several of the selected files have this name. Rename them, or upload each with its own ID prefix.`,
+    );
+    return false;
+  }
+  if (existing && upload.hasConflictingLabels) {
     showOutcome(
       row,
       "error",

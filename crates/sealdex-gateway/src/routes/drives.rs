@@ -8,6 +8,7 @@ use sealdex_api::{
     FileFingerprint,
 };
 use sealdex_client::SetChange;
+use sealdex_text::normalize_keyword;
 use serde_json::json;
 
 use super::directory::remove_entry;
@@ -107,9 +108,11 @@ pub(crate) async fn find_directory_labels(
         let directory = normalize_directory(&query.directory)?;
         directories.push(finder.find_labels(&directory, query.find_required).await?);
     }
+    let normalized = body.labels.iter().map(|label| normalize_keyword(label).into()).collect();
     let labels = body.labels.into_iter().filter(|label| protected.contains_label(label));
     Ok(respond_with_json(&DirectoryLabelsResponse {
         directories,
+        normalized,
         protected: labels.collect(),
         protected_hashes: protected.select_hashes(body.label_hashes),
         has_protected_labels: !protected.is_empty(),

@@ -34,7 +34,7 @@ pub(crate) async fn put_document(
     let condition = read_condition(&head.headers)?;
     let mut response = UpdateResponse { id: id.clone(), word_count: None, warning: None };
     let (document, _reservation) = if let Some(boundary) = find_multipart_boundary(&head.headers)? {
-        let upload = Box::pin(receive_upload(context, body, boundary)).await?;
+        let upload = Box::pin(receive_upload(context, &id, body, boundary)).await?;
         response.word_count = Some(upload.word_count);
         response.warning = Some(upload.warning);
         (Document { id, keywords: upload.keywords, body: upload.body }, Some(upload.reservation))

@@ -25,6 +25,8 @@ use crate::limits::{
 use crate::request::read_chunk;
 
 const SPOOL_BUFFER_BYTES: usize = 1 << 20;
+/// How browsers, curl and httpx write these characters in a form's file name.
+const FILE_NAME_ESCAPES: [(char, &str); 3] = [('"', "%22"), ('\r', "%0D"), ('\n', "%0A")];
 
 #[derive(ToSchema)]
 pub(super) struct UploadForm {
@@ -66,6 +68,7 @@ pub(super) fn find_multipart_boundary(headers: &HeaderMap) -> Result<Option<Stri
 
 pub(super) async fn receive_upload(
     context: &mut RequestContext,
+    id: &str,
     body: axum::body::Body,
     boundary: String,
 ) -> Result<Upload, ApiError> {
@@ -78,8 +81,9 @@ pub(super) async fn receive_upload(
     context.synchronize_caller().await?;
     let state = &context.state;
     let account = permit.get_memory_account();
-    let UploadForm { file, keywords, source } =
+    let UploadForm { mut file, keywords, source } =
         read_form(state, account.try_reserve(0)?, body, boundary).await?;
+    file.name = decode_file_name(&file.name, id);
     let keyword_bytes: usize = keywords.iter().map(|keyword| keyword.len() + 8).sum();
     // The text is taken to be as long as the file until it is known.
     let estimate_memory = |text_bytes| {
@@ -140,6 +144,29 @@ pub(super) async fn receive_upload(
     };
     body.add_extraction(extracted, Some(media_type));
     Ok(Upload { keywords, body, word_count, warning, reservation })
+}
+
+/// Clients do not escape `%`, so the end of the document's `id` decides if it spells the same name.
+fn decode_file_name<'a>(name: &'a str, id: &str) -> String {
+    // Returns the rest of `text`, if it ends with `character` as a client writes it.
+    let strip_character = |text: &'a str, character: char| match FILE_NAME_ESCAPES
+        .iter()
+        .find(|(escaped, _)| *escaped == character)
+    {
+        Some((_, escape)) => text.strip_suffix(escape),
+        None => text.strip_suffix(character),
+    };
+    let mut rest = name;
+    for (index, character) in id.char_indices().rev() {
+        match strip_character(rest, character) {
+            Some("") => return id[index..].to_owned(),
+            Some(shorter) => rest = shorter,
+            None => break,
+        }
+    }
+    FILE_NAME_ESCAPES.iter().fold(name.to_owned(), |text, (character, escape)| {
+        text.replace(escape, &character.to_string())
+    })
 }
 
 async fn read_form(

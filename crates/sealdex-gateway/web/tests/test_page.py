@@ -386,6 +386,46 @@ def test_upload_does_not_mix_the_labels_of_two_clients(page, client):
     assert client.get_document("globex/notes.txt").keywords == ["client:globex", "type:note"]
 
 
+def test_upload_compares_labels_as_the_gateway_does(page, client):
+    client.put_document("will.txt", ["client:Ak\u0131n"], "first")
+    client.put_document("deed.txt", ["client:\u0130zmir Port"], "first")
+    original = client.get_document("will.txt")
+    page.click("#show-upload")
+    page.fill("#upload-keywords", "client:Akin")
+    upload_files(page, {"will.txt": b"second"})
+    expect(page.locator("#upload-report .error")).to_contain_text("other labels")
+    assert client.get_document("will.txt") == original
+    page.fill("#upload-keywords", "client:\u0130zmir Port")
+    upload_files(page, {"deed.txt": b"second"})
+    page.click("#replace-existing")
+    expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 1 file.")
+    assert client.get_content("deed.txt") == b"second"
+
+
+def test_upload_refuses_files_with_one_name(page, client):
+    client.put_document("letter.txt", [], "stored")
+    files = [
+        {"name": name, "mimeType": "text/plain", "buffer": content}
+        for name, content in [("letter.txt", b"alpha"), ("letter.txt", b"beta"), ("b.txt", b"b")]
+    ]
+    page.click("#show-upload")
+    page.set_input_files("#upload-files", files)
+    page.click("#start-upload")
+    expect(page.locator("#upload-progress")).to_have_text("Saved 1 of 3 files.")
+    expect(page.locator("#upload-report .error")).to_contain_text(["have this name"] * 2)
+    assert client.get_content("letter.txt") == b"stored"
+
+
+def test_upload_keeps_quotation_marks_and_percent_signs_of_a_file_name(page, client):
+    names = ['The "Vega" memo.txt', "rate %22.txt", 'Both "Vega" and %22.txt']
+    page.click("#show-upload")
+    page.fill("#upload-prefix", "names/")
+    upload_files(page, dict.fromkeys(names, b"body"))
+    expect(page.locator("#upload-progress")).to_have_text("Saved 3 of 3 files.")
+    assert [client.get_document(f"names/{name}").file_name for name in names] == names
+    assert client.search_documents(query="name:vega").count == 2
+
+
 def sign_in_with_new_key(page, cluster, *arguments):
     page.click("#sign-out")
     submit_api_key(page, run_command(cluster, "api-key", "create", *arguments))
@@ -454,16 +494,40 @@ def test_sign_out_reaches_open_and_restored_tabs(page, cluster):
     expect(restored_tab.locator("#sign-in")).to_be_visible()
 
 
+def sign_in_at_provider(page, login):
+    page.click("#sign-on")
+    page.fill("[name=login]", login)
+    page.fill("[name=password]", "any")
+    page.get_by_role("button", name="Sign-in").click()
+    page.get_by_role("button", name="Continue").click()
+    expect(page.locator("#start-error")).to_contain_text("add you to a group")
+    return page.evaluate("sessionStorage.getItem('sealdex-api-key')")
+
+
+def test_sign_out_without_a_connection_warns_and_is_completed_later(browser, cluster, client):
+    with enable_sign_on(client, cluster["url"]), browser.new_context() as context:
+        page = context.new_page()
+        page.goto(cluster["url"])
+        token = sign_in_at_provider(page, "ann")
+        page.evaluate("() => { window.fetch = () => Promise.reject(new TypeError()); }")
+        page.click("#sign-out")
+        expect(page.locator("body")).to_contain_text("could not confirm the sign-out")
+        next_page = context.new_page()
+        page.close()
+        # This address starts a sign-in without loading the page.
+        next_page.goto(f"{cluster['url']}/v1/sign-on/start")
+        expect(next_page.locator("[name=login]")).to_be_visible()
+        next_page.goto(cluster["url"])
+        expect(next_page.locator("#sign-on")).to_be_visible()
+        with Client(cluster["url"], token) as person, pytest.raises(SealdexError) as error:
+            person.access.get_identity()
+        assert error.value.status == 401
+
+
 def test_sign_out_revokes_the_token_of_a_person_without_a_group(browser, cluster, client):
     with enable_sign_on(client, cluster["url"]), browser.new_page() as page:
         page.goto(cluster["url"])
-        page.click("#sign-on")
-        page.fill("[name=login]", "newcomer")
-        page.fill("[name=password]", "any")
-        page.get_by_role("button", name="Sign-in").click()
-        page.get_by_role("button", name="Continue").click()
-        expect(page.locator("#start-error")).to_contain_text("add you to a group")
-        token = page.evaluate("sessionStorage.getItem('sealdex-api-key')")
+        token = sign_in_at_provider(page, "newcomer")
         page.click("#sign-out")
         page.wait_for_url("**/session/end?*id_token_hint=*")
         page.get_by_role("button", name="Yes, sign me out").click()
