@@ -75,4 +75,4 @@ def test_refused_retry_reports_that_the_first_attempt_may_have_applied() -> None
         with pytest.raises(SealdexError, match=r"^outcome_unknown.*409"):
             client.delete_document("memo")
         with pytest.raises(SealdexError, match=r"^invalid_reply"):
-            client.search("memo")
+            client.search_documents(["memo"])

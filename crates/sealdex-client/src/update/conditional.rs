@@ -94,10 +94,9 @@ impl Client {
             }
             if let (&[hash], None) = (update.hashes, &turn) {
                 turn = Some(self.0.contended_documents.wait_for_turn(hash).await);
-            }
-            // Only an immediate round can overtake a writer that never pauses. A backoff thins out
-            // many writers, and leaves the replica behind.
-            if rand::random() {
+            } else if rand::random() {
+                // Only an immediate round can overtake a writer that never pauses. A backoff thins
+                // out many writers, and leaves the replica behind.
                 sleep(start_time.elapsed().min(POLL_INTERVAL).mul_f64(rand::random())).await;
                 self.synchronize().await?;
             }

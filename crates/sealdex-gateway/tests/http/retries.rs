@@ -179,3 +179,19 @@ async fn every_authenticated_route_refuses_an_unknown_query_parameter() {
     }
     assert_eq!(api.search_ids("all").await, ["1"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_on_an_idle_connection_is_no_retry_of_one_that_finished_before_it_arrived() {
+    let (system, api) = start_single_server().await;
+    let other = system.start_gateway("other").await;
+    for _ in 0..3 {
+        other.put_document("d", json!({"keywords": ["all"]})).await;
+        other.request("DELETE /v1/documents/d").expect_json().await;
+        // Lets the first gateway learn of both updates, and its connection be idle for a while.
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        api.put_document("d", json!({"keywords": ["all"]})).await;
+        assert_eq!(api.search_ids("all").await, ["d"]);
+        api.request("DELETE /v1/documents/d").expect_json().await;
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    }
+}
