@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use sealdex_client::ClientConfig;
 use sealdex_text::ExtractOptions;
@@ -23,6 +24,8 @@ pub struct GatewayConfig {
     pub data_directory: PathBuf,
     /// The built-in API key, which has the name `admin` and the admin scope.
     pub admin_api_key: String,
+    /// When `admin_api_key` was written. Of two gateways' keys, the later replaces the earlier.
+    pub admin_api_key_time: SystemTime,
     /// Serves HTTPS instead of HTTP.
     pub https: Option<HttpsConfig>,
     /// How text is extracted from uploaded files.

@@ -11,7 +11,7 @@ use sealdex_protocol::ClusterId;
 use sealdex_text::ExtractOptions;
 
 use crate::deployment::bundle::{self, GatewaySettings};
-use crate::deployment::{KeySet, WRONG_KEY_HINT, read_api_key};
+use crate::deployment::{KeySet, WRONG_KEY_HINT, read_api_key, read_api_key_time};
 
 pub async fn run_gateway(
     arguments: ServiceArguments,
@@ -28,6 +28,7 @@ pub async fn run_gateway(
         listen_address: arguments.listen.unwrap_or(settings.listen_address).to_string(),
         public_address: settings.public_address.map(|address| address.to_string()),
         admin_api_key: read_api_key(bundle)?,
+        admin_api_key_time: read_api_key_time(bundle)?,
         https: read_https_config(bundle)?,
         extract_options: ExtractOptions {
             worker_program: Some(std::env::current_exe()?),

@@ -3,35 +3,97 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
 
 use sealdex_client::{Client, Result};
 use sealdex_protocol::codec;
-use serde::{Deserialize, Serialize};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::api_key::{SecretHash, hash_secret};
 use crate::config::GatewayConfig;
 
 const SETTING_NAME: &str = "built-in-keys/1";
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct BuiltInKey {
     pub(super) secret: String,
     pub(super) hash: SecretHash,
     /// The count of setting writes at which the key was last found valid.
     valid_version: AtomicU64,
+    /// Records the key if that failed at the start.
+    _retry_task: Option<AbortOnDropHandle<()>>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq)]
 struct KeyHistory {
     /// By gateway ID.
     current: BTreeMap<String, SecretHash>,
     replaced: BTreeSet<SecretHash>,
+    /// The earliest write time of each key that is not replaced, since the Unix epoch.
+    write_times: BTreeMap<SecretHash, Duration>,
+}
+
+/// The key with which one gateway has started.
+struct Registration {
+    gateway_id: String,
+    hash: SecretHash,
+    write_time: SystemTime,
 }
 
 fn load_history(client: &Client) -> Result<(u64, KeyHistory)> {
-    Ok(match client.get_setting(SETTING_NAME)? {
-        Some(setting) => (setting.version, codec::decode(&setting.value)?),
-        None => Default::default(),
-    })
+    let Some(setting) = client.get_setting(SETTING_NAME)? else { return Ok(Default::default()) };
+    let rest = &mut &setting.value[..];
+    let (current, replaced) = codec::decode_next(rest)?;
+    // An earlier release stored no times.
+    let write_times = if rest.is_empty() { BTreeMap::new() } else { codec::decode(rest)? };
+    Ok((setting.version, KeyHistory { current, replaced, write_times }))
+}
+
+impl KeyHistory {
+    /// Replaces the gateway's previous key. Another gateway may have a different key although
+    /// neither has a previous one, as after an upgrade: then the later key replaces the earlier.
+    fn add_registration(&mut self, Registration { gateway_id, hash, write_time }: &Registration) {
+        let previous = self.current.insert(gateway_id.clone(), *hash);
+        self.replaced.extend(previous.filter(|previous| previous != hash));
+        let write_time = write_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let earliest = self.write_times.entry(*hash).or_insert(write_time);
+        *earliest = write_time.min(*earliest);
+        self.write_times.retain(|hash, _| !self.replaced.contains(hash));
+        let latest = self.write_times.values().copied().max();
+        let earlier = self.write_times.extract_if(.., |_, time| Some(*time) < latest);
+        self.replaced.extend(earlier.map(|(hash, _)| hash));
+    }
+}
+
+impl Registration {
+    async fn record(&self, client: &Client) -> Result<()> {
+        loop {
+            let (version, stored) = load_history(client)?;
+            let mut history = stored.clone();
+            if !history.replaced.contains(&self.hash) {
+                history.add_registration(self);
+            }
+            let value = codec::encode(&(&history.current, &history.replaced, &history.write_times));
+            #[expect(clippy::disallowed_methods, reason = "the gateway's start is no request")]
+            let attempt = client.begin_attempt(None, None);
+            if history == stored || attempt.put_setting(&[], SETTING_NAME, version, &value).await? {
+                if history.replaced.contains(&self.hash) {
+                    tracing::error!(
+                        "api.key holds a replaced admin key, which this gateway refuses"
+                    );
+                }
+                return Ok(());
+            }
+            client.synchronize().await?;
+        }
+    }
+
+    async fn retry_until_recorded(self, client: Client) {
+        while self.record(&client).await.is_err() {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        tracing::info!("the admin key is recorded");
+    }
 }
 
 impl BuiltInKey {
@@ -53,29 +115,17 @@ impl BuiltInKey {
         let hash = hash_secret(secret.as_bytes());
         let gateway_id = config.client.tls.compute_fingerprint();
         let gateway_id = gateway_id.expect("the servers accepted the certificate").to_string();
-        loop {
-            let (version, mut history) = load_history(client)?;
-            let is_replaced = history.replaced.contains(&hash);
-            let key = Self { secret: secret.to_owned(), hash, valid_version: AtomicU64::new(0) };
-            if is_replaced {
-                tracing::error!("api.key holds a replaced admin key, which this gateway refuses");
-            }
-            let previous = history.current.insert(gateway_id.clone(), hash);
-            if is_replaced || previous == Some(hash) {
-                return Ok(key);
-            }
-            history.replaced.extend(previous);
-            #[expect(clippy::disallowed_methods, reason = "the gateway's start is no request")]
-            let attempt = client.begin_attempt(None, None);
-            match attempt.put_setting(&[], SETTING_NAME, version, &codec::encode(&history)).await {
-                Ok(true) => return Ok(key),
-                Ok(false) => _ = client.synchronize().await,
-                // A cluster that accepts no writes can still answer searches.
-                Err(error) => {
-                    tracing::warn!(%error, "the admin key is not recorded until the next start");
-                    return Ok(key);
-                }
-            }
-        }
+        let registration = Registration { gateway_id, hash, write_time: config.admin_api_key_time };
+        // A cluster that accepts no writes can still answer searches.
+        let retry_task = registration.record(client).await.err().map(|error| {
+            tracing::warn!(%error, "other gateways accept the previous admin key until a write succeeds");
+            AbortOnDropHandle::new(tokio::spawn(registration.retry_until_recorded(client.clone())))
+        });
+        Ok(Self {
+            secret: secret.to_owned(),
+            hash,
+            valid_version: AtomicU64::new(0),
+            _retry_task: retry_task,
+        })
     }
 }

@@ -208,7 +208,10 @@ pub(crate) fn normalize_name(name: &str) -> String {
 
 /// Parses a time in UTC. A date means its start.
 pub(super) fn parse_expiry(text: &str) -> Result<SystemTime, ApiError> {
-    let time = humantime::parse_rfc3339_weak(text);
+    // After a fraction of a second, the library ignores an offset instead of refusing it.
+    let (seconds, rest) = text.split_once('.').unwrap_or((text, ""));
+    let text = format!("{seconds}{}", rest.trim_start_matches(|next: char| next.is_ascii_digit()));
+    let time = humantime::parse_rfc3339_weak(&text);
     time.or_else(|_| humantime::parse_rfc3339_weak(&format!("{text} 00:00:00"))).map_err(|_| {
         ApiError::invalid_input(
             "expires must be in UTC, such as 2027-06-30 or 2027-06-30T17:00:00Z",

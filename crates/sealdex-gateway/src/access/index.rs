@@ -110,12 +110,9 @@ impl DirectoryIndex {
 
     /// Returns the entry of the person who signs in with `profile`.
     pub fn build_person(&self, profile: &Profile) -> Person {
-        let namespace = profile.format_subject_namespace();
-        let is_name_taken = self
-            .find_people(&profile.name)
-            .iter()
-            .any(|holder| holder.subject_namespace == namespace || holder.id == profile.name);
-        Person::from_profile(self.get_person(&profile.compute_person_id()), profile, !is_name_taken)
+        // Even under another issuer or client, nothing shows that two subjects are one person.
+        let is_name_free = self.find_people(&profile.name).is_empty();
+        Person::from_profile(self.get_person(&profile.compute_person_id()), profile, is_name_free)
     }
 
     /// Returns the sign-on settings and the key of their tokens. A replaced master key decrypts the
@@ -136,7 +133,8 @@ impl DirectoryIndex {
         (!person.is_token_revoked(&claims)).then_some((person, claims))
     }
 
-    /// Describes each name in `wall` that matches no API key and nobody who has signed in.
+    /// Describes each name in `wall` that matches no API key and nobody who has signed in, and each
+    /// exception whose name several people have had.
     pub fn list_wall_warnings(&self, wall: &Wall) -> Vec<String> {
         let people = wall.people.iter().chain(&wall.except).filter(|name| {
             !self.people_by_name.contains_name(name) && !self.keys_by_name.contains_name(name)
@@ -146,7 +144,19 @@ impl DirectoryIndex {
         let groups =
             iter_wall_groups(wall).filter(|name| !self.people_by_group.contains_name(name));
         let groups = groups.map(|name| format!("the group {name:?}, but no member has signed in"));
-        people.chain(groups).map(|text| format!("the wall {:?} names {text}", wall.name)).collect()
+        let shared = wall.except.iter().filter_map(|name| {
+            let holders = Some(self.find_people(name)).filter(|holders| holders.len() > 1)?;
+            let owners = holders.iter().filter(|holder| holder.owns_name(name));
+            let ids = Vec::from_iter(owners.map(|owner| &owner.id));
+            Some(format!(
+                "{name:?}, which several people have had; the exception applies to the IDs {ids:?}"
+            ))
+        });
+        people
+            .chain(groups)
+            .chain(shared)
+            .map(|text| format!("the wall {:?} names {text}", wall.name))
+            .collect()
     }
 }
 

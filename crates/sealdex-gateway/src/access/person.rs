@@ -11,7 +11,6 @@ use crate::limits::{MAX_REVOKED_SESSIONS, REVOKED_SESSION_RETENTION};
 /// What the identity provider said at one sign-in. Names are normalized.
 pub(crate) struct Profile {
     pub issuer: String,
-    pub client_id: String,
     pub subject: String,
     pub name: String,
     pub groups: Vec<String>,
@@ -22,18 +21,12 @@ impl Profile {
         let identity = postcard::to_stdvec(&(&self.issuer, &self.subject)).expect("it serializes");
         hex::encode(&blake3::hash(&identity).as_bytes()[..16])
     }
-
-    pub fn format_subject_namespace(&self) -> String {
-        format!("{} {}", self.issuer, self.client_id)
-    }
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Person {
     /// A hash of the issuer and the subject.
     pub id: String,
-    /// Within it, different subjects are different people. Entra's subjects differ for each client.
-    pub subject_namespace: String,
     /// The name and the groups at the latest sign-in.
     pub name: String,
     pub groups: Vec<String>,
@@ -49,7 +42,6 @@ impl Person {
     pub fn from_profile(previous: Option<&Self>, profile: &Profile, is_name_free: bool) -> Self {
         let mut person = Self {
             id: profile.compute_person_id(),
-            subject_namespace: profile.format_subject_namespace(),
             name: profile.name.clone(),
             groups: profile.groups.clone(),
             ..previous.cloned().unwrap_or_default()

@@ -28,6 +28,8 @@ use crate::limits::{MAX_REQUEST_JSON_BYTES, PROVIDER_TIMEOUT};
 const GROUPS_SCOPE: &str = "groups";
 /// Ends an [`AttemptSecret`] whose sign-in requests [`GROUPS_SCOPE`] without being configured to.
 const GROUPS_SCOPE_SUFFIX: &str = "-groups";
+/// These say whether `email` is verified. The second is Entra's.
+const VERIFICATION_CLAIMS: [&str; 2] = ["email_verified", "xms_edov"];
 
 type Claims = serde_json::Map<String, Value>;
 
@@ -195,11 +197,14 @@ impl Provider {
         let mut claims: Claims = serde_json::from_slice(&payload)?;
         if let Some(url) = self.client.user_info_url()
             && !has_group_overage(&self.settings, &claims)
-            && !get_claim_names(&self.settings).iter().all(|&name| claims.contains_key(name))
+            && needs_user_info(&self.settings, &claims)
         {
             let user_info = fetch_user_info(url, response.access_token().secret()).await?;
             if user_info.get("sub") != claims.get("sub") {
                 return Err("its userinfo endpoint and its ID token have different subjects".into());
+            }
+            if is_address_unverified(&user_info) {
+                claims.insert(VERIFICATION_CLAIMS[0].into(), false.into());
             }
             claims = user_info.into_iter().chain(claims).collect();
         }
@@ -229,6 +234,20 @@ fn get_claim_names(settings: &SignOnSettings) -> [&str; 2] {
     ]
 }
 
+/// Whether the ID token with `claims` lacks the name, the groups, or whether the name is verified.
+fn needs_user_info(settings: &SignOnSettings, claims: &Claims) -> bool {
+    let names @ [name_claim, _] = get_claim_names(settings);
+    let has_claim = |name: &&str| claims.contains_key(*name);
+    !names.iter().all(has_claim)
+        || name_claim == "email" && !VERIFICATION_CLAIMS.iter().any(has_claim)
+}
+
+/// An absent claim counts as verified, because Entra sends none by default.
+fn is_address_unverified(claims: &Claims) -> bool {
+    let mut values = VERIFICATION_CLAIMS.iter().filter_map(|&name| claims.get(name));
+    values.any(|value| value != true && value != "true" && value != "1")
+}
+
 /// Entra replaces more than 200 groups with a reference to its own API.
 fn has_group_overage(settings: &SignOnSettings, claims: &Claims) -> bool {
     let [_, groups_claim] = get_claim_names(settings);
@@ -241,9 +260,7 @@ fn parse_profile(settings: &SignOnSettings, claims: &Claims) -> Result<Profile, 
     if settings.name_claim.is_none() && get_claim(name_claim).is_null() {
         name_claim = "preferred_username";
     }
-    // Entra and Okta omit `email_verified`.
-    let is_unverified = name_claim == "email"
-        && claims.get("email_verified").is_some_and(|value| value != true && value != "true");
+    let is_unverified = name_claim == "email" && is_address_unverified(claims);
     // The lower case of the Kelvin sign is `k`, which would make it another name.
     let is_distinct =
         |name: &&str| !name.is_empty() && !name.contains(['\u{2126}', '\u{212A}', '\u{212B}']);
@@ -267,7 +284,6 @@ fn parse_profile(settings: &SignOnSettings, claims: &Claims) -> Result<Profile, 
     let groups = groups.iter().filter_map(Value::as_str).filter(is_distinct);
     Ok(Profile {
         issuer: settings.issuer.clone(),
-        client_id: settings.client_id.clone(),
         subject: get_claim("sub").as_str().ok_or("the ID token has no subject")?.to_owned(),
         name: normalize_name(name),
         groups: groups.map(normalize_name).collect(),

@@ -52,6 +52,7 @@ impl TestSystem {
             public_address: None,
             data_directory: self.directory.path().join(gateway_name),
             admin_api_key: ADMIN_KEY.to_owned(),
+            admin_api_key_time: std::time::UNIX_EPOCH,
             https: None,
             extract_options: Default::default(),
         }

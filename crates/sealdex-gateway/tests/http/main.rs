@@ -4,6 +4,7 @@
 
 mod access;
 mod connections;
+mod credentials;
 mod directory;
 mod documents;
 mod fairness;

@@ -11,6 +11,12 @@ const CLIENT_SECRET: &str = "secret";
 
 /// Returns the sign-on settings for a new provider.
 pub async fn start_provider() -> Value {
+    start_provider_with(json!({}), json!({})).await
+}
+
+/// `token_claims` replace those of `ann` in the ID token, and a null removes one.
+pub async fn start_provider_with(token_claims: Value, mut user_info: Value) -> Value {
+    user_info["sub"] = token_claims.get("sub").cloned().unwrap_or("1".into());
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let settings = json!({
@@ -25,16 +31,24 @@ pub async fn start_provider() -> Value {
             "id_token_signing_alg_values_supported": ["HS256"], "keys": [],
             // An invalid optional endpoint must not prevent a sign-in.
             "end_session_endpoint": "",
+            "userinfo_endpoint": format!("{url}/userinfo"),
             "access_token": "a", "token_type": "bearer",
-            "id_token": create_id_token(&url, &find_parameter(&body, "code")),
+            "id_token": create_id_token(&url, &find_parameter(&body, "code"), &token_claims),
         }))
     };
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(respond)).into_future());
+    let get_user_info = axum::routing::get(async move || axum::Json(user_info));
+    let router = axum::Router::new().route("/userinfo", get_user_info).fallback(respond);
+    tokio::spawn(axum::serve(listener, router).into_future());
     settings
 }
 
 /// Returns `api` with the token of a new sign-in.
 pub async fn sign_in(api: &Api) -> Api {
+    try_sign_in(api).await.unwrap()
+}
+
+/// Returns `None` if the gateway refuses the sign-in.
+pub async fn try_sign_in(api: &Api) -> Option<Api> {
     let browser = reqwest::Client::builder().no_proxy().tls_certs_only([]);
     let browser = browser.redirect(reqwest::redirect::Policy::none()).build().unwrap();
     let url = format!("http://{}/v1/sign-on", api.address);
@@ -45,7 +59,8 @@ pub async fn sign_in(api: &Api) -> Api {
     let callback = browser.get(format!("{url}/callback?state={state}&code={nonce}"));
     let response =
         callback.header("cookie", cookie.split(';').next().unwrap()).send().await.unwrap();
-    api.with_key(response.headers()["location"].to_str().unwrap().split_once("#token=").unwrap().1)
+    let location = response.headers().get("location")?.to_str().unwrap();
+    Some(api.with_key(location.split_once("#token=")?.1))
 }
 
 fn find_parameter(form: &str, name: &str) -> String {
@@ -53,12 +68,15 @@ fn find_parameter(form: &str, name: &str) -> String {
     parameters.find(|(key, _)| key == name).unwrap_or_default().1.into()
 }
 
-fn create_id_token(issuer: &str, nonce: &str) -> String {
+fn create_id_token(issuer: &str, nonce: &str, changes: &Value) -> String {
     let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let claims = json!({
+    let mut claims = json!({
         "iss": issuer, "aud": "c", "sub": "1", "iat": now, "exp": now + 600, "nonce": nonce,
         "email": "ann", "email_verified": true, "groups": ["staff"],
     });
+    let entries = claims.as_object_mut().unwrap();
+    entries.extend(changes.as_object().unwrap().clone());
+    entries.retain(|_, value| !value.is_null());
     let parts = [json!({"alg": "HS256"}), claims];
     let message = parts.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part.to_string())).join(".");
     let mac = Hmac::<sha2::Sha256>::new_from_slice(CLIENT_SECRET.as_bytes()).unwrap();

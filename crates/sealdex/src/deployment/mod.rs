@@ -182,10 +182,10 @@ impl Deployment {
     fn read_latest_api_key(&self) -> Result<String> {
         let numbers = 1..=self.inventory.gateways.len();
         let bundles = numbers.map(|number| get_gateway_bundle(&self.directory, number));
-        let get_modification_time =
-            |directory: &PathBuf| directory.join(API_KEY_FILE).metadata().ok()?.modified().ok();
         let directories = bundles.chain([self.directory.clone()]);
-        let latest = directories.max_by_key(get_modification_time).expect("it is not empty");
+        let latest = directories
+            .max_by_key(|directory| read_api_key_time(directory).ok())
+            .expect("it is not empty");
         let key = read_api_key(&latest)?;
         if read_api_key(&self.directory).ok().as_ref() != Some(&key) {
             eprintln!("Using the newer admin key in {}", latest.join(API_KEY_FILE).display());
@@ -246,6 +246,12 @@ pub fn get_gateway_bundle(deployment_directory: &Path, number: usize) -> PathBuf
 /// Reads the admin API key from a deployment directory or a gateway's bundle.
 pub fn read_api_key(directory: &Path) -> Result<String> {
     Ok(sealdex_process::files::read_text_file(&directory.join(API_KEY_FILE))?.trim().into())
+}
+
+pub fn read_api_key_time(directory: &Path) -> Result<std::time::SystemTime> {
+    let path = directory.join(API_KEY_FILE);
+    let time = path.metadata().and_then(|metadata| metadata.modified());
+    time.with_context(|| format!("cannot read the modification time of {}", path.display()))
 }
 
 fn lock_directory(directory: &Path) -> Result<File> {
