@@ -75,7 +75,12 @@ impl Model {
         }
         let wall = format!("wall set w --deny {WALLED_LABEL} --person ann");
         run_commands(&model.cluster, &[&format!("add d/acme -k {WALLED_LABEL}"), "add d", &wall]);
-        (0..6).for_each(|_| model.create_file());
+        for directory in DIRECTORIES {
+            let path = format!("{directory}/f{}", model.files.len());
+            let content = model.generate_word("body");
+            model.write_file(path, File { content, ..File::default() });
+        }
+        model.synchronize_completely();
         model
     }
 
@@ -259,6 +264,8 @@ impl Model {
             for (id, reason) in failures.filter_map(|line| line.split_once(": ")) {
                 if reason.contains("whose document was deleted") {
                     run_commands(&self.cluster, &[&format!("delete {id}")]);
+                    let content = self.documents[id].content.clone();
+                    self.deleted_documents.insert((id.to_owned(), content));
                 } else if reason.contains("walled or held label") {
                     self.remove_file(id);
                 } else {
@@ -308,7 +315,7 @@ fn run_model(seed: u64) {
         }
     }
     model.synchronize_completely();
-    assert!(!model.public_contents.is_empty() && !model.walled_contents.is_empty());
+    assert!(model.public_contents.len() + model.walled_contents.len() > DIRECTORIES.len());
 }
 
 /// `SEALDEX_MODEL_SEED` selects another seed.
