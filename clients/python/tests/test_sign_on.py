@@ -24,7 +24,7 @@ def _reset_cluster(client):
         client.put_document(matter, ["lease", f"matter:{matter}"])
     for wall in client.access.list_walls():
         client.access.remove_wall(wall["name"])
-    client.access.put_group("Litigation", "write", grant=["matter:a", "matter: b"])
+    client.access.put_group("Litigation", "write", grant=["matter:a", 'matter:"b"'])
     client.access.put_group("library", all_documents=True)
 
 
