@@ -37,3 +37,13 @@ The limit on expansions counted hidden words, so its refusal was an oracle. Fall
 moves the oracle to the limit on checks. Counting visible words needs a search for each word. So a restricted caller has no
 limit on expansions, and a limit on an estimate from prefix lengths and the document count. The estimate's constants are guesses,
 and a prefix of millions of Bates numbers passes it. The time of a search still grows with hidden expansions.
+
+## Holds across a further change of the syntax
+
+A stored hold must parse for ever, and cover what it covered. So it stores its `Syntax`, and the parser keeps the rules of each
+release behind that value. The variants are ordered so that the former flag decodes as one, in the log and in backups; the table
+has format 3. A form that is now refused with two spellings covers both, besides its earlier meaning. Storing the parsed tree
+instead would tie holds to the index terms of one analyzer.
+
+In one comparison with the third release's parser on 400,000 random strings, every meaning that it gave to the 208,042 that it
+accepted as queries, and to the 228,810 that it accepted as older holds, is still among the stored query's meanings.

@@ -45,7 +45,7 @@ fn equivalent_spellings_give_one_tree() {
         &["a \"without\" b", "a without b", "A WITHOUT B"],
         &["\"not-for-profit\" \"or.gov\" \"not\"*", "not-for-profit or.gov not*"],
         &["a 4 -.", "a \u{97} 4 -."],
-        &["a AND -. AND 4", "a -. 4"],
+        &["a AND -. AND 4", "a -\".\" 4"],
         &["\"wit:——\"", "wit:——"],
         &["a|365 w/5 2", "a|§ 365 w/5 ¶ 2"],
         &["year:1950..1952", "year: 1950..1952"],
@@ -156,7 +156,7 @@ fn a_word_that_may_be_an_operator_is_refused_with_both_spellings() {
         ("a andnot b", ["a NOT b", r#"a "andnot" b"#]),
         ("a AND-NOT B", ["a NOT B", r#"a "AND-NOT" B"#]),
         ("date:2010 to 2015", ["date:2010..2015", r#"date:2010 "to" 2015"#]),
-        ("year: 1950 TO 2000", ["year: 1950..2000", r#"year: 1950 "TO" 2000"#]),
+        ("year:1950 TO 2000", ["year:1950..2000", r#"year:1950 "TO" 2000"#]),
     ] {
         let Err(QueryError::AmbiguousWord { as_operator, as_word, .. }) = parse_query(query) else {
             panic!("{query} is not refused as ambiguous")
@@ -164,6 +164,8 @@ fn a_word_that_may_be_an_operator_is_refused_with_both_spellings() {
         assert_eq!([as_operator, as_word], expected);
         assert!(expected.iter().all(|spelling| parse_query(spelling).is_ok()), "{query}");
     }
+    let message = parse_query("year: 1950 TO 2000").unwrap_err().to_string();
+    assert!(message.contains("`year: 1950..2000` for the operator"), "{message}");
     let result = parse_query(&format!("{0},or,{0}", "a".repeat(100)));
     assert!(matches!(result, Err(QueryError::AmbiguousWord { position: 102, .. })), "{result:?}");
 }
@@ -211,7 +213,8 @@ fn a_query_argument_of_only_words_is_refused_with_both_readings() {
         };
         assert_eq!(check_query_argument(query), Err(expected));
     }
-    for query in ["a", "\"a b\"", "a AND b", "a -b", "client:acme lease", "tag:a and not tag:b"] {
+    for query in ["a", "\"a b\"", "a AND b", "a -b", "client:acme AND lease", "tag:a and not tag:b"]
+    {
         assert_eq!(check_query_argument(query), Ok(()), "{query}");
     }
 }
@@ -278,7 +281,7 @@ fn an_argument_with_spaces_and_no_operator_is_one_term() {
         (&["Smith - Jones & Co"], r#""Smith - Jones & Co""#),
         (&["terms and conditions", "whether or not"], r#""terms and conditions" "whether or not""#),
         (&["tag:responsive and not draft"], "tag:responsive and not draft"),
-        (&["date:2010 to 2015"], "date:2010 to 2015"),
+        (&["client:Yahoo! Inc", "-401k:big deal"], r#"client:"Yahoo! Inc" -401k:"big deal""#),
         (&["trade secret*", "-forc! majeure"], r#""trade secret*" -"forc! majeure""#),
         (&["client:acme indemn*"], "client:acme indemn*"),
         (&["a", "OR", "b"], "a OR b"),
@@ -290,7 +293,15 @@ fn an_argument_with_spaces_and_no_operator_is_one_term() {
         (&["lease licen?e"], "lease licen?e"),
     ] {
         let arguments = Vec::from_iter(arguments.iter().map(|&argument| argument.to_owned()));
-        assert_eq!(join_arguments(&arguments), expected);
+        assert_eq!(join_arguments(&arguments).unwrap(), expected);
+    }
+    for (argument, expected) in [
+        ("date:2010 to 2015", [r#"date:"2010 to 2015""#, "date:2010..2015"]),
+        ("-client:Smith and Jones", [r#"-client:"Smith and Jones""#, "-client:Smith AND Jones"]),
+    ] {
+        let result = join_arguments(&["memo".into(), argument.into()]);
+        let Err(QueryError::Ambiguous { spellings, .. }) = result else { panic!("{result:?}") };
+        assert_eq!(*spellings, expected);
     }
 }
 
@@ -307,16 +318,19 @@ fn only_prefixes_that_need_positions_are_limited() {
 
 #[test]
 fn random_input_is_parsed_or_refused_inside_the_query() {
-    let pieces = "a é 合 9 date: from: x: \" “ ( ) | - + * ! .. / w/2 AND OR NOT and not to $ % \u{200b} . ,";
+    let pieces = "a é 合 9 date: from: x: : [ ] ' § ， ： － \" “ ( ) | - + * ! .. / w/2 AND OR NOT and not to $ % \u{200b} . ,";
     let pieces = Vec::from_iter(pieces.split(' ').chain([" "; 8]));
     let mut random = StdRng::seed_from_u64(1);
     let mut accepted_count = 0;
     for _ in 0..50_000 {
         let query = String::from_iter((0..7).map(|_| *pieces.choose(&mut random).unwrap()));
-        join_arguments(std::slice::from_ref(&query));
+        _ = join_arguments(std::slice::from_ref(&query));
         _ = (check_query_argument(&query), parse_legacy_query(&query));
         match parse_query(&query) {
-            Err(QueryError::Syntax { position, excerpt, .. }) => {
+            Err(
+                QueryError::Syntax { position, excerpt, .. }
+                | QueryError::Ambiguous { position, excerpt, .. },
+            ) => {
                 assert!(String::from_iter(query.chars().skip(position - 1)).starts_with(&excerpt));
             }
             result => accepted_count += usize::from(result.is_ok()),

@@ -7,7 +7,7 @@ use sealdex_protocol::codec;
 use sealdex_protocol::proposal::SettingVersion;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::search::Formula;
-use sealdex_text::query::{Query, parse_legacy_query, parse_query};
+use sealdex_text::query::{Query, Syntax, parse_stored_query};
 use sealdex_text::term::{HAS_WARNING, is_address, is_internal, is_label_only};
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ use crate::tombstones::Tombstone;
 pub(super) const HOLDS_SETTING: &str = "holds";
 /// Ends the name of a restored hold or wall, if another one had its name.
 pub const RESTORED_SUFFIX: &str = " (restored)";
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 /// Protects every document that matches a query, now or later.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +34,8 @@ pub struct Hold {
     pub created_by: String,
     /// When it was placed, in RFC 3339.
     pub created_at: String,
-    /// Whether an earlier release stored it. It then covers what `query` meant there, too.
-    pub is_legacy: bool,
+    /// That of the release that stored it. The hold covers what `query` meant there, too.
+    pub syntax: Syntax,
 }
 
 /// The first four fields of a [`Hold`], as earlier releases stored them.
@@ -43,7 +43,7 @@ pub type LegacyHold = [String; 4];
 
 impl From<LegacyHold> for Hold {
     fn from([name, query, created_by, created_at]: LegacyHold) -> Self {
-        Self { name, query, created_by, created_at, is_legacy: true }
+        Self { name, query, created_by, created_at, syntax: Syntax::Legacy }
     }
 }
 
@@ -173,7 +173,8 @@ fn decode_holds(bytes: &[u8]) -> Result<Vec<Hold>> {
         [1, holds @ ..] => {
             Ok(codec::decode::<Vec<LegacyHold>>(holds)?.into_iter().map(Hold::from).collect())
         }
-        [FORMAT_VERSION, holds @ ..] => Ok(codec::decode(holds)?),
+        // The flag of format 2 decodes as `Syntax::Previous` or `Syntax::Legacy`.
+        [2 | FORMAT_VERSION, holds @ ..] => Ok(codec::decode(holds)?),
         _ => {
             Err(Error::Corrupt { reason: format!("the holds are not in format {FORMAT_VERSION}") })
         }
@@ -183,7 +184,7 @@ fn decode_holds(bytes: &[u8]) -> Result<Vec<Hold>> {
 impl Hold {
     /// Whether `query` meant something else when the hold was placed, so that it covers both meanings.
     pub fn has_two_meanings(&self) -> bool {
-        self.is_legacy && parse_legacy_query(&self.query).is_ok_and(|meanings| meanings.len() > 1)
+        parse_stored_query(&self.query, self.syntax).is_ok_and(|meanings| meanings.len() > 1)
     }
 
     /// Returns what the release of this hold records.
@@ -194,10 +195,7 @@ impl Hold {
 
     pub(super) fn parse_query(&self) -> Result<Query> {
         let refuse = |reason| Error::from_input("query", reason);
-        let query = match self.is_legacy {
-            true => parse_legacy_query(&self.query).map(Query::any),
-            false => parse_query(&self.query),
-        };
+        let query = parse_stored_query(&self.query, self.syntax).map(Query::any);
         let query = query.map_err(|error| refuse(format!("is invalid: {error}")))?;
         match query.is_bounded() {
             true => Ok(query),

@@ -102,7 +102,7 @@ fn text_is_found_as_people_type_it() {
         ),
         ("a c b x x d", "a w/2 b w/1 c;a w/2 b w/3 d;a* w/1 c", "a w/2 b w/2 d"),
         ("end\u{1e}start", "end start", "\"end start\";end w/4000000000 start"),
-        ("client:acme NOT this", r#""client:acme";"acme NOT this";client: acme"#, "client:acme"),
+        ("client:acme NOT this", r#""client:acme";"acme NOT this";"client: acme""#, "client:acme"),
     ] {
         assert_matches(&encode_text(text), matching, others);
     }

@@ -12,7 +12,7 @@ fn create_hold(query: &str) -> Hold {
         query: query.into(),
         created_by: "a".into(),
         created_at: "".into(),
-        is_legacy: false,
+        syntax: Default::default(),
     }
 }
 

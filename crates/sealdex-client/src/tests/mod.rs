@@ -21,6 +21,7 @@ mod optimistic;
 mod preconditions;
 mod purges;
 mod queries;
+mod query_properties;
 mod races;
 mod reindexing;
 mod residents;
@@ -29,6 +30,7 @@ mod rollback_evidence;
 mod safe_losses;
 mod searches;
 mod snapshot_lock;
+mod stored_holds;
 mod transitions;
 mod walls;
 

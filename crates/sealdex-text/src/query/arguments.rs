@@ -1,75 +1,93 @@
 //! Turns command-line arguments into one query.
 
-use super::error::{QueryError, SyntaxProblem};
-use super::lexer::{Lexeme, LexemeKind, split_lexemes};
-use super::operand::strip_wildcard;
+use super::error::{QueryError, Readings, SyntaxProblem};
+use super::lexer::{Lexeme, LexemeKind, Syntax, split_lexemes};
+use super::operand::{is_punctuation, strip_wildcard};
 use super::parser::{parse_query, read_lexemes};
 use super::range::expand_range;
+use super::typed_label::split_typed_label;
 use super::word_operators::{check_ambiguities, spell_operators};
-use crate::label::{QUOTES, split_label};
+use crate::label::QUOTES;
 
 /// Joins `arguments` into a query. The shell has removed their quotes, so an argument with spaces
 /// and no operator is one phrase or label.
-pub fn join_arguments(arguments: &[String]) -> String {
+pub fn join_arguments(arguments: &[String]) -> Result<String, QueryError> {
     let is_alone = arguments.len() == 1;
     let parts = arguments.iter().map(|argument| convert_argument(argument.trim(), is_alone));
-    Vec::from_iter(parts).join(" ")
+    Ok(parts.collect::<Result<Vec<_>, _>>()?.join(" "))
 }
 
-/// Refuses a whole query that [`join_arguments`] would read as a phrase, and a search field as
-/// separate words.
+/// Refuses a whole query that [`join_arguments`] would read as one phrase or label, and a search
+/// field as separate terms.
 pub fn check_query_argument(query: &str) -> Result<(), QueryError> {
     let query = query.trim();
-    let lexemes = read_lexemes(query)?;
-    if lexemes.len() < 2 || !is_single_term(query) || split_spaced_label(query).is_some() {
+    if read_lexemes(query, Syntax::Current)?.len() < 2 || !is_single_term(query) {
         return Ok(());
     }
-    let spelled = spell_operators(query, &lexemes);
+    let [as_phrase, as_words] = [quote_term(query), spell_separate_terms(query)?];
+    Err(match split_spaced_label(query) {
+        Some(_) => Readings::LabelOrTerms.locate_in(query, 0..query.len(), [as_phrase, as_words]),
+        None => QueryError::AmbiguousPhrase { as_phrase, as_words },
+    })
+}
+
+/// Returns `query` with an operator in upper case between any two of its terms.
+fn spell_separate_terms(query: &str) -> Result<String, QueryError> {
+    let spelled = spell_operators(query, &read_lexemes(query, Syntax::Current)?);
     let mut words = Vec::new();
     let mut follows_operand = false;
-    for Lexeme { kind, span } in read_lexemes(&spelled)? {
+    for Lexeme { kind, span } in read_lexemes(&spelled, Syntax::Current)? {
         if follows_operand && matches!(kind, LexemeKind::Operand | LexemeKind::Open) {
             words.push("AND");
         }
+        let is_dropped = kind == LexemeKind::Operand && is_punctuation(&spelled[span.clone()]);
         words.push(match kind {
             LexemeKind::And => "AND",
             LexemeKind::Not => "NOT",
             _ => &spelled[span],
         });
-        follows_operand = matches!(kind, LexemeKind::Operand | LexemeKind::Close);
+        // The `&` of `Smith & Jones` is no term of its own.
+        follows_operand = matches!(kind, LexemeKind::Operand | LexemeKind::Close) && !is_dropped;
     }
-    Err(QueryError::AmbiguousPhrase {
-        as_phrase: format!("\"{query}\""),
-        as_words: words.join(" "),
-    })
+    Ok(words.join(" "))
 }
 
-fn convert_argument(argument: &str, is_alone: bool) -> String {
+fn quote_term(term: &str) -> String {
+    match split_spaced_label(term) {
+        Some((name, value)) => format!("{name}:\"{value}\""),
+        None => format!("\"{term}\""),
+    }
+}
+
+fn convert_argument(argument: &str, is_alone: bool) -> Result<String, QueryError> {
     let (sign, term) = match argument.strip_prefix('-') {
         Some(term) if !is_alone && !term.is_empty() => ("-", term),
         _ => ("", argument),
     };
+    let lexemes = split_lexemes(term, Syntax::Current).unwrap_or_default();
     if is_single_term(term) {
-        return match split_spaced_label(term) {
-            Some((name, value)) => format!("{sign}{name}:\"{value}\""),
-            None => format!("{sign}\"{term}\""),
-        };
+        // `client:Smith and Jones` is a name, but `client:acme and lease` is a query.
+        if split_spaced_label(term).is_some() && check_ambiguities(term, &lexemes).is_err() {
+            let spellings = [quote_term(term), spell_separate_terms(term)?];
+            let spellings = spellings.map(|spelling| [sign, &spelling].concat());
+            return Err(Readings::LabelOrTerms.locate_in(argument, 0..argument.len(), spellings));
+        }
+        return Ok([sign, &quote_term(term)].concat());
     }
-    let lexemes = split_lexemes(term).unwrap_or_default();
     let has_or = lexemes.iter().any(|lexeme| lexeme.kind == LexemeKind::Or);
     if has_or && !is_alone && parse_query(argument).is_ok() {
-        return format!("({argument})");
+        return Ok(format!("({argument})"));
     }
-    argument.to_owned()
+    Ok(argument.to_owned())
 }
 
 fn split_spaced_label(term: &str) -> Option<(&str, &str)> {
-    split_label(term).filter(|(_, value)| !value.starts_with(' '))
+    split_typed_label(term, Syntax::Current).filter(|(_, value)| !value.starts_with(' '))
 }
 
 /// Whether `term` has spaces and no operator. Among plain words, `and`, `or` and `not` are words.
 fn is_single_term(term: &str) -> bool {
-    let Ok(lexemes) = split_lexemes(term) else { return false };
+    let Ok(lexemes) = split_lexemes(term, Syntax::Current) else { return false };
     let is_label = split_spaced_label(term).is_some();
     let has_operator = lexemes.iter().enumerate().any(|(index, lexeme)| {
         let source = &term[lexeme.span.clone()];
@@ -80,15 +98,19 @@ fn is_single_term(term: &str) -> bool {
                 source.contains(QUOTES)
                     || source.trim_end_matches('?').contains(['*', '?', '~', '^'])
                         && source.contains(char::is_alphanumeric)
-                    || strip_wildcard(source).is_some()
+                    // The `!` of `client:Yahoo! Inc` is part of the label.
+                    || strip_wildcard(source).is_some() && (index > 0 || !is_label)
                     || expand_range(source) != Ok(None)
-                    || index > 0 && split_label(source).is_some_and(|(_, value)| !value.is_empty())
+                    || index > 0 && split_typed_label(source, Syntax::Current).is_some_and(|(_, value)| !value.is_empty())
             }
             LexemeKind::Open | LexemeKind::Close | LexemeKind::OperatorOrWord => false,
             LexemeKind::Unsupported(SyntaxProblem::AmbiguousDash) => source != "-",
             _ => true,
         }
     });
-    let has_word_operator = is_label && check_ambiguities(term, &lexemes).is_err();
+    let is_exclusion = |lexeme: &Lexeme| lexeme.kind == LexemeKind::Not;
+    // After a label, `and not` is an operator.
+    let has_word_operator = is_label
+        && read_lexemes(term, Syntax::Current).is_ok_and(|all| all.iter().any(is_exclusion));
     (term.is_empty() || term.contains(char::is_whitespace)) && !has_operator && !has_word_operator
 }

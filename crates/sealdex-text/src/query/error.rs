@@ -1,5 +1,7 @@
 //! Why a query is refused.
 
+use std::ops::Range;
+
 use crate::limits::{MAX_PROXIMITY_DEPTH, MAX_QUERY_BYTES, MAX_QUERY_DEPTH, MAX_QUERY_WORDS};
 
 const MAX_EXCERPT_CHARACTERS: usize = 60;
@@ -25,6 +27,20 @@ pub enum QueryError {
          of them, `{as_label}` for one label, or separate independent terms by spaces only"
     )]
     AmbiguousLabel { position: usize, as_list: String, as_label: String },
+    /// The bytes `span` of the query, which start with `excerpt` at the character `position`, have
+    /// two `readings`. Each of `spellings` replaces them to select one.
+    #[error(
+        "`{excerpt}` at position {position} may be {readings}; write `{}` or `{}`",
+        spellings[0],
+        spellings[1]
+    )]
+    Ambiguous {
+        position: usize,
+        excerpt: String,
+        span: Range<usize>,
+        readings: Readings,
+        spellings: Box<[String; 2]>,
+    },
     /// A command's argument has only words and spaces, which `search` alone reads as a phrase.
     #[error(
         "the query may be a phrase or separate words; write `{as_phrase}` for the phrase, or \
@@ -38,6 +54,43 @@ pub enum QueryError {
          write a longer prefix, or fewer short ones"
     )]
     ShortPrefix { prefix: String },
+}
+
+/// The two things that a part of a query may mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum Readings {
+    #[error("an exclusion from every alternative or only from the last")]
+    ExclusionScope,
+    #[error("a label or text")]
+    LabelOrText,
+    #[error("one label or several terms")]
+    LabelOrTerms,
+    #[error("a group or text")]
+    GroupOrText,
+    #[error("query syntax or text")]
+    SyntaxOrText,
+    #[error("a label or punctuation")]
+    LabelOrPunctuation,
+}
+
+impl Readings {
+    /// Attributes both readings to the bytes `span` of `query`.
+    pub(super) fn locate_in(
+        self,
+        query: &str,
+        span: Range<usize>,
+        spellings: [String; 2],
+    ) -> QueryError {
+        let (position, excerpt) = describe_span(query, span.clone());
+        QueryError::Ambiguous {
+            position,
+            excerpt,
+            span,
+            readings: self,
+            spellings: spellings.into(),
+        }
+    }
 }
 
 /// What is wrong with a part of a query. Each message gives an alternative.
@@ -89,6 +142,11 @@ pub enum SyntaxProblem {
     )]
     InexactRange,
     #[error(
+        "the ends of the range have different forms; write both in full, as in \
+         `signed:2002-08-01..2003-12-31`, or put the text in quotes"
+    )]
+    MixedRange,
+    #[error(
         "write `date:2002`, `date:2002-08` or `date:2002-08-01..2002-08-31`, earlier day first"
     )]
     InvalidDate,
@@ -102,11 +160,14 @@ pub enum SyntaxProblem {
 
 impl SyntaxProblem {
     /// Attributes the problem to the bytes `span` of `query`.
-    pub(super) fn locate_in(self, query: &str, span: std::ops::Range<usize>) -> QueryError {
-        QueryError::Syntax {
-            position: query[..span.start].chars().count() + 1,
-            excerpt: query[span].chars().take(MAX_EXCERPT_CHARACTERS).collect(),
-            problem: self,
-        }
+    pub(super) fn locate_in(self, query: &str, span: Range<usize>) -> QueryError {
+        let (position, excerpt) = describe_span(query, span);
+        QueryError::Syntax { position, excerpt, problem: self }
     }
+}
+
+/// Returns the character position of `span` in `query`, counted from 1, and its first characters.
+fn describe_span(query: &str, span: Range<usize>) -> (usize, String) {
+    let position = query[..span.start].chars().count() + 1;
+    (position, query[span].chars().take(MAX_EXCERPT_CHARACTERS).collect())
 }

@@ -2,7 +2,7 @@
 //!
 //! They are not refused, because pasted text has them too.
 
-use super::lexer::{LexemeKind, split_lexemes};
+use super::lexer::{LexemeKind, Syntax, split_lexemes};
 use crate::fold::is_letter;
 use crate::label::QUOTES;
 
@@ -18,7 +18,7 @@ pub enum QueryHint {
 
 /// Returns the distinct hints for `query`.
 pub fn list_hints(query: &str) -> Vec<QueryHint> {
-    let lexemes = split_lexemes(query).unwrap_or_default();
+    let lexemes = split_lexemes(query, Syntax::Current).unwrap_or_default();
     let mut hints = indexmap::IndexSet::new();
     for (index, lexeme) in lexemes.iter().enumerate() {
         if lexeme.kind != LexemeKind::Operand {

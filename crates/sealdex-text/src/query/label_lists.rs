@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use super::error::QueryError;
-use super::lexer::{Lexeme, LexemeKind, split_outside_quotes};
+use super::lexer::{Lexeme, LexemeKind, Syntax, split_outside_quotes};
+use super::typed_label::split_typed_label;
 use super::word_operators::replace_spans;
 use crate::label::{QUOTES, split_label};
 
@@ -34,7 +35,9 @@ impl LabelList<'_> {
 
 /// Refuses `query` with both spellings if the value of a label may be a list.
 pub(super) fn check_label_lists(query: &str, lexemes: &[Lexeme]) -> Result<(), QueryError> {
-    let Some(list) = iter_label_lists(query, lexemes).next() else { return Ok(()) };
+    let Some(list) = iter_label_lists(query, lexemes, Syntax::Current).next() else {
+        return Ok(());
+    };
     Err(QueryError::AmbiguousLabel {
         position: query[..list.span.start].chars().count() + 1,
         as_list: list.format_alternatives(),
@@ -42,22 +45,26 @@ pub(super) fn check_label_lists(query: &str, lexemes: &[Lexeme]) -> Result<(), Q
     })
 }
 
-/// Returns `query` with each possible list written as alternatives.
+/// Returns the stored `query` with each possible list written as alternatives.
 pub(super) fn spell_label_lists(query: &str, lexemes: &[Lexeme]) -> String {
-    let lists = iter_label_lists(query, lexemes);
+    let lists = iter_label_lists(query, lexemes, Syntax::Previous);
     let replacements = lists.map(|list| (list.span.clone(), list.format_alternatives()));
     replace_spans(query, 0..query.len(), replacements)
 }
 
-fn iter_label_lists<'a>(query: &'a str, lexemes: &[Lexeme]) -> impl Iterator<Item = LabelList<'a>> {
-    let continues_list = |previous: &Lexeme, next: &Lexeme| {
+fn iter_label_lists<'a>(
+    query: &'a str,
+    lexemes: &[Lexeme],
+    syntax: Syntax,
+) -> impl Iterator<Item = LabelList<'a>> {
+    let continues_list = move |previous: &Lexeme, next: &Lexeme| {
         [previous.kind, next.kind] == [LexemeKind::Operand; 2]
             && query[previous.span.clone()].ends_with(SEPARATORS)
-            && split_label(&query[next.span.clone()]).is_none()
+            && split_typed_label(&query[next.span.clone()], syntax).is_none()
     };
-    lexemes.chunk_by(continues_list).filter_map(|chunk| {
+    lexemes.chunk_by(continues_list).filter_map(move |chunk| {
         let span = chunk[0].span.start..chunk.last()?.span.end;
-        let (name, value) = split_label(query[span.clone()].trim_start_matches('+'))?;
+        let (name, value) = split_typed_label(query[span.clone()].trim_start_matches('+'), syntax)?;
         let list = LabelList { span, name, value };
         let is_list = list.iter_items().count() > 1 && !value.contains("://");
         (is_list && name.len() <= MAX_NAME_BYTES).then_some(list)

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use super::error::{QueryError, SyntaxProblem};
-use crate::fold::{is_letter, is_letter_or_digit};
+use crate::fold::{is_invisible, is_letter, is_letter_or_digit, is_mark};
 use crate::label::{QUOTES, split_label};
 use crate::limits::{MAX_QUERY_BYTES, MAX_QUERY_WORDS};
 
@@ -12,19 +14,22 @@ const MAX_LEXEMES: usize = 4 * MAX_QUERY_WORDS;
 /// The longest text in parentheses that can be part of an operand, as in `12(b)(6)`.
 const MAX_INNER_PARENTHESIS_CHARACTERS: usize = 64;
 /// What word processors substitute for a typed `-`.
-const DASHES: [char; 5] = ['\u{2010}', '\u{2011}', '–', '—', '−'];
+pub(super) const DASHES: [char; 5] = ['\u{2010}', '\u{2011}', '–', '—', '−'];
 /// Operators of other search tools that take a number, as in `NEAR5`, `ADJ/5` or `ATLEAST5(a)`.
 const NUMBERED_OPERATORS: [&str; 6] = ["NEAR", "ONEAR", "ADJ", "PRE", "WITHIN", "ATLEAST"];
 
-/// The rules by which a query is read.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Syntax {
-    Current,
-    /// Like `Current`, but `a b OR c` is `(a b) OR c`, the reading with the most matches.
-    WidestOr,
-    /// As in earlier releases: only upper case makes an operator, symbols and quoted wildcards are
-    /// punctuation, and `date:` also matches attachments.
+/// The rules by which a query is read. Holds and backups store the index of the variant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Syntax {
+    /// As in the third release, which chose a reading for several forms that are now refused. It
+    /// also accepts `a b OR c`, as `(a b) OR c`, the reading with the most matches.
+    Previous,
+    /// As in the releases before it: only upper case makes an operator, symbols and quoted wildcards
+    /// are punctuation, and `date:` also matches attachments.
     Legacy,
+    /// As in this release.
+    #[default]
+    Current,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +53,18 @@ pub(super) enum LexemeKind {
     Unsupported(SyntaxProblem),
 }
 
+impl LexemeKind {
+    /// Whether this operator takes only the next operand, and not the terms that follow it.
+    pub(super) fn binds_next_operand(self) -> bool {
+        matches!(self, Self::Not | Self::Minus) || self.binds_previous_operand()
+    }
+
+    /// Whether this operator takes only the previous operand, and not the terms before it.
+    pub(super) fn binds_previous_operand(self) -> bool {
+        matches!(self, Self::Pipe | Self::Near { .. })
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Lexeme {
     pub kind: LexemeKind,
@@ -55,13 +72,15 @@ pub(super) struct Lexeme {
     pub span: Range<usize>,
 }
 
-pub(super) fn split_lexemes(query: &str) -> Result<Vec<Lexeme>, QueryError> {
+pub(super) fn split_lexemes(query: &str, syntax: Syntax) -> Result<Vec<Lexeme>, QueryError> {
     if query.len() > MAX_QUERY_BYTES {
         let span = query.floor_char_boundary(MAX_QUERY_BYTES)..query.len();
         return Err(SyntaxProblem::TooLong.locate_in(query, span));
     }
     let mut lexemes = Vec::new();
-    let mut rest = query.trim_start_matches('\u{feff}').trim_start();
+    let is_space =
+        |next: char| next.is_whitespace() || syntax == Syntax::Current && is_format_control(next);
+    let mut rest = query.trim_start_matches('\u{feff}').trim_start_matches(is_space);
     while !rest.is_empty() {
         let start = query.len() - rest.len();
         let Some((kind, length)) = read_lexeme(&query[..start], rest) else {
@@ -72,9 +91,19 @@ pub(super) fn split_lexemes(query: &str) -> Result<Vec<Lexeme>, QueryError> {
             return Err(SyntaxProblem::TooManyWords.locate_in(query, start..start + length));
         }
         lexemes.push(Lexeme { kind, span: start..start + length });
-        rest = rest[length..].trim_start();
+        rest = rest[length..].trim_start_matches(is_space);
     }
     Ok(lexemes)
+}
+
+/// Whether `character` is invisible and, unlike a variation selector, modifies no other character.
+pub(super) fn is_format_control(character: char) -> bool {
+    is_invisible(character) && !is_mark(character)
+}
+
+/// Returns `text` as one quoted operand.
+pub(super) fn quote_text(text: &str) -> String {
+    format!("\"{}\"", text.replace(QUOTES, ""))
 }
 
 /// Returns the kind and length of the first lexeme of `text`, or `None` for an unclosed quote.

@@ -3,15 +3,16 @@
 use icu_properties::props::GeneralCategoryGroup;
 
 use super::error::SyntaxProblem;
-use super::lexer::{Syntax, measure_passage};
+use super::lexer::{Syntax, is_format_control, measure_passage};
 use super::pattern::Pattern;
-use super::range::{expand_range, has_inexact_start, lower_dates};
+use super::range::{expand_range, has_inexact_start, has_mixed_ends, lower_dates};
 use super::text::lower_label_or_pattern;
 use super::tree::Query;
+use super::typed_label::split_typed_label;
 use crate::amount::is_amount_symbol;
 use crate::date::DocumentDate;
 use crate::fold::{is_in_category, is_invisible, is_letter_or_digit, is_mark};
-use crate::label::{QUOTES, iter_apostrophe_spellings, list_implied_labels, split_label};
+use crate::label::{QUOTES, iter_apostrophe_spellings, list_implied_labels};
 use crate::limits::MAX_TERM_BYTES;
 use crate::normalize::normalize_keyword;
 use crate::term::{Field, HAS_WARNING};
@@ -36,7 +37,37 @@ impl From<Query> for Operand {
 
 /// Lowers `source`, which is an operand as typed, with its quotation marks.
 pub(super) fn lower_operand(source: &str, syntax: Syntax) -> Result<Operand, SyntaxProblem> {
-    let keyword = normalize_keyword(&source.replace(QUOTES, "")).into_owned();
+    let trimmed = trim_final_punctuation(source);
+    if syntax != Syntax::Current || trimmed == source {
+        return lower_whole_operand(source, syntax);
+    }
+    // Otherwise `-tag:a, -tag:b` would not exclude `tag:a`, nor `-client:inc., a` `client:inc.`.
+    let operand = lower_whole_operand(trimmed, syntax)?;
+    let next_end = source.ceil_char_boundary(trimmed.len() + 1);
+    let mut spellings = vec![source, &source[..next_end]];
+    spellings.dedup();
+    let labels = spellings.iter().map(|label| lower_label(&normalize_operand(label)));
+    Ok(Operand { query: Query::any(labels.chain([operand.query])), ..operand })
+}
+
+/// Returns `source` without the unquoted punctuation and invisible characters that may only follow it.
+fn trim_final_punctuation(source: &str) -> &str {
+    let is_separator = |last| ",;，；、。".contains(last) || is_format_control(last);
+    let mut trimmed = source.trim_end_matches(is_separator);
+    // A period ends abbreviations in text, and two of them an open range.
+    if split_typed_label(source, Syntax::Current).is_some() && !trimmed.ends_with("..") {
+        trimmed = trimmed.trim_end_matches(|last| last == '.' || is_separator(last));
+    }
+    if trimmed.ends_with(':') || trimmed.is_empty() { source } else { trimmed }
+}
+
+fn normalize_operand(source: &str) -> String {
+    normalize_keyword(&source.replace(QUOTES, "")).into_owned()
+}
+
+fn lower_whole_operand(source: &str, syntax: Syntax) -> Result<Operand, SyntaxProblem> {
+    let keyword = normalize_operand(source);
+    let split_label = |text| split_typed_label(text, syntax);
     if keyword.is_empty() {
         return Err(SyntaxProblem::MissingOperand);
     }
@@ -47,6 +78,9 @@ pub(super) fn lower_operand(source: &str, syntax: Syntax) -> Result<Operand, Syn
     let range = match range {
         Ok(Some(_)) if syntax != Syntax::Legacy && has_inexact_start(&keyword) => {
             Err(SyntaxProblem::InexactRange)
+        }
+        Ok(Some(_)) if syntax == Syntax::Current && has_mixed_ends(&keyword) => {
+            Err(SyntaxProblem::MixedRange)
         }
         range => range,
     };
@@ -77,8 +111,7 @@ pub(super) fn lower_operand(source: &str, syntax: Syntax) -> Result<Operand, Syn
         _ if !value.contains(QUOTES) && list_implied_labels(&keyword).len() > 1 => {
             Err(SyntaxProblem::InexactLabel)
         }
-        // Otherwise `-tag:a, -tag:b` would not exclude `tag:a`.
-        _ if syntax != Syntax::Legacy && source.ends_with(TRAILING_PUNCTUATION) => {
+        _ if syntax == Syntax::Previous && source.ends_with(TRAILING_PUNCTUATION) => {
             let trimmed = source.trim_end_matches(TRAILING_PUNCTUATION).replace(QUOTES, "");
             let labels = [lower_label(&keyword), lower_label(&normalize_keyword(&trimmed))];
             range.map(|_| Query::any(labels).into())
@@ -134,7 +167,7 @@ fn lower_date_operand(
 ) -> Result<Operand, SyntaxProblem> {
     let dates = lower_dates(&value.replace(QUOTES, ""), syntax);
     let is_date_like = value.contains(|next: char| next.is_ascii_digit() || "*.".contains(next));
-    if dates.is_none() && range.is_none() && is_date_like {
+    if dates.is_none() && is_date_like && (range.is_none() || syntax == Syntax::Current) {
         return Err(SyntaxProblem::InvalidDate);
     }
     // A label that spells a day is one of its document's dates, so `dates` already matches it.

@@ -11,17 +11,19 @@
 
 use std::ops::Range;
 
-use super::error::{QueryError, SyntaxProblem};
+use super::error::{QueryError, Readings, SyntaxProblem};
+use super::hidden_operators::check_hidden_operators;
 use super::label_lists::check_label_lists;
 use super::lexer::{Lexeme, LexemeKind, Syntax, split_lexemes};
 use super::operand::{Operand, is_punctuation, lower_operand};
 use super::pattern::Pattern;
 use super::range::expand_range;
 use super::spaced_terms::join_spaced_terms;
+use super::symbols::resolve_symbols;
 use super::text::lower_pattern;
 use super::tree::Query;
+use super::typed_label::{check_spaced_labels, split_typed_label};
 use super::word_operators::{check_ambiguities, resolve_conjunctions};
-use crate::label::split_label;
 use crate::limits::{MAX_PROXIMITY_DEPTH, MAX_QUERY_DEPTH, MAX_QUERY_WORDS};
 
 /// Parses and lowers `query`. The result may be only exclusions: see [`Query::is_bounded`].
@@ -34,9 +36,9 @@ pub(super) fn parse_with_syntax(query: &str, syntax: Syntax) -> Result<Query, Qu
     Ok(Query::all(clauses.into_iter().map(|clause| clause.operand.query)))
 }
 
-/// Returns the lexemes of `query` in the current syntax. Some words may still have two readings.
-pub(super) fn read_lexemes(query: &str) -> Result<Vec<Lexeme>, QueryError> {
-    let mut lexemes = join_spaced_terms(query, &split_lexemes(query)?);
+/// Returns the lexemes of `query`, with `and` as an operator. Some may still have two readings.
+pub(super) fn read_lexemes(query: &str, syntax: Syntax) -> Result<Vec<Lexeme>, QueryError> {
+    let mut lexemes = join_spaced_terms(query, &split_lexemes(query, syntax)?, syntax);
     resolve_conjunctions(query, &mut lexemes);
     Ok(lexemes)
 }
@@ -69,16 +71,23 @@ struct Parser<'a> {
 
 impl<'a> Parser<'a> {
     fn parse_clauses(query: &'a str, syntax: Syntax) -> Result<Vec<Clause>, QueryError> {
-        let lexemes = if syntax == Syntax::Legacy {
-            let mut lexemes = split_lexemes(query)?;
+        let mut lexemes = if syntax == Syntax::Legacy {
+            let mut lexemes = split_lexemes(query, syntax)?;
             let words = lexemes.iter_mut().filter(|next| next.kind == LexemeKind::OperatorOrWord);
             words.for_each(|word| word.kind = LexemeKind::Operand);
             lexemes
         } else {
-            let lexemes = read_lexemes(query)?;
+            let lexemes = read_lexemes(query, syntax)?;
             check_ambiguities(query, &lexemes)?;
             lexemes
         };
+        // The parser refuses an unsupported operator, with a more exact message.
+        let is_unsupported = |lexeme: &Lexeme| matches!(lexeme.kind, LexemeKind::Unsupported(_));
+        if syntax == Syntax::Current && !lexemes.iter().any(is_unsupported) {
+            check_hidden_operators(query, &lexemes)?;
+            check_spaced_labels(query, &lexemes)?;
+            lexemes = resolve_symbols(query, &lexemes)?;
+        }
         if lexemes.is_empty() {
             return Err(QueryError::Empty);
         }
@@ -116,9 +125,28 @@ impl<'a> Parser<'a> {
         {
             return Err(self.build_error(or_index, SyntaxProblem::AmbiguousOr));
         }
+        if self.syntax == Syntax::Current {
+            self.check_final_exclusion(span.clone(), &conjunctions[conjunctions.len() - 1])?;
+        }
         let operand = join_alternatives(conjunctions.into_iter().map(join_clauses).collect());
         clauses.insert(0, Clause { operand, span, is_juxtaposed: false, is_exclusion: false });
         Ok(clauses)
+    }
+
+    /// Refuses `a OR b AND NOT c`: a final exclusion applies to every alternative, but `AND` is
+    /// tighter than `OR`. `last` is the last of the alternatives at `span`.
+    fn check_final_exclusion(&self, span: Range<usize>, last: &[Clause]) -> Result<(), QueryError> {
+        let required = last.iter().rfind(|clause| clause.operand.query.is_bounded());
+        let required_end = required.unwrap_or(&last[0]).span.end;
+        if required_end == span.end {
+            return Ok(());
+        }
+        let enclose = |inner: Range<usize>| {
+            let [before, after] = [span.start..inner.start, inner.end..span.end];
+            format!("{}({}){}", &self.query[before], &self.query[inner], &self.query[after])
+        };
+        let spellings = [span.start..required_end, last[0].span.start..span.end].map(enclose);
+        Err(Readings::ExclusionScope.locate_in(self.query, span, spellings))
     }
 
     fn parse_conjunction(&mut self) -> Result<Vec<Clause>, QueryError> {
@@ -135,8 +163,11 @@ impl<'a> Parser<'a> {
             let span = self.lexemes[first_index].span.start..end;
             clauses.push(Clause { operand, span, is_juxtaposed, is_exclusion });
         }
+        // Earlier releases dropped every symbol that `resolve_symbols` now decides on.
         let is_indexed = |clause: &Clause| !is_punctuation(&self.query[clause.span.clone()]);
-        if clauses.iter().any(|clause| is_indexed(clause) && !clause.is_exclusion) {
+        if self.syntax != Syntax::Current
+            && clauses.iter().any(|clause| is_indexed(clause) && !clause.is_exclusion)
+        {
             clauses.retain(is_indexed);
             clauses[0].is_juxtaposed = false;
         }
@@ -187,13 +218,13 @@ impl<'a> Parser<'a> {
         Ok(join_alternatives(alternatives))
     }
 
-    /// Skips the `§` of `a NOT § 365`, so that the preceding operator applies to the number.
+    /// Skips the `§` of `a NOT § 365`, as earlier releases did only before a number.
     fn skip_symbol(&mut self) {
-        use LexemeKind::{Minus, Near, Not, Operand, Pipe};
         let index = self.next_index;
-        if let Some([operator, symbol, number, ..]) = self.lexemes.get(index.wrapping_sub(1)..)
-            && matches!(operator.kind, Not | Minus | Pipe | Near { .. })
-            && [symbol.kind, number.kind] == [Operand; 2]
+        if self.syntax != Syntax::Current
+            && let Some([operator, symbol, number, ..]) = self.lexemes.get(index.wrapping_sub(1)..)
+            && operator.kind.binds_next_operand()
+            && [symbol.kind, number.kind] == [LexemeKind::Operand; 2]
             && self.get_source(index).chars().all(|next| "§¶#$€£¥".contains(next))
             && self.get_source(index + 1).contains(char::is_numeric)
         {
@@ -223,7 +254,7 @@ impl<'a> Parser<'a> {
     fn parse_operand(&mut self, index: usize) -> Result<Operand, QueryError> {
         let operand = self.lower_lexeme(index)?;
         let source = self.get_source(index);
-        if !matches!(split_label(source), Some((_, ""))) {
+        if !matches!(split_typed_label(source, self.syntax), Some((_, ""))) {
             return Ok(operand);
         }
         if self.query[self.lexemes[index].span.end..].starts_with('(') {
@@ -234,7 +265,7 @@ impl<'a> Parser<'a> {
         {
             return Ok(operand);
         }
-        // `client: acme` is a label with a stray space, and `follows: the` is pasted text.
+        // Earlier releases read `client: acme` as a label and as words. Now only a range gets here.
         self.next_index += 1;
         let words = Query::all([operand.query, self.lower_lexeme(index + 1)?.query]);
         let value = self.get_source(index + 1);

@@ -40,6 +40,20 @@ pub(super) fn has_inexact_start(keyword: &str) -> bool {
         && first.contains(['-', '.', ','])
 }
 
+/// Whether the range `keyword` goes from a day or a month to a year, as `signed:2002-08-01..2003`
+/// does. [`expand_range`] would count only through its last digits.
+pub(super) fn has_mixed_ends(keyword: &str) -> bool {
+    let value = keyword.rsplit(':').next().unwrap_or_default();
+    let Some((first, last)) = value.rsplit_once("..") else { return false };
+    let widths = Vec::from_iter(first.split(['-', '/', '.']).map(str::len));
+    let is_date = match widths[..] {
+        [4, ..=2] | [4, ..=2, ..=2] => parse_period(first).is_some(),
+        [..=2, ..=2, 4] => !first.contains(char::is_alphabetic),
+        _ => false,
+    };
+    is_date && last.len() >= 4 && last.bytes().all(|byte| byte.is_ascii_digit())
+}
+
 /// Pads each number with zeros to the width of `first`.
 fn expand_numbers(prefix: &str, first: &str, last: &str) -> Option<Vec<String>> {
     let width = first.len();
@@ -59,7 +73,8 @@ fn expand_days(head: &str, last: &str) -> Option<Vec<String>> {
 
 /// Returns the query for the value of `date:`, which is a period or a range with optional ends.
 pub(super) fn lower_dates(value: &str, syntax: Syntax) -> Option<Query> {
-    let days = parse_days(value).filter(|days| !days.is_empty())?;
+    let completed = complete_last_end(value).filter(|_| syntax == Syntax::Current);
+    let days = parse_days(completed.as_deref().unwrap_or(value)).filter(|days| !days.is_empty())?;
     let later =
         Query::all([Query::from_term(HAS_SEVERAL_DATES), Query::from_any_date(days.clone())]);
     let foreign = (syntax == Syntax::Legacy).then(|| {
@@ -74,6 +89,13 @@ impl Query {
     pub(crate) fn from_any_date(days: RangeInclusive<i32>) -> Self {
         Self::Check(Box::new(Check(Condition::AnyDate(days))))
     }
+}
+
+/// Writes `2002-08..12` as `2002-08..2002-12`, which is how a range of labels reads it.
+fn complete_last_end(value: &str) -> Option<String> {
+    let (first, last) = value.split_once("..")?;
+    let prefix = &first[..=first.rfind(['-', '/', '.'])?];
+    matches!(last.len(), 1 | 2).then(|| format!("{first}..{prefix}{last}"))
 }
 
 fn parse_days(value: &str) -> Option<RangeInclusive<i32>> {

@@ -100,7 +100,7 @@ fn has_narrowing_operator(keyword: &str) -> bool {
 
 /// Returns the query of a search for `argument`, without its exclusions.
 fn parse_argument(argument: &str) -> Option<Query> {
-    let query = parse_query(&join_arguments(&[argument.to_owned()])).ok()?;
+    let query = parse_query(&join_arguments(&[argument.to_owned()]).ok()?).ok()?;
     let query = query.replace_leaves(&|leaf, is_positive| match is_positive {
         true => leaf.clone(),
         false => Query::from_constant(false),

@@ -1,16 +1,21 @@
 //! Joins the unquoted operands that are one term of a text: `$ 500`, `5 %` or `U. S. C.`.
 
-use super::lexer::{Lexeme, LexemeKind};
+use super::lexer::{Lexeme, LexemeKind, Syntax};
 use super::pattern::MIN_JOINED_CHARACTERS;
 use crate::amount::{is_amount_symbol, is_currency_symbol};
 use crate::fold::{is_digit, is_letter};
 use crate::tokenizer::is_single_letter;
 
-pub(super) fn join_spaced_terms(query: &str, mut lexemes: &[Lexeme]) -> Vec<Lexeme> {
+pub(super) fn join_spaced_terms(
+    query: &str,
+    mut lexemes: &[Lexeme],
+    syntax: Syntax,
+) -> Vec<Lexeme> {
     let mut joined = Vec::with_capacity(lexemes.len());
     while let Some(first) = lexemes.first() {
         let operands = lexemes.iter().take_while(|lexeme| lexeme.kind == LexemeKind::Operand);
-        let count = count_joined_operands(operands.map(|lexeme| &query[lexeme.span.clone()]));
+        let count =
+            count_joined_operands(operands.map(|lexeme| &query[lexeme.span.clone()]), syntax);
         let span = first.span.start..lexemes[count - 1].span.end;
         joined.push(Lexeme { kind: first.kind, span });
         lexemes = &lexemes[count..];
@@ -19,7 +24,10 @@ pub(super) fn join_spaced_terms(query: &str, mut lexemes: &[Lexeme]) -> Vec<Lexe
 }
 
 /// Returns how many of the first `operands` form one term, which is at least 1.
-fn count_joined_operands<'a>(operands: impl Iterator<Item = &'a str> + Clone) -> usize {
+fn count_joined_operands<'a>(
+    operands: impl Iterator<Item = &'a str> + Clone,
+    syntax: Syntax,
+) -> usize {
     let is_number = |source: &str| source.starts_with(is_digit) && !source.contains("..");
     let is_currency = |source: &str| source.strip_prefix(is_currency_symbol) == Some("");
     let [first, second, third] = [0, 1, 2].map(|index| operands.clone().nth(index).unwrap_or(""));
@@ -28,7 +36,17 @@ fn count_joined_operands<'a>(operands: impl Iterator<Item = &'a str> + Clone) ->
     if is_currency(first) && is_number(second) || is_number(first) && has_trailing_symbol {
         return 2;
     }
-    let initials = operands.take_while(|source| {
+    let mut has_several_letters = false;
+    let initials = operands.take_while(move |source| {
+        // `U.S. C.` is one abbreviation, but `S.E.C. F.T.C.` and `U.S. U.K.` are two.
+        let is_separate = match source.matches(is_letter).count() {
+            0 | 1 => false,
+            MIN_JOINED_CHARACTERS.. => true,
+            _ => std::mem::replace(&mut has_several_letters, true),
+        };
+        if is_separate && syntax == Syntax::Current {
+            return false;
+        }
         let letters = source.strip_suffix('.').filter(|letters| !letters.eq_ignore_ascii_case("v"));
         letters.is_some_and(|letters| letters.split('.').all(is_single_letter))
     });

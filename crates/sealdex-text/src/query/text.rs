@@ -3,6 +3,7 @@
 use super::check::{Check, Condition};
 use super::pattern::Pattern;
 use super::tree::Query;
+use super::typed_label::has_label_form;
 use crate::amount::is_amount_symbol;
 use crate::compound::is_word_or_compound;
 use crate::fold::{fold_words, is_unspaced};
@@ -65,6 +66,7 @@ impl Query {
         let label = Self::from_keyword(keyword);
         if keyword.bytes().all(|byte| byte.is_ascii_alphanumeric())
             || split_label(keyword).is_some()
+            || has_label_form(keyword)
         {
             return label;
         }

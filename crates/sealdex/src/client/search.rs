@@ -82,11 +82,12 @@ pub(super) fn parse_arguments() -> SearchArguments {
 }
 
 pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
+    let add_example = |error| anyhow!("{error}\nhint: an example is `{EXAMPLE}`");
     let query = match arguments.query {
         Some(query) => check_query_option(&query).map(|()| query)?,
-        None => join_arguments(&arguments.terms),
+        None => join_arguments(&arguments.terms).map_err(add_example)?,
     };
-    parse_query(&query).map_err(|error| anyhow!("{error}\nhint: an example is `{EXAMPLE}`"))?;
+    parse_query(&query).map_err(add_example)?;
     let body = SearchBody {
         query: Some(query),
         limit: arguments.limit,

@@ -23,7 +23,11 @@ fn query_options_refuse_plain_words_and_preview_other_queries() {
         run_with_query(&cluster, command, "terms and conditions")
             .assert_failure(&["`\"terms and conditions\"`", "`terms AND conditions`"]);
         run_with_query(&cluster, command, "tag:a or tag:b").assert_failure(&["`tag:a OR tag:b`"]);
+        run_with_query(&cluster, command, "client:Acme Corp")
+            .assert_failure(&["`client:\"Acme Corp\"`", "`client:Acme AND Corp`"]);
     }
+    run_with_query(&cluster, "search", "client:Smith and Jones")
+        .assert_failure(&["`client:\"Smith and Jones\"`", "`client:Smith AND Jones`"]);
     for command in previews.into_iter().chain(["search"]) {
         let output = run_with_query(&cluster, command, "tag:responsive and not tag:privileged");
         assert_eq!(output.assert_success(), "phrase\n", "{command}");

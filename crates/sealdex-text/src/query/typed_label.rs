@@ -1,0 +1,74 @@
+//! Which operands of a query are labels, which text never matches.
+
+use super::error::{QueryError, Readings, SyntaxProblem};
+use super::lexer::{
+    Lexeme, LexemeKind, Syntax, is_format_control, measure_passage, quote_text,
+    split_outside_quotes,
+};
+use super::range::expand_range;
+use crate::fold::{is_digit, is_letter, is_letter_or_digit};
+use crate::label::{QUOTES, split_label};
+
+/// Splits the operand `source` into the name and the value of a label.
+pub(super) fn split_typed_label(source: &str, syntax: Syntax) -> Option<(&str, &str)> {
+    split_label(source).or_else(|| split_any_name(source).filter(|_| syntax == Syntax::Current))
+}
+
+/// Whether a word of `keyword` has a name and a value, as in `m&a:pending` or `matter no:1042`.
+pub(super) fn has_label_form(keyword: &str) -> bool {
+    keyword.split_whitespace().filter_map(split_any_name).any(|(_, value)| !value.is_empty())
+}
+
+/// Also splits `401k:closed`, `m&a:pending` and `"matter no":1042`, but not `2019-01-01T10:45`.
+fn split_any_name(source: &str) -> Option<(&str, &str)> {
+    let name = &source[split_outside_quotes(source, &[':']).next()?];
+    let value = source.get(name.len() + 1..)?;
+    let is_name = name.contains(is_letter)
+        && name.starts_with(|first| {
+            is_letter_or_digit(first) || "_#@$§".contains(first) || QUOTES.contains(&first)
+        })
+        && !name.contains(is_format_control)
+        && split_outside_quotes(name, &[' ', '\t', ',', ';', '，', '；', '、', '｜']).count() == 1;
+    let is_text = name.ends_with(is_digit) && value.starts_with(is_digit)
+        || name.contains(QUOTES) && value.is_empty()
+        || value.starts_with("//")
+        || value.starts_with('\\')
+        || measure_passage(source) == Some(source.len());
+    (is_name && !is_text).then_some((name, value))
+}
+
+/// Refuses `client: acme` and `client :acme`, which may be a label or pasted text.
+pub(super) fn check_spaced_labels(query: &str, lexemes: &[Lexeme]) -> Result<(), QueryError> {
+    let get_operand = |index: usize| {
+        let operand = lexemes.get(index).filter(|lexeme| lexeme.kind == LexemeKind::Operand);
+        operand.map(|operand| &query[operand.span.clone()])
+    };
+    for (first_index, first) in lexemes.iter().enumerate() {
+        let Some(source) = get_operand(first_index) else { continue };
+        let rest = get_operand(first_index + 1)
+            .filter(|next| next.starts_with(':') && !source.contains(':'));
+        let mut label = [source.trim_start_matches('+'), rest.unwrap_or_default()].concat();
+        let mut last_index = first_index + usize::from(rest.is_some());
+        let Some((_, value)) = split_typed_label(&label, Syntax::Current) else { continue };
+        if value.is_empty() {
+            let next_kind = lexemes.get(last_index + 1).map(|next| next.kind);
+            if matches!(next_kind, Some(LexemeKind::Open | LexemeKind::Minus)) {
+                return Err(SyntaxProblem::InexactLabel.locate_in(query, first.span.clone()));
+            }
+            // No text has a range, so `year: 1950..2000` has one reading.
+            let is_range =
+                |value: &&str| rest.is_none() && matches!(expand_range(value), Ok(Some(_)));
+            let Some(value) = get_operand(last_index + 1).filter(|value| !is_range(value)) else {
+                continue;
+            };
+            label += value;
+            last_index += 1;
+        }
+        if last_index > first_index {
+            let span = first.span.start..lexemes[last_index].span.end;
+            let text = quote_text(&query[span.clone()]);
+            return Err(Readings::LabelOrText.locate_in(query, span, [label, text]));
+        }
+    }
+    Ok(())
+}
