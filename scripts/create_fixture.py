@@ -8,10 +8,11 @@ import tarfile
 import tempfile
 import time
 import zipfile
+from collections.abc import Callable
 from pathlib import Path
 
-SERVER_ADDRESSES = "127.0.0.1:9831,127.0.0.1:9832,127.0.0.1:9833"
-GATEWAY_ADDRESS = "127.0.0.1:9830"
+# The servers take the next three ports.
+GATEWAY_PORT = 9830
 SEAL_SECONDS = 13
 MIN_SEGMENT_PAIRS = 200
 HOLDS = {
@@ -67,7 +68,8 @@ ALTERNATIVE_MESSAGE = (
     "--b\nContent-Type: text/html\n\n<p>Please pay $500.</p>\n--b--\n"
 )
 ODD_FILES = {
-    "odd/acme/amounts.txt": "Series 5, $.01 par value, a $5m-\nplus deal, 1007,00 €. 利率为 .5% 每年",
+    "odd/acme/amounts.txt": "Series 5, $.01 par value, a $5m-\nplus deal,"
+    " 1007,00 €. 利率为 .5% 每年",
     "odd/acme/invoice.eml": ALTERNATIVE_MESSAGE,
     "odd/beta/mailbox.mbox": "From ann Mon Jun  1 10:00:00 1998\n"
     + ALTERNATIVE_MESSAGE
@@ -83,6 +85,8 @@ ODD_KEYS = {
     "odd-deny-word": ["--deny=usc", "--deny=public"],
     "odd-walled": [],
 }
+
+Processes = list[subprocess.Popen[bytes]]
 
 
 def run_command(*arguments: str, stdin: str = "") -> str:
@@ -173,7 +177,10 @@ def record_answers() -> None:
     Path("answers.json").write_text(json.dumps(answers, indent=2))
 
 
-def store_documents(processes: list[subprocess.Popen[bytes]]) -> None:
+def store_documents(processes: Processes) -> None:
+    for name, text in (FILES | ODD_FILES).items():
+        Path(name).parent.mkdir(parents=True, exist_ok=True)
+        Path(name).write_text(text)
     processes.append(start_gateway(is_indexing=True))
     import_documents(range(1000), "imported")
     run_command("add", "files", "--keyword", "client:c0", "--keyword", "force majeure")
@@ -209,19 +216,17 @@ def store_documents(processes: list[subprocess.Popen[bytes]]) -> None:
     print(run_command("hold", "list"), run_command("status"))
 
 
-def create_fixture() -> None:
-    run_command("init", "cluster", "--servers", SERVER_ADDRESSES, "--gateways", GATEWAY_ADDRESS)
-    os.environ["SEALDEX_URL"] = f"http://{GATEWAY_ADDRESS}"
+def run_cluster(gateway_port: int, store_data: Callable[[Processes], None]) -> None:
+    gateway, *servers = (f"127.0.0.1:{gateway_port + offset}" for offset in range(4))
+    run_command("init", "cluster", "--servers", ",".join(servers), "--gateways", gateway)
+    os.environ["SEALDEX_URL"] = f"http://{gateway}"
     os.environ["SEALDEX_API_KEY"] = Path("cluster/api.key").read_text().strip()
-    for name, text in (FILES | ODD_FILES).items():
-        Path(name).parent.mkdir(parents=True, exist_ok=True)
-        Path(name).write_text(text)
     processes = []
     try:
         for bundle in Path("cluster").glob("server-*"):
             set_option(bundle / "server.json", "log", {"snapshot_interval_bytes": 16384})
             processes.append(subprocess.Popen([sys.argv[1], "server", bundle]))
-        store_documents(processes)
+        store_data(processes)
     finally:
         for process in processes:
             process.kill()
@@ -229,8 +234,12 @@ def create_fixture() -> None:
     configure_indexer(is_enabled=True)
 
 
-if __name__ == "__main__":
+def create_fixture(gateway_port: int, store_data: Callable[[Processes], None]) -> None:
     with tempfile.TemporaryDirectory() as directory, tarfile.open(sys.argv[2], "w:xz") as archive:
         os.chdir(directory)
-        create_fixture()
+        run_cluster(gateway_port, store_data)
         archive.add(".")
+
+
+if __name__ == "__main__":
+    create_fixture(GATEWAY_PORT, store_documents)

@@ -11,6 +11,10 @@ pub struct DocumentLine {
     pub keywords: Option<Vec<String>>,
     pub text: Option<String>,
     pub file: Option<FileField>,
+    /// How the exported document was indexed, in an opaque form. It is ignored once `text`, or the
+    /// `name`, `words` or `extracted` of `file`, has been edited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub analysis: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -42,7 +42,15 @@ pub enum Body {
         /// With `None`, the document is outdated until a gateway has extracted its text.
         extracted: Option<ExtractedText>,
     },
+    /// A copy of a stored text or file, indexed exactly like its original. A text's `content` must
+    /// be in memory.
+    Analyzed { kind: BodyKind, content: Content, source: Option<String>, analysis: StoredAnalysis },
 }
+
+/// The words, positions and fields of a stored document, with the version of their analyzer. The
+/// bytes are opaque, and every later release reads them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredAnalysis(pub Bytes);
 
 impl Body {
     /// Completes a [`Body::File`] with its text, and optionally its media type. They do not count when
@@ -57,6 +65,9 @@ impl Body {
 
     /// Returns the fields of a file other than its name and content, as the request gave them.
     pub(crate) fn encode_request_fields(&self) -> Option<Bytes> {
+        if let Self::Analyzed { kind, content: _, source, analysis } = self {
+            return Some(sealdex_protocol::codec::encode(&(kind, source, analysis)).into());
+        }
         let Self::File { name: _, content: _, media_type, words, source, extracted } = self else {
             return None;
         };
@@ -174,9 +185,10 @@ impl Body {
     /// Returns the upload that holds the content, if the content was streamed.
     pub(crate) fn into_uploaded(self) -> Option<Uploaded> {
         match self {
-            Self::File { content: Content(ContentSource::Uploaded { uploaded, .. }), .. } => {
-                Some(uploaded)
-            }
+            Self::File { content: Content(ContentSource::Uploaded { uploaded, .. }), .. }
+            | Self::Analyzed {
+                content: Content(ContentSource::Uploaded { uploaded, .. }), ..
+            } => Some(uploaded),
             _ => None,
         }
     }

@@ -6,6 +6,11 @@ use sealdex_text::limits::{MAX_FIELD_WORDS, MAX_FILE_WORDS, MAX_TERM_BYTES};
 const _: () = assert!(MAX_TERM_BYTES == MAX_KEYWORD_BYTES);
 const _: () = assert!(MAX_FILE_WORDS + MAX_FIELD_WORDS < MAX_DOCUMENT_KEYWORDS);
 
+/// Distinct terms of a text, with its compounds, amounts and abbreviations.
+pub(crate) const MAX_TEXT_TERMS: usize = 4 * MAX_DOCUMENT_KEYWORDS;
+/// Distinct terms of an exported document, which has kept those of each earlier analyzer.
+pub(crate) const MAX_STORED_WORDS: usize = 2 * MAX_TEXT_TERMS;
+
 /// Bytes of one of the 256 buckets of added files. A file takes 64 bytes, and 64 for each label.
 pub(crate) const MAX_ADDED_FILE_BUCKET_BYTES: usize = 64 << 20;
 /// A larger bucket is stored in objects instead of the replicated state.

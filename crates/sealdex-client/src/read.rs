@@ -21,7 +21,7 @@ use crate::cluster::{
 use crate::document::validate_id;
 use crate::record::{ContentLocation, Record};
 use crate::snapshot::CatalogView;
-use crate::{BodyKind, Client, Restriction, Result, SettingsSnapshot};
+use crate::{BodyKind, Client, Restriction, Result, SettingsSnapshot, StoredAnalysis};
 
 const CONTENT_CHUNK_BYTES: u64 = 4 << 20;
 const READ_AHEAD_CHUNKS: usize = 6;
@@ -71,8 +71,14 @@ impl StoredDocument {
         self.record.matches(query)
     }
 
-    /// Returns what indexes a copy of this file as it is indexed now, together with its `words`.
-    /// The text is normalized. A document of which only the words are known has none.
+    /// Returns what indexes a [copy](crate::Body::Analyzed) exactly like this version, unless a
+    /// [`Body::Text`](crate::Body::Text) or [`Body::Empty`](crate::Body::Empty) does.
+    pub fn get_stored_analysis(&self) -> Option<StoredAnalysis> {
+        self.record.get_stored_analysis()
+    }
+
+    /// Returns the text as it is rebuilt from the tokens, without case, accents and punctuation. A
+    /// document of which only the words are known has none.
     pub fn get_extracted_text(&self) -> Option<ExtractedText> {
         self.record.restore_extracted_text()
     }

@@ -37,6 +37,13 @@ impl Client {
         self.search(request).await
     }
 
+    /// Returns the bytes of the record of each of `ids`, or 0 if it does not exist.
+    pub async fn list_record_sizes(&self, ids: &[String]) -> Result<Vec<u64>> {
+        let sizes = self.measure_records(ids).await?;
+        let hashes = ids.iter().map(|id| self.0.cluster.keys.hash_document_id(id.as_bytes()));
+        Ok(hashes.map(|hash| sizes.get(&hash).map_or(0, |&bytes| bytes as u64)).collect())
+    }
+
     /// Returns those of `ids` that exist and are still outdated.
     pub async fn get_outdated_documents(&self, ids: &[String]) -> Result<Vec<StoredDocument>> {
         let mut documents = self.get_documents(ids).await?;
@@ -61,12 +68,17 @@ impl Client {
             dependency: Dependency::Analysis,
             cache: &Default::default(),
         };
+        let client = self.clone();
         let decide_operations = move |records: &Records| {
+            // The update commits only under the holds of its read, so these are those or it fails.
+            let holds = client.0.holds.load_table(&client.0.cluster)?;
             let operations = Vec::from_iter(records.iter().filter_map(|(hash, record)| {
                 let Reindexing { document, content_hash, extracted } = &reindexings[hash];
                 (record.is_outdated() && record.hash_content() == document.record.hash_content())
                     .then(|| record.replace_analysis(extracted.clone(), *content_hash))
-                    .map(|record| LoggedOperation::new(*hash, Some(record)))
+                    .map(|new| {
+                        LoggedOperation::new(*hash, Some(holds.kept.keep_coverage(record, new)))
+                    })
             }));
             let document_count = operations.len();
             Ok((operations, document_count))

@@ -24,6 +24,10 @@ impl Tombstone {
         let hash = blake3::hash(&codec::encode(&(kind, identity)));
         Self(*hash.as_bytes().first_chunk().expect("32 bytes"))
     }
+
+    pub(crate) fn into_bytes(self) -> [u8; 16] {
+        self.0
+    }
 }
 
 impl SettingsSnapshot {

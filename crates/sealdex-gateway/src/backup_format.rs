@@ -16,10 +16,10 @@
 use axum::body::Body;
 use bytes::{Bytes, BytesMut};
 use sealdex_api::encode_backup_trailer;
-use sealdex_client::{MemoryAccount, MemoryReservation};
+use sealdex_client::{BodyKind, MemoryAccount, MemoryReservation, StoredAnalysis};
 use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
 use sealdex_scheme::keys::{Keys, MasterKey, Purpose};
-use sealdex_text::{ExtractedText, FileFields};
+use sealdex_text::{ANALYZER_VERSION, ExtractedText, FileFields};
 use serde::{Deserialize, Serialize};
 
 use crate::access::Format1Key;
@@ -30,7 +30,7 @@ use crate::reservation::resize_reservation;
 
 const MAGIC: &[u8] = b"SEALDEXB";
 const MANIFEST_MAGIC: &[u8] = b"SEALDEXM";
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 const BACKUP_ID_BYTES: usize = 16;
 /// A frame is closed once its entries have this size, just below a padded length.
 pub(crate) const FRAME_BYTES: usize = 252 << 10;
@@ -89,12 +89,19 @@ pub(crate) enum EntryKind {
         source: Option<String>,
         extracted: Box<Option<(String, FileFields, Option<String>)>>,
     },
+    /// Only format 3 has this.
     ExtractedFile {
         name: String,
         media_type: String,
         words: Vec<String>,
         source: Option<String>,
         extracted: Box<Option<ExtractedText>>,
+    },
+    /// A file, or a text whose record has more than its content gives.
+    Analyzed {
+        kind: BodyKind,
+        source: Option<String>,
+        analysis: StoredAnalysis,
     },
 }
 
@@ -235,6 +242,14 @@ impl BackupReader {
     /// Returns the random ID of the current file.
     pub fn get_backup_id(&self) -> [u8; BACKUP_ID_BYTES] {
         *self.frames.header.last_chunk().expect("the header ends with the ID")
+    }
+
+    /// Returns the version of the analyzer that indexed each [`EntryKind::Text`] of the current file.
+    pub fn get_analyzer_version(&self) -> u8 {
+        match self.frames.header[MAGIC.len()] {
+            FORMAT_VERSION => ANALYZER_VERSION,
+            earlier => earlier,
+        }
     }
 
     /// Returns the memory that is reserved for the entries of the last frame.

@@ -25,7 +25,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The documents of one pass. Gateways that shuffle this many seldom take the same one at once.
 const PASS_DOCUMENTS: usize = 65_536;
-/// The documents of one update, and the total size of their contents unless it has only one.
+/// The documents of one update. Unless it has only one, their stored records, their contents and
+/// their extracted texts each have at most [`BATCH_BYTES`].
 const BATCH_DOCUMENTS: usize = 32;
 const BATCH_BYTES: u64 = 8 << 20;
 /// About the most text that is extracted from a file.
@@ -68,25 +69,41 @@ async fn run_pass(state: &GatewayState) -> Result<usize, ReindexError> {
         tracing::info!(document_count = ids.len(), "indexing outdated documents again");
     }
     ids.shuffle(&mut rand::rng());
+    let record_sizes = state.client.list_record_sizes(&ids).await?;
+    let document_count = ids.len();
+    let batches = split_into_batches(ids.into_iter().zip(record_sizes));
     let core_count = get_core_count();
-    let chunks = Vec::from_iter(ids.chunks(BATCH_DOCUMENTS).map(|ids| reindex_ids(state, ids)));
+    let chunks = Vec::from_iter(batches.iter().map(|ids| reindex_ids(state, ids)));
     let results =
         stream::iter(chunks).buffer_unordered(core_count.div_ceil(2).min(MAX_CONCURRENT_BATCHES));
     results.collect::<Vec<_>>().await.into_iter().collect::<Result<(), _>>()?;
-    Ok(ids.len())
+    Ok(document_count)
+}
+
+/// Groups `items`, each of which comes with its size in bytes.
+fn split_into_batches<T>(items: impl Iterator<Item = (T, u64)>) -> Vec<Vec<T>> {
+    let mut batches: Vec<Vec<T>> = Vec::new();
+    let mut batch_bytes = 0;
+    for (item, byte_count) in items {
+        batch_bytes += byte_count;
+        match batches.last_mut() {
+            Some(batch) if batch.len() < BATCH_DOCUMENTS && batch_bytes <= BATCH_BYTES => {
+                batch.push(item);
+            }
+            _ => {
+                batches.push(vec![item]);
+                batch_bytes = byte_count;
+            }
+        }
+    }
+    batches
 }
 
 async fn reindex_ids(state: &GatewayState, ids: &[String]) -> Result<(), ReindexError> {
-    let mut documents = state.client.get_outdated_documents(ids).await?;
+    let documents = state.client.get_outdated_documents(ids).await?;
+    let content_lengths = Vec::from_iter(documents.iter().map(|document| document.content_length));
     let mut result = Ok(());
-    while !documents.is_empty() {
-        let mut byte_count = 0;
-        let fitting = documents.iter().take_while(|document| {
-            byte_count += document.content_length;
-            byte_count <= BATCH_BYTES
-        });
-        let document_count = fitting.count().max(1);
-        let batch = documents.drain(..document_count).collect();
+    for batch in split_into_batches(documents.into_iter().zip(content_lengths)) {
         result = reindex_batch(state, batch).await.and(result);
     }
     result
@@ -100,12 +117,35 @@ async fn reindex_batch(
     let memory = state.client.get_memory_budget().get_background_account();
     let text_bytes = content_bytes.min(MAX_EXTRACTED_BYTES) as usize;
     let parser_bytes = estimate_parser_memory(content_bytes as usize);
-    let _reservation = memory.reserve(parser_bytes + text_bytes * MEMORY_PER_TEXT_BYTE).await;
+    let estimate_memory = |text_bytes| parser_bytes + text_bytes * MEMORY_PER_TEXT_BYTE;
+    let mut reservation = memory.reserve(estimate_memory(text_bytes)).await;
     let mut reindexings = Vec::new();
+    let mut pending_bytes = 0;
     let mut result = Ok(());
     for document in documents {
-        let read = read_document(state, document).await;
-        result = read.map(|reindexing| reindexings.push(reindexing)).and(result);
+        let reindexing = match read_document(state, document).await {
+            Ok(reindexing) => reindexing,
+            Err(error) => {
+                result = Err(error);
+                continue;
+            }
+        };
+        // The text of a compressed file, and so its record, can be far larger than its content.
+        let ExtractedText { text, fields, .. } = &reindexing.extracted;
+        let mailboxes = fields.from.iter().chain(&fields.to);
+        let text_bytes = text.len() + mailboxes.map(String::len).sum::<usize>();
+        if pending_bytes > 0 && pending_bytes + text_bytes > BATCH_BYTES as usize {
+            let commit = state.client.reindex_documents(std::mem::take(&mut reindexings)).await;
+            result = result.and(commit.map(drop).map_err(Into::into));
+            pending_bytes = 0;
+        }
+        reindexings.push(reindexing);
+        pending_bytes += text_bytes;
+        let memory_bytes = estimate_memory(pending_bytes);
+        if memory_bytes > reservation.get_bytes() && reservation.try_resize(memory_bytes).is_err() {
+            drop(reservation);
+            reservation = memory.reserve(memory_bytes).await;
+        }
     }
     state.client.reindex_documents(reindexings).await?;
     result

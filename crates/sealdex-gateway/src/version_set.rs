@@ -30,6 +30,10 @@ impl VersionSet {
         Ok(())
     }
 
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.reservation.get_bytes()
+    }
+
     /// Prepares for [`Self::remove_version`].
     pub async fn into_sorted(mut self) -> Result<Self, ApiError> {
         let sort = move || {

@@ -21,6 +21,7 @@ pub struct Analyzer {
     remaining_word_bytes: usize,
     max_stream_bytes: usize,
     has_skipped_words: bool,
+    version: u8,
 }
 
 impl Default for Analyzer {
@@ -39,7 +40,14 @@ impl Analyzer {
             remaining_word_bytes: max_word_bytes,
             max_stream_bytes: MAX_STREAM_BYTES,
             has_skipped_words: false,
+            version: ANALYZER_VERSION,
         }
+    }
+
+    /// Derives no term that came after `version`. An earlier backup lacks the terms of its texts,
+    /// on which its holds depend.
+    pub fn with_version(self, version: u8) -> Self {
+        Self { version, ..self }
     }
 
     /// Adds `text` to `field`. No phrase spans two calls or a [`PART_SEPARATOR`].
@@ -69,6 +77,10 @@ impl Analyzer {
 
     /// Adds a normalized `keyword` whose position in the text is unknown. The limits do not apply.
     pub fn add_unordered_word(&mut self, keyword: &str) {
+        // Out of its context, a compound could give terms that the text does not have.
+        if self.contains_word(keyword) {
+            return;
+        }
         if keyword.bytes().all(|byte| byte.is_ascii_alphanumeric())
             || !is_word_or_compound(&fold_words(keyword))
         {
@@ -80,6 +92,32 @@ impl Analyzer {
         if keyword.contains(is_unspaced) {
             self.words.insert(keyword.into());
         }
+    }
+
+    /// Adds exactly `word`, which an analyzer has derived. The limits do not apply.
+    pub fn add_stored_word(&mut self, word: &str) {
+        self.words.insert(word.into());
+    }
+
+    /// Appends the `symbols` of another token stream, whose indexes refer to `words`.
+    pub fn add_stored_symbols(&mut self, words: &[&str], symbols: impl Iterator<Item = Symbol>) {
+        for symbol in symbols {
+            let mut insert_word = |index: u32| self.insert_word(words[index as usize].into());
+            let symbol = match symbol {
+                Symbol::Word(index) => insert_word(index).map_or(Symbol::PartEnd, Symbol::Word),
+                Symbol::JoinedWord { word_index, token_count } => {
+                    let Some(word_index) = insert_word(word_index) else { continue };
+                    Symbol::JoinedWord { word_index, token_count }
+                }
+                Symbol::Gap | Symbol::PartEnd => symbol,
+            };
+            self.append_symbol(symbol);
+        }
+    }
+
+    /// Whether `word` is one of the terms.
+    pub fn contains_word(&self, word: &str) -> bool {
+        self.words.contains(word)
     }
 
     /// Returns the distinct terms in the order by which the token stream numbers them.
@@ -107,7 +145,8 @@ impl Analyzer {
     fn add_tokens(&mut self, field: Field, folded: &str) {
         let mut previous: Option<Token> = None;
         visit_token_spans(folded, |span, term| {
-            if let Some(term) = term {
+            // Amounts and abbreviations with spaces came with version 3.
+            if let Some(term) = term.filter(|_| self.version >= 3) {
                 self.add_joined_word(field.build_term(term), span);
             }
             for group in iter_groups(span) {

@@ -94,7 +94,13 @@ impl ExtractedText {
     pub fn analyze_text(&self) -> (Analyzer, Option<String>) {
         let mut analyzer = Analyzer::with_limits(MAX_FILE_WORDS, MAX_FILE_WORD_BYTES);
         analyzer.add_text(Field::Text, &self.text);
+        let warning = self.describe_omissions(&analyzer);
+        (analyzer, warning)
+    }
+
+    /// Returns the warning, and what the limits of `analyzer` left out.
+    pub fn describe_omissions(&self, analyzer: &Analyzer) -> Option<String> {
         let warnings = self.warning.clone().into_iter().chain(analyzer.describe_omission());
-        (analyzer, warnings.reduce(|first, second| format!("{first}; {second}")))
+        warnings.reduce(|first, second| format!("{first}; {second}"))
     }
 }

@@ -3,6 +3,8 @@
 
 use foldhash::HashSet;
 
+use crate::PART_SEPARATOR;
+use crate::amount::is_currency_symbol;
 use crate::fold::is_unspaced;
 use crate::query::Query;
 use crate::stream::{Symbol, iter_symbols};
@@ -44,14 +46,24 @@ pub fn list_possible_abbreviations(words: &[&str], stream: &[u8]) -> HashSet<Str
     terms
 }
 
-/// Whether `text` has the normalized form in which that version exported and backed up a file.
-/// This version ends that form with a [`PART_SEPARATOR`](crate::PART_SEPARATOR).
-pub fn is_exported_by_previous_version(text: &str) -> bool {
+/// Whether `text` has the form in which an export rebuilds a file's text from its tokens. Since
+/// version 3 that has the punctuation of amounts, and ends with a [`PART_SEPARATOR`].
+pub fn is_rebuilt_text(text: &str) -> bool {
+    if text.ends_with(PART_SEPARATOR) {
+        return !text.bytes().any(|byte| byte.is_ascii_uppercase() || byte == b'\n');
+    }
     let is_normalized = |byte: u8| {
         !byte.is_ascii() || matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b' ' | b';' | 0x1e)
     };
     (text.is_empty() || text.ends_with(|last| last == ' ' || is_unspaced(last)))
         && text.bytes().all(is_normalized)
+}
+
+/// Whether a rebuilt text can give `word` although the original text did not: an amount, a compound,
+/// or the zeros that complete an amount.
+pub fn may_be_artifact(word: &str) -> bool {
+    word.contains(|next: char| next.is_ascii_punctuation() || is_currency_symbol(next))
+        || word.bytes().all(|byte| byte == b'0')
 }
 
 impl Query {

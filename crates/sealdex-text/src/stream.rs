@@ -4,6 +4,8 @@ const PART_END: u32 = 0;
 const GAP: u32 = 1;
 const JOINED_WORD: u32 = 2;
 const FIRST_WORD: u32 = 3;
+/// Above the tokens of any joined word that an analyzer has written.
+const MAX_JOINED_TOKENS: u32 = 256;
 
 /// An element of a token stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,8 +43,42 @@ impl Symbol {
 
 /// Decodes `stream`.
 #[inline]
-pub fn iter_symbols(mut stream: &[u8]) -> impl Iterator<Item = Symbol> {
+pub fn iter_symbols(mut stream: &[u8]) -> impl Iterator<Item = Symbol> + Clone {
     std::iter::from_fn(move || split_symbol(&mut stream))
+}
+
+/// Whether an analyzer with `word_count` words can have written `stream`.
+pub fn is_valid_stream(mut stream: &[u8], word_count: usize) -> bool {
+    let mut encoded = Vec::new();
+    // The positions that joined words cover after the last token. Each costs an index memory.
+    let mut uncovered_count = 0;
+    let mut overhang_count = 0;
+    let max_overhang_count = stream.len() + MAX_JOINED_TOKENS as usize;
+    while !stream.is_empty() {
+        let start = stream;
+        let Some(symbol) = split_symbol(&mut stream) else { return false };
+        encoded.clear();
+        symbol.append_to(&mut encoded);
+        let is_valid = match symbol {
+            Symbol::Word(word_index) => {
+                uncovered_count = u32::saturating_sub(uncovered_count, 1);
+                (word_index as usize) < word_count
+            }
+            Symbol::JoinedWord { word_index, token_count } => {
+                uncovered_count = uncovered_count.max(token_count);
+                (word_index as usize) < word_count && (1..=MAX_JOINED_TOKENS).contains(&token_count)
+            }
+            Symbol::PartEnd => {
+                overhang_count += std::mem::take(&mut uncovered_count) as usize;
+                overhang_count <= max_overhang_count
+            }
+            Symbol::Gap => true,
+        };
+        if !is_valid || encoded != start[..start.len() - stream.len()] {
+            return false;
+        }
+    }
+    true
 }
 
 /// Like [`iter_symbols`], but skips most words that are not among `word_indexes`. Each symbol comes

@@ -83,6 +83,13 @@ pub fn is_internal(term: &[u8]) -> bool {
     term.first().is_some_and(u8::is_ascii_uppercase)
 }
 
+/// Whether `term` can be a word of a text or of a field, so that no other term of a record equals it.
+pub fn is_valid_word(term: &str) -> bool {
+    (1..=MAX_TERM_BYTES).contains(&term.len())
+        && (!is_internal(term.as_bytes()) || term.starts_with(['F', 'T', 'N']))
+        && !term.contains(":U")
+}
+
 /// Whether a prefix by itself can stand for `word`. A compound is found through its first word.
 pub fn can_match_prefix(word: &[u8]) -> bool {
     word.iter().all(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())

@@ -5,6 +5,7 @@
 
 mod coverage;
 mod import_check;
+mod kept;
 mod table;
 
 pub(crate) use coverage::CoverageCache;
@@ -55,6 +56,8 @@ impl Client {
                 return Ok(existing.clone());
             }
             let holds = [&table.holds[..], std::slice::from_ref(&hold)].concat();
+            let table_bytes = HoldTable::encode_holds(&holds).len();
+            check_limit("the table of all holds", table_bytes, MAX_HOLD_TABLE_BYTES)?;
             if replace_holds(&table, &holds, attempt, &request).await? {
                 return Ok(hold);
             }
@@ -117,6 +120,5 @@ async fn replace_holds(
     request: &[u8],
 ) -> Result<bool> {
     let value = HoldTable::encode_holds(holds);
-    check_limit("the table of all holds", value.len(), MAX_HOLD_TABLE_BYTES)?;
     attempt.put_setting(request, HOLDS_SETTING, table.version, &value).await
 }

@@ -11,6 +11,7 @@ use sealdex_text::query::{Query, Syntax, parse_stored_query};
 use sealdex_text::term::{HAS_WARNING, is_address, is_internal, is_label_only};
 use serde::{Deserialize, Serialize};
 
+use super::kept::KeptHolds;
 use crate::cluster::Cluster;
 use crate::error::{Error, Result};
 use crate::formula::{Condition, convert_query, get_pattern};
@@ -53,8 +54,10 @@ pub(crate) struct HoldTable {
     queries: Vec<Query>,
     /// For each of `queries`, the result of [`Query::include_label_variants`].
     variant_queries: Vec<Query>,
-    /// For each of `variant_queries`, the result of [`include_unindexed_text`].
+    /// For each of `variant_queries`, the result of [`include_unindexed_text`], and the documents
+    /// that reindexing has kept under it.
     covering_queries: Vec<Query>,
+    pub kept: KeptHolds,
     /// The disjunction of `covering_queries`.
     pub(super) union: Query,
     formula: OnceLock<Formula<Condition>>,
@@ -86,8 +89,14 @@ impl HoldTable {
         };
         let queries: Vec<_> = holds.iter().map(Hold::parse_query).collect::<Result<_>>()?;
         let variant_queries = Vec::from_iter(queries.iter().map(Query::include_label_variants));
-        let covering_queries =
+        let mut covering_queries =
             Vec::from_iter(variant_queries.iter().cloned().map(include_unindexed_text));
+        let mut kept = KeptHolds::default();
+        for (hold, query) in holds.iter().zip(&mut covering_queries) {
+            if hold.is_from_earlier_release() {
+                kept.extend_query(hold.get_tombstone().into_bytes(), query);
+            }
+        }
         Ok(Self {
             version,
             holds,
@@ -95,6 +104,7 @@ impl HoldTable {
             queries,
             variant_queries,
             covering_queries,
+            kept,
             formula: OnceLock::new(),
         })
     }
@@ -185,6 +195,11 @@ impl Hold {
     /// Whether `query` meant something else when the hold was placed, so that it covers both meanings.
     pub fn has_two_meanings(&self) -> bool {
         parse_stored_query(&self.query, self.syntax).is_ok_and(|meanings| meanings.len() > 1)
+    }
+
+    /// Whether documents may have matched it by the terms of an earlier analyzer.
+    fn is_from_earlier_release(&self) -> bool {
+        self.syntax != Syntax::Current
     }
 
     /// Returns what the release of this hold records.

@@ -1,4 +1,4 @@
-//! Builds records: from a document, or from another record with other labels or a new analysis.
+//! Builds records: from a document, or from another record with other labels.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -8,81 +8,102 @@ use foldhash::{HashSet, HashSetExt};
 use sealdex_protocol::codec;
 use sealdex_protocol::limits::{MAX_CONTENT_BYTES, MAX_DOCUMENT_KEYWORDS, MAX_FILE_NAME_BYTES};
 use sealdex_text::previous_version::{
-    PREVIOUS_ANALYZER_VERSION, is_exported_by_previous_version, list_possible_abbreviations,
+    PREVIOUS_ANALYZER_VERSION, is_rebuilt_text, list_possible_abbreviations,
 };
 use sealdex_text::query::Query;
-use sealdex_text::term::{self, Field};
-use sealdex_text::{ANALYZER_VERSION, Analyzer, DocumentDate, ExtractedText};
+use sealdex_text::term;
+use sealdex_text::{ANALYZER_VERSION, DocumentDate};
 use sealdex_text::{build_variant_term, list_label_variants, may_have_variants};
 
-use super::layout::{ContentLocation, Details, FIRST_FORMAT_WITH_DETAILS, RECORD_FORMAT, Record};
-use crate::document::{Body, BodyKind, Content, ContentSource, Document};
+use super::analysis::Analysis;
+use super::layout::{
+    ContentLocation, Details, FIRST_FORMAT_WITH_DETAILS, HoldId, RECORD_FORMAT, Record,
+};
+use crate::document::{Body, BodyKind, Content, ContentSource, Document, StoredAnalysis};
 use crate::document::{hash_content, validate_id, validate_keyword};
-use crate::error::{Result, check_limit};
+use crate::error::{Error, Result, check_limit};
+use crate::limits::{MAX_STORED_WORDS, MAX_TEXT_TERMS};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    Input,
+    /// A cluster has stored the document, so it is neither normalized nor limited again.
+    Backup,
+}
 
 impl Record {
     /// Validates, analyzes and encodes `document`.
     pub fn encode(document: &Document) -> Result<Self> {
         validate_id(&document.id)?;
-        let labels = normalize_labels(&document.keywords)?;
+        Self::encode_document(document, &normalize_labels(&document.keywords)?, Origin::Input)
+    }
+
+    /// Encodes a `document` of a backup.
+    pub fn encode_restored(document: &Document) -> Result<Self> {
+        let labels = Vec::from_iter(document.keywords.iter().map(Cow::from));
+        Self::encode_document(document, &labels, Origin::Backup)
+    }
+
+    fn encode_document(document: &Document, labels: &[Cow<str>], origin: Origin) -> Result<Self> {
         let (kind, content) = describe_body(&document.body)?;
-        let mut parts = Parts::new(document.id.as_bytes(), &labels, kind, content);
+        let mut parts = Parts::new(document.id.as_bytes(), labels, kind, content);
+        let check_count = |field, count, limit| match origin {
+            Origin::Input => check_limit(field, count, limit),
+            Origin::Backup => Ok(()),
+        };
         let analysis = match &document.body {
             Body::Empty => return Ok(parts.encode()),
             Body::Text(text) => {
                 parts.details.content_hash = Some(hash_content(text.as_bytes()));
-                Analysis::from_text(text)
-            }
-            Body::File { name, words, content, source, extracted, .. } => {
-                check_limit("source", source.as_ref().map_or(0, String::len), MAX_FILE_NAME_BYTES)?;
-                parts.details.content_hash = Some(content.get_hash());
-                parts.details.source = source.as_deref();
-                let mut analysis = Analysis::from_file(name, extracted.as_ref());
-                if !words.is_empty()
-                    && extracted
-                        .as_ref()
-                        .is_some_and(|file| is_exported_by_previous_version(&file.text))
-                {
-                    analysis.analyzer_version = PREVIOUS_ANALYZER_VERSION;
-                }
-                for word in words {
-                    analysis.analyzer.add_unordered_word(&validate_keyword("words", word)?);
+                let analysis = Analysis::from_text(text);
+                let term_count = analysis.analyzer.iter_words().len();
+                // Derived terms do not count, because each release derives more from one text.
+                if term_count + labels.len() > MAX_DOCUMENT_KEYWORDS {
+                    let keyword_count = analysis.count_tokens() + labels.len();
+                    check_count("keywords", keyword_count, MAX_DOCUMENT_KEYWORDS)?;
+                    check_count("the terms of text", term_count, MAX_TEXT_TERMS)?;
                 }
                 analysis
             }
+            Body::File { name, words, content, source, extracted, .. } => {
+                parts.set_content_details(content, source)?;
+                let rebuilt = extracted.as_ref().filter(|file| {
+                    origin == Origin::Backup || !words.is_empty() && is_rebuilt_text(&file.text)
+                });
+                let max_count = rebuilt.map_or(MAX_DOCUMENT_KEYWORDS, |_| MAX_STORED_WORDS);
+                check_count("keywords", words.len() + labels.len(), max_count)?;
+                let mut analysis = match rebuilt {
+                    Some(extracted) => Analysis::from_rebuilt_text(name, words, extracted),
+                    None => Analysis::from_file(name, extracted.as_ref()),
+                };
+                for word in words {
+                    if origin == Origin::Backup || analysis.analyzer.contains_word(word) {
+                        analysis.analyzer.add_unordered_word(word);
+                    } else {
+                        analysis.analyzer.add_unordered_word(&validate_keyword("words", word)?);
+                    }
+                }
+                analysis
+            }
+            Body::Analyzed { content, source, analysis, .. } => {
+                if origin == Origin::Input {
+                    analysis.validate()?;
+                }
+                parts.set_content_details(content, source)?;
+                return parts.encode_with_stored_analysis(analysis, content);
+            }
         };
         parts.set_analysis(&analysis);
-        parts.check_size()?;
         Ok(parts.encode())
     }
 
-    /// Returns this version with `labels` instead of its own.
-    #[allow(dead_code)]
+    /// Returns this version with `labels` instead of its own. Its words do not count toward their limit.
     pub fn replace_labels(&self, labels: &[String]) -> Result<Self> {
         let labels = normalize_labels(labels)?;
         let upgraded = self.upgrade();
         let mut parts = Parts::decode(&upgraded);
         parts.details.labels = labels.iter().map(Cow::as_ref).collect();
-        parts.check_size()?;
         Ok(parts.encode())
-    }
-
-    /// Returns this version as indexed by `extracted`. It keeps its words, which an access rule may
-    /// deny and an import may have supplied.
-    pub fn replace_analysis(&self, mut extracted: ExtractedText, content_hash: [u8; 32]) -> Self {
-        let mut parts = Parts::decode(self);
-        let mut analysis = match &parts.kind {
-            BodyKind::File { name, .. } => {
-                self.complete_extraction(&mut extracted);
-                Analysis::from_file(name, Some(&extracted))
-            }
-            BodyKind::Text | BodyKind::Empty => Analysis::from_text(&extracted.text),
-        };
-        let words = parts.words.iter().filter(|word| !term::is_internal(word.as_bytes()));
-        words.for_each(|word| analysis.analyzer.add_unordered_word(word));
-        parts.details.content_hash = Some(content_hash);
-        parts.set_analysis(&analysis);
-        parts.encode()
     }
 
     /// Returns this version in the current format, as far as that needs no content: its words are
@@ -111,53 +132,21 @@ pub fn build_source_query(directory: &str) -> Query {
     Query::from_term(build_source_term(directory))
 }
 
+/// Returns the term of the documents that the hold with `hold_id` covered before they were reindexed.
+pub(crate) fn build_kept_hold_term(hold_id: &HoldId) -> String {
+    format!("H:{:032x}", u128::from_le_bytes(*hold_id))
+}
+
 fn build_source_term(directory: &str) -> String {
     format!("S:{}", &blake3::hash(directory.as_bytes()).to_hex()[..32])
 }
 
-/// The searchable form of a document's content.
-struct Analysis<'a> {
-    analyzer: Analyzer,
-    analyzer_version: u8,
-    text_stream_bytes: usize,
-    extracted: Option<&'a ExtractedText>,
-    warning: Option<String>,
-}
-
-impl<'a> Analysis<'a> {
-    fn from_text(text: &str) -> Self {
-        let mut analyzer = Analyzer::with_limits(MAX_DOCUMENT_KEYWORDS + 1, usize::MAX);
-        analyzer.add_text(Field::Text, text);
-        Self {
-            analyzer_version: ANALYZER_VERSION,
-            text_stream_bytes: analyzer.get_stream().len(),
-            extracted: None,
-            warning: analyzer.describe_omission(),
-            analyzer,
-        }
-    }
-
-    fn from_file(name: &str, extracted: Option<&'a ExtractedText>) -> Self {
-        let (mut analyzer, warning) =
-            extracted.map(ExtractedText::analyze_text).unwrap_or_default();
-        let text_stream_bytes = analyzer.get_stream().len();
-        match extracted {
-            Some(ExtractedText { fields, .. }) => {
-                analyzer.add_file_fields(name, &fields.from, &fields.to)
-            }
-            None => analyzer.add_file_fields(name, &[], &[]),
-        }
-        let analyzer_version = if extracted.is_some() { ANALYZER_VERSION } else { 0 };
-        Self { analyzer, analyzer_version, text_stream_bytes, extracted, warning }
-    }
-}
-
 /// What a record is derived from.
-struct Parts<'a> {
+pub(super) struct Parts<'a> {
     id: &'a [u8],
-    words: Vec<&'a str>,
-    details: Details<'a>,
-    kind: BodyKind,
+    pub words: Vec<&'a str>,
+    pub details: Details<'a>,
+    pub kind: BodyKind,
     content: ContentLocation,
 }
 
@@ -173,7 +162,7 @@ impl<'a> Parts<'a> {
         }
     }
 
-    fn decode(record: &'a Record) -> Self {
+    pub fn decode(record: &'a Record) -> Self {
         let labels = record.list_labels();
         Self {
             id: record.get_header().id,
@@ -184,7 +173,7 @@ impl<'a> Parts<'a> {
         }
     }
 
-    fn set_analysis(&mut self, analysis: &'a Analysis) {
+    pub fn set_analysis(&mut self, analysis: &'a Analysis) {
         self.words = analysis.analyzer.iter_words().collect();
         let details = &mut self.details;
         details.analyzer_version = analysis.analyzer_version;
@@ -196,11 +185,35 @@ impl<'a> Parts<'a> {
         details.warning = analysis.warning.as_deref();
     }
 
-    fn check_size(&self) -> Result<()> {
-        check_limit("keywords", self.words.len() + self.details.labels.len(), MAX_DOCUMENT_KEYWORDS)
+    fn set_content_details(&mut self, content: &Content, source: &'a Option<String>) -> Result<()> {
+        self.details.content_hash = Some(content.get_hash());
+        self.details.source = source.as_deref();
+        check_limit("source", source.as_ref().map_or(0, String::len), MAX_FILE_NAME_BYTES)
     }
 
-    fn encode(mut self) -> Record {
+    fn encode_with_stored_analysis(
+        self,
+        stored: &'a StoredAnalysis,
+        content: &Content,
+    ) -> Result<Record> {
+        let (words, details) = stored.decode()?;
+        let Details { labels, content_hash, source, .. } = self.details;
+        let details = Details { labels, content_hash, source, ..details };
+        let mut parts = Parts { words, details, ..self };
+        if parts.kind != BodyKind::Text || parts.details.analyzer_version != ANALYZER_VERSION {
+            return Ok(parts.encode());
+        }
+        // No writer can store a text that its own words do not find.
+        let bytes = content.get_bytes();
+        let text = bytes.as_deref().and_then(|bytes| str::from_utf8(bytes).ok());
+        let text = text.ok_or_else(|| Error::from_input("text", "must be UTF-8 in memory"))?;
+        let mut analysis = Analysis::from_text(text);
+        parts.words.iter().for_each(|word| analysis.analyzer.add_stored_word(word));
+        parts.set_analysis(&analysis);
+        Ok(parts.encode())
+    }
+
+    pub fn encode(mut self) -> Record {
         let labels = &self.details.labels;
         let mut terms = PackedTerms::with_capacity(labels.len() + self.words.len());
         let mut details = Vec::new();
@@ -293,6 +306,8 @@ impl<'a> Parts<'a> {
                 .then_some(term::HAS_PREVIOUS_ANALYSIS),
         ];
         terms.append_terms(markers.into_iter().flatten());
+        let hold_ids = details.kept.iter().flat_map(|kept| &kept.hold_ids);
+        terms.append_terms(hold_ids.map(build_kept_hold_term));
         let source = details.source.unwrap_or_default();
         let directories = source.match_indices('/').map(|(index, _)| &source[..=index]);
         terms.append_terms(directories.map(build_source_term));
@@ -352,19 +367,23 @@ fn describe_body(body: &Body) -> Result<(BodyKind, ContentLocation)> {
         check_limit("content", bytes.len(), MAX_CONTENT_BYTES as usize)
             .map(|()| ContentLocation::Inline(bytes))
     };
-    Ok(match body {
-        Body::Empty => (BodyKind::Empty, store_inline(Bytes::new())?),
-        Body::Text(text) => (BodyKind::Text, store_inline(text.clone().into())?),
-        Body::File { name, media_type, content: Content(source), .. } => {
-            check_limit("file name", name.len(), MAX_FILE_NAME_BYTES)?;
-            check_limit("media type", media_type.len(), MAX_FILE_NAME_BYTES)?;
-            let location = match source {
-                ContentSource::Memory(bytes) => store_inline(bytes.clone())?,
-                ContentSource::Uploaded { uploaded, .. } => {
-                    ContentLocation::from_extents(uploaded.extents.clone())
-                }
-            };
-            (BodyKind::File { name: name.clone(), media_type: media_type.clone() }, location)
+    let (kind, Content(source)) = match body {
+        Body::Empty => return Ok((BodyKind::Empty, store_inline(Bytes::new())?)),
+        Body::Text(text) => return Ok((BodyKind::Text, store_inline(text.clone().into())?)),
+        Body::File { name, media_type, content, .. } => {
+            (BodyKind::File { name: name.clone(), media_type: media_type.clone() }, content)
         }
-    })
+        Body::Analyzed { kind, content, .. } => (kind.clone(), content),
+    };
+    if let BodyKind::File { name, media_type } = &kind {
+        check_limit("file name", name.len(), MAX_FILE_NAME_BYTES)?;
+        check_limit("media type", media_type.len(), MAX_FILE_NAME_BYTES)?;
+    }
+    let location = match source {
+        ContentSource::Memory(bytes) => store_inline(bytes.clone())?,
+        ContentSource::Uploaded { uploaded, .. } => {
+            ContentLocation::from_extents(uploaded.extents.clone())
+        }
+    };
+    Ok((kind, location))
 }

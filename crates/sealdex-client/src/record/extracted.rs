@@ -1,12 +1,9 @@
 //! The text and the members of a file, as its record has them.
 
 use bytes::Bytes;
-use foldhash::HashSet;
 use sealdex_text::query::Query;
 use sealdex_text::term::HAS_WARNING;
-use sealdex_text::{
-    ANALYZER_VERSION, ExtractedText, Member, PART_SEPARATOR, extract_words, restore_text,
-};
+use sealdex_text::{ExtractedText, Member, PART_SEPARATOR, restore_text};
 
 use super::encode::has_unknown_members;
 use super::layout::Record;
@@ -19,38 +16,15 @@ impl Record {
         let details = self.get_details().filter(|details| details.analyzer_version > 0)?;
         let stream = &details.stream[..details.text_stream_bytes as usize];
         let mut text = restore_text(&self.list_words(), stream);
-        // See `is_exported_by_previous_version`.
+        // See `is_rebuilt_text`.
         text.truncate(text.trim_end_matches(PART_SEPARATOR).len());
-        text.extend((details.analyzer_version == ANALYZER_VERSION).then_some(PART_SEPARATOR));
+        text.push(PART_SEPARATOR);
         Some(ExtractedText {
             text,
             fields: details.fields,
             warning: details.warning.map(str::to_owned),
             members: details.members.unwrap_or_default(),
         })
-    }
-
-    /// Adds to a new extraction of this file what only the record has: an import may have supplied
-    /// it, or OCR that this gateway lacks.
-    pub fn complete_extraction(&self, extracted: &mut ExtractedText) {
-        let Some(stored) = self.restore_extracted_text() else { return };
-        let words = HashSet::from_iter(extract_words(&extracted.text));
-        for part in stored.text.split(PART_SEPARATOR) {
-            if extract_words(part).iter().any(|word| !words.contains(word)) {
-                extracted.text.push(PART_SEPARATOR);
-                extracted.text.push_str(part);
-            }
-        }
-        let fields = &mut extracted.fields;
-        if fields.dates.is_empty() {
-            fields.dates = stored.fields.dates;
-        }
-        for (values, stored) in
-            [(&mut fields.from, stored.fields.from), (&mut fields.to, stored.fields.to)]
-        {
-            let known = HashSet::from_iter(values.clone());
-            values.extend(stored.into_iter().filter(|value| !known.contains(value)));
-        }
     }
 
     /// Whether the document matches `query` whatever its unindexed content is, and so does each

@@ -8,7 +8,7 @@
 //! Format 3 has the layout of format 2, which indexed the variants of a label as labels.
 //!
 //! The details are empty for a document that has only plain labels. Earlier releases wrote them
-//! without the last field.
+//! without the last fields.
 
 use bytes::Bytes;
 use sealdex_protocol::codec;
@@ -44,7 +44,7 @@ pub(crate) struct RecordHeader<'a> {
     keywords: &'a [u8],
 }
 
-/// What a record knows besides its index terms.
+/// What a record knows besides its index terms. Backups and exports store it too.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Details<'a> {
     /// The version that indexed the content, or 0 if only its words are known.
@@ -64,14 +64,26 @@ pub(crate) struct Details<'a> {
     pub content_hash: Option<[u8; 32]>,
     pub source: Option<&'a str>,
     /// `None` until [`Record::upgrade`] if an earlier release wrote the record.
-    #[serde(deserialize_with = "deserialize_members")]
+    #[serde(deserialize_with = "deserialize_later_field")]
     pub members: Option<Vec<Member>>,
+    /// `None` unless reindexing has kept a word or a hold that the content does not give.
+    #[serde(deserialize_with = "deserialize_later_field")]
+    pub kept: Option<Kept>,
+}
+
+/// A hash of a hold's name, query and time, which a restore keeps.
+pub(crate) type HoldId = [u8; 16];
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Kept {
+    /// The ascending IDs of the holds that matched only an earlier analysis.
+    pub hold_ids: Vec<HoldId>,
 }
 
 /// A record is authenticated, so the only possible error is that the details end before this field.
-fn deserialize_members<'a, D: serde::Deserializer<'a>>(
+fn deserialize_later_field<'a, D: serde::Deserializer<'a>, T: Deserialize<'a>>(
     deserializer: D,
-) -> Result<Option<Vec<Member>>, D::Error> {
+) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 

@@ -1,14 +1,18 @@
 //! Records: the stored form of one document version.
 
+mod analysis;
 mod encode;
 mod extracted;
 mod layout;
 mod matching;
+mod reanalysis;
+mod stored_analysis;
 #[cfg(test)]
 mod tests;
 mod unindexed_text;
 mod version;
 
+pub(crate) use encode::build_kept_hold_term;
 pub use encode::build_source_query;
-pub(crate) use layout::{ContentLocation, Record};
+pub(crate) use layout::{ContentLocation, HoldId, Record};
 pub(crate) use unindexed_text::exclude_unindexed_text;

@@ -12,7 +12,6 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::Formula;
 use sealdex_text::query::Query;
-use serde::{Deserialize, Serialize};
 
 use self::keyword_set::build_walls;
 pub use self::keyword_set::{KeywordSet, SharedSets};
@@ -23,8 +22,7 @@ use crate::record::Record;
 use crate::{Error, Result};
 
 /// What one caller may access. The default allows everything. A clone is cheap.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(from = "Keywords", into = "Keywords")]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Restriction(Option<Arc<Rule>>);
 
 #[derive(Clone, Debug, Default)]
@@ -281,36 +279,5 @@ impl Restriction {
         self.get_required_set().is_none_or(|set| set.get_queries().iter().all(matches))
             && (granted.is_empty() || granted.iter().flat_map(KeywordSet::get_queries).any(matches))
             && !self.iter_denied().any(matches)
-    }
-}
-
-/// The form in which updates in the log store a restriction.
-#[derive(Serialize, Deserialize)]
-struct Keywords {
-    /// The required keywords, and then an empty string and the grants if there are any.
-    require: Vec<String>,
-    deny: Vec<String>,
-}
-
-impl From<Keywords> for Restriction {
-    fn from(Keywords { require, deny }: Keywords) -> Self {
-        let parts = require.split(String::is_empty);
-        let mut sets = parts.map(|keywords| KeywordSet::parse_allowed(keywords.to_vec()));
-        let required = sets.next().unwrap_or_default();
-        let mut restriction = Self::from_sets(required, KeywordSet::parse_denied(deny));
-        sets.for_each(|set| restriction.add_granted(set));
-        restriction
-    }
-}
-
-impl From<Restriction> for Keywords {
-    fn from(restriction: Restriction) -> Self {
-        let list_keywords = |set: &KeywordSet| set.get_keywords().to_vec();
-        let mut require = restriction.get_required_set().map(list_keywords).unwrap_or_default();
-        if let granted @ [_, ..] = restriction.get_granted_sets() {
-            require.push(String::new());
-            require.extend(granted.iter().flat_map(list_keywords));
-        }
-        Self { require, deny: restriction.iter_denied_sets().flat_map(list_keywords).collect() }
     }
 }

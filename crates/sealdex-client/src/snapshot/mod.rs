@@ -37,7 +37,7 @@ pub(crate) use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
 use table_store::TableStore;
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
-pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedUpdate};
+pub(crate) use updates::{LatestVersions, LoggedOperation, LoggedRule, LoggedUpdate};
 
 use crate::Result;
 use crate::cluster::{Cluster, POLL_INTERVAL};

@@ -24,14 +24,12 @@ pub(crate) fn clear_refused_updates(earlier: &LatestVersions, updates: &mut [(u6
     }
     let mut recent = LatestVersions(HashMap::default());
     for (index, update) in updates {
-        if let Some((read_index, restriction)) = &update.guard {
+        if let Some((read_index, rule)) = &update.guard {
             let hashes = update.operations.iter().map(|operation| operation.get_hash());
             let mut versions =
                 hashes.filter_map(|hash| recent.0.get(&hash).or(earlier.0.get(&hash)));
             if versions.any(|(written_index, record)| {
-                // Only 0.1.0 wrote a restriction here, and accepted a write that stayed within it.
-                written_index > read_index
-                    && (restriction.is_empty() || restriction.check_records(record).is_err())
+                written_index > read_index && !rule.tolerates_write(record.as_ref())
             }) {
                 update.operations.clear();
             }
@@ -66,4 +64,37 @@ pub(crate) async fn record_refusals(
 
 pub(super) fn get_refusals(cluster: &Cluster) -> Result<(u64, BTreeSet<u64>)> {
     decode_setting(get_setting(cluster, REFUSALS_SETTING)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use sealdex_scheme::keys::DocumentHash;
+
+    use super::*;
+    use crate::BodyKind;
+    use crate::record::{ContentLocation, Record};
+    use crate::snapshot::LoggedOperation;
+
+    /// Whether the second of two overlapping puts of 0.1.0 applies, if both have the only `word`.
+    fn is_second_put_applied(word: &str, require: &[&str], deny: &[&str]) -> bool {
+        let terms = Bytes::from([&[word.len() as u8 - 1], word.as_bytes()].concat());
+        let content = ContentLocation::Inline(Bytes::new());
+        let record = codec::encode(&(("a", 1u8, 0u32, 1u32, terms), BodyKind::Text, content));
+        let operations = vec![LoggedOperation::new(DocumentHash(1), Some(Record(record.into())))];
+        let logged = codec::encode(&(operations, 0u64, Some((1u64, (require, deny)))));
+        let mut updates = [2, 3].map(|index| (index, codec::decode(&logged).unwrap()));
+        clear_refused_updates(&LatestVersions::default(), &mut updates);
+        !updates[1].1.operations.is_empty()
+    }
+
+    #[test]
+    fn updates_of_the_first_release_keep_their_outcome() {
+        assert!(is_second_put_applied("résumé", &[], &["resume"]));
+        assert!(is_second_put_applied("b", &[], &["matter:a|b"]));
+        assert!(is_second_put_applied("public", &["public"], &[]));
+        assert!(!is_second_put_applied("résumé", &["resume"], &[]));
+        assert!(!is_second_put_applied("resume", &[], &["resume"]));
+        assert!(!is_second_put_applied("resume", &[], &[]));
+    }
 }

@@ -190,9 +190,10 @@ impl RunView {
         !matches!(self.descriptor.format, RunFormat::Segment7(_))
     }
 
-    /// Returns `None` until the index is loaded.
+    /// Returns `None` until the index is loaded, and for an outdated run, whose index lacks the terms
+    /// that [`Record::upgrade`] derives.
     pub fn get_resident_index(&self) -> Option<&ResidentIndex> {
-        Some(&self.index.get()?.resident)
+        Some(&self.index.get().filter(|_| !self.is_outdated())?.resident)
     }
 
     pub(super) fn is_loaded(&self) -> bool {

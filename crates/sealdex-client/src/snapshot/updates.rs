@@ -5,7 +5,6 @@ use sealdex_protocol::RunId;
 use sealdex_scheme::keys::DocumentHash;
 use serde::{Deserialize, Serialize};
 
-use crate::Restriction;
 use crate::record::Record;
 
 /// The operations of one batch.
@@ -16,7 +15,30 @@ pub(crate) struct LoggedUpdate {
     /// The catalog version at which the writer looked for earlier versions, or 0 if it could not.
     pub resolved_version: u64,
     /// The index at which the writer read the documents. See [`super::refusals`].
-    pub guard: Option<(u64, Restriction)>,
+    pub guard: Option<(u64, LoggedRule)>,
+}
+
+/// The rule of the API key that logged an update. Only 0.1.0 wrote one that is not empty.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct LoggedRule {
+    pub require: Vec<String>,
+    pub deny: Vec<String>,
+}
+
+impl LoggedRule {
+    /// Whether the update applies although another one wrote `record` after its guard.
+    ///
+    /// 0.1.0 has acknowledged or refused the update by comparing the keywords with the logged terms
+    /// literally, so no later meaning of a rule or of a record may enter here.
+    pub fn tolerates_write(&self, record: Option<&Record>) -> bool {
+        let is_allowed = |record: &Record| {
+            let has_term = |keyword: &String| {
+                record.get_header().iter_keywords().any(|term| term == keyword.as_bytes())
+            };
+            self.require.iter().all(has_term) && !self.deny.iter().any(has_term)
+        };
+        !(self.require.is_empty() && self.deny.is_empty()) && record.is_none_or(is_allowed)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

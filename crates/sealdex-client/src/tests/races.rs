@@ -6,7 +6,7 @@ use sealdex_protocol::placement::get_preferred_replicas;
 
 use super::*;
 use crate::cluster::{ObjectWriter, Payload};
-use crate::snapshot::{LoggedOperation, LoggedUpdate};
+use crate::snapshot::{LoggedOperation, LoggedRule, LoggedUpdate};
 
 /// Stops every server that holds the only segment. A majority of the 7 servers keeps running.
 pub(super) async fn stop_replicas(servers: &mut InProcessCluster, client: &Client) {
@@ -220,7 +220,8 @@ async fn restricted_batch_is_refused_whole_if_a_document_was_concurrently_walled
 
         let deletes = ["d0", "d1"]
             .map(|id| LoggedOperation::new(cluster.keys.hash_document_id(id.as_bytes()), None));
-        let guard = Some((read_index, Restriction::new(&[], &["walled".into()]).unwrap()));
+        let rule = LoggedRule { require: Vec::new(), deny: vec!["walled".into()] };
+        let guard = Some((read_index, rule));
         let update = LoggedUpdate { operations: deletes.into(), resolved_version: 0, guard };
         let payload = Payload::Inline(sealdex_protocol::codec::encode(&update).into());
         let records =

@@ -16,8 +16,8 @@ use crate::cluster::{Payload, retry_operation};
 use crate::error::check_limit;
 use crate::holds::HoldTable;
 use crate::record::ContentLocation;
-use crate::snapshot::{LoggedOperation, LoggedUpdate, Resolution};
-use crate::{Attempt, Client, Restriction, Result};
+use crate::snapshot::{LoggedOperation, LoggedRule, LoggedUpdate, Resolution};
+use crate::{Attempt, Client, Result};
 
 /// An update goes into an object if the leader would send more than this to all servers together.
 const MAX_REPLICATED_BYTES: usize = 160 << 10;
@@ -34,6 +34,9 @@ pub(super) struct Commit<'a> {
     pub holds: Option<&'a HoldTable>,
     /// For a conditional update, the index at which its documents were read, and where they were.
     pub read: Option<(u64, Resolution)>,
+    /// Whether the limit of a batch applies. An import can store a record above it, which
+    /// reindexing must replace.
+    pub is_input: bool,
 }
 
 impl Client {
@@ -57,6 +60,7 @@ impl Client {
                 digest,
                 holds: None,
                 read: None,
+                is_input: true,
             })
         });
         commit.await.map(drop)
@@ -64,7 +68,7 @@ impl Client {
 
     /// Returns the index of the update, or of an earlier attempt's.
     pub(super) async fn commit_update(&self, commit: Commit<'_>) -> Result<u64> {
-        let Commit { mut operations, streamed, attempt, digest, holds, read } = commit;
+        let Commit { mut operations, streamed, attempt, digest, holds, read, is_input } = commit;
         let cluster = &self.0.cluster;
         let hashes: Vec<_> = operations.iter().map(LoggedOperation::get_hash).collect();
         let attempt = attempt.with_change_count(operations.len().try_into().unwrap_or(u16::MAX));
@@ -92,10 +96,12 @@ impl Client {
         let extents = records.flat_map(|record| record.get_content_extents().0);
         let mut objects = BTreeSet::from_iter(extents.map(|extent| extent.object));
         let resolved_version = resolution.version;
-        let guard = read_index.map(|index| (index, Restriction::default()));
+        let guard = read_index.map(|index| (index, LoggedRule::default()));
         let logged_update = LoggedUpdate { operations, resolved_version, guard };
         let bytes = Bytes::from(codec::encode(&logged_update));
-        check_limit("the IDs and keywords of the batch", bytes.len(), MAX_BATCH_RECORD_BYTES)?;
+        if is_input {
+            check_limit("the IDs and keywords of the batch", bytes.len(), MAX_BATCH_RECORD_BYTES)?;
+        }
         let record_bytes = pad_length(bytes.len()) as u64;
         let payload = if bytes.len() <= max_inline_bytes {
             Payload::Inline(bytes)

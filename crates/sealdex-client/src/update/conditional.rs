@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use sealdex_protocol::command::{Rejection, Task};
 use sealdex_protocol::limits::{
-    CONTENTION_TIMEOUT, MAX_MATCH_BATCH_BYTES, MIN_UPDATE_BYTES_PER_SECOND, UPDATE_TIMEOUT,
+    CONTENTION_TIMEOUT, MAX_BATCH_RECORD_BYTES, MAX_MATCH_BATCH_BYTES, MIN_UPDATE_BYTES_PER_SECOND,
+    UPDATE_TIMEOUT,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -44,7 +45,8 @@ impl Client {
                 let records = operations.iter().flat_map(|operation| &operation.record);
                 records.map(|record| record.0.len()).sum()
             }
-            Dependency::Records | Dependency::Analysis => MAX_MATCH_BATCH_BYTES,
+            Dependency::Records => MAX_MATCH_BATCH_BYTES,
+            Dependency::Analysis => MAX_BATCH_RECORD_BYTES,
         };
         let size_seconds = byte_count / MIN_UPDATE_BYTES_PER_SECOND;
         let limit = UPDATE_TIMEOUT + Duration::from_secs(size_seconds as u64);
@@ -148,6 +150,7 @@ impl Client {
                 digest,
                 holds: Some(&holds),
                 read,
+                is_input: !matches!(dependency, Dependency::Analysis),
             })
             .await
         };

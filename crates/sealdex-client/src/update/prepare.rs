@@ -58,7 +58,7 @@ fn estimate_work(operation: &Operation) -> usize {
         + match &document.body {
             Body::Empty => 0,
             Body::Text(text) => text.len() * 16,
-            Body::File { .. } => 1 << 20,
+            Body::File { .. } | Body::Analyzed { .. } => 1 << 20,
         }
 }
 
@@ -82,5 +82,6 @@ fn hash_body(body: &Body) -> Option<(Option<&str>, [u8; 32])> {
         Body::Empty => None,
         Body::Text(text) => Some((None, blake3::hash(text.as_bytes()).into())),
         Body::File { name, content, .. } => Some((Some(name), content.get_hash())),
+        Body::Analyzed { content, .. } => Some((None, content.get_hash())),
     }
 }

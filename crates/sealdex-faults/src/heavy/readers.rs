@@ -105,7 +105,7 @@ impl Context {
     fn check_lines(&self, start_time: u32, lines: &[u8]) -> Result<()> {
         let mut versions = vec![ABSENT; self.corpus.files.end];
         for line in serde_json::Deserializer::from_slice(lines).into_iter() {
-            let DocumentLine { id, keywords, text, file } = line?;
+            let DocumentLine { id, keywords, text, file, .. } = line?;
             let Some(number) = parse_id(&id) else { continue };
             ensure!(versions.get(number) == Some(&ABSENT), "{id} is foreign or repeats");
             let version = identify_version(number, keywords.unwrap_or_default());

@@ -9,11 +9,11 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use sealdex_api::access::SignOnSettings;
 use sealdex_client::{Attempt, Client, SettingsSnapshot, Tombstone};
 
+use super::capacity::{Capacity, check_directory_capacity};
 use super::entry::{DirectoryEntry, DirectoryEntryId, Format1Key};
 use super::index::DirectoryIndex;
 use super::person::{Person, Profile};
 use crate::error::{ApiError, ErrorCode};
-use crate::limits::{MAX_DIRECTORY_BYTES, MAX_DIRECTORY_ENTRIES};
 
 const HASHED_BUCKET_COUNT: usize = 1024;
 /// The first byte of a bucket. A JSON list of entries follows; in format 1, a postcard list of keys.
@@ -52,8 +52,14 @@ struct Bucket {
     entries: Vec<Arc<DirectoryEntry>>,
 }
 
-/// The name of a bucket, its current version and its new value.
-type BucketWrite = (&'static str, u64, Vec<u8>);
+struct BucketWrite {
+    name: &'static str,
+    /// The bucket's current version.
+    version: u64,
+    value: Vec<u8>,
+    /// The number of all setting writes, if one to another bucket could use up the capacity.
+    required_write_count: Option<u64>,
+}
 
 #[derive(serde::Serialize)]
 enum Change {
@@ -291,10 +297,11 @@ impl DirectoryStore {
     ) -> Result<bool, ApiError> {
         attempt.synchronize().await?;
         loop {
-            let Some((name, version, value)) = encode_write(&*self.load_directory()?)? else {
-                return Ok(false);
-            };
-            if attempt.put_setting(request, name, version, &value).await? {
+            let Some(write) = encode_write(&*self.load_directory()?)? else { return Ok(false) };
+            let exclusive =
+                write.required_write_count.map(|count| attempt.require_write_count(count));
+            let attempt = exclusive.as_ref().unwrap_or(attempt);
+            if attempt.put_setting(request, write.name, write.version, &write.value).await? {
                 return Ok(true);
             }
         }
@@ -329,17 +336,21 @@ impl DirectoryStore {
         let mut value = vec![format];
         serde_json::to_writer(&mut value, &entries).expect("entries serialize");
 
-        let total_bytes: usize = directory.buckets.iter().map(|bucket| bucket.byte_count).sum();
-        let added_bytes = value.len().saturating_sub(bucket.byte_count);
-        if previous.is_none() && directory.index.entries.len() >= MAX_DIRECTORY_ENTRIES
-            || new_entry.is_some() && total_bytes + added_bytes > MAX_DIRECTORY_BYTES
-        {
-            let message = format!(
-                "API keys, groups, walls and people are at their limit of {MAX_DIRECTORY_ENTRIES} entries or {MAX_DIRECTORY_BYTES} bytes"
-            );
-            return Err(ApiError::new(ErrorCode::TooLarge, message));
-        }
-        Ok(Some((&BUCKET_NAMES[index], bucket.version, value)))
+        let capacity = match change {
+            Change::Add(entry) | Change::Put(entry) => {
+                let total_bytes = directory.buckets.iter().map(|bucket| bucket.byte_count).sum();
+                let added_bytes = value.len().saturating_sub(bucket.byte_count);
+                check_directory_capacity(&directory.index, entry, total_bytes, added_bytes)?
+            }
+            // The limits are for new input, and the source of a backup has accepted its entries.
+            Change::Restore(_) | Change::Remove => Capacity::Ample,
+        };
+        Ok(Some(BucketWrite {
+            name: &BUCKET_NAMES[index],
+            version: bucket.version,
+            value,
+            required_write_count: (capacity == Capacity::Scarce).then_some(directory.version),
+        }))
     }
 }
 

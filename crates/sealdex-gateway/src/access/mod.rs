@@ -4,6 +4,7 @@ mod api_key;
 mod authenticator;
 mod built_in_key;
 mod caller;
+mod capacity;
 mod directory;
 mod entry;
 mod index;

@@ -127,19 +127,13 @@ async fn stream_backup(
 }
 
 fn build_document_entry(document: StoredDocument) -> Entry {
-    let is_file = matches!(document.kind, BodyKind::File { .. });
-    let extracted = is_file.then(|| document.get_extracted_text()).flatten();
-    let StoredDocument { id, keywords, words, kind, source, .. } = document;
-    let kind = match kind {
-        BodyKind::Empty => EntryKind::Empty,
-        BodyKind::Text => EntryKind::Text,
-        BodyKind::File { name, media_type } => EntryKind::ExtractedFile {
-            name,
-            media_type,
-            words,
-            source,
-            extracted: extracted.into(),
-        },
+    let analysis = document.get_stored_analysis();
+    let StoredDocument { id, keywords, kind, source, .. } = document;
+    let kind = match (kind, analysis) {
+        (kind, Some(analysis)) => EntryKind::Analyzed { kind, source, analysis },
+        (BodyKind::Empty, None) => EntryKind::Empty,
+        (BodyKind::Text, None) => EntryKind::Text,
+        (BodyKind::File { .. }, None) => unreachable!("every file has a stored analysis"),
     };
     Entry::Document { id, keywords, kind }
 }

@@ -9,6 +9,7 @@ use futures::TryStreamExt;
 use sealdex_api::DocumentLine;
 use sealdex_client::{BodyKind, StoredDocument};
 
+use super::exported_analysis::encode_analysis;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
@@ -57,6 +58,8 @@ async fn write_line(
     append_json(line, &document.id);
     line.extend_from_slice(br#","keywords":"#);
     append_json(line, &document.keywords);
+    let is_file = matches!(document.kind, BodyKind::File { .. });
+    let extracted = is_file.then(|| document.get_extracted_text()).flatten();
     match &document.kind {
         BodyKind::Empty => {}
         BodyKind::Text => {
@@ -74,14 +77,18 @@ async fn write_line(
                 line.extend_from_slice(br#","source":"#);
                 append_json(line, source);
             }
-            if let Some(extracted) = document.get_extracted_text() {
+            if let Some(extracted) = &extracted {
                 line.extend_from_slice(br#","extracted":"#);
-                append_json(line, &extracted);
+                append_json(line, extracted);
             }
             line.extend_from_slice(br#","content_base64":"#);
             write_base64_string(writer, content).await?;
             writer.buffer.push(b'}');
         }
+    }
+    if let Some(analysis) = encode_analysis(document, extracted.as_ref()) {
+        writer.buffer.extend_from_slice(br#","analysis":"#);
+        append_json(&mut writer.buffer, &analysis);
     }
     writer.buffer.extend_from_slice(b"}\n");
     Ok(())

@@ -11,6 +11,7 @@ use sealdex_client::{BatchImporter, Body, Document, EncodedDocuments, MemoryRese
 use sealdex_protocol::limits::MAX_BATCH_OPERATIONS;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::exported_analysis::apply_analysis;
 use super::extraction::{estimate_parser_memory, extract_bytes};
 use super::import_guard::{ImportGuard, LinesWithoutContent};
 use super::updates::build_document;
@@ -207,15 +208,17 @@ impl DocumentCollection for SizedDocuments {
     }
 }
 
-/// A file's content is not tokenized, so it needs less memory than other JSON.
+/// A file's content and an analysis are not tokenized, so they need less memory than other JSON.
 fn estimate_line_memory(line: &[u8]) -> usize {
-    let content_bytes = memchr::memmem::find(line, br#""content_base64""#).and_then(|start| {
+    let measure_value = |name: &[u8]| {
+        let start = memchr::memmem::find(line, name)?;
         let mut quotes = memchr::memchr_iter(b'"', &line[start..]).skip(2);
         let opening = quotes.next()?;
         Some(quotes.next()? - opening)
-    });
-    estimate_json_memory(line)
-        - content_bytes.unwrap_or(0) * (MEMORY_PER_TEXT_BYTE - MEMORY_PER_FILE_BYTE)
+    };
+    let names = [&br#""content_base64""#[..], br#""analysis":"#];
+    let base64_bytes: usize = names.into_iter().filter_map(measure_value).sum();
+    estimate_json_memory(line) - base64_bytes * (MEMORY_PER_TEXT_BYTE - MEMORY_PER_FILE_BYTE)
 }
 
 type ParsedBlock<T> = (T, MemoryReservation);
@@ -337,7 +340,7 @@ fn locate_error(error: impl Into<ApiError>, line_number: u64) -> ApiError {
 }
 
 fn parse_document(line: &[u8]) -> Result<Document, ApiError> {
-    let DocumentLine { id, keywords, text, file } =
+    let DocumentLine { id, keywords, text, file, analysis } =
         parse_json_object(line).map_err(|mut error| {
             if line.contains(&b'\r') {
                 error.message.push_str("; lines must end with LF or CRLF, not with CR alone");
@@ -360,6 +363,9 @@ fn parse_document(line: &[u8]) -> Result<Document, ApiError> {
             source,
             extracted,
         };
+    }
+    if let Some(analysis) = analysis {
+        document.body = apply_analysis(document.body, &analysis)?;
     }
     Ok(document)
 }

@@ -9,6 +9,7 @@ pub(crate) mod directory;
 pub(crate) mod documents;
 pub(crate) mod drives;
 pub(crate) mod export;
+mod exported_analysis;
 pub(crate) mod extraction;
 pub(crate) mod holds;
 pub(crate) mod import;

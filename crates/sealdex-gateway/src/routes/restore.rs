@@ -8,7 +8,8 @@ use axum::extract::Request;
 use bytes::Bytes;
 use sealdex_api::RestoreResponse;
 use sealdex_client::{
-    Attempt, Body, Content, Document, EncodedDocuments, Importer, MemoryAccount, MemoryReservation,
+    Attempt, Body, BodyKind, Content, Document, EncodedDocuments, Importer, MemoryAccount,
+    MemoryReservation,
 };
 use sealdex_text::ExtractedText;
 use tempfile::SpooledTempFile;
@@ -49,6 +50,8 @@ struct Restore {
     documents: Vec<Document>,
     /// Covers `documents`.
     reservation: MemoryReservation,
+    /// The memory of the [`VersionSet`] that is in use.
+    version_bytes: usize,
     /// The documents of earlier frames, in order.
     encodings: VecDeque<(EncodingTask, MemoryReservation)>,
 }
@@ -83,6 +86,7 @@ pub(crate) async fn restore_backup(
         content: SpooledTempFile::new_in(MAX_BUFFERED_CONTENT_BYTES, &state.spool_directory),
         documents: Vec::new(),
         encodings: VecDeque::new(),
+        version_bytes: 0,
         reservation: account.try_reserve(0)?,
         state,
         account,
@@ -141,6 +145,7 @@ impl Restore {
                     Entry::Generation(number) => generation = number,
                     Entry::Version(version) if generation > 0 => {
                         included.add_versions(&[version]).await?;
+                        self.version_bytes = included.get_reserved_bytes();
                     }
                     Entry::Manifest(versions) if generation > 0 => {
                         manifest.add_versions(&versions).await?;
@@ -164,6 +169,7 @@ impl Restore {
         newest_generation: u32,
         missing: &mut VersionSet,
     ) -> Result<(), ApiError> {
+        self.version_bytes = missing.get_reserved_bytes();
         let mut is_needed = false;
         while let Some(entries) = self.reader.read_entries().await? {
             for entry in entries {
@@ -206,6 +212,13 @@ impl Restore {
             EntryKind::Text => {
                 let text = String::from_utf8(self.load_content(MEMORY_PER_TEXT_BYTE).await?);
                 return text.map(Body::Text).map_err(|_| build_error("a text is not valid UTF-8"));
+            }
+            EntryKind::Analyzed { kind, source, analysis } => {
+                let content = match kind {
+                    BodyKind::File { .. } => self.take_file_content().await?,
+                    _ => Bytes::from(self.load_content(MEMORY_PER_TEXT_BYTE).await?).into(),
+                };
+                return Ok(Body::Analyzed { kind, content, source, analysis });
             }
             EntryKind::File { name, media_type, words } => (name, media_type, words, None, None),
             EntryKind::FileWithoutMembers { name, media_type, words, source, extracted } => {
@@ -263,10 +276,9 @@ impl Restore {
         self.reserve_memory(FRAME_MEMORY_BYTES).await?;
         let reservation = std::mem::replace(&mut self.reservation, self.account.try_reserve(0)?);
         let documents = std::mem::take(&mut self.documents);
-        let encode = move || {
-            let mut encoded = EncodedDocuments::default();
-            documents.into_iter().try_for_each(|document| encoded.push(document)).map(|()| encoded)
-        };
+        let client = self.state.client.clone();
+        let analyzer_version = self.reader.get_analyzer_version();
+        let encode = move || client.encode_restored_documents(documents, analyzer_version);
         let user = self.user.clone();
         let task = tokio::spawn(async move { Ok(user.run_blocking(encode).await??) });
         self.encodings.push_back((AbortOnDropHandle::new(task), reservation));
@@ -274,14 +286,28 @@ impl Restore {
         if self.reader.get_reserved_bytes() > FRAME_MEMORY_BYTES {
             self.import_encoded(0).await?;
         }
-        Ok(())
+        // The next frame must not wait for the memory of a large document.
+        self.import_encoded(self.get_window_bytes().max(FRAME_MEMORY_BYTES)).await
+    }
+
+    fn get_window_bytes(&self) -> usize {
+        MAX_WINDOW_BYTES.min(self.account.get_max_bytes() / 16)
     }
 
     /// Grows `reservation` by `bytes`, after it has made room among the earlier frames.
     async fn reserve_memory(&mut self, bytes: usize) -> Result<(), ApiError> {
         let total_bytes = self.reservation.get_bytes() + bytes;
-        let window_bytes = MAX_WINDOW_BYTES.min(self.account.get_max_bytes() / 16);
-        self.import_encoded(window_bytes.saturating_sub(total_bytes)).await?;
+        self.import_encoded(self.get_window_bytes().saturating_sub(total_bytes)).await?;
+        // A document may have needed the user's whole share when it was stored. Asking for more
+        // than this request leaves of it would wait for the request itself.
+        let max_bytes = self.account.get_max_bytes();
+        let other_bytes = self.reader.get_reserved_bytes()
+            + self.importer.get_buffer_bytes()
+            + self.version_bytes;
+        let total_bytes = match bytes <= max_bytes {
+            true => total_bytes.min(max_bytes.saturating_sub(other_bytes)),
+            false => bytes,
+        };
         Ok(resize_reservation(&mut self.reservation, total_bytes).await?)
     }
 

@@ -4,6 +4,7 @@
 
 mod access;
 mod connections;
+mod copies;
 mod credentials;
 mod directory;
 mod documents;
@@ -21,6 +22,7 @@ mod operation;
 mod provider;
 mod queries;
 mod query_model;
+mod restore_limits;
 mod restores;
 mod retries;
 mod startup;

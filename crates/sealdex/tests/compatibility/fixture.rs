@@ -7,6 +7,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use rustix::process::Signal;
 use sealdex_transport::ReservedPort;
+use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::process::{Process, wait_until};
@@ -22,6 +23,8 @@ pub enum Release {
     Second,
     /// Commit b6d62bf, which adds amounts, members, directory rules and key epochs.
     Third,
+    /// Commit fab3d6f, with a few documents whose terms reindexing changes.
+    SecondWithChangingTerms,
 }
 
 pub struct Fixture {
@@ -36,11 +39,12 @@ pub struct Fixture {
 impl Fixture {
     pub fn unpack(release: Release) -> Self {
         // A released log holds the servers' ports, so only one copy of a fixture can run at a time.
-        static LOCKS: [Mutex<()>; 3] = [const { Mutex::new(()) }; 3];
+        static LOCKS: [Mutex<()>; 4] = [const { Mutex::new(()) }; 4];
         let (name, port_numbers) = match release {
             Release::First => ("0.1.0", 9811..=9813),
             Release::Second => ("fab3d6f", 9821..=9823),
             Release::Third => ("b6d62bf", 9831..=9833),
+            Release::SecondWithChangingTerms => ("fab3d6f-reindexing", 9841..=9843),
         };
         let archive = format!("{ARCHIVE_DIRECTORY}/{name}.tar.xz");
         let lock = LOCKS[release as usize].lock().unwrap_or_else(PoisonError::into_inner);
@@ -92,6 +96,29 @@ impl Fixture {
             assert!(process.is_running(), "a process exited");
             process.stop_with(Signal::KILL);
         }
+    }
+
+    /// Takes effect at the next start.
+    pub fn set_indexer_enabled(&self, is_enabled: bool) {
+        let name = "cluster/gateway-1/gateway.json";
+        let mut config: Value = serde_json::from_str(&self.read_file(name)).unwrap();
+        config["indexer"]["enabled"] = is_enabled.into();
+        fs::write(self.get_path(name), config.to_string()).unwrap();
+    }
+
+    pub fn wait_for_reindexing(&self) {
+        wait_until("every document is indexed again", || {
+            let status = self.run_command(&["status", "--json"]);
+            serde_json::from_str::<Value>(&status).unwrap()["outdated_document_count"] == 0
+        });
+    }
+
+    /// Asserts that a command fails, and that its standard error contains `fragment`.
+    #[track_caller]
+    pub fn assert_failure(&self, arguments: &[&str], fragment: &str) {
+        let output = self.build_command(arguments).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && stderr.contains(fragment), "{arguments:?}: {stderr}");
     }
 
     pub fn get_path(&self, name: &str) -> std::path::PathBuf {

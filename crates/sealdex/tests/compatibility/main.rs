@@ -5,6 +5,7 @@ mod fixture;
 mod odd_documents;
 #[path = "../cli/process.rs"]
 mod process;
+mod reindexing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -130,6 +131,7 @@ fn assert_holds_groups_and_walls(fixture: &Fixture) {
 fn assert_released_data(fixture: &Fixture) {
     if fixture.release == Release::Third {
         odd_documents::assert_protection(fixture);
+        odd_documents::assert_amounts(fixture);
     }
     assert_searches(fixture);
     if fixture.release != Release::First {
@@ -144,12 +146,7 @@ fn check_upgrade(release: Release) {
     fixture.start_processes();
     fixture.wait_for_gateway();
     assert_released_data(&fixture);
-    // Only the current analyzer ends an exported text with a part separator.
-    process::wait_until("every file is indexed again", || {
-        let export = fixture.run_command(&["export"]);
-        let mut files = export.lines().filter(|line| line.contains("content_base64"));
-        files.all(|line| line.contains(r#"\u001e","fields""#))
-    });
+    fixture.wait_for_reindexing();
     fixture.run_command(&["compact"]);
     fixture.run_command(&["verify"]);
     fixture.kill_processes();
@@ -179,9 +176,11 @@ fn check_restore(release: Release) {
     fixture.start_processes();
     fixture.wait_for_gateway();
     fixture.run_command(match release {
-        Release::First => &["restore", "cluster.backup"],
+        Release::First | Release::SecondWithChangingTerms => &["restore", "cluster.backup"],
         Release::Second | Release::Third => &["restore", "base.backup", "cluster.backup"],
     });
+    assert_released_data(&fixture);
+    fixture.wait_for_reindexing();
     assert_released_data(&fixture);
 }
 
@@ -257,6 +256,18 @@ fn second_released_backup_restores_into_a_new_cluster() {
 #[test]
 fn third_released_backup_restores_into_a_new_cluster() {
     check_restore(Release::Third);
+}
+
+#[test]
+fn third_released_export_imports_into_a_new_cluster() {
+    let mut fixture = Fixture::unpack(Release::Third);
+    fixture.replace_with_empty_cluster();
+    fixture.start_processes();
+    fixture.wait_for_gateway();
+    fixture.run_command(&["import", "export.jsonl"]);
+    odd_documents::assert_amounts(&fixture);
+    assert_dates_and_phrases(&fixture);
+    assert_documents(&fixture);
 }
 
 #[test]

@@ -19,9 +19,7 @@ struct Answers {
 pub fn assert_protection(fixture: &Fixture) {
     let answers: Answers = serde_json::from_str(&fixture.read_file("answers.json")).unwrap();
     for id in BTreeSet::from_iter(answers.held_ids.values().flatten()) {
-        let output = fixture.build_command(&["delete", id]).output().unwrap();
-        let stderr = String::from_utf8_lossy(&output.stderr);
-        assert!(!output.status.success() && stderr.contains("hold"), "{id}: {stderr}");
+        fixture.assert_failure(&["delete", id], "hold");
     }
     for (name, released_ids) in &answers.readable_ids {
         let key = format!("--api-key={}", fixture.read_file(&format!("{name}.key")).trim());
@@ -29,5 +27,16 @@ pub fn assert_protection(fixture: &Fixture) {
         let ids = BTreeSet::from_iter(output.lines().map(String::from));
         assert!(!ids.is_empty() && ids.is_subset(released_ids), "{name}: {ids:?}");
         assert!(name != "odd-all" || ids == *released_ids, "{ids:?}");
+    }
+}
+
+/// The release rebuilt the text of this file with other amounts than it has.
+pub fn assert_amounts(fixture: &Fixture) {
+    let search = |query| fixture.run_command(&["search", "name:amounts", query]);
+    for query in ["$.01", "5m plus deal", "€1007", ".5%"] {
+        assert_eq!(search(query), "odd/acme/amounts.txt\n", "{query}");
+    }
+    for query in ["$5", "5%"] {
+        assert_eq!(search(query), "", "{query}");
     }
 }

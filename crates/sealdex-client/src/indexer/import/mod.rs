@@ -44,12 +44,15 @@ pub struct EncodedDocuments {
 impl EncodedDocuments {
     /// Validates, tokenizes and appends `document`.
     pub fn push(&mut self, document: Document) -> Result<()> {
-        let record = Record::encode(&document)?;
+        self.push_record(Record::encode(&document)?, document);
+        Ok(())
+    }
+
+    pub(crate) fn push_record(&mut self, record: Record, document: Document) {
         self.hashes.extend(hash_input_document(&document));
         self.byte_count += record.0.len() + RECORD_OVERHEAD_BYTES;
         self.records.push(record);
         self.streamed.extend(document.body.into_uploaded());
-        Ok(())
     }
 }
 

@@ -1,0 +1,109 @@
+//! Indexes a stored version again, and keeps what only its record has: an import may have supplied
+//! it, or OCR that this gateway lacks, and an access rule or a hold may depend on it.
+
+use foldhash::HashSet;
+use sealdex_text::stream::{Symbol, iter_symbols};
+use sealdex_text::{Analyzer, ExtractedText, FileDate, Member, term};
+
+use super::analysis::Analysis;
+use super::encode::Parts;
+use super::layout::{Details, HoldId, Record};
+use crate::document::BodyKind;
+
+impl Record {
+    /// Returns this version as indexed by `extracted`, with all its words.
+    pub fn replace_analysis(&self, mut extracted: ExtractedText, content_hash: [u8; 32]) -> Self {
+        let mut parts = Parts::decode(self);
+        let mut analysis = match &parts.kind {
+            BodyKind::File { name, .. } => {
+                add_stored_fields(&mut extracted, &parts.details);
+                let (mut analyzer, _) = extracted.analyze_text();
+                add_missing_parts(&mut analyzer, &parts.words, &parts.details);
+                Analysis::from_file_text(analyzer, name, &extracted)
+            }
+            BodyKind::Text | BodyKind::Empty => Analysis::from_text(&extracted.text),
+        };
+        let derived_count = analysis.analyzer.iter_words().len();
+        let words = parts.words.iter().filter(|word| !term::is_internal(word.as_bytes()));
+        words.for_each(|word| analysis.analyzer.add_unordered_word(word));
+        if analysis.analyzer.iter_words().len() > derived_count {
+            parts.details.kept.get_or_insert_default();
+        }
+        parts.details.content_hash = Some(content_hash);
+        parts.set_analysis(&analysis);
+        parts.encode()
+    }
+
+    /// Returns this version of `text` as the earlier `analyzer_version` indexed it.
+    pub fn analyze_by_version(&self, text: &str, analyzer_version: u8) -> Self {
+        let analysis = Analysis::from_text_by_version(text, analyzer_version);
+        let mut parts = Parts::decode(self);
+        parts.set_analysis(&analysis);
+        parts.encode()
+    }
+
+    /// Returns this version as covered by the holds with `hold_ids`, whatever its words are.
+    pub fn keep_holds(self, hold_ids: Vec<HoldId>) -> Self {
+        if hold_ids.is_empty() {
+            return self;
+        }
+        let mut parts = Parts::decode(&self);
+        let kept_ids = &mut parts.details.kept.get_or_insert_default().hold_ids;
+        kept_ids.extend(hold_ids);
+        kept_ids.sort_unstable();
+        kept_ids.dedup();
+        parts.encode()
+    }
+}
+
+/// Appends each part of the stored text that has a token which `analyzer` lacks.
+fn add_missing_parts(analyzer: &mut Analyzer, words: &[&str], stored: &Details) {
+    let is_missing = Vec::from_iter(words.iter().map(|word| !analyzer.contains_word(word)));
+    let mut symbols = iter_symbols(&stored.stream[..stored.text_stream_bytes as usize]);
+    loop {
+        let start = symbols.clone();
+        let mut symbol_count = 0;
+        let mut has_missing_token = false;
+        for symbol in symbols.by_ref() {
+            symbol_count += 1;
+            match symbol {
+                Symbol::Word(index) => has_missing_token |= is_missing[index as usize],
+                Symbol::PartEnd => break,
+                Symbol::JoinedWord { .. } | Symbol::Gap => {}
+            }
+        }
+        if symbol_count == 0 {
+            return;
+        } else if has_missing_token {
+            analyzer.add_stored_symbols(words, start.take(symbol_count));
+        }
+    }
+}
+
+fn add_stored_fields(extracted: &mut ExtractedText, stored: &Details) {
+    let fields = &mut extracted.fields;
+    for (values, stored) in
+        [(&mut fields.from, &stored.fields.from), (&mut fields.to, &stored.fields.to)]
+    {
+        let known = HashSet::from_iter(values.clone());
+        values.extend(stored.iter().filter(|value| !known.contains(*value)).cloned());
+    }
+    // A date that the parsers find is not the document's own just because an earlier one took it so.
+    let known = HashSet::from_iter(&fields.dates);
+    let mut dates = stored.fields.list_own_dates(stored.members.as_deref().unwrap_or_default());
+    dates.retain(|date| !known.contains(date));
+    prepend_own_dates(extracted, dates);
+}
+
+/// The first date is the one by which the document is sorted.
+fn prepend_own_dates(extracted: &mut ExtractedText, dates: Vec<FileDate>) {
+    let date_count = dates.len() as u32;
+    extracted.fields.dates.splice(..0, dates);
+    let members = &mut extracted.members;
+    members.iter_mut().flat_map(|member| &mut member.date).for_each(|index| *index += date_count);
+    // Only a member has an own date, and each has one.
+    let Some(first) = members.first().cloned() else { return };
+    let mut indexes = 0..date_count;
+    members[0].date = first.date.or_else(|| indexes.next());
+    members.extend(indexes.map(|index| Member { date: Some(index), ..first.clone() }));
+}

@@ -1,0 +1,106 @@
+//! Documents of the second release whose terms change. `scripts/create_reindexing_fixture.py` lists them.
+
+use crate::fixture::{Fixture, Release};
+
+fn start_released_cluster(is_indexing: bool) -> Fixture {
+    let mut fixture = Fixture::unpack(Release::SecondWithChangingTerms);
+    fixture.set_indexer_enabled(is_indexing);
+    fixture.start_processes();
+    fixture.wait_for_gateway();
+    fixture
+}
+
+fn start_empty_cluster() -> Fixture {
+    let mut fixture = Fixture::unpack(Release::SecondWithChangingTerms);
+    fixture.replace_with_empty_cluster();
+    fixture.start_processes();
+    fixture.wait_for_gateway();
+    fixture
+}
+
+fn assert_searches(fixture: &Fixture) {
+    fixture.wait_for_reindexing();
+    for (query, expected) in [
+        ("$500", "invoice.eml\n"),
+        ("\"handwritten letter\" date:1998", "scan.eml\n"),
+        ("from:scanner date:2024", "scan.eml\n"),
+        ("client:acme NOT USC", ""),
+    ] {
+        assert_eq!(fixture.run_command(&["search", "--query", query]), expected, "{query}");
+    }
+}
+
+fn assert_held_documents(fixture: &Fixture) {
+    fixture.assert_failure(&["delete", "cites"], "exclusion");
+    fixture.assert_failure(&["label", "cites", "--remove=client:acme"], "exclusion");
+    fixture.assert_failure(&["delete", "scan.eml"], "date");
+}
+
+fn check_holds_until_their_release(fixture: &Fixture) {
+    assert_held_documents(fixture);
+    assert_searches(fixture);
+    assert_held_documents(fixture);
+    fixture.run_command(&["label", "cites", "--add=status:reviewed"]);
+    fixture.run_command(&["compact"]);
+    assert_held_documents(fixture);
+    fixture.run_command(&["delete", "exempt"]);
+    fixture.run_command(&["hold", "release", "exclusion"]);
+    fixture.run_command(&["delete", "cites"]);
+}
+
+#[test]
+fn reindexing_takes_no_document_out_of_a_hold_and_neither_does_a_later_restore() {
+    let fixture = start_released_cluster(true);
+    fixture.wait_for_reindexing();
+    fixture.run_command(&["backup", "upgraded.backup"]);
+    let backup = std::fs::read(fixture.get_path("upgraded.backup")).unwrap();
+    check_holds_until_their_release(&fixture);
+    drop(fixture);
+
+    let fixture = start_empty_cluster();
+    std::fs::write(fixture.get_path("upgraded.backup"), backup).unwrap();
+    fixture.run_command(&["restore", "upgraded.backup"]);
+    check_holds_until_their_release(&fixture);
+}
+
+#[test]
+fn backup_during_the_upgrade_keeps_its_documents_outdated_and_held() {
+    let fixture = start_released_cluster(false);
+    fixture.run_command(&["backup", "early.backup"]);
+    let backup = std::fs::read(fixture.get_path("early.backup")).unwrap();
+    drop(fixture);
+
+    let fixture = start_empty_cluster();
+    std::fs::write(fixture.get_path("early.backup"), backup).unwrap();
+    fixture.run_command(&["restore", "early.backup"]);
+    check_holds_until_their_release(&fixture);
+}
+
+#[test]
+fn released_backup_is_indexed_again_and_keeps_its_documents_held() {
+    let fixture = start_empty_cluster();
+    fixture.run_command(&["restore", "cluster.backup"]);
+    check_holds_until_their_release(&fixture);
+}
+
+#[test]
+fn released_export_is_indexed_again() {
+    let fixture = start_empty_cluster();
+    fixture.run_command(&["import", "export.jsonl"]);
+    assert_searches(&fixture);
+}
+
+#[test]
+fn wall_binds_updates_before_the_index_is_rebuilt() {
+    let fixture = start_released_cluster(false);
+    // Under a hold, an update reads each outdated record anyway.
+    for hold in ["exclusion", "date"] {
+        fixture.run_command(&["hold", "release", hold]);
+    }
+    let key = format!("--api-key={}", fixture.read_file("walled.key").trim());
+    // This loads the run's records.
+    fixture.assert_failure(&["get", &key, "walled"], "");
+    fixture.assert_failure(&["delete", &key, "walled"], "");
+    assert_eq!(fixture.run_command(&["get", "walled"]), "A menu");
+    fixture.run_command(&["delete", &key, "invoice.eml"]);
+}
