@@ -11,16 +11,68 @@ use super::limits::MAX_MEMBER_BYTES;
 use super::office::package::{self, Archive, open_member};
 use super::output::{Output, format_label};
 use super::plain_text::decode_file;
+use super::zip_directory::{self, LOCAL_SIGNATURE};
 
 pub(super) fn extract_zip(bytes: &[u8], output: &mut Output) -> Result {
-    let mut archive = ZipArchive::new(Cursor::new(bytes)).map_err(|error| {
+    let archives = zip_directory::split_archives(bytes);
+    if archives.len() == 1 {
+        return extract_archive(bytes, output);
+    }
+    for (index, archive) in archives.into_iter().enumerate() {
+        output.begin_member();
+        output.read_nested(&format!("archive {}", index + 1), |output| {
+            extract_archive(archive, output)
+        });
+    }
+    Ok(())
+}
+
+fn open_archive(bytes: &[u8]) -> Result<Archive<'_>> {
+    ZipArchive::new(Cursor::new(bytes)).map_err(|error| {
         let is_docx = memchr::memmem::find(bytes, b"word/").is_some();
         ExtractError::damaged(if is_docx { "DOCX" } else { "ZIP" }, error)
-    })?;
+    })
+}
+
+fn extract_archive(bytes: &[u8], output: &mut Output) -> Result {
+    let mut archive = open_archive(bytes)?;
     let names = list_members(&mut archive, output)?;
+    let omitted_entries = zip_directory::find_omitted_entries(bytes, &archive);
+    let member_range = archive.offset() as usize..archive.central_directory_start() as usize;
+    let has_unlisted_members = member_range.start > 0 && bytes.starts_with(LOCAL_SIGNATURE);
+    if has_unlisted_members {
+        output.add_warning(ExtractError::damaged("ZIP", "its directory omits the first members"));
+    }
     if let Some(format) = package::detect_format(&mut archive, &names) {
+        if !omitted_entries.is_empty() {
+            output.add_warning("of several parts with one name, only the last was read");
+        }
         return package::extract_text(bytes, archive, &names, format, output);
     }
+    if !omitted_entries.is_empty() {
+        let mut copy = bytes[member_range.clone()].to_vec();
+        for entry in omitted_entries {
+            copy.truncate(member_range.len());
+            zip_directory::append_directory(&mut copy, entry);
+            let result = open_archive(&copy).and_then(|mut single| {
+                let names = list_members(&mut single, output)?;
+                extract_members(single, &names, output);
+                Ok(())
+            });
+            if let Err(error) = result {
+                output.begin_member();
+                output.add_warning(error);
+            }
+        }
+    }
+    extract_members(archive, &names, output);
+    if has_unlisted_members {
+        output.add_unread_members();
+    }
+    Ok(())
+}
+
+fn extract_members(mut archive: Archive, names: &[String], output: &mut Output) {
     let mut members =
         Vec::from_iter(names.iter().enumerate().filter(|(_, name)| is_user_file(name)));
     // An oversized member comes last, because it can exhaust the file's limits on words and phrases.
@@ -34,7 +86,6 @@ pub(super) fn extract_zip(bytes: &[u8], output: &mut Output) -> Result {
             extract_member(open_member(&mut archive, index)?, name, output)
         });
     }
-    Ok(())
 }
 
 pub(super) fn extract_gzip(bytes: &[u8], output: &mut Output) -> Result {

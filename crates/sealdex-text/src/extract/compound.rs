@@ -72,7 +72,10 @@ fn find_omitted_text(
     let mut parts = Vec::from_iter(records::find_word_art(stream));
     match format {
         OfficeFormat::Xls => parts.extend(records::find_sheet_text(stream, output)),
-        OfficeFormat::Ppt => parts.extend(records::find_slide_text(stream, output)),
+        OfficeFormat::Ppt => {
+            parts.extend(records::find_slide_text(stream, output));
+            parts.extend(records::find_slide_comments(stream));
+        }
         _ => {
             parts.push(records::find_ruby_text(stream));
             parts.extend(records::decode_with_font_charsets(stream).unwrap_or_default());

@@ -39,7 +39,7 @@ fn parse_bytes(bytes: &[u8], format: Format, output: &mut Output) -> Result {
         Format::Rtf => office::rtf::extract_text(bytes, output)?,
         Format::OfficeXml => office::xml::extract_flat_document(bytes, output)?,
         Format::EarlyExcel => office::document::extract_early_excel(bytes, output)?,
-        Format::Email => mail::extract_message(bytes, output)?,
+        Format::Email => mail::extract_mail_file(bytes, output)?,
         Format::TextWithHeaders => mail::extract_text_with_headers(bytes, output)?,
         Format::Mbox => mail::extract_mbox(bytes, output)?,
         Format::Calendar => mail::body::extract_calendar(bytes, None, output)?,

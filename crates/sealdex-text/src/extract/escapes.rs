@@ -5,11 +5,12 @@ use std::sync::LazyLock;
 
 use html5gum::{Token, Tokenizer};
 use regex::{Captures, Regex};
+use serde::de::IgnoredAny;
 
 use super::error::Result;
 use super::html::decode_page;
 use super::output::Output;
-use super::plain_text::{decode_alternative, decode_stream};
+use super::plain_text::{decode_alternative, decode_file, decode_stream};
 
 static JSON_ESCAPES: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r#"(?:\\u[0-9a-fA-F]{4})+|\\["\\/bfnrt]"#));
@@ -26,18 +27,30 @@ pub(super) fn extract_json(bytes: &[u8], output: &mut Output) -> Result {
     let decode_escape = |escape: &Captures| {
         serde_json::from_str(&format!("\"{}\"", &escape[0])).unwrap_or_else(|_| " ".to_owned())
     };
+    let is_json = is_json_prefix(&decode_file(bytes)?);
     Ok(decode_stream(bytes, |text, bytes| {
         let alternative = decode_alternative(bytes, text).unwrap_or_default();
-        let [text, alternative] =
-            [text, &alternative].map(|text| JSON_ESCAPES.replace_all(text, decode_escape));
-        output
-            .add_text_with_alternatives(&decode_entities(&text), &[&decode_entities(&alternative)]);
+        let [decoded, decoded_alternative] = [text, &alternative].map(|text| {
+            decode_entities(&JSON_ESCAPES.replace_all(text, decode_escape)).into_owned()
+        });
+        match is_json {
+            true => output.add_text_with_alternatives(&decoded, &[&decoded_alternative]),
+            // In other text, `\t` can be the start of a directory's name.
+            false => output
+                .add_text_with_alternatives(text, &[&decoded, &alternative, &decoded_alternative]),
+        }
     })?)
+}
+
+/// Whether `text` is a sequence of JSON values, of which the last may be truncated.
+fn is_json_prefix(text: &str) -> bool {
+    let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
+    values.find_map(|value| value.err()).is_none_or(|error| error.is_eof())
 }
 
 /// Adds all of an XML file, and the words and phrases that its tags interrupt.
 pub(super) fn extract_xml(bytes: &[u8], output: &mut Output) -> Result {
-    let page = decode_page(bytes)?;
+    let page = decode_page(bytes, output)?;
     add_xml_text(&page, output)?;
     let Some(alternative) = decode_alternative(bytes, &page) else { return Ok(()) };
     output.is_alternative = true;

@@ -1,7 +1,11 @@
 //! Decides which parser reads a file.
 
+use std::sync::LazyLock;
+
+use regex::Regex;
 use serde::{Deserialize, Serialize};
 
+use super::mail_syntax::{find_headers, has_mail_headers, starts_with_separator};
 use super::plain_text::decode_file;
 
 /// Number of leading bytes that decide the format.
@@ -9,16 +13,11 @@ pub(super) const HEAD_BYTES: usize = 8192;
 
 pub(super) const COMPOUND_SIGNATURE: &[u8] = b"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1";
 
-/// Headers that a stored message has, but a typed memo does not.
-const TRANSPORT_HEADERS: [&str; 7] = [
-    "received",
-    "return-path",
-    "delivered-to",
-    "message-id",
-    "mime-version",
-    "content-type",
-    "content-transfer-encoding",
-];
+/// What can precede the root element: declarations, comments and white space.
+static PROLOG: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?s)^(?:\s+|<\?.*?>|<!--.*?-->|<!doctype[^>\[]*(?:\[.*?\]\s*)?>)*";
+    Regex::new(pattern).expect("the pattern is valid")
+});
 
 /// Root elements of Word and OpenDocument files that are saved as one XML file.
 const OFFICE_XML_ROOTS: [&str; 3] = ["<w:worddocument", "<pkg:package", "<office:document"];
@@ -101,41 +100,54 @@ impl Format {
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
         let is_markup = text.starts_with('<');
         let (first_line, other_lines) = text.split_once('\n').unwrap_or_default();
+        let (prolog, root) = text.split_at(PROLOG.find(&text).map_or(0, |prolog| prolog.end()));
+        let (lines, other_lines) = (text.as_bytes(), other_lines.as_bytes());
+        let is_plain_text = matches!(extension.as_str(), "txt" | "md");
+        let has_transport_header = has_mail_headers(lines, usize::MAX);
         match extension.as_str() {
             _ if text.starts_with("%pdf-") => Self::Pdf,
             _ if text.starts_with("{\\rtf") => Self::Rtf,
-            _ if text.starts_with("from ") && has_mail_headers(other_lines, 2) => Self::Mbox,
-            // Apple Mail writes the length of the message on the first line.
-            _ if first_line.trim().parse::<u64>().is_ok() && has_mail_headers(other_lines, 3) => {
-                Self::Email
+            _ if starts_with_separator(lines) && (!is_plain_text || text.contains('@')) => {
+                Self::Mbox
             }
             "eml" | "emlx" | "mht" | "mhtml" => Self::Email,
-            "txt" | "md" if has_mail_headers(&text, usize::MAX) => Self::TextWithHeaders,
-            _ if has_mail_headers(&text, usize::MAX) => match text.contains('@') {
+            "mbox" | "mbx" if find_headers(lines, 2).is_some() => Self::Mbox,
+            // Apple Mail writes the length of the message on the first line, and a memo its page.
+            _ if first_line.trim().parse::<u64>().is_ok() && has_mail_headers(other_lines, 3) => {
+                match has_mail_headers(other_lines, usize::MAX) && !is_plain_text {
+                    true => Self::Email,
+                    false => Self::TextWithHeaders,
+                }
+            }
+            _ if text.starts_with("from ") && has_mail_headers(other_lines, 2) => {
+                Self::TextWithHeaders
+            }
+            _ if has_transport_header => match text.contains('@') && !is_plain_text {
                 true => Self::Email,
                 false => Self::TextWithHeaders,
             },
             _ if text.starts_with("begin:vcalendar") || text.starts_with("begin:vcard") => {
                 Self::Calendar
             }
-            _ if is_markup && OFFICE_XML_ROOTS.iter().any(|root| text.contains(root)) => {
-                Self::OfficeXml
-            }
+            _ if OFFICE_XML_ROOTS.iter().any(|name| root.starts_with(name)) => Self::OfficeXml,
             "pdf" => Self::Pdf,
             "docx" | "docm" | "dotx" | "xlsx" | "pptx" | "odt" | "ods" | "odp" | "zip" => Self::Zip,
             "html" | "htm" if is_markup => Self::Html,
             _ if is_binary(&text) || text.starts_with("%!ps") => Self::Unsupported,
             "html" | "htm" | "xhtml" | "svg" => Self::Html,
-            "txt" | "md" => Self::Text,
-            _ if is_markup
-                && ["<!doctype html", "<html", "<svg"].iter().any(|tag| text.contains(tag)) =>
+            _ if !is_markup
+                && find_headers(lines, usize::MAX).is_some()
+                && text.contains("\nfrom:")
+                && text.contains('@') =>
             {
-                Self::Html
+                Self::TextWithHeaders
             }
+            _ if is_plain_text => Self::Text,
+            _ if is_html(prolog, root) => Self::Html,
             _ if is_markup => Self::Xml,
             "json" | "jsonl" | "ndjson" => Self::Json,
             _ if text.starts_with(['{', '[']) && text.contains("\":") => Self::Json,
-            _ if has_mail_headers(&text, 3) && text.contains('@') => Self::TextWithHeaders,
+            _ if has_mail_headers(lines, 3) && text.contains('@') => Self::TextWithHeaders,
             _ => Self::Text,
         }
     }
@@ -158,6 +170,21 @@ impl Format {
             [1, 0, 0, 0, ..] if head.get(40..44) == Some(b" EMF") => Self::Metafile,
             _ => return None,
         })
+    }
+
+    /// Whether a file of this format is also legible as plain text.
+    pub(super) fn is_textual(self) -> bool {
+        matches!(
+            self,
+            Self::Text
+                | Self::TextWithHeaders
+                | Self::Html
+                | Self::Xml
+                | Self::Json
+                | Self::Email
+                | Self::Mbox
+                | Self::Calendar
+        )
     }
 
     pub(super) fn get_media_type(self, file_name: &str) -> &'static str {
@@ -186,19 +213,13 @@ impl Format {
     }
 }
 
-/// Whether `text` begins with header lines that include a transport header, or `min_count` of the
-/// headers that a person could also type.
-fn has_mail_headers(text: &str, min_count: usize) -> bool {
-    let names: Vec<&str> = (text.lines().filter(|line| !line.starts_with([' ', '\t'])))
-        .map_while(|line| Some(line.split_once(':')?.0))
-        .take_while(|name| {
-            name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.$".contains(&byte))
-        })
-        .collect();
-    let count_present =
-        |expected: &[&str]| expected.iter().filter(|name| names.contains(name)).count();
-    count_present(&TRANSPORT_HEADERS) > 0
-        || count_present(&["from", "to", "cc", "subject", "date"]) >= min_count
+/// Judges by the start of the document, because XML can contain HTML and SVG.
+fn is_html(prolog: &str, root: &str) -> bool {
+    let name = root.split(['>', '/', ' ', '\t', '\n']).next().unwrap_or_default();
+    let is_page_fragment = ["<head", "<body", "<meta", "<script"].contains(&name)
+        && !prolog.contains("<?xml")
+        && root.contains("<html");
+    prolog.contains("<!doctype html") || ["<html", "<svg"].contains(&name) || is_page_fragment
 }
 
 /// Compressed data has about 10% control characters. Text has at most a stray few.

@@ -1,5 +1,6 @@
 //! The text of an HTML page, without markup, scripts and styles.
 
+use std::borrow::Cow;
 use std::sync::LazyLock;
 
 use html5gum::{DefaultEmitter, StartTag, Token, Tokenizer, naive_next_state};
@@ -8,13 +9,13 @@ use regex::bytes::Regex;
 
 use super::error::Result;
 use super::output::Output;
-use super::plain_text::{decode_alternative, decode_labeled};
+use super::plain_text::decode_alternative;
 use super::readings::{RunStyle, TextBuilder};
 
 /// Elements that can begin or end inside a word. Every other tag separates words.
-const INLINE_ELEMENTS: [&str; 22] = [
-    "a", "abbr", "b", "big", "cite", "code", "em", "font", "i", "ins", "mark", "nobr", "rb",
-    "ruby", "small", "span", "strong", "time", "tspan", "tt", "u", "wbr",
+const INLINE_ELEMENTS: [&str; 21] = [
+    "a", "abbr", "b", "big", "cite", "code", "em", "font", "i", "mark", "nobr", "rb", "ruby",
+    "small", "span", "strong", "time", "tspan", "tt", "u", "wbr",
 ];
 
 static CHARSET_DECLARATION: LazyLock<Regex> = LazyLock::new(|| {
@@ -24,7 +25,7 @@ static CHARSET_DECLARATION: LazyLock<Regex> = LazyLock::new(|| {
 });
 
 /// Decodes a page in the character set that it declares.
-pub(super) fn decode_page(bytes: &[u8]) -> Result<String> {
+pub(super) fn decode_page(bytes: &[u8], output: &mut Output) -> Result<String> {
     let label = CHARSET_DECLARATION.captures_iter(bytes).find_map(|captures| captures.get(1));
     let label = label.and_then(|label| str::from_utf8(label.as_bytes()).ok());
     // A declaration that is legible as ASCII is not in UTF-16, whatever it says.
@@ -32,14 +33,14 @@ pub(super) fn decode_page(bytes: &[u8]) -> Result<String> {
         let label = label.to_ascii_lowercase();
         !["utf-16", "unicode", "x-user-defined"].iter().any(|prefix| label.starts_with(prefix))
     });
-    Ok(decode_labeled(bytes, label)?)
+    output.decode_text(bytes, label)
 }
 
 /// Reads a page. `charset` overrides the one that it declares.
 pub(super) fn extract_page(bytes: &[u8], charset: Option<&str>, output: &mut Output) -> Result {
     let page = match charset {
-        Some(_) => decode_labeled(bytes, charset)?,
-        None => decode_page(bytes)?,
+        Some(_) => output.decode_text(bytes, charset)?,
+        None => decode_page(bytes, output)?,
     };
     extract_text(&page, output);
     if let Some(alternative) = decode_alternative(bytes, &page) {
@@ -50,11 +51,14 @@ pub(super) fn extract_page(bytes: &[u8], charset: Option<&str>, output: &mut Out
 }
 
 pub(super) fn extract_text(html: &str, output: &mut Output) {
-    let mut tokenizer = Tokenizer::new_with_emitter(html, DefaultEmitter::default());
+    let html = escape_cdata(html);
+    let mut tokenizer = Tokenizer::new_with_emitter(&*html, DefaultEmitter::default());
     let mut text = TextBuilder::default();
     let mut style = RunStyle::default();
     let mut embedding_tags = Vec::new();
     let mut is_hidden = false;
+    // The numbers of open `del` and `ins` elements.
+    let mut change_depths = [0_usize; 2];
     while let Some(Ok(token)) = tokenizer.next() {
         let (name, is_open) = match token {
             Token::StartTag(tag) => {
@@ -86,6 +90,12 @@ pub(super) fn extract_text(html: &str, output: &mut Output) {
         is_hidden = is_open && matches!(name.as_slice(), b"script" | b"style");
         match str::from_utf8(&name).unwrap_or_default() {
             "sup" | "sub" => style.is_script = is_open,
+            "del" | "ins" => {
+                let depth = &mut change_depths[usize::from(name.as_slice() == b"ins")];
+                *depth = depth.saturating_add_signed(if is_open { 1 } else { -1 });
+                [style.is_deleted, style.is_inserted] = change_depths.map(|depth| depth > 0);
+                text.current.push_choice("", " ");
+            }
             "rt" | "rp" | "ruby" if !is_open => text.end_aside(),
             "rt" | "rp" => {
                 text.end_aside();
@@ -93,7 +103,7 @@ pub(super) fn extract_text(html: &str, output: &mut Output) {
             }
             // Only CSS decides whether `<span>a</span><span>b</span>` is one word.
             name if INLINE_ELEMENTS.contains(&name) => text.current.push_choice("", " "),
-            "td" | "th" | "del" | "s" | "strike" | "img" => text.current.push_text(" "),
+            "td" | "th" | "s" | "strike" | "img" => text.current.push_text(" "),
             _ => text.current.push_text("\n"),
         }
     }
@@ -103,6 +113,21 @@ pub(super) fn extract_text(html: &str, output: &mut Output) {
             .add_warning("a script or style element is not closed, and hides the rest of the page");
     }
     embedding_tags.iter().for_each(|tag| extract_embedded_content(tag, output));
+}
+
+/// XHTML and SVG display a CDATA section, which the tokenizer would take for a comment.
+fn escape_cdata(html: &str) -> Cow<'_, str> {
+    static SECTION: LazyLock<regex::Regex> = LazyLock::new(|| {
+        regex::Regex::new(r"(?s)<!\[CDATA\[(.*?)\]\]>").expect("the pattern is valid")
+    });
+    SECTION.replace_all(html, |section: &regex::Captures| {
+        // In HTML, a section that a script or a comment leaves open ends with that.
+        let content = section[1].to_ascii_lowercase();
+        match ["</script", "</style", "-->"].iter().any(|end| content.contains(end)) {
+            true => section[0].to_owned(),
+            false => section[1].replace('&', "&amp;").replace('<', "&lt;"),
+        }
+    })
 }
 
 fn get_attribute<'a>(tag: &'a StartTag<()>, name: &str) -> Option<&'a str> {

@@ -6,6 +6,10 @@ pub(super) const MAX_FILE_BYTES: u64 = 1 << 30;
 pub(super) const MAX_MEMBER_BYTES: u64 = 256 << 20;
 /// Decompressed size of all archive members, at every level.
 pub(super) const MAX_DECOMPRESSED_BYTES: u64 = 4 << 30;
+/// Text in one event. With the escapes of JSON, it must fit into a line of the worker's output.
+pub(super) const MAX_EVENT_TEXT_BYTES: usize = 32 << 20;
+/// Decompressed size of the sheets of an XLSX above which `office_oxide` refuses or may exhaust the memory.
+pub(super) const MAX_WORKBOOK_BYTES: u64 = 512 << 20;
 /// Levels of archives, attachments, embedded objects and MIME parts.
 pub(super) const MAX_NESTING_DEPTH: usize = 32;
 /// Memory of one parser or OCR process.

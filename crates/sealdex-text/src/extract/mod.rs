@@ -6,6 +6,7 @@
 
 mod archive;
 mod binary;
+mod charset;
 mod collector;
 mod compound;
 mod dispatch;
@@ -16,6 +17,7 @@ mod format;
 mod html;
 mod limits;
 mod mail;
+mod mail_syntax;
 mod members;
 mod metafile;
 mod ocr;
@@ -25,12 +27,14 @@ mod pdf;
 mod plain_text;
 mod process;
 mod readings;
+mod recognition;
 #[cfg(target_os = "linux")]
 mod sandbox;
 mod scan;
 mod storage;
 mod timestamp;
 mod worker;
+mod zip_directory;
 
 use std::fs::File;
 use std::io::{self, Read, Seek};

@@ -11,16 +11,19 @@ use std::time::Duration;
 use super::collector::Collector;
 use super::error::{ExtractError, Result};
 use super::event::{Event, Image, ImageRole};
-use super::limits::{MAX_IMAGE_OCR_TIME, MAX_MEMBER_BYTES, MAX_OCR_PROCESSES};
+use super::limits::{MAX_IMAGE_OCR_TIME, MAX_OCR_PROCESSES};
 use super::process::{Task, run_worker};
-use super::readings::KnownPhrases;
+use super::readings::find_new_passages;
+use super::recognition::Recognition;
+use super::scan::RENDERED_PAGE_START;
 
 /// Selects tesseract's languages, such as `eng+deu`.
 const LANGUAGES_VARIABLE: &str = "SEALDEX_OCR_LANGUAGES";
 /// Each language slows recognition. If more are installed, the default is English.
 const MAX_DEFAULT_LANGUAGES: usize = 4;
-/// On tesseract's scale of 0 to 100.
-const MIN_CONFIDENCE: f32 = 60.0;
+/// The resolution of rendered pages. If tesseract has to estimate it from the height of the text, it
+/// often takes a ruled table for a photograph.
+const RESOLUTION_ARGUMENTS: [&str; 2] = ["--dpi", "300"];
 /// Events that wait for the recognition of an earlier image.
 const MAX_QUEUED_EVENTS: usize = 64;
 const LIBRARY_PATHS: [&str; 6] =
@@ -149,15 +152,32 @@ impl<'a> OcrQueue<'a> {
 
 fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
     let mut recognition = Recognition::default();
-    let result = get_tesseract_task().ok_or(ExtractError::OcrUnavailable).and_then(|mut task| {
-        if let (Task::Execute { arguments, .. }, ImageRole::SmallPicture) = (&mut task, image.role)
-        {
-            // One block of text. The analysis of a page's layout discards a lone word.
-            arguments.extend(["--psm", "6"].map(str::to_owned));
+    let run_tesseract = |extra_arguments: &[&str], recognition: &mut Recognition| {
+        let mut task = get_tesseract_task().ok_or(ExtractError::OcrUnavailable)?;
+        if let Task::Execute { arguments, .. } = &mut task {
+            arguments.extend(extra_arguments.iter().map(|&argument| argument.to_owned()));
         }
-        recognizer.run_task(task, &image.bytes, &mut recognition)
-    });
-    let Recognition { text, has_page, word_count, uncertain_count } = recognition;
+        recognizer.run_task(task, &image.bytes, recognition)
+    };
+    let mut arguments = Vec::new();
+    if image.bytes.starts_with(RENDERED_PAGE_START) {
+        arguments.extend(RESOLUTION_ARGUMENTS);
+    }
+    if image.role == ImageRole::SmallPicture {
+        // One block of text. The analysis of a page's layout discards a lone word.
+        arguments.extend(["--psm", "6"]);
+    }
+    let mut result = run_tesseract(&arguments, &mut recognition);
+    let mut skipped_text = String::new();
+    if result.is_ok()
+        && let Some(mut second) = recognition.select_skipped_areas()
+    {
+        // Sparse text, for which no area counts as a photograph. Mode 12 also detects rotation.
+        let arguments = [RESOLUTION_ARGUMENTS, ["--psm", "12"]];
+        result = run_tesseract(arguments.as_flattened(), &mut second).and(result);
+        skipped_text = recognition.merge_skipped_areas(second);
+    }
+    let Recognition { text, has_page, word_count, uncertain_count, .. } = recognition;
     let failure = match result {
         Err(ExtractError::Timeout(_)) => {
             Some("not read, because the OCR of this file exceeded its timeout".to_owned())
@@ -178,15 +198,13 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
         ImageRole::SmallPicture => (None, uncertainty),
         _ => (uncertainty, None),
     };
-    let mut known = KnownPhrases::default();
-    known.insert_text(&text);
-    let rejoined = known.find_new_passages(&text.replace("-\n", ""));
+    let rejoined = find_new_passages(&[&text], &text.replace("-\n", ""));
     let create_event = match image.role {
         ImageRole::Scan | ImageRole::Picture => Event::Text,
         ImageRole::PageWithText | ImageRole::SmallPicture => Event::Alternative,
     };
     let mut events = vec![create_event(text + "\n")];
-    events.extend(rejoined.into_iter().map(Event::Alternative));
+    events.extend(rejoined.into_iter().chain([skipped_text]).map(Event::Alternative));
     events.extend(warning.map(|warning| Event::Warning(image.location.clone() + &warning)));
     PassResult {
         events,
@@ -194,39 +212,6 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
         has_words: word_count > 0,
         scan_warning: scan_warning.map(|warning| image.location + &warning),
         is_last_pass: image.is_last_pass,
-    }
-}
-
-#[derive(Default)]
-struct Recognition {
-    text: String,
-    has_page: bool,
-    word_count: usize,
-    uncertain_count: usize,
-}
-
-impl Recognition {
-    /// Reads a row of TSV output. Level 1 begins a page, level 4 a line, and level 5 is a word.
-    fn add_row(&mut self, row: &[u8]) -> Result {
-        if (self.text.len() + row.len()) as u64 > MAX_MEMBER_BYTES {
-            return Err(ExtractError::TooLarge { limit_bytes: MAX_MEMBER_BYTES });
-        }
-        let row = String::from_utf8_lossy(row);
-        match row.splitn(12, '\t').map(str::trim).collect::<Vec<_>>()[..] {
-            ["1", ..] => self.has_page = true,
-            ["4", ..] => self.text.push('\n'),
-            ["5", .., confidence, word] if !word.is_empty() => {
-                let separator = if self.text.ends_with('\n') { "" } else { " " };
-                self.text.extend([separator, word]);
-                if word.contains(char::is_alphanumeric) {
-                    self.word_count += 1;
-                    self.uncertain_count +=
-                        usize::from(confidence.parse().unwrap_or(0.0) < MIN_CONFIDENCE);
-                }
-            }
-            _ => {}
-        }
-        Ok(())
     }
 }
 

@@ -11,10 +11,11 @@ use super::error::{ExtractError, Result};
 use super::event::{Event, Field, Image, ImageRole};
 use super::format::{Format, OfficeFormat};
 use super::limits::{
-    MAX_DECOMPRESSED_BYTES, MAX_MEMBER_BYTES, MAX_NESTING_DEPTH, MIN_PICTURE_PIXELS,
+    MAX_DECOMPRESSED_BYTES, MAX_EVENT_TEXT_BYTES, MAX_MEMBER_BYTES, MAX_NESTING_DEPTH,
+    MIN_PICTURE_PIXELS,
 };
-use super::plain_text::decode_alternative;
-use super::readings::{KnownPhrases, Readings};
+use super::plain_text::{decode_alternative, decode_labeled, is_misdecoded};
+use super::readings::{Readings, find_new_passages};
 use super::scan;
 use super::timestamp::parse_timestamp;
 use crate::{FileDate, PART_SEPARATOR};
@@ -57,14 +58,18 @@ impl<'a> Output<'a> {
 
     /// Continues the current part. No word spans two calls.
     pub(super) fn add_text(&mut self, text: &str) {
-        let event = if self.is_alternative {
-            Event::Alternative(text.to_owned())
-        } else if std::mem::take(&mut self.is_part_ended) {
-            Event::Text(format!("{PART_SEPARATOR}{text}"))
-        } else {
-            Event::Text(text.to_owned())
-        };
-        (self.sink)(event);
+        if self.is_alternative {
+            return self.add_alternative(text);
+        }
+        let separator = std::mem::take(&mut self.is_part_ended).then_some(PART_SEPARATOR);
+        let mut chunks = split_text(text);
+        (self.sink)(Event::Text(String::from_iter(separator) + chunks.next().unwrap_or_default()));
+        chunks.for_each(|chunk| (self.sink)(Event::Text(chunk.to_owned())));
+    }
+
+    /// Adds a part that is indexed but not displayed.
+    pub(super) fn add_alternative(&mut self, text: &str) {
+        split_text(text).for_each(|chunk| (self.sink)(Event::Alternative(chunk.to_owned())));
     }
 
     pub(super) fn add_part(&mut self, text: &str) {
@@ -74,25 +79,45 @@ impl<'a> Output<'a> {
     }
 
     pub(super) fn add_readings(&mut self, readings: &Readings) {
-        self.add_text_with_alternatives(&readings.primary, &[&readings.alternative]);
+        if readings.primary == readings.alternative {
+            return self.add_text(&readings.primary);
+        }
+        // Both readings have the same order, so a difference can span a line end.
+        let alternative = readings.alternative.replace('\n', " ");
+        self.add_text_with_alternatives(&readings.primary, &[&alternative]);
     }
 
     /// Adds `text`, and the passages of `alternatives` that differ from it.
     pub(super) fn add_text_with_alternatives(&mut self, text: &str, alternatives: &[&str]) {
         self.add_text(text);
-        let mut known = KnownPhrases::default();
-        let mut previous = text;
+        self.add_new_passages(text, alternatives);
+    }
+
+    /// Adds the passages of `alternatives` that differ from `text`, which is already indexed.
+    pub(super) fn add_new_passages(&mut self, text: &str, alternatives: &[&str]) {
+        let mut known = vec![text];
         for &alternative in alternatives {
-            if alternative.is_empty() || alternative == text || alternative == previous {
-                continue;
-            }
-            known.insert_text(previous);
-            previous = alternative;
-            for part in alternative.split(PART_SEPARATOR) {
-                for passage in known.find_new_passages(part) {
-                    (self.sink)(Event::Alternative(passage));
+            if !alternative.is_empty() && !known.contains(&alternative) {
+                for passage in find_new_passages(&known, alternative) {
+                    self.add_alternative(&passage);
                 }
+                known.push(alternative);
             }
+        }
+    }
+
+    /// Decodes `bytes` in the declared `charset`, with a warning if that fails.
+    pub(super) fn decode_text(&mut self, bytes: &[u8], charset: Option<&str>) -> Result<String> {
+        let text = decode_labeled(bytes, charset)?;
+        self.check_charset(bytes, charset, &text);
+        Ok(text)
+    }
+
+    /// Warns if `text`, which is `bytes` decoded in `charset`, may lack words.
+    pub(super) fn check_charset(&mut self, bytes: &[u8], charset: Option<&str>, text: &str) {
+        if is_misdecoded(bytes, charset, text) {
+            let label = charset.unwrap_or_default();
+            self.add_warning(format!("text in the character set {label:?} may be misread"));
         }
     }
 
@@ -288,6 +313,20 @@ impl<'a> Output<'a> {
         labels.dedup();
         labels.into_iter().flat_map(|label| [label, ": "]).collect()
     }
+}
+
+/// Splits `text` into chunks of at most [`MAX_EVENT_TEXT_BYTES`], between words where possible.
+fn split_text(mut text: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let mut end = text.floor_char_boundary(MAX_EVENT_TEXT_BYTES);
+        if end < text.len() {
+            let is_separator = |byte: u8| byte.is_ascii_whitespace() || byte.is_ascii_control();
+            end = text[..end].bytes().rposition(is_separator).map_or(end, |index| index + 1);
+        }
+        let chunk;
+        (chunk, text) = text.split_at(end);
+        (!chunk.is_empty()).then_some(chunk)
+    })
 }
 
 pub(super) fn format_label(kind: &str, name: &str) -> String {

@@ -4,10 +4,11 @@ use std::borrow::Cow;
 use std::io::{self, BufRead, BufReader, Read};
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::{Encoding, ISO_8859_2, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1250, WINDOWS_1252};
+use encoding_rs::{Encoding, ISO_8859_2, UTF_16BE, UTF_16LE, WINDOWS_1250, WINDOWS_1252};
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use mail_parser::decoders::charsets::map::charset_decoder;
 
+use super::charset::{Charset, parse_charset};
+use super::office::code_page::decode_code_page;
 use crate::PART_SEPARATOR;
 
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -51,18 +52,26 @@ pub(super) fn decode_file(bytes: &[u8]) -> io::Result<String> {
 
 /// Decodes `bytes` in the declared `charset`, unless they contradict the declaration.
 pub(super) fn decode_labeled(bytes: &[u8], charset: Option<&str>) -> io::Result<String> {
-    let label = charset.unwrap_or_default().to_ascii_lowercase();
     let is_utf8 = !bytes.is_ascii() && str::from_utf8(bytes).is_ok();
-    if is_utf8 || label.contains("ascii") {
-        return decode_file(bytes);
+    match parse_charset(charset) {
+        _ if is_utf8 => decode_file(bytes),
+        Charset::Web(encoding) => Ok(encoding.decode(bytes).0.into_owned()),
+        Charset::Mail(decode) => Ok(decode(bytes)),
+        Charset::CodePage(number) => Ok(decode_code_page(bytes, number).unwrap_or_default()),
+        Charset::Detected | Charset::Unsupported => decode_file(bytes),
     }
-    let decoded = match Encoding::for_label_no_replacement(label.as_bytes()) {
-        Some(encoding) if encoding == UTF_8 => None,
-        Some(encoding) => Some(encoding.decode(bytes).0.into_owned()),
-        // UTF-7 and DOS code pages occur in mail, but not on the web.
-        None => charset_decoder(label.as_bytes()).map(|decode| decode(bytes)),
-    };
-    decoded.map_or_else(|| decode_file(bytes), Ok)
+}
+
+/// Whether `text`, the result of [`decode_labeled`], may lack words of `bytes`.
+pub(super) fn is_misdecoded(bytes: &[u8], charset: Option<&str>, text: &str) -> bool {
+    let is_utf8 = str::from_utf8(bytes).is_ok();
+    match parse_charset(charset) {
+        _ if is_utf8 && !bytes.is_ascii() => false,
+        Charset::Detected => false,
+        // ISO 2022 and HZ encode all text as ASCII, after a shift sequence.
+        Charset::Unsupported => !is_utf8 || text.contains(['\x0e', '\x1b']) || text.contains("~{"),
+        _ => text.contains(char::REPLACEMENT_CHARACTER),
+    }
 }
 
 pub(super) fn decode_utf16(bytes: &[u8]) -> String {
@@ -93,6 +102,7 @@ fn decode_chunk(bytes: &[u8]) -> Cow<'_, str> {
 /// Returns other decodings of `bytes`, if the encoding of `text` is a guess. The detector cannot
 /// tell Windows-1250, -1254 and -1257 from Windows-1252 reliably.
 pub(super) fn decode_alternative(bytes: &[u8], text: &str) -> Option<String> {
+    let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     if str::from_utf8(bytes).is_ok() || decode_chunk(bytes) != text {
         return None;
     }
@@ -103,12 +113,10 @@ pub(super) fn decode_alternative(bytes: &[u8], text: &str) -> Option<String> {
         encodings.insert(WINDOWS_1250);
     }
     let readings = encodings.into_iter().map(|encoding| decode_lines(bytes, encoding));
-    let last_line = bytes.rsplit(|&byte| byte == b'\n').next();
-    let truncated = last_line
-        .and_then(decode_truncated_utf8)
-        .filter(|line| !line.is_ascii() && !text.ends_with(line));
+    // A line may also be UTF-8 that is truncated, or that has a stray byte of another encoding.
+    let has_utf8 = count_utf8_characters(&select_legacy_lines(bytes)).0 > 0;
     readings
-        .chain(truncated.map(str::to_owned))
+        .chain(has_utf8.then(|| decode_mixed_utf8(bytes)))
         .filter(|reading| reading != text)
         .reduce(|first, second| format!("{first}{PART_SEPARATOR}{second}"))
 }
@@ -133,6 +141,32 @@ fn decode_truncated_utf8(line: &[u8]) -> Option<&str> {
     str::from_utf8(&line[..error.valid_up_to()]).ok()
 }
 
+/// Returns the numbers of valid non-ASCII characters and of invalid bytes.
+fn count_utf8_characters(bytes: &[u8]) -> (usize, usize) {
+    bytes.utf8_chunks().fold((0, 0), |(valid_count, invalid_count), chunk| {
+        let characters = chunk.valid().chars().filter(|character| !character.is_ascii());
+        (valid_count + characters.count(), invalid_count + chunk.invalid().len())
+    })
+}
+
+fn is_mostly_utf8(line: &[u8]) -> bool {
+    let (valid_count, invalid_count) = count_utf8_characters(line);
+    valid_count >= MIN_UTF8_CHARACTERS.max(8 * invalid_count)
+}
+
+/// Decodes UTF-8, and invalid bytes as Windows-1252, or as a space if they may be half a character.
+fn decode_mixed_utf8(bytes: &[u8]) -> String {
+    let mut text = String::new();
+    for chunk in bytes.utf8_chunks() {
+        text.push_str(chunk.valid());
+        match chunk.invalid() {
+            [0xc2..=0xdf] | [_, _, ..] => text.push(' '),
+            invalid => text.push_str(&WINDOWS_1252.decode_without_bom_handling(invalid).0),
+        }
+    }
+    text
+}
+
 fn create_detector(bytes: &[u8]) -> EncodingDetector {
     let mut sample = select_legacy_lines(bytes);
     sample.truncate(DETECTION_BYTES);
@@ -144,6 +178,7 @@ fn create_detector(bytes: &[u8]) -> EncodingDetector {
 fn decode_lines(bytes: &[u8], encoding: &'static Encoding) -> String {
     let decode_line = |line| match decode_utf8(line) {
         Some(text) => Cow::Borrowed(text),
+        None if is_mostly_utf8(line) => Cow::Owned(decode_mixed_utf8(line)),
         None => encoding.decode_without_bom_handling(line).0,
     };
     bytes.split_inclusive(|&byte| byte == b'\n').map(decode_line).collect()

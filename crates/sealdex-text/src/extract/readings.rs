@@ -8,13 +8,23 @@ use std::hash::BuildHasher;
 use std::mem;
 use std::ops::Range;
 
-use foldhash::HashSet;
 use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashSet};
+use indexmap::IndexSet;
 
 use crate::PART_SEPARATOR;
 
 /// Words kept on each side of a difference.
 const CONTEXT_WORDS: usize = 25;
+/// The longest sequence of words that is compared.
+const WINDOW_WORDS: usize = 2 * CONTEXT_WORDS + 1;
+const HASH_BASE: u64 = 0x9e37_79b9_7f4a_7c15;
+
+// Noncharacters that enclose tracked changes until [`TextBuilder::into_readings`] resolves them.
+const INSERTION_START: char = '\u{fdd0}';
+const DELETION_START: char = '\u{fdd1}';
+const CHANGE_END: char = '\u{fdd2}';
+const CHANGE_MARKERS: [char; 3] = [INSERTION_START, DELETION_START, CHANGE_END];
 
 #[derive(Default, Clone)]
 pub(super) struct Readings {
@@ -36,7 +46,8 @@ impl Readings {
     /// its own, but `1st` and `H2O` are single words.
     pub(super) fn push_script_boundary(&mut self, next: &str) {
         let is_between_digits =
-            self.primary.ends_with(char::is_numeric) && next.starts_with(char::is_numeric);
+            self.primary.trim_end_matches(CHANGE_END).ends_with(char::is_numeric)
+                && next.starts_with(char::is_numeric);
         self.push_choice(" ", if is_between_digits { " " } else { "" });
     }
 }
@@ -54,7 +65,7 @@ pub(super) struct TextBuilder {
 pub(super) struct RunStyle {
     /// A superscript or subscript.
     pub is_script: bool,
-    /// A tracked insertion. The alternative reading is the text before all tracked changes.
+    /// A tracked insertion. The text before all tracked changes is an alternative reading.
     pub is_inserted: bool,
     pub is_deleted: bool,
 }
@@ -64,10 +75,28 @@ impl TextBuilder {
         if mem::replace(&mut self.is_script, style.is_script) != style.is_script {
             self.current.push_script_boundary(text);
         }
-        match style {
-            RunStyle { is_deleted: true, .. } => self.current.push_choice("", text),
-            RunStyle { is_inserted: true, .. } => self.current.push_choice(text, ""),
-            _ => self.current.push_text(text),
+        self.push_styled(text, text, style);
+    }
+
+    /// Inserts text that a tracked change deleted, and that the file stores elsewhere.
+    pub(super) fn push_deletion(&mut self, deletion: &Readings) {
+        let style = RunStyle { is_deleted: true, ..RunStyle::default() };
+        self.push_styled(&deletion.primary, &deletion.alternative, style);
+    }
+
+    fn push_styled(&mut self, primary: &str, alternative: &str, style: RunStyle) {
+        let marker = match style {
+            RunStyle { is_deleted: true, .. } => Some(DELETION_START),
+            RunStyle { is_inserted: true, .. } => Some(INSERTION_START),
+            _ => None,
+        };
+        let current = &mut self.current;
+        for (reading, text) in
+            [(&mut current.primary, primary), (&mut current.alternative, alternative)]
+        {
+            reading.extend(marker);
+            reading.extend(text.split(CHANGE_MARKERS));
+            reading.extend(marker.and(Some(CHANGE_END)));
         }
     }
 
@@ -75,9 +104,14 @@ impl TextBuilder {
         self.suspended.push(mem::take(&mut self.current));
     }
 
+    /// Ends an aside, and returns its text instead of keeping it.
+    pub(super) fn take_aside(&mut self) -> Option<Readings> {
+        let outer = self.suspended.pop()?;
+        Some(mem::replace(&mut self.current, outer))
+    }
+
     pub(super) fn end_aside(&mut self) {
-        let Some(outer) = self.suspended.pop() else { return };
-        let aside = mem::replace(&mut self.current, outer);
+        let Some(aside) = self.take_aside() else { return };
         self.asides.push_text(PART_SEPARATOR.encode_utf8(&mut [0; 4]));
         self.asides.push_choice(&aside.primary, &aside.alternative);
     }
@@ -87,54 +121,128 @@ impl TextBuilder {
             self.end_aside();
         }
         self.current.push_choice(&self.asides.primary, &self.asides.alternative);
-        self.current
+        if !self.current.alternative.contains(CHANGE_END) {
+            return self.current;
+        }
+        // Each version of the text has both readings.
+        let Readings { primary, alternative } = &self.current;
+        let alternatives = IndexSet::from([
+            omit_changes(primary, INSERTION_START),
+            omit_changes(alternative, INSERTION_START),
+            omit_changes(alternative, DELETION_START),
+        ]);
+        Readings {
+            primary: omit_changes(primary, DELETION_START),
+            alternative: Vec::from_iter(alternatives).join(&PART_SEPARATOR.to_string()),
+        }
     }
 }
 
-/// The sequences of one to three words in texts that are already indexed.
-#[derive(Default)]
-pub(super) struct KnownPhrases(HashSet<u64>);
+/// Removes the changes that begin with `start_marker`, and the markers of the others.
+fn omit_changes(text: &str, start_marker: char) -> String {
+    let sections = text.split(CHANGE_END);
+    let kept = sections.map(|section| section.split(start_marker).next().unwrap_or_default());
+    kept.flat_map(|section| section.split(CHANGE_MARKERS)).collect()
+}
 
-impl KnownPhrases {
-    pub(super) fn insert_text(&mut self, text: &str) {
-        for part in text.split(PART_SEPARATOR) {
-            let mut hashes = [0; 3];
-            for word in part.split_whitespace() {
-                hashes = extend_hashes(hashes, word);
-                self.0.extend(hashes);
+/// The polynomial hashes of the prefixes of a sequence of words.
+#[derive(Default)]
+struct PrefixHashes(Vec<u64>);
+
+impl PrefixHashes {
+    fn load_words(&mut self, text: &str) {
+        let hasher = FixedState::default();
+        self.0.clear();
+        self.0.push(0);
+        self.0.extend(text.split_whitespace().scan(0_u64, |hash, word| {
+            *hash = hash.wrapping_mul(HASH_BASE).wrapping_add(hasher.hash_one(word));
+            Some(*hash)
+        }));
+    }
+
+    fn count_words(&self) -> usize {
+        self.0.len() - 1
+    }
+
+    fn hash_window(&self, start: usize, length: usize) -> u64 {
+        let shifted = self.0[start].wrapping_mul(HASH_BASE.wrapping_pow(length as u32));
+        self.0[start + length].wrapping_sub(shifted)
+    }
+
+    /// Returns the word indexes of each window: the whole of a short line, or each run of a long one.
+    fn list_windows(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        let word_count = self.count_words();
+        let length = word_count.min(WINDOW_WORDS);
+        (0..word_count.min(word_count - length + 1)).map(move |start| start..start + length)
+    }
+}
+
+/// Returns the hashes of the windows in the lines of `alternative` that no part of `known` contains.
+fn find_new_windows(known: &[&str], alternative: &str) -> HashSet<u64> {
+    let mut hashes = PrefixHashes::default();
+    let mut windows = HashSet::default();
+    // For each first word, a bit for each length of window that begins with it.
+    let mut length_masks: HashMap<u64, u64> = HashMap::default();
+    for line in alternative.split([PART_SEPARATOR, '\n']) {
+        hashes.load_words(line);
+        for window in hashes.list_windows() {
+            windows.insert(hashes.hash_window(window.start, window.len()));
+            *length_masks.entry(hashes.hash_window(window.start, 1)).or_default() |=
+                1 << window.len();
+        }
+    }
+    for part in known.iter().flat_map(|text| text.split(PART_SEPARATOR)) {
+        hashes.load_words(part);
+        for start in 0..hashes.count_words() {
+            let mut mask = length_masks.get(&hashes.hash_window(start, 1)).copied().unwrap_or(0);
+            while mask != 0 && start + mask.trailing_zeros() as usize <= hashes.count_words() {
+                windows.remove(&hashes.hash_window(start, mask.trailing_zeros() as usize));
+                mask &= mask - 1;
             }
         }
     }
+    windows
+}
 
-    /// Returns the passages of `part` around each unknown sequence that lies within a line.
-    pub(super) fn find_new_passages(&self, part: &str) -> Vec<String> {
+/// Returns the passages of `alternative` around each sequence of words that lies within a line,
+/// and that no text of `known` contains.
+pub(super) fn find_new_passages(known: &[&str], alternative: &str) -> IndexSet<String> {
+    let new_windows = find_new_windows(known, alternative);
+    let mut hashes = PrefixHashes::default();
+    let mut passages = IndexSet::new();
+    for part in alternative.split(PART_SEPARATOR).filter(|_| !new_windows.is_empty()) {
         let mut words = Vec::new();
         let mut ranges: Vec<Range<usize>> = Vec::new();
-        for line in part.lines() {
-            let mut hashes = [0; 3];
-            for (index, word) in line.split_whitespace().enumerate() {
-                hashes = extend_hashes(hashes, word);
-                if !self.0.contains(&hashes[index.min(2)]) {
-                    let start = words.len().saturating_sub(CONTEXT_WORDS);
-                    let end = words.len() + CONTEXT_WORDS + 1;
-                    match ranges.last_mut() {
-                        Some(last) if last.end >= start => last.end = end,
-                        _ => ranges.push(start..end),
+        for line in part.split('\n') {
+            hashes.load_words(line);
+            let is_new = |window: &Range<usize>| {
+                new_windows.contains(&hashes.hash_window(window.start, window.len()))
+            };
+            let windows = Vec::from_iter(hashes.list_windows().filter(is_new));
+            for run in windows.chunk_by(|left, right| left.start + 1 == right.start) {
+                // The more windows contain a difference, the farther it is from both ends of the run.
+                // At the ends of a line, the context continues in the adjacent lines.
+                let excess = run.len().saturating_sub(CONTEXT_WORDS + 1).min(CONTEXT_WORDS);
+                let start = match run[0].start {
+                    0 => words.len().saturating_sub(CONTEXT_WORDS),
+                    start => words.len() + start + excess,
+                };
+                let end = match run[run.len() - 1].end {
+                    end if end == hashes.count_words() => words.len() + end + CONTEXT_WORDS,
+                    end => words.len() + end - excess,
+                };
+                match ranges.last_mut() {
+                    Some(last) if last.end >= start => {
+                        *last = last.start.min(start)..last.end.max(end)
                     }
+                    _ => ranges.push(start..end),
                 }
-                words.push(word);
             }
+            words.extend(line.split_whitespace());
         }
-        ranges
-            .iter()
-            .map(|range| words[range.start..range.end.min(words.len())].join(" "))
-            .collect()
+        let join_words =
+            |range: Range<usize>| words[range.start..range.end.min(words.len())].join(" ");
+        passages.extend(ranges.into_iter().map(join_words));
     }
-}
-
-/// Returns the hashes of the last one, two and three words, given those before `word`.
-fn extend_hashes(previous: [u64; 3], word: &str) -> [u64; 3] {
-    let hasher = FixedState::default();
-    let hash = hasher.hash_one(word);
-    [hash, hasher.hash_one((previous[0], hash)), hasher.hash_one((previous[1], hash))]
+    passages
 }

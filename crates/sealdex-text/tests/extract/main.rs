@@ -1,10 +1,16 @@
-//! Text extraction. LibreOffice wrote the `lease`, `rent` and `hearing` fixtures, and ReportLab and
-//! qpdf the other PDF files. The tests build all other inputs.
+//! Text extraction. LibreOffice wrote the `lease`, `redline`, `rent` and `hearing` fixtures, and
+//! ReportLab and qpdf the other PDF files. The tests build all other inputs.
 
+mod archives;
+mod charsets;
 mod files;
+mod guessed_formats;
 mod helpers;
 mod mail;
+mod mail_syntax;
 mod members;
 mod office;
 mod pdf;
 mod records;
+mod size_limits;
+mod tracked_changes;

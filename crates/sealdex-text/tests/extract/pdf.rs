@@ -179,3 +179,51 @@ fn stamped_scan_needs_ocr_unless_it_has_an_invisible_text_layer() {
     let layer = format!("{scan} 3 Tr {}", draw_lines(&[(9.0, 500, &"recognized ".repeat(12))]));
     assert_phrases(&extract_pages(&[&layer]), &["recognized"], &[]);
 }
+
+#[test]
+fn body_lines_near_the_edge_are_no_header_or_footer() {
+    for (spacing, has_footer) in [(14, false), (14, true), (24, true)] {
+        let draw_page = |page: u32| {
+            let heights = (40..=750).rev().step_by(spacing);
+            let letters = |number: u32| char::from(b'a' + number as u8 % 26);
+            let lines = Vec::from_iter(heights.zip(0..).map(|(y, index)| {
+                (y, format!("{}{}{} line", letters(page), letters(index / 26), letters(index)))
+            }));
+            let mut drawn = Vec::from_iter(lines.iter().map(|(y, text)| (72.0, *y, text.as_str())));
+            // Neither recurs on the other page.
+            drawn.extend(
+                has_footer.then_some([(300.0, 10, "Draft"), (300.0, 781, "Rider")][page as usize]),
+            );
+            drawn.sort_by_key(|line| std::cmp::Reverse(line.1));
+            (draw_lines(&drawn), Vec::from_iter(lines.iter().map(|line| line.1.clone())))
+        };
+        let [(first, tail), (second, head)] = [0, 1].map(draw_page);
+        let join_lines = |skipped: usize, other: usize| {
+            format!("{} {}", tail[tail.len() - 1 - skipped], head[other])
+        };
+        let false_joins =
+            [(1, 1), (2, 2), (1, 2), (2, 1)].map(|(left, right)| join_lines(left, right));
+        assert_phrases(
+            &extract_pages(&[&first, &second]),
+            &[&join_lines(0, 0)],
+            &false_joins.each_ref().map(String::as_str),
+        );
+    }
+}
+
+#[test]
+fn invisible_text_hides_only_the_pictures_that_it_covers() {
+    // A checkerboard stands for writing.
+    let picture = format!(
+        "q 200 0 0 50 72 300 cm BI /W 80 /H 20 /CS /G /BPC 1 /F /AHx ID {}> EI Q 3 Tr ",
+        ("aa".repeat(10) + &"55".repeat(10)).repeat(10)
+    );
+    let draw_layer = |y: u32| {
+        draw_lines(
+            &[0, 13, 26, 39]
+                .map(|offset| (72.0, y + offset, "recognized words of an earlier program")),
+        )
+    };
+    assert_warns(&extract_pages(&[&(picture.clone() + &draw_layer(600))]), "OCR");
+    assert_phrases(&extract_pages(&[&(picture + &draw_layer(302))]), &["recognized"], &[]);
+}

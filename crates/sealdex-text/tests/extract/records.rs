@@ -4,7 +4,9 @@ use std::io::{Cursor, Read, Write};
 
 use sealdex_text::Extraction;
 
-use crate::helpers::{assert_phrases, build_compound_file, extract_bytes, read_office_fixture};
+use crate::helpers::{
+    assert_phrases, assert_warns, build_compound_file, extract_bytes, read_office_fixture,
+};
 
 fn extract_edited(fixture: &str, stream_name: &str, edit: impl FnOnce(&mut Vec<u8>)) -> Extraction {
     let mut file = cfb::CompoundFile::open(Cursor::new(read_office_fixture(fixture))).unwrap();
@@ -85,4 +87,26 @@ fn word_95_text_is_read_in_the_charset_of_its_font() {
     }
     let file = build_compound_file(&[("WordDocument", stream)]);
     assert_phrases(&extract_bytes("a.doc", file), &["иск"], &[]);
+}
+
+#[test]
+fn ppt_comments_are_read() {
+    let strings = [(0, "Bo Amsel"), (0x10, "Cite the\rlien"), (0x20, "QZ")];
+    let atoms = strings.map(|(header, text)| build_record(header, 4026, &encode_utf16(text)));
+    let tags = build_record(0, 5003, &build_record(15, 12000, &atoms.concat()));
+    let extraction =
+        extract_edited("hearing.ppt", "PowerPoint Document", |stream| stream.extend(tags));
+    assert_phrases(&extraction, &["bo amsel", "cite the lien"], &["qz"]);
+}
+
+#[test]
+fn floating_pictures_are_passed_to_ocr() {
+    let mut picture = Cursor::new(Vec::new());
+    image::GrayImage::new(400, 200).write_to(&mut picture, image::ImageFormat::Png).unwrap();
+    let blip = build_record(0x6e00, 0xf01e, &[&[0; 17], &picture.get_ref()[..]].concat());
+    assert_warns(&extract_edited("lease.doc", "WordDocument", |stream| stream.extend(blip)), "OCR");
+    let digits = String::from_iter(picture.get_ref().iter().map(|byte| format!("{byte:02x}")));
+    let shape =
+        format!(r"{{\shp{{\*\shpinst{{\sp{{\sn pib}}{{\sv {{\pict\pngblip {digits}}}}}}}}}}}");
+    assert_warns(&extract_bytes("a.rtf", format!(r"{{\rtf1 Exhibit{shape}}}")), "OCR");
 }

@@ -88,12 +88,23 @@ pub(in crate::extract) fn extract_calendar(
     let bytes = normalize_lines(bytes)?;
     // A line may be folded inside a character.
     let bytes = FOLDED_LINE_END.replace_all(&bytes, b"");
-    let text = decode_labeled(&bytes, charset)?;
+    let text = output.decode_text(&bytes, charset)?;
     let legacy_lines = select_legacy_lines(&bytes);
     output.add_other_decodings(&legacy_lines, &decode_labeled(&legacy_lines, charset)?);
     let mut lines = text.lines();
+    let mut depth = 0_usize;
     while let Some(line) = lines.next() {
         let (heading, value) = line.split_once(':').unwrap_or(("", line));
+        match heading.trim().to_ascii_uppercase().as_str() {
+            "BEGIN" => depth += 1,
+            "END" if depth > 0 => depth -= 1,
+            // Plain text can follow a pasted card or event.
+            _ if depth == 0 => {
+                output.add_text(&format!("{line}\n"));
+                continue;
+            }
+            _ => {}
+        }
         let get_parameter = |name: &str| {
             let mut parameters =
                 heading.split(';').filter_map(|parameter| parameter.split_once('='));
@@ -121,7 +132,7 @@ pub(in crate::extract) fn extract_calendar(
                 {
                     value.extend(["\n", continuation]);
                 }
-                value = decode_labeled(
+                value = output.decode_text(
                     &decode_quoted_printable(value.as_bytes()),
                     get_parameter("CHARSET"),
                 )?;

@@ -7,12 +7,34 @@ use mail_parser::decoders::base64::base64_decode;
 use mail_parser::{Address, DateTime, HeaderName, HeaderValue, Message, MessageParser};
 use regex::Regex;
 
+use super::addresses::split_mailboxes;
 use super::body::decode_quoted_printable;
+use crate::PART_SEPARATOR;
 use crate::extract::error::Result;
 use crate::extract::event::Field;
+use crate::extract::mail_syntax::{get_header_name, has_mail_headers, is_envelope};
 use crate::extract::output::Output;
 use crate::extract::plain_text::{decode_file, decode_labeled};
 use crate::extract::timestamp::parse_timestamp;
+
+const INDEXED_HEADERS: [&str; 7] = ["subject", "comments", "from", "sender", "to", "cc", "bcc"];
+/// The headers without a hyphen in their name that programs write.
+const TECHNICAL_HEADERS: [&str; 14] = [
+    "acceptlanguage",
+    "autocrypt",
+    "date",
+    "face",
+    "importance",
+    "lines",
+    "msip_labels",
+    "path",
+    "precedence",
+    "priority",
+    "received",
+    "references",
+    "status",
+    "xref",
+];
 
 static ENCODED_WORD: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"=\?([!->@-~]+)\?([bBqQ])\?([^?\r\n]*)\?=").expect("the pattern is valid")
@@ -43,8 +65,11 @@ pub(super) fn split_headers(bytes: &[u8]) -> (&[u8], &[u8]) {
 }
 
 /// Converts raw 8-bit headers to UTF-8, and merges adjacent encoded words, which senders split even
-/// inside a character.
-pub(super) fn decode_headers(bytes: &[u8]) -> Result<String> {
+/// inside a character. `check_run` gets the bytes, character set and text of each merged run.
+pub(super) fn decode_headers(
+    bytes: &[u8],
+    mut check_run: impl FnMut(&[u8], Option<&str>, &str),
+) -> Result<String> {
     let text = decode_file(bytes)?;
     // Each run has its preceding literal text, its character set and its bytes.
     let mut runs: Vec<(&str, &str, Vec<u8>)> = Vec::new();
@@ -72,7 +97,9 @@ pub(super) fn decode_headers(bytes: &[u8]) -> Result<String> {
     }
     let mut merged = String::new();
     for (literal, charset, bytes) in runs {
-        let decoded = decode_labeled(&bytes, charset.split('*').next())?;
+        let charset = charset.split('*').next();
+        let decoded = decode_labeled(&bytes, charset)?;
+        check_run(&bytes, charset, &decoded);
         merged += &format!("{literal}=?utf-8?b?{}?=", BASE64_STANDARD.encode(decoded));
     }
     Ok(merged + text[end..].trim_end() + "\n\n")
@@ -123,13 +150,40 @@ pub(super) fn extract_headers(message: &Message, output: &mut Output) {
             (HeaderName::Subject | HeaderName::Comments, HeaderValue::Text(text)) => {
                 output.add_part(text)
             }
-            (name, HeaderValue::Address(address)) => extract_addresses(name, address, output),
+            (name, HeaderValue::Address(address)) => {
+                let range = header.offset_start as usize..header.offset_end as usize;
+                let value = message.raw_message.get(range).unwrap_or_default();
+                extract_addresses(name, address, &String::from_utf8_lossy(value), output)
+            }
             _ => {}
         }
     }
 }
 
-fn extract_addresses(header: &HeaderName, address: &Address, output: &mut Output) {
+/// Returns the lines among `headers` that a person may have typed, and that are not indexed
+/// otherwise: the heading of a memo, or a body that lacks its empty line.
+pub(super) fn select_typed_lines(headers: &str) -> String {
+    let is_stored = has_mail_headers(headers.as_bytes(), usize::MAX);
+    let mut text = String::new();
+    let mut is_selected = false;
+    for line in headers.split_inclusive('\n') {
+        if !line.starts_with([' ', '\t']) {
+            let name = get_header_name(line.as_bytes()).unwrap_or_default().to_ascii_lowercase();
+            let is_among = |names: &[&str]| names.iter().any(|other| other.as_bytes() == name);
+            let is_technical = name.contains(&b'-') || is_among(&TECHNICAL_HEADERS);
+            is_selected = !(is_among(&INDEXED_HEADERS)
+                || is_stored && is_technical
+                || is_envelope(line.as_bytes()));
+        }
+        match is_selected {
+            true => text.push_str(line),
+            false => text.push(PART_SEPARATOR),
+        }
+    }
+    text.trim_matches(PART_SEPARATOR).to_owned()
+}
+
+fn extract_addresses(header: &HeaderName, address: &Address, value: &str, output: &mut Output) {
     let create_field: Option<fn(String) -> Field> = match header {
         HeaderName::From | HeaderName::Sender | HeaderName::ResentFrom => Some(Field::From),
         HeaderName::To | HeaderName::Cc | HeaderName::Bcc => Some(Field::To),
@@ -139,8 +193,24 @@ fn extract_addresses(header: &HeaderName, address: &Address, output: &mut Output
     for group in address.as_group().unwrap_or_default() {
         output.add_mailbox(group.name.as_deref().unwrap_or_default(), "", create_field);
     }
+    let mut has_bare_name = false;
+    let mut address_count = 0;
     for mailbox in address.iter() {
-        let name = mailbox.name().unwrap_or_default();
-        output.add_mailbox(name, mailbox.address().unwrap_or_default(), create_field);
+        let address = mailbox.address().unwrap_or_default();
+        has_bare_name |= address.is_empty();
+        address_count += usize::from(!address.is_empty());
+        output.add_mailbox(mailbox.name().unwrap_or_default(), address, create_field);
+    }
+    // Without a comma the library merges two mailboxes, and at an unquoted one it splits a name.
+    let (segments, written_count) = split_mailboxes(value);
+    if create_field.is_some() && (has_bare_name || written_count != address_count) {
+        let was_alternative = std::mem::replace(&mut output.is_alternative, true);
+        for segment in segments {
+            let header = format!("Subject: {segment}\n\n");
+            let message = parse_headers(&header);
+            let mailbox = message.as_ref().and_then(Message::subject).unwrap_or_default();
+            output.add_mailbox(mailbox, "", create_field);
+        }
+        output.is_alternative = was_alternative;
     }
 }

@@ -3,39 +3,35 @@
 //! `mail-parser` parses the headers. Its MIME traversal is not used, because it accepts a boundary
 //! in the middle of a line, and decodes a part by its label before the content can be examined.
 
+mod addresses;
 pub(super) mod body;
 mod headers;
 pub(super) mod outlook;
 
 use std::borrow::Cow;
-use std::sync::LazyLock;
 
 use mail_parser::decoders::base64::base64_decode;
 use mail_parser::{Message, MimeHeaders};
-use regex::bytes::Regex;
 
 use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
+use super::mail_syntax::{
+    find_headers, find_separators, has_mail_headers, is_envelope, split_lines,
+};
 use super::output::{Output, format_label};
-use super::plain_text::{decode_file, decode_labeled, normalize_lines, select_legacy_lines};
-
-/// A `From ` line that a header follows. Not every program escapes such lines in a body.
-static MBOX_SEPARATOR: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?m-u)^From (?:.*\d:\d\d.*|\S*\s?)\n([!-9;-~]+:)").expect("the pattern is valid")
-});
+use super::plain_text::{decode_file, normalize_lines, select_legacy_lines};
 
 pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) -> Result {
     let bytes = &*normalize_lines(bytes)?;
     let mut start = 0;
     let mut messages = Vec::new();
-    for captures in MBOX_SEPARATOR.captures_iter(bytes) {
-        let separator = captures.get_match();
-        messages.push(&bytes[start..separator.start()]);
-        start = separator.end() - captures[1].len();
+    for end in find_separators(bytes).chain([bytes.len()]) {
+        messages.push(&bytes[start..end]);
+        start = end;
     }
-    messages.push(&bytes[start..]);
-    messages.retain(|message| !message.trim_ascii().is_empty());
+    let has_content = |line: &[u8]| !line.trim_ascii().is_empty() && !is_envelope(line);
+    messages.retain(|message| split_lines(message).any(has_content));
     for (index, message) in messages.into_iter().enumerate() {
         output.begin_member();
         output.read_nested(&format!("message {}", index + 1), |output| {
@@ -45,18 +41,64 @@ pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) -> Result {
     Ok(())
 }
 
-pub(super) fn extract_message(bytes: &[u8], output: &mut Output) -> Result {
-    let bytes = normalize_lines(bytes)?;
-    extract_entity(strip_emlx_framing(bytes.trim_ascii_start()), "text/plain", output)
+/// Reads a file that begins with a message. It may be a mailbox without its first envelope line.
+pub(super) fn extract_mail_file(bytes: &[u8], output: &mut Output) -> Result {
+    let bytes = &*normalize_lines(bytes)?;
+    let mut separators = find_separators(bytes);
+    match separators.find(|&offset| split_lines(&bytes[offset..]).next().is_some_and(is_envelope)) {
+        Some(offset) if is_complete_message(&bytes[..offset])? => extract_mbox(bytes, output),
+        _ => extract_message(bytes, output),
+    }
 }
 
-/// Reads a message, and also indexes every word of its headers.
+/// Whether `bytes` end with an empty line, outside every MIME part and attached message.
+fn is_complete_message(bytes: &[u8]) -> Result<bool> {
+    let header_offset = find_headers(bytes, 1).unwrap_or(0);
+    let (header_bytes, body) = headers::split_headers(&bytes[header_offset..]);
+    let header_text = headers::decode_headers(header_bytes, |_, _, _| {})?;
+    let message = headers::parse_headers(&header_text);
+    let boundary = message.as_ref().and_then(|message| get_parameter(message, "boundary"));
+    let is_closed = boundary.is_none_or(|boundary| {
+        memchr::memmem::find(body, format!("--{}--", boundary.trim_end()).as_bytes()).is_some()
+    });
+    Ok(is_closed && (body.ends_with(b"\n\n") || body.ends_with(b"\n\r\n")))
+}
+
+fn extract_message(bytes: &[u8], output: &mut Output) -> Result {
+    let bytes = normalize_lines(bytes)?;
+    let bytes = strip_emlx_framing(bytes.trim_ascii_start());
+    let header_offset = if has_mail_headers(bytes, 1) { None } else { find_headers(bytes, 1) };
+    let (leading, message) = bytes.split_at(header_offset.unwrap_or(0));
+    let leading = Vec::from_iter(split_lines(leading).filter(|line| !is_envelope(line))).concat();
+    if !leading.trim_ascii().is_empty() {
+        output.read_nested("", |output| {
+            // A lone line of this form is most likely an envelope.
+            output.is_alternative |=
+                leading.starts_with(b"From ") && split_lines(&leading).count() == 1;
+            extract_undeclared_text(&leading, output)
+        });
+    }
+    if !message.is_empty() && headers::split_headers(message).0.is_empty() {
+        output.add_warning(
+            "the message has no headers, so its sender, date and encoding are unknown",
+        );
+    }
+    extract_entity(message, "text/plain", output)
+}
+
+/// Reads text that may be a message, and also indexes every word of its headers.
 pub(super) fn extract_text_with_headers(bytes: &[u8], output: &mut Output) -> Result {
-    extract_message(bytes, output)?;
-    let text = decode_file(bytes)?;
+    let text = decode_file(&normalize_lines(bytes)?)?;
+    let text = text.trim_start().as_bytes();
+    if !has_mail_headers(text, 1) {
+        // Other lines precede the headers, so these may be a quotation.
+        output.read_nested("", |output| extract_undeclared_text(bytes, output));
+        output.is_alternative = true;
+        return extract_message(bytes, output);
+    }
+    extract_mail_file(bytes, output)?;
     output.is_alternative = true;
-    output
-        .add_part(&String::from_utf8_lossy(headers::split_headers(text.trim_start().as_bytes()).0));
+    output.add_part(&String::from_utf8_lossy(headers::split_headers(text).0));
     Ok(())
 }
 
@@ -82,7 +124,10 @@ fn extract_undeclared_text(bytes: &[u8], output: &mut Output) -> Result {
 /// Reads a message or a MIME part.
 fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Result {
     let (header_bytes, body) = headers::split_headers(bytes);
-    let header_text = headers::decode_headers(header_bytes)?;
+    let header_text = headers::decode_headers(header_bytes, |bytes, charset, text| {
+        output.check_charset(bytes, charset, text)
+    })?;
+    output.add_alternative(&headers::select_typed_lines(&decode_file(header_bytes)?));
     let Some(message) = headers::parse_headers(&header_text) else {
         return match default_type {
             "message/rfc822" => extract_message(body, output),
@@ -219,37 +264,55 @@ fn extract_content(
         }
         (_, "css" | "javascript" | "woff" | "woff2" | "font-woff") if is_resource => {}
         (Format::Image, _) if is_resource => output.add_picture(content),
-        (
-            Format::Text | Format::TextWithHeaders | Format::Email | Format::Xml | Format::Json,
-            "html" | "xhtml+xml",
-        )
-        | (Format::Html, _) => html::extract_page(content, charset, output)?,
+        (format, "html" | "xhtml+xml") if format.is_textual() && format != Format::Calendar => {
+            html::extract_page(content, charset, output)?
+        }
         (Format::Text | Format::Unsupported, "rfc822" | "global") => {
             extract_message(content, output)?
         }
-        (Format::Calendar, _) => body::extract_calendar(content, charset, output)?,
         (format, _) if format == Format::Text || is_body_text(format, media_type, name) => {
-            let mut text = decode_labeled(content, charset)?;
+            let mut text = output.decode_text(content, charset)?;
             output.add_other_decodings(content, &text);
             if get_parameter(message, "delsp")
                 .is_some_and(|value| value.eq_ignore_ascii_case("yes"))
             {
                 text = text.replace(" \r\n", "").replace(" \n", "");
             }
-            body::extract_plain_text(&text, output)?;
-            if format == Format::Email {
+            let result = body::extract_plain_text(&text, output);
+            if format != Format::Text {
                 output.is_alternative = true;
-                extract_message(content, output)?;
+                extract_detected_format(content, format, charset, output)?;
             }
+            result?;
         }
-        (format, _) => output.parse_bytes(content, format)?,
+        (format, _) => extract_detected_format(content, format, charset, output)?,
     }
     Ok(())
 }
 
-/// A body that begins with quoted headers is displayed as it is, and also decoded.
+fn extract_detected_format(
+    content: &[u8],
+    format: Format,
+    charset: Option<&str>,
+    output: &mut Output,
+) -> Result {
+    match format {
+        Format::Html => return html::extract_page(content, charset, output),
+        Format::Calendar => return body::extract_calendar(content, charset, output),
+        Format::Xml | Format::Json | Format::TextWithHeaders if charset.is_some() => {
+            let text = output.decode_text(content, charset)?;
+            if text != decode_file(content)? {
+                output.read_nested("", |output| output.parse_bytes(text.as_bytes(), format));
+                // The file's own declaration may be the right one.
+                output.is_alternative = true;
+            }
+        }
+        _ => {}
+    }
+    output.parse_bytes(content, format)
+}
+
+/// A plain text body is displayed as it is. A format that it resembles only adds a reading.
 fn is_body_text(format: Format, media_type: &str, name: &str) -> bool {
-    matches!(format, Format::Email | Format::TextWithHeaders)
-        && media_type == "text/plain"
-        && name.is_empty()
+    format.is_textual() && media_type == "text/plain" && name.is_empty()
 }

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use encoding_rs::Encoding;
+use indexmap::IndexSet;
 use mail_parser::DateTime;
 
 use super::body::extract_plain_text;
@@ -46,6 +47,7 @@ const SMTP_MAILBOXES: [(u16, u16); 6] = [
 const TIME: &[u16] = &[0x0039, 0x0e06, 0x3007];
 const INTERNET_CODE_PAGE: u16 = 0x3fde;
 const MESSAGE_CODE_PAGE: u16 = 0x3ffd;
+const MESSAGE_LOCALE: u16 = 0x3ff1;
 const MESSAGE_CLASS: &[u16] = &[0x001a];
 
 const FILETIME_TICKS_PER_SECOND: i64 = 10_000_000;
@@ -55,6 +57,8 @@ struct Item<'a, 'file> {
     storages: &'a mut Storages<'file>,
     path: &'a Path,
     fixed_properties: Vec<u8>,
+    /// The strings in each other code page that they may have.
+    other_decodings: IndexSet<String>,
 }
 
 pub(in crate::extract) fn extract_message(
@@ -63,7 +67,7 @@ pub(in crate::extract) fn extract_message(
     output: &mut Output,
 ) -> Result {
     let fixed_properties = storages.read_stream(path, PROPERTIES_STREAM)?.unwrap_or_default();
-    let mut item = Item { storages, path, fixed_properties };
+    let mut item = Item { storages, path, fixed_properties, other_decodings: IndexSet::new() };
     output.read_nested("", |output| item.extract_headers(output));
     output.is_attachment = true;
     output.read_nested("", |output| item.extract_bodies(output));
@@ -74,6 +78,7 @@ pub(in crate::extract) fn extract_message(
             item.extract_attachment(&attachment, &name, output)
         });
     }
+    item.other_decodings.iter().for_each(|text| output.add_alternative(text));
     Ok(())
 }
 
@@ -137,15 +142,12 @@ impl Item<'_, '_> {
         let text = self.read_string(self.path, PLAIN_BODY)?;
         output.read_nested("", |output| extract_plain_text(&text, output));
         output.is_alternative |= !text.trim().is_empty();
-        let page = match (
-            self.read_binary(self.path, HTML_BODY)?,
-            self.get_charset(&[INTERNET_CODE_PAGE]),
-        ) {
-            (Some(bytes), None) => html::decode_page(&bytes)?,
-            (Some(bytes), charset) => decode_labeled(&bytes, charset)?,
-            (None, _) => self.read_string(self.path, &[HTML_BODY])?,
+        let charset = self.get_code_page(INTERNET_CODE_PAGE).and_then(get_charset);
+        let (page, charset) = match self.read_binary(self.path, HTML_BODY)? {
+            Some(bytes) => (bytes, charset),
+            None => (self.read_string(self.path, &[HTML_BODY])?.into_bytes(), Some("utf-8")),
         };
-        html::extract_text(&page, output);
+        output.read_nested("", |output| html::extract_page(&page, charset, output));
         output.is_alternative |= !page.is_empty();
         let Some(mut compressed) = self.read_binary(self.path, RTF_BODY)? else { return Ok(()) };
         let Some(length) = read_u32(&compressed, 0) else { return Ok(()) };
@@ -185,8 +187,31 @@ impl Item<'_, '_> {
         })
     }
 
-    fn get_charset(&self, identifiers: &[u16]) -> Option<&'static str> {
-        codepage::to_encoding(self.get_number(identifiers)? as u16).map(Encoding::name)
+    fn get_code_page(&self, identifier: u16) -> Option<u16> {
+        Some(self.get_number(&[identifier])? as u16)
+    }
+
+    /// Decodes a string that is not in Unicode. Without a message code page, it is in the Windows
+    /// code page of its writer, at which the internet code page and the locale only hint.
+    fn decode_ansi_string(&mut self, bytes: &[u8]) -> Result<String> {
+        if let Some(charset) = self.get_code_page(MESSAGE_CODE_PAGE).and_then(get_charset) {
+            return Ok(decode_labeled(bytes, Some(charset))?);
+        }
+        let internet = self.get_code_page(INTERNET_CODE_PAGE);
+        let locale = self.get_number(&[MESSAGE_LOCALE]).and_then(|identifier| {
+            let language = <&lcid::LanguageId>::try_from(identifier as u32 & 0xffff).ok()?;
+            Some(u32::from(language.ansi_code_page?) as u16)
+        });
+        let code_pages = [internet.and_then(get_windows_code_page), locale, internet];
+        let charsets = code_pages.into_iter().flatten().filter_map(get_charset).map(Some);
+        let mut decodings = IndexSet::new();
+        for charset in charsets.chain([None]) {
+            decodings.insert(decode_labeled(bytes, charset)?);
+        }
+        let mut decodings = decodings.into_iter();
+        let text = decodings.next().unwrap_or_default();
+        self.other_decodings.extend(decodings);
+        Ok(text)
     }
 
     fn read_binary(&mut self, storage: &Path, identifier: u16) -> Result<Option<Vec<u8>>> {
@@ -195,14 +220,16 @@ impl Item<'_, '_> {
 
     /// Returns the first of `identifiers` that has a value, or an empty string.
     fn read_string(&mut self, storage: &Path, identifiers: &[u16]) -> Result<String> {
-        let charset = self.get_charset(&[MESSAGE_CODE_PAGE, INTERNET_CODE_PAGE]);
         for identifier in identifiers {
             let mut read_typed = |kind| {
                 self.storages.read_stream(storage, &format!("__substg1.0_{identifier:04X}{kind}"))
             };
             let text = match read_typed("001F")? {
                 Some(bytes) => decode_utf16(&bytes),
-                None => decode_labeled(&read_typed("001E")?.unwrap_or_default(), charset)?,
+                None => match read_typed("001E")? {
+                    Some(bytes) => self.decode_ansi_string(&bytes)?,
+                    None => continue,
+                },
             };
             let text = text.trim_end_matches('\0');
             if !text.is_empty() {
@@ -211,4 +238,26 @@ impl Item<'_, '_> {
         }
         Ok(String::new())
     }
+}
+
+fn get_charset(code_page: u16) -> Option<&'static str> {
+    codepage::to_encoding(code_page).map(Encoding::name)
+}
+
+/// Returns the Windows code page of the script of `internet_code_page`, unless any system uses that.
+fn get_windows_code_page(internet_code_page: u16) -> Option<u16> {
+    Some(match internet_code_page {
+        874 | 932 | 936 | 949 | 950 | 1250 | 1251 | 1253..=1258 => internet_code_page,
+        20932 | 50220..=50222 | 51932 => 932,
+        20936 | 50227 | 51936 | 52936 | 54936 => 936,
+        50225 | 51949 => 949,
+        852 | 28592 => 1250,
+        866 | 20866 | 21866 | 28595 => 1251,
+        28597 => 1253,
+        28599 => 1254,
+        28598 | 38598 => 1255,
+        708 | 28596 => 1256,
+        28594 | 28603 => 1257,
+        _ => return None,
+    })
 }

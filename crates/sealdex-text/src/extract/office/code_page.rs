@@ -1,7 +1,7 @@
 //! The Windows, DOS and Macintosh code pages that RTF and Word 95 files name.
 
 /// Returns `None` if `code_page` is unknown.
-pub(super) fn decode_code_page(bytes: &[u8], code_page: u16) -> Option<String> {
+pub(in crate::extract) fn decode_code_page(bytes: &[u8], code_page: u16) -> Option<String> {
     match codepage::to_encoding(code_page) {
         Some(encoding) => Some(encoding.decode_without_bom_handling(bytes).0.into_owned()),
         None => {

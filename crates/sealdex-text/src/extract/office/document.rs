@@ -4,15 +4,21 @@ use std::io::Cursor;
 use std::mem;
 
 use indexmap::IndexSet;
+use office_oxide::cfb::CfbReader;
 use office_oxide::ir::{DocumentIR, Element, InlineContent, List, Section, VerticalAlign};
 use office_oxide::options::ParseOptions;
 use office_oxide::{Document, DocumentFormat};
 
+use super::pictures::find_pictures;
+use super::revisions::{self, Revisions};
 use super::spreadsheet;
 use crate::PART_SEPARATOR;
 use crate::extract::error::{ExtractError, Result};
 use crate::extract::format::OfficeFormat;
 use crate::extract::output::Output;
+
+/// Part of the library's notice that its table model of a sheet is truncated. That model is not used.
+const PADDING_NOTICE: &str = "rows are padded to the sheet's width";
 
 pub(in crate::extract) fn extract_early_excel(bytes: &[u8], output: &mut Output) -> Result {
     output.add_warning(
@@ -30,7 +36,8 @@ pub(in crate::extract) fn extract_text(
     output: &mut Output,
 ) -> Result {
     let document = open_document(bytes, format, false)?;
-    for damage in document.damage().into_iter().filter(|damage| damage.is_loss()) {
+    let losses = document.damage().into_iter().filter(|damage| damage.is_loss());
+    for damage in losses.filter(|damage| !damage.to_string().contains(PADDING_NOTICE)) {
         output.add_warning(ExtractError::damaged(format.get_name(), damage));
     }
     if matches!(document.format(), DocumentFormat::Xls | DocumentFormat::Xlsx) {
@@ -40,26 +47,55 @@ pub(in crate::extract) fn extract_text(
     let model = document.to_ir();
     output.add_written_date(model.metadata.created.as_deref().unwrap_or_default());
     let joined_text = join_drop_caps(&Parts::render_document(model.clone(), false).text);
-    let parts = Parts::render_document(model, true);
+    let mut parts = Parts::render_document(model, true);
     if format == OfficeFormat::Doc
         && parts.numbered_item_count * 100 > parts.text.split_whitespace().count()
     {
         output.add_warning("the automatic numbers of list items in a DOC are not indexed");
     }
 
-    let with_deletions = match format {
-        OfficeFormat::Doc => {
-            Parts::render_document(open_document(bytes, format, true)?.to_ir(), true).text
-        }
+    let earlier_versions = match format {
+        OfficeFormat::Doc => render_earlier_versions(bytes).unwrap_or_else(|error| {
+            output.add_warning(format!("tracked deletions are not indexed: {error}"));
+            String::new()
+        }),
         _ => String::new(),
     };
-    let alternatives = [other_readings, &[&joined_text, &with_deletions]].concat();
+    let alternatives = [other_readings, &[&joined_text, &earlier_versions]].concat();
     output.add_text_with_alternatives(&parts.text, &alternatives);
+    if format == OfficeFormat::Doc {
+        parts.pictures.extend(find_stored_pictures(bytes));
+    }
     // The pictures of a ZIP package are read as its members.
     if matches!(format, OfficeFormat::Doc | OfficeFormat::Ppt) {
         parts.pictures.iter().for_each(|picture| output.add_picture(picture));
     }
     Ok(())
+}
+
+/// Returns the text of a DOC before its tracked changes.
+fn render_earlier_versions(bytes: &[u8]) -> Result<String> {
+    let render_text = |bytes: &[u8], include_deletions| -> Result<String> {
+        let model = open_document(bytes, OfficeFormat::Doc, include_deletions)?.to_ir();
+        Ok(Parts::render_document(model.clone(), true).text
+            + Parts::render_document(model, false).text.as_str())
+    };
+    match revisions::reject_changes(bytes) {
+        Revisions::Absent => Ok(String::new()),
+        Revisions::Rejected(copy) => render_text(&copy, false),
+        Revisions::Unknown(None) => render_text(bytes, true),
+        Revisions::Unknown(Some(copy)) => {
+            Ok(render_text(bytes, true)? + render_text(&copy, false)?.as_str())
+        }
+    }
+}
+
+/// The library returns only inline pictures. Those of floating shapes are outside the `Data` stream.
+fn find_stored_pictures(bytes: &[u8]) -> Vec<Vec<u8>> {
+    let Ok(mut file) = CfbReader::new(Cursor::new(bytes)) else { return Vec::new() };
+    let names = ["WordDocument", "0Table", "1Table", "Data"];
+    let streams = names.into_iter().filter_map(|name| file.open_stream(name).ok());
+    streams.flat_map(|stream| find_pictures(&stream)).collect()
 }
 
 /// Word stores a drop cap as a paragraph of one letter.

@@ -6,9 +6,10 @@ use zip::ZipArchive;
 use zip::result::ZipError;
 
 use super::xml::{Dialect, XmlText};
-use super::{document, object};
+use super::{cells, document, object};
 use crate::extract::error::{ExtractError, Result};
-use crate::extract::format::OfficeFormat;
+use crate::extract::format::{Format, OfficeFormat};
+use crate::extract::limits::MAX_WORKBOOK_BYTES;
 use crate::extract::output::{Output, format_label};
 
 pub(in crate::extract) type Archive<'a> = ZipArchive<Cursor<&'a [u8]>>;
@@ -44,6 +45,30 @@ const IGNORED_PATHS: [&str; 26] = [
     ".wdp",
 ];
 
+/// The first components of the paths that an Office program writes.
+const OOXML_ROOTS: [&str; 16] = [
+    "",
+    "[content_types].xml",
+    "[trash]",
+    "_rels",
+    "_xmlsignatures",
+    "customui",
+    "customxml",
+    "docmetadata",
+    "docprops",
+    "drs",
+    "media",
+    "package",
+    "ppt",
+    "usercustomization",
+    "word",
+    "xl",
+];
+
+const SHARED_STRINGS_PATH: &str = "xl/sharedstrings.xml";
+/// A shared string can be in every cell, so the text of a sheet can be far larger than its XML.
+const CELL_BATCH_BYTES: usize = 1 << 20;
+
 /// In the order of reading.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum MemberKind {
@@ -75,30 +100,46 @@ pub(in crate::extract) fn detect_format(
     archive: &mut Archive,
     names: &[String],
 ) -> Option<OfficeFormat> {
-    let has_prefix =
-        |prefix| names.iter().any(|name| name.to_ascii_lowercase().starts_with(prefix));
-    if has_prefix("word/document") {
-        return Some(OfficeFormat::Docx);
-    }
-    if has_prefix("[content_types].xml") {
+    let has_name = |expected| names.iter().any(|name| name.eq_ignore_ascii_case(expected));
+    // A DOCX that lacks its content types is still read, if it holds nothing else.
+    let is_bare_docx = names.iter().any(|name| name == "word/document.xml")
+        && names.iter().all(|name| is_ooxml_part(name));
+    if has_name("[content_types].xml") || is_bare_docx {
+        let has_part = |directory| {
+            let mut paths = names.iter().map(|name| name.to_ascii_lowercase());
+            paths.any(|path| {
+                path.starts_with(directory) && (path.ends_with(".xml") || path.ends_with(".bin"))
+            })
+        };
         let directories = [
             ("word/", OfficeFormat::Docx),
             ("xl/", OfficeFormat::Xlsx),
             ("ppt/", OfficeFormat::Pptx),
         ];
-        return directories.into_iter().find(|(prefix, _)| has_prefix(prefix)).map(|entry| entry.1);
+        return directories.into_iter().find(|(prefix, _)| has_part(*prefix)).map(|entry| entry.1);
     }
-    let mut media_type = String::new();
-    if let Ok(member) = archive.by_name("mimetype") {
-        member.take(100).read_to_string(&mut media_type).ok()?;
-    }
-    let is_open_document = has_prefix("content.xml")
-        && (has_prefix("mimetype") || has_prefix("meta-inf/manifest.xml"));
+    let mut read_head = |name| {
+        let mut head = Vec::new();
+        // The bytes before an error decide.
+        let _ = archive.by_name(name).map(|member| member.take(1000).read_to_end(&mut head));
+        String::from_utf8_lossy(&head).into_owned()
+    };
+    let media_type = read_head("mimetype");
+    let declarations = read_head("META-INF/manifest.xml") + media_type.as_str();
+    let is_declared =
+        ["opendocument", "vnd.sun.xml"].iter().any(|family| declarations.contains(family))
+            || declarations.is_empty() && has_name("mimetype");
+    let is_open_document = is_declared && has_name("content.xml");
     is_open_document.then_some(match media_type {
         _ if media_type.contains("spreadsheet") => OfficeFormat::Ods,
         _ if media_type.contains("presentation") => OfficeFormat::Odp,
         _ => OfficeFormat::Odt,
     })
+}
+
+fn is_ooxml_part(name: &str) -> bool {
+    let root = name.split('/').next().unwrap_or_default();
+    OOXML_ROOTS.iter().any(|expected| root.eq_ignore_ascii_case(expected))
 }
 
 pub(in crate::extract) fn extract_text(
@@ -117,7 +158,8 @@ pub(in crate::extract) fn extract_text(
     {
         return Err(ExtractError::Encrypted { format: format.get_name() });
     }
-    let mut members: Vec<_> = names.iter().enumerate().collect();
+    let (mut members, added_files): (Vec<_>, Vec<_>) =
+        names.iter().enumerate().partition(|(_, name)| is_open_document || is_ooxml_part(name));
     members.sort_by_cached_key(|(_, name)| classify_member(name));
 
     let mut xml_text =
@@ -152,17 +194,36 @@ pub(in crate::extract) fn extract_text(
     let readings = xml_text.into_readings();
     if is_open_document || format == OfficeFormat::Docx {
         output.add_readings(&readings);
-    } else if let Err(error) =
-        document::extract_text(bytes, format, &[&readings.primary, &readings.alternative], output)
-    {
-        output.add_readings(&readings);
-        output.add_warning(error);
+    } else {
+        let sheet_indexes = list_sheets(names);
+        let sizes = sheet_indexes
+            .iter()
+            .filter_map(|&index| Some(archive.by_index_data(index).ok()?.size()));
+        let result = match sizes.fold(0, u64::saturating_add) > MAX_WORKBOOK_BYTES {
+            true => Err(ExtractError::TooLarge { limit_bytes: MAX_WORKBOOK_BYTES }),
+            false => {
+                let other_readings = [readings.primary.as_str(), &readings.alternative];
+                document::extract_text(bytes, format, &other_readings, output)
+            }
+        };
+        if let Err(error) = result {
+            output.add_warning(error);
+            output.add_readings(&readings);
+            extract_cell_values(&mut archive, names, &sheet_indexes, output);
+        }
     }
 
     for (index, name) in members {
         match classify_member(name) {
             MemberKind::Picture => output.read_nested("", |output| {
-                read_member(&mut archive, index, output).map(|content| output.add_picture(&content))
+                let content = read_member(&mut archive, index, output)?;
+                match Format::detect(&content, name) {
+                    format @ (Format::Text | Format::Xml | Format::Json) => {
+                        output.parse_bytes(&content, format)?
+                    }
+                    _ => output.add_picture(&content),
+                }
+                Ok(())
             }),
             MemberKind::File => output.read_nested(&format_label(object::LABEL, name), |output| {
                 read_member(&mut archive, index, output)
@@ -171,7 +232,57 @@ pub(in crate::extract) fn extract_text(
             _ => {}
         }
     }
+    for (index, name) in added_files.into_iter().filter(|(_, name)| !name.ends_with('/')) {
+        output.add_part(name);
+        output.read_nested(&format_label("member", name), |output| {
+            let content = read_member(&mut archive, index, output)?;
+            output.parse_file(name, &content)
+        });
+    }
     Ok(())
+}
+
+fn list_sheets(names: &[String]) -> Vec<usize> {
+    let is_sheet = |path: String| {
+        path.ends_with(".xml")
+            && (path.starts_with("xl/worksheets/") || path == SHARED_STRINGS_PATH)
+    };
+    (0..names.len()).filter(|&index| is_sheet(names[index].to_ascii_lowercase())).collect()
+}
+
+/// Adds the unformatted values in the readable prefix of each sheet, the smallest sheet first.
+fn extract_cell_values(
+    archive: &mut Archive,
+    names: &[String],
+    sheet_indexes: &[usize],
+    output: &mut Output,
+) {
+    let has_strings = |index: usize| names[index].eq_ignore_ascii_case(SHARED_STRINGS_PATH);
+    let mut indexes = sheet_indexes.to_vec();
+    indexes.sort_by_cached_key(|&index| {
+        (!has_strings(index), archive.by_index_data(index).map_or(0, |member| member.size()))
+    });
+    let mut shared_strings = Vec::new();
+    for index in indexes {
+        output.read_nested(&format_label("part", &names[index]), |output| {
+            let mut xml = Vec::new();
+            let result = output.decompress_member(open_member(archive, index)?, &mut xml);
+            if has_strings(index) {
+                shared_strings = cells::read_values(&xml, &[]).collect();
+                return result;
+            }
+            let mut text = String::new();
+            for value in cells::read_values(&xml, &shared_strings).filter(|value| !value.is_empty())
+            {
+                text.extend([&value, "\t"]);
+                if text.len() > CELL_BATCH_BYTES {
+                    output.add_text(&std::mem::take(&mut text));
+                }
+            }
+            output.add_text(&text);
+            result
+        });
+    }
 }
 
 fn read_member(archive: &mut Archive, index: usize, output: &mut Output) -> Result<Vec<u8>> {

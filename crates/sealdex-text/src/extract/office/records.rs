@@ -140,6 +140,18 @@ pub(in crate::extract) fn find_slide_text(stream: &[u8], output: &mut Output) ->
         .collect()
 }
 
+/// Returns the author and the text of each `Comment10Container`, which is in a slide's tags.
+pub(in crate::extract) fn find_slide_comments(stream: &[u8]) -> impl Iterator<Item = String> {
+    const COMMENT_HEADER: &[u8] = b"\x0f\0\xe0\x2e";
+    const STRING: usize = 4026;
+    const INITIALS_INSTANCE: usize = 2;
+    memmem::find_iter(stream, COMMENT_HEADER)
+        .filter_map(|start| read_counted(stream, start + 4))
+        .flat_map(read_records)
+        .filter(|record| record.kind == STRING && record.instance != INITIALS_INSTANCE)
+        .map(|record| decode_utf16(record.content).replace(['\r', '\n', '\x0b'], " "))
+}
+
 /// Reads the entries of a `StyleTextProp9Atom`, in which a mask selects the optional fields.
 fn has_automatic_numbers(entries: &[u8]) -> bool {
     let mut offset = 0;

@@ -62,6 +62,9 @@ struct Parser {
     default_font: i32,
     font_code_pages: HashMap<i32, u16>,
     unknown_code_page: Option<u16>,
+    /// Programs disagree on whether `\fcharset0` is Windows-1252 or the document's code page.
+    overrides_ansi_fonts: bool,
+    has_ambiguous_text: bool,
     is_drop_cap: bool,
     drop_down: DropDown,
     property_name: Vec<u8>,
@@ -71,13 +74,14 @@ struct Parser {
 }
 
 pub(in crate::extract) fn extract_text(bytes: &[u8], output: &mut Output) -> Result {
-    let mut parser = Parser::default();
-    parser.group.fallback_length = 1;
-    let start = memchr::memchr(b'{', bytes).unwrap_or_default();
-    Lexer(&bytes[start..]).for_each(|token| parser.read_token(token));
-    parser.flush_text();
+    let parser = parse_document(bytes, false);
     output.add_date(parser.creation_time);
-    output.add_readings(&parser.text.into_readings());
+    let readings = parser.text.into_readings();
+    output.add_readings(&readings);
+    if parser.has_ambiguous_text {
+        let other = parse_document(bytes, true).text.into_readings();
+        output.add_new_passages(&readings.primary, &[&other.primary, &other.alternative]);
+    }
     for (destination, content) in parser.files {
         match destination {
             Destination::Picture => output.add_picture(&content),
@@ -91,6 +95,15 @@ pub(in crate::extract) fn extract_text(bytes: &[u8], output: &mut Output) -> Res
         return Err(ExtractError::damaged("RTF", "the file is truncated"));
     }
     Ok(())
+}
+
+fn parse_document(bytes: &[u8], overrides_ansi_fonts: bool) -> Parser {
+    let mut parser = Parser { overrides_ansi_fonts, ..Parser::default() };
+    parser.group.fallback_length = 1;
+    let start = memchr::memchr(b'{', bytes).unwrap_or_default();
+    Lexer(&bytes[start..]).for_each(|token| parser.read_token(token));
+    parser.flush_text();
+    parser
 }
 
 impl Parser {
@@ -214,7 +227,11 @@ impl Parser {
                 self.property_name.clear();
                 Destination::PropertyName
             }
-            // Of a shape's properties, only the text of WordArt and watermarks is visible.
+            // The picture of a shape, or of its fill.
+            "sv" if matches!(self.property_name.trim_ascii(), b"pib" | b"fillBlip") => {
+                Destination::Container
+            }
+            // Of a shape's other properties, only the text of WordArt and watermarks is visible.
             "sv" if self.property_name != b"gtextUNICODE" => Destination::Skipped,
             "header" | "headerl" | "headerr" | "headerf" | "footer" | "footerl" | "footerr"
             | "footerf" | "footnote" | "annotation" | "shptxt" | "dptxbxtext" | "sv" => {
@@ -255,7 +272,12 @@ impl Parser {
         }
         let font_code_page =
             self.font_code_pages.get(&self.group.font.unwrap_or(self.default_font));
-        let code_page = font_code_page.copied().or(self.default_code_page).unwrap_or(1252);
+        let default_code_page = self.default_code_page.unwrap_or(1252);
+        let mut code_page = font_code_page.copied().unwrap_or(default_code_page);
+        if code_page == 1252 && code_page != default_code_page && !self.pending_bytes.is_ascii() {
+            self.has_ambiguous_text = true;
+            code_page = if self.overrides_ansi_fonts { default_code_page } else { code_page };
+        }
         let decoded = decode_code_page(&self.pending_bytes, code_page).unwrap_or_else(|| {
             if !self.pending_bytes.is_ascii() {
                 self.unknown_code_page = Some(code_page);

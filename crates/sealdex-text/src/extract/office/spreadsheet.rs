@@ -22,6 +22,10 @@ const DATE_SYSTEM_RECORD: usize = 0x22;
 const STYLE_RECORD: usize = 0xe0;
 const FORMAT_RECORD: usize = 0x41e;
 const END_RECORD: usize = 0x0a;
+/// The library writes a tab for each empty cell, which counts against the limits on text.
+const MAX_EMPTY_CELLS: usize = 1 << 20;
+/// Part of what the library appends to text that it has truncated.
+const TRUNCATION_NOTICE: &str = "limits::set_max_text_chars";
 
 pub(super) fn extract_workbook(
     bytes: &[u8],
@@ -42,7 +46,12 @@ pub(super) fn extract_workbook(
     }
     output.add_written_date(creation_date.unwrap_or_default());
     // An empty line follows each sheet.
-    let text = document.plain_text().replace("\n\n", &format!("\n{PART_SEPARATOR}"));
+    let compacted = document.as_xlsx().and_then(remove_empty_cells);
+    let text = compacted.map_or_else(|| document.plain_text(), |workbook| workbook.plain_text());
+    let text = text.replace("\n\n", &format!("\n{PART_SEPARATOR}"));
+    if text.contains(TRUNCATION_NOTICE) {
+        output.add_warning("the end of the workbook exceeds the limit on text and is not indexed");
+    }
     let other_text = other_readings.join(&PART_SEPARATOR.to_string());
     output.add_text_with_alternatives(
         &decode_cell_escapes(&text),
@@ -51,6 +60,26 @@ pub(super) fn extract_workbook(
     for image in document.as_xls().into_iter().flat_map(|workbook| workbook.images()) {
         output.add_picture(&image.data);
     }
+}
+
+/// Returns a copy with the cells of each row adjacent, if `workbook` has too many empty cells.
+fn remove_empty_cells(workbook: &xlsx::XlsxDocument) -> Option<xlsx::XlsxDocument> {
+    let is_empty = |cell: &xlsx::Cell| {
+        matches!(cell.value, xlsx::CellValue::Empty) && cell.formula().is_none()
+    };
+    let empty_counts = workbook.worksheets.iter().flat_map(|sheet| &sheet.rows).map(|row| {
+        let width = row.cells.iter().map(|cell| cell.reference.col as usize + 1).max().unwrap_or(0);
+        width.saturating_sub(row.cells.iter().filter(|cell| !is_empty(cell)).count())
+    });
+    let mut copy = (empty_counts.sum::<usize>() > MAX_EMPTY_CELLS).then(|| workbook.clone())?;
+    for row in copy.worksheets.iter_mut().flat_map(|sheet| &mut sheet.rows) {
+        // A row without cells would be an empty line, which ends a sheet.
+        let mut is_first = true;
+        row.cells.retain(|cell| std::mem::take(&mut is_first) || !is_empty(cell));
+        // The offset keeps a tab in every row.
+        row.cells.iter_mut().zip(1..).for_each(|(cell, column)| cell.reference.col = column);
+    }
+    Some(copy)
 }
 
 fn format_xlsx_numbers(workbook: &xlsx::XlsxDocument) -> String {

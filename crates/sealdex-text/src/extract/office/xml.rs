@@ -4,6 +4,7 @@ use mail_parser::decoders::base64::base64_decode;
 use quick_xml::escape::resolve_predefined_entity;
 use quick_xml::events::{BytesStart, Event};
 
+use super::changes::TrackedChanges;
 use super::element::{get_attribute, get_number};
 use super::lists::{OpenDocumentLists, SlideList};
 use super::numbering::{ListReference, Numbering};
@@ -41,6 +42,8 @@ struct Scope {
     is_in_master_page: bool,
     is_in_spreadsheet: bool,
     is_aside: bool,
+    /// Whether the aside is the text of a tracked deletion in OpenDocument.
+    is_deletion: bool,
     list_depth: usize,
     /// What the end tag adds to the primary and the alternative reading.
     suffix: (&'static str, &'static str),
@@ -55,6 +58,7 @@ pub(in crate::extract) struct XmlText {
     numbering: Numbering,
     open_document_lists: OpenDocumentLists,
     slide_list: SlideList,
+    changes: TrackedChanges,
     /// The properties of the current paragraph, run and drop-down field of a DOCX.
     list_reference: ListReference,
     is_script: bool,
@@ -84,6 +88,7 @@ impl XmlText {
     /// Appends the text of `xml` as a part. The text that precedes an error is kept.
     pub(in crate::extract) fn read_part(&mut self, xml: &[u8]) -> Result {
         let result = self.read_events(&decode_file(xml)?);
+        std::mem::take(&mut self.changes).flush_deletions(&mut self.text);
         self.text.current.push_text(&crate::PART_SEPARATOR.to_string());
         match result {
             Ok(0) => Ok(()),
@@ -131,7 +136,9 @@ impl XmlText {
                         self.push_label(label);
                     }
                     self.text.current.push_choice(scope.suffix.0, scope.suffix.1);
-                    if scope.is_aside {
+                    if scope.is_deletion {
+                        self.changes.store_deletion(&self.text.take_aside().unwrap_or_default());
+                    } else if scope.is_aside {
                         self.text.end_aside();
                     }
                     scopes.pop();
@@ -152,7 +159,8 @@ impl XmlText {
     fn push_content(&mut self, content: &str, scope: Scope) {
         match (scope.content, self.encoded_files.last_mut()) {
             (Content::Text, _) => {
-                self.text.push_run(content, RunStyle { is_script: self.is_script, ..scope.style })
+                let style = RunStyle { is_script: self.is_script, ..scope.style };
+                self.text.push_run(content, self.changes.apply_style(style))
             }
             (Content::CreationDate, _) => self.creation_date.push_str(content),
             (Content::Base64, Some(encoded)) => encoded.push_str(content),
@@ -161,7 +169,7 @@ impl XmlText {
     }
 
     fn open_element(&mut self, element: &BytesStart, parent: Scope) -> Scope {
-        let mut scope = Scope { is_aside: false, suffix: ("", ""), ..parent };
+        let mut scope = Scope { is_aside: false, is_deletion: false, suffix: ("", ""), ..parent };
         match self.dialect {
             _ if parent.content == Content::Skipped => {}
             Dialect::Ooxml => self.open_ooxml_element(element, &mut scope),
@@ -235,6 +243,7 @@ impl XmlText {
     fn open_odf_element(&mut self, element: &BytesStart, scope: &mut Scope) {
         let label = self.open_document_lists.read_element(element, scope.list_depth);
         self.push_label(label);
+        self.changes.read_element(element, &mut self.text);
         match element.local_name().into_inner() {
             "p" | "h" => (scope.content, scope.suffix) = (Content::Text, ("\n", "\n")),
             // Only its style says whether a span is a superscript or continues the word.
@@ -247,7 +256,7 @@ impl XmlText {
             "number" if element.name().into_inner() == "text:number" => {
                 scope.content = Content::Skipped
             }
-            "s" | "tab" => self.text.current.push_text(" "),
+            "s" | "tab" => self.text.push_run(" ", self.changes.apply_style(scope.style)),
             "line-break" => self.text.current.push_text("\n"),
             "master-page" => scope.is_in_master_page = true,
             "frame" if scope.is_in_master_page && is_placeholder(element) => {
@@ -260,6 +269,9 @@ impl XmlText {
             "mi" | "mn" | "mtext" => (scope.content, scope.suffix) = (Content::Text, (" ", " ")),
             "note-citation" | "change-info" | "sheet-name" => scope.content = Content::Skipped,
             "ruby-text" => scope.is_aside = true,
+            "deletion" if element.name().into_inner() == "text:deletion" => {
+                (scope.content, scope.is_aside, scope.is_deletion) = (Content::Markup, true, true);
+            }
             "note" | "annotation" | "frame" | "custom-shape" | "deletion" | "page" | "header"
             | "footer" => {
                 (scope.content, scope.is_aside) = (Content::Markup, true);

@@ -6,13 +6,12 @@
 use foldhash::HashSet;
 
 use super::lines::{Line, is_unspaced};
+use super::margins::remove_margin_lines;
 use crate::PART_SEPARATOR;
 use crate::extract::output::Output;
 use crate::extract::readings::Readings;
 
 const HYPHENS: [char; 4] = ['-', '‐', '‑', '\u{ad}'];
-/// The fraction of the page height, at the top and at the bottom, that holds headers and footers.
-const MARGIN_FRACTION: f64 = 0.085;
 /// Text that is smaller than this fraction of the usual size is a footnote.
 const MIN_BODY_SIZE_FRACTION: f64 = 0.93;
 /// Lines of one page that are repeated before the next, for phrases that span both.
@@ -29,7 +28,8 @@ pub(super) struct TextFlow {
     carried_lines: Vec<Line>,
     /// The signatures of the previous page's lines.
     previous_signatures: HashSet<(String, i64)>,
-    previous_body: Vec<Line>,
+    /// The previous page's body, without and with the lines that may be headers or footers.
+    previous_bodies: [Vec<Line>; 2],
 }
 
 impl TextFlow {
@@ -37,20 +37,30 @@ impl TextFlow {
         attach_drop_capitals(&mut lines);
         self.extend_vocabulary(&lines);
         let signatures: HashSet<_> = lines.iter().map(get_signature).collect();
-        let body = order_by_column(select_body(&lines, page_height));
+        let candidates = select_body(&lines);
+        let bodies =
+            [remove_margin_lines(&candidates, page_height), candidates].map(order_by_column);
         // A line that recurs at the same height on the adjacent page is a running header or footer.
-        let previous = self
-            .previous_body
-            .iter()
-            .rev()
-            .skip_while(|line| signatures.contains(&get_signature(line)));
-        let mut continued: Vec<Line> = previous.take(CARRIED_LINES).cloned().collect();
-        continued.reverse();
-        continued.extend(
-            body.iter()
-                .skip_while(|line| self.previous_signatures.contains(&get_signature(line)))
-                .cloned(),
-        );
+        let tails = self.previous_bodies.each_ref().map(|body| {
+            let lines =
+                body.iter().rev().skip_while(|line| signatures.contains(&get_signature(line)));
+            let mut tail: Vec<Line> = lines.take(CARRIED_LINES).cloned().collect();
+            tail.reverse();
+            tail
+        });
+        let heads = bodies.each_ref().map(|body| {
+            let is_header = |line: &&Line| self.previous_signatures.contains(&get_signature(line));
+            &body[body.iter().take_while(is_header).count()..]
+        });
+        let continued = [&tails[0], heads[0]].concat();
+        let mut other_joins = String::new();
+        for (tail, head) in [(0, 1), (1, 0), (1, 1)].map(|(tail, head)| (&tails[tail], heads[head]))
+        {
+            let join = self.join_lines(&[tail, &head[..head.len().min(CARRIED_LINES)]].concat());
+            for reading in [join.primary.replace('\n', " "), join.alternative] {
+                other_joins += &format!("{reading}{PART_SEPARATOR}");
+            }
+        }
 
         let drawn = self.join_lines(&lines);
         let reordered = self.join_lines(&continued);
@@ -61,6 +71,7 @@ impl TextFlow {
             &reordered.primary.replace('\n', " "),
             &reordered.alternative,
             &distant,
+            &other_joins,
         ];
         output.add_text_with_alternatives(
             &(drawn.primary + "\n\n"),
@@ -68,7 +79,7 @@ impl TextFlow {
         );
         self.carried_lines.drain(..self.carried_lines.len().saturating_sub(MAX_INTERVENING_LINES));
         self.previous_signatures = signatures;
-        self.previous_body = body;
+        self.previous_bodies = bodies;
     }
 
     fn extend_vocabulary(&mut self, lines: &[Line]) {
@@ -186,8 +197,8 @@ fn join_distant_halves(lines: &[Line]) -> String {
     lines.iter().enumerate().filter_map(join_word).collect()
 }
 
-/// Leaves out margins, footnotes, page numbers and the line numbers of pleadings and transcripts.
-fn select_body(lines: &[Line], page_height: f64) -> Vec<Line> {
+/// Leaves out footnotes, page numbers and the line numbers of pleadings and transcripts.
+fn select_body(lines: &[Line]) -> Vec<Line> {
     let mut sizes: Vec<f64> = lines
         .iter()
         .filter(|line| line.text.primary.len() > 20)
@@ -195,7 +206,6 @@ fn select_body(lines: &[Line], page_height: f64) -> Vec<Line> {
         .collect();
     sizes.sort_by(f64::total_cmp);
     let min_size = sizes.get(sizes.len() / 2).map_or(0.0, |size| size * MIN_BODY_SIZE_FRACTION);
-    let heights = MARGIN_FRACTION * page_height..(1.0 - MARGIN_FRACTION) * page_height;
     let parse_number =
         |line: &Line| get_first_word(&line.text.primary).parse::<u16>().ok().map(u32::from);
     let numbers: Vec<u32> = lines.iter().filter_map(parse_number).collect();
@@ -208,14 +218,13 @@ fn select_body(lines: &[Line], page_height: f64) -> Vec<Line> {
                 *reading = reading.trim_start_matches(char::is_numeric).trim_start().to_owned();
             }
         }
-        let is_in_margin = line.bounds.direction == 0 && !heights.contains(&line.bounds.baseline);
         let is_number = line
             .text
             .primary
             .trim_matches(['-', '–', ' '])
             .bytes()
             .all(|byte| byte.is_ascii_digit());
-        !is_in_margin && !is_number && line.bounds.size >= min_size
+        !is_number && line.bounds.size >= min_size
     });
     body
 }

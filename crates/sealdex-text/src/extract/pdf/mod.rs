@@ -6,10 +6,13 @@
 
 mod flow;
 mod lines;
+mod margins;
 mod objects;
+mod ocr_layer;
 mod page;
 mod words;
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -69,13 +72,18 @@ fn extract_pages(pdf: &Pdf, output: &mut Output) {
     for (index, page) in pdf.pages().iter().enumerate() {
         output.read_section(&format!("page {}", index + 1), |output| {
             let content = PageContent::interpret(page, &cache, &settings);
+            let rendering = LazyCell::new(|| render_page(page));
+            let has_ocr_layer = content.layer.covers_graphics(|| &*rendering);
             let is_unreadable =
                 has_unsupported_font.swap(false, Relaxed) || content.has_unmapped_words();
-            let needs_ocr = is_unreadable || content.has_unread_graphics();
+            let needs_ocr = is_unreadable || !has_ocr_layer && content.has_unread_graphics();
             let is_scan = is_unreadable
                 || content.is_mostly_image() && content.glyphs.len() < MIN_BODY_GLYPHS
                 || content.glyphs.is_empty();
-            let pictures = content.find_new_pictures(&mut seen_pictures);
+            let pictures = match has_ocr_layer {
+                true => Vec::new(),
+                false => content.find_new_pictures(&mut seen_pictures),
+            };
             unreadable_count += usize::from(is_unreadable);
             textless_count += usize::from(content.glyphs.is_empty() && !needs_ocr);
             flow.add_page(
@@ -90,13 +98,16 @@ fn extract_pages(pdf: &Pdf, output: &mut Output) {
                 unrecognized_count += 1;
                 return Ok(());
             }
-            let (image, scale) = render_page(page);
-            let (image, role) = match (needs_ocr, is_scan) {
-                (false, _) => (crop_pictures(&image, scale, &pictures), ImageRole::SmallPicture),
-                (true, false) => (image, ImageRole::PageWithText),
-                (true, true) => (image, ImageRole::Scan),
+            let (image, scale) = &*rendering;
+            let (file, role) = match (needs_ocr, is_scan) {
+                (false, _) => (
+                    encode_page(&crop_pictures(image, *scale, &pictures), true),
+                    ImageRole::SmallPicture,
+                ),
+                (true, false) => (encode_page(image, true), ImageRole::PageWithText),
+                (true, true) => (encode_page(image, true), ImageRole::Scan),
             };
-            output.request_ocr(encode_page(&image), role)
+            output.request_ocr(file, role)
         });
     }
     for (count, problem) in [

@@ -15,6 +15,7 @@ use hayro_interpret::{
 };
 
 use super::objects::decode_string;
+use super::ocr_layer::OcrLayer;
 use super::words::Glyph;
 use crate::extract::limits::MIN_PICTURE_PIXELS;
 use crate::extract::scan::is_legible;
@@ -22,8 +23,6 @@ use crate::extract::scan::is_legible;
 const GLYPH_UNITS_PER_EM: f64 = 1000.0;
 /// Images that cover a smaller fraction of a page with text are recognized without the page.
 const MIN_IMAGE_COVERAGE: f64 = 0.03;
-/// This many invisible glyphs are the text layer of an earlier OCR.
-const MIN_OCR_LAYER_GLYPHS: usize = 100;
 /// Filled curve segments in about 30 letters that were converted to outlines.
 const MIN_OUTLINE_CURVES: usize = 300;
 /// Side of a cell, in points, of the grid in which overprinted glyphs are found.
@@ -41,7 +40,7 @@ pub(super) struct PageContent {
     /// For each open marked-content sequence, its first glyph and its `ActualText`.
     marked_content: Vec<(usize, Option<String>)>,
     previous_aspect_ratio: f64,
-    invisible_count: usize,
+    pub layer: OcrLayer,
     curve_count: usize,
     image_pixels: u64,
     image_area: f64,
@@ -60,6 +59,9 @@ impl PageContent {
         let mut context = Context::new(transform, bounds, cache, page.xref(), settings.clone());
         let mut content = Self { page_area: bounds.area(), ..Self::default() };
         interpret_page(page, &mut context, &mut content);
+        if content.curve_count >= MIN_OUTLINE_CURVES {
+            content.layer.add_graphic(bounds);
+        }
         content
     }
 
@@ -85,13 +87,12 @@ impl PageContent {
         }
         let has_picture = self.image_pixels >= MIN_PICTURE_PIXELS
             && self.image_area >= MIN_IMAGE_COVERAGE * self.page_area;
-        (has_picture || self.is_mostly_image() || self.curve_count >= MIN_OUTLINE_CURVES)
-            && self.invisible_count < MIN_OCR_LAYER_GLYPHS
+        has_picture || self.is_mostly_image() || self.curve_count >= MIN_OUTLINE_CURVES
     }
 
-    /// Returns the bounds of the pictures that are not in `seen`, unless OCR has read the page.
+    /// Returns the bounds of the pictures that are not in `seen`.
     pub(super) fn find_new_pictures(&self, seen: &mut HashSet<u128>) -> Vec<Rect> {
-        let pictures = self.pictures.iter().filter(|_| self.invisible_count < MIN_OCR_LAYER_GLYPHS);
+        let pictures = self.pictures.iter();
         pictures.filter(|(key, _)| seen.insert(*key)).map(|picture| picture.1).collect()
     }
 
@@ -153,7 +154,6 @@ fn get_text(glyph: &PositionedGlyph) -> String {
 impl Device<'_> for PageContent {
     fn draw_glyph_run(&mut self, run: &GlyphRun, properties: DrawProps, mode: &DrawMode) {
         let is_invisible = matches!(mode, DrawMode::Invisible);
-        self.invisible_count += if is_invisible { run.glyphs().len() } else { 0 };
         // hayro stretches each glyph of a substitute font to the declared width. That factor is in
         // the transform, but does not apply to the advance.
         let mut is_stretched = false;
@@ -180,6 +180,10 @@ impl Device<'_> for PageContent {
             if !axis.is_finite() || !origin.is_finite() {
                 continue;
             }
+            let em_square = Rect::new(0.0, -0.25, width / horizontal / GLYPH_UNITS_PER_EM, 0.85);
+            let bounds =
+                transform.transform_rect_bbox(em_square.scale_from_origin(GLYPH_UNITS_PER_EM));
+            self.layer.add_glyph(bounds, is_invisible);
             self.push_glyph(Glyph {
                 text: get_text(glyph),
                 direction: axis.atan2().to_degrees().round() as i16,
@@ -228,10 +232,11 @@ impl Device<'_> for PageContent {
 
     fn draw_image(&mut self, image: Image, properties: ImageDrawProps) {
         let pixels = u64::from(image.width()) * u64::from(image.height());
+        let bounds = Rect::new(0.0, 0.0, image.width().into(), image.height().into());
+        let bounds = properties.transform.transform_rect_bbox(bounds);
+        self.layer.add_graphic(bounds);
         if is_legible(image.width(), image.height()) {
-            let bounds = Rect::new(0.0, 0.0, image.width().into(), image.height().into());
-            self.pictures
-                .push((image.cache_key(), properties.transform.transform_rect_bbox(bounds)));
+            self.pictures.push((image.cache_key(), bounds));
         }
         self.image_pixels += pixels;
         self.image_area += properties.transform.determinant().abs() * pixels as f64;

@@ -14,6 +14,9 @@ use super::limits::MIN_LEGIBLE_SIDE_PIXELS;
 /// An image with a shorter side is at the resolution of a screen, which tesseract reads poorly.
 const MAX_ENLARGED_SIDE_PIXELS: u32 = 300;
 
+/// PGM has no field for the resolution, so a comment states it.
+pub(super) const RENDERED_PAGE_START: &[u8] = b"P5\n# 300 dpi\n";
+
 /// Returns the images that tesseract has to read for one page. The first holds the displayed text.
 pub(super) fn prepare_page(bytes: Vec<u8>, role: ImageRole) -> Vec<(Vec<u8>, ImageRole)> {
     // tesseract has more decoders, and reports an image that it cannot read either.
@@ -24,6 +27,8 @@ pub(super) fn prepare_page(bytes: Vec<u8>, role: ImageRole) -> Vec<(Vec<u8>, Ima
     if role != ImageRole::Scan && page.iter().all(|&value| value == page.as_raw()[0]) {
         return Vec::new();
     }
+    let is_rendered = bytes.starts_with(RENDERED_PAGE_START);
+    let encode_page = |page: &GrayImage| encode_page(page, is_rendered);
     let mut original = bytes;
     if width.min(height) < MAX_ENLARGED_SIDE_PIXELS
         && width.max(height) < 4 * MAX_ENLARGED_SIDE_PIXELS
@@ -54,9 +59,10 @@ pub(super) fn is_legible(width: u32, height: u32) -> bool {
     width.min(height) >= MIN_LEGIBLE_SIDE_PIXELS && width.max(height) > 4 * MIN_LEGIBLE_SIDE_PIXELS
 }
 
-/// Returns `page` in PGM format.
-pub(super) fn encode_page(page: &GrayImage) -> Vec<u8> {
-    [format!("P5\n{} {}\n255\n", page.width(), page.height()).as_bytes(), page.as_raw()].concat()
+/// Returns `page` in PGM format. `is_rendered` says that it has the resolution of a rendered page.
+pub(super) fn encode_page(page: &GrayImage, is_rendered: bool) -> Vec<u8> {
+    let start = if is_rendered { RENDERED_PAGE_START } else { b"P5\n" };
+    [start, format!("{} {}\n255\n", page.width(), page.height()).as_bytes(), page.as_raw()].concat()
 }
 
 /// Puts transparent pixels on a white background.

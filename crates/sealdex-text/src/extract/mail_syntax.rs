@@ -1,0 +1,97 @@
+//! Finds where a message begins: after an envelope line of a mailbox, or after other lines.
+
+use std::sync::LazyLock;
+
+use regex::bytes::Regex;
+
+/// Headers that a stored message has, but a typed memo does not.
+const TRANSPORT_HEADERS: [&str; 7] = [
+    "received",
+    "return-path",
+    "delivered-to",
+    "message-id",
+    "mime-version",
+    "content-type",
+    "content-transfer-encoding",
+];
+
+/// Lines before the headers of a message, such as an export program's banner.
+const MAX_LEADING_LINES: usize = 20;
+const MAX_EXAMINED_HEADER_LINES: usize = 500;
+
+/// `From sender Thu Aug  1 22:00:00 2002`, which no person types.
+static ENVELOPE: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?i-u)^>*From \S* +(?:mon|tue|wed|thu|fri|sat|sun) [a-z]{3} +\d+ [\d:+ -]+(?:[a-z]{3,4}[\d+ -]*)?\s*$";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
+/// A sender alone, an address with other words, or a sender with a time.
+static POSSIBLE_ENVELOPE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i-u)^From (?:\S*\s*$|\S*@|\D\S* .*\d:\d\d)").expect("the pattern is valid")
+});
+
+pub(super) fn split_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    bytes.split_inclusive(|&byte| byte == b'\n')
+}
+
+pub(super) fn is_envelope(line: &[u8]) -> bool {
+    ENVELOPE.is_match(line)
+}
+
+pub(super) fn get_header_name(line: &[u8]) -> Option<&[u8]> {
+    let is_name_byte = |byte: &&u8| byte.is_ascii_alphanumeric() || b"-_.$".contains(byte);
+    let (name, remainder) = line.split_at(line.iter().take_while(is_name_byte).count());
+    remainder.starts_with(b":").then_some(name)
+}
+
+/// Whether `bytes` begin with header lines that include a transport header, or `min_count` of the
+/// headers that a person could also type.
+pub(super) fn has_mail_headers(bytes: &[u8], min_count: usize) -> bool {
+    let names: Vec<&[u8]> = (split_lines(bytes).take(MAX_EXAMINED_HEADER_LINES).enumerate())
+        .filter(|(index, line)| *index == 0 || !matches!(line[0], b' ' | b'\t'))
+        .map_while(|(_, line)| get_header_name(line))
+        .collect();
+    let count_present = |expected: &[&str]| {
+        let is_present =
+            |name: &&&str| names.iter().any(|other| other.eq_ignore_ascii_case(name.as_bytes()));
+        expected.iter().filter(is_present).count()
+    };
+    count_present(&TRANSPORT_HEADERS) > 0
+        || count_present(&["from", "to", "cc", "subject", "date"]) >= min_count
+}
+
+/// Returns the offset of the first of the leading lines at which [`has_mail_headers`] holds.
+pub(super) fn find_headers(bytes: &[u8], min_count: usize) -> Option<usize> {
+    let mut offset = 0;
+    for line in split_lines(bytes).take(MAX_LEADING_LINES) {
+        if has_mail_headers(&bytes[offset..], min_count) {
+            return Some(offset);
+        }
+        offset += line.len();
+    }
+    None
+}
+
+/// Whether `bytes` begin with the line that separates the messages of a mailbox. Not every program
+/// escapes `From ` in a body, so the less the line resembles an envelope, the more must follow it.
+pub(super) fn starts_with_separator(bytes: &[u8]) -> bool {
+    let has_keyword = bytes.get(..5).is_some_and(|word| word.eq_ignore_ascii_case(b"From "));
+    let Some(line) = split_lines(bytes).next().filter(|_| has_keyword) else { return false };
+    let remainder = &bytes[line.len()..];
+    let is_padding = |line: &&[u8]| line.starts_with(b">From ") || line.trim_ascii().is_empty();
+    let padding = split_lines(remainder).take(MAX_LEADING_LINES).take_while(is_padding);
+    let headers = &remainder[padding.map(<[u8]>::len).sum()..];
+    if is_envelope(line) {
+        get_header_name(headers).is_some() || find_headers(headers, 2).is_some()
+    } else if POSSIBLE_ENVELOPE.is_match(line) {
+        has_mail_headers(headers, 2)
+    } else {
+        has_mail_headers(remainder, usize::MAX)
+    }
+}
+
+/// Returns the offset of each line at which [`starts_with_separator`] holds.
+pub(super) fn find_separators(bytes: &[u8]) -> impl Iterator<Item = usize> {
+    let offsets = memchr::memmem::find_iter(bytes, b"\nFrom ").map(|offset| offset + 1);
+    offsets.filter(|&offset| starts_with_separator(&bytes[offset..]))
+}

@@ -1,0 +1,92 @@
+//! Reads the TSV output of tesseract.
+
+use super::error::{ExtractError, Result};
+use super::limits::MAX_MEMBER_BYTES;
+
+/// On tesseract's scale of 0 to 100.
+const MIN_CONFIDENCE: f32 = 60.0;
+/// A block without words that is narrower than this is a rule.
+const MIN_SKIPPED_SIDE_PIXELS: u64 = 40;
+const MAX_SKIPPED_AREAS: usize = 1000;
+
+/// Left, top, width and height, in pixels.
+type Area = [u64; 4];
+
+#[derive(Default)]
+pub(super) struct Recognition {
+    pub text: String,
+    pub has_page: bool,
+    pub word_count: usize,
+    pub uncertain_count: usize,
+    /// The blocks that tesseract took for photographs, and did not read.
+    skipped_areas: Vec<Area>,
+    /// Unless empty, the words outside these areas are ignored, and uncertain words only counted.
+    selected_areas: Vec<Area>,
+}
+
+impl Recognition {
+    /// Level 1 begins a page, level 4 a line, and level 5 is a word or a block without text.
+    pub(super) fn add_row(&mut self, row: &[u8]) -> Result {
+        if (self.text.len() + row.len()) as u64 > MAX_MEMBER_BYTES {
+            return Err(ExtractError::TooLarge { limit_bytes: MAX_MEMBER_BYTES });
+        }
+        let row = String::from_utf8_lossy(row);
+        match row.splitn(12, '\t').map(str::trim).collect::<Vec<_>>()[..] {
+            ["1", ..] => self.has_page = true,
+            ["4", ..] => self.text.push('\n'),
+            ["5", .., left, top, width, height, confidence, word] => {
+                let area = [left, top, width, height]
+                    .map(|value| value.parse::<u32>().unwrap_or(0).into());
+                self.add_word(word, area, confidence.parse().unwrap_or(0.0) < MIN_CONFIDENCE);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn add_word(&mut self, word: &str, area: Area, is_uncertain: bool) {
+        if word.is_empty() {
+            let is_block = area[2].min(area[3]) >= MIN_SKIPPED_SIDE_PIXELS;
+            if is_block && self.skipped_areas.len() < MAX_SKIPPED_AREAS {
+                self.skipped_areas.push(area);
+            }
+            return;
+        }
+        let is_selective = !self.selected_areas.is_empty();
+        if is_selective && !self.selected_areas.iter().any(|outer| contains_center(outer, &area)) {
+            return;
+        }
+        if !(is_selective && is_uncertain) {
+            let separator = if self.text.ends_with('\n') { "" } else { " " };
+            self.text.extend([separator, word]);
+        }
+        if word.contains(char::is_alphanumeric) {
+            self.word_count += 1;
+            self.uncertain_count += usize::from(is_uncertain);
+        }
+    }
+
+    /// Returns a reader for a second pass over the blocks that this one skipped, if there are any.
+    pub(super) fn select_skipped_areas(&self) -> Option<Self> {
+        let selected_areas = self.skipped_areas.clone();
+        (!selected_areas.is_empty()).then(|| Self { selected_areas, ..Self::default() })
+    }
+
+    /// Returns the text of the `second` pass. Its words count unless they are a photograph's noise.
+    pub(super) fn merge_skipped_areas(&mut self, second: Self) -> String {
+        let words = second.text.split_whitespace();
+        let long_count =
+            words.filter(|word| word.matches(char::is_alphanumeric).count() >= 3).count();
+        if long_count > second.uncertain_count {
+            self.word_count += second.word_count;
+            self.uncertain_count += second.uncertain_count;
+        }
+        second.text
+    }
+}
+
+fn contains_center(outer: &Area, inner: &Area) -> bool {
+    (0..2).all(|axis| {
+        (outer[axis]..=outer[axis] + outer[axis + 2]).contains(&(inner[axis] + inner[axis + 2] / 2))
+    })
+}

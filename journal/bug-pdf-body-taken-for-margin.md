@@ -1,0 +1,17 @@
+# Body lines near the edge of a PDF page were taken for a header or footer
+
+Found by a model tester.
+
+**How it showed.** With margins under 0.93 inch, a phrase across a page break was missed, and one that skipped the lines at
+the break was found.
+
+**Cause.** The second reading dropped every line in the outer 8.5% of the page.
+
+**Fix.** A line there belongs to the body if it continues its size, indent and spacing. Any other line there may be either,
+so the joins with and without it are indexed. Of 133 page breaks in 3 contracts printed by Chromium and by LibreOffice with
+margins of 0.5 to 0.75 inch, 126 were missed before and none is now.
+
+**What failed, and what remains.** At 4 of those breaks (112 before), a phrase that skips a line is still found. A line whose
+spacing or indent occurs nowhere else on its page cannot be told from a header that does not recur, and a miss is worse.
+
+**Test.** `body_lines_near_the_edge_are_no_header_or_footer` in `crates/sealdex-text/tests/extract/pdf.rs`.
