@@ -9,12 +9,15 @@ use sealdex_client::ClientConfig;
 use sealdex_text::ExtractOptions;
 use serde::{Deserialize, Serialize};
 
+use crate::key_files::KeyFiles;
 use crate::limits::MIN_API_KEY_BYTES;
 
 /// Everything that a gateway needs to run.
 pub struct GatewayConfig {
     /// How to reach and decrypt the cluster.
     pub client: ClientConfig,
+    /// Where the master keys of `client` came from. A rotation is refused once these files differ.
+    pub key_files: KeyFiles,
     /// The `host:port` of the HTTP API. Any address but loopback requires `https`.
     pub listen_address: String,
     /// The `host:port` at which other machines reach the API. By default it is derived from

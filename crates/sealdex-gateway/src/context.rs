@@ -18,6 +18,7 @@ use crate::admission::{Admission, RequestClass, RequestPermit, UserShare};
 use crate::audit::AuditLog;
 use crate::config::{GatewayConfig, GatewayError};
 use crate::error::ApiError;
+use crate::key_files::KeyFiles;
 use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
 use crate::metrics::Metrics;
 use crate::response::append_json;
@@ -33,6 +34,7 @@ pub(crate) struct GatewayState {
     pub audit_log: Arc<AuditLog>,
     pub metrics: Metrics,
     pub health_barrier: SharedBarrier,
+    pub key_files: KeyFiles,
     pub spool_directory: PathBuf,
     pub extract_options: ExtractOptions,
 }
@@ -55,6 +57,7 @@ impl GatewayState {
             health_barrier: SharedBarrier::default(),
             audit_log: AuditLog::start(audit_directory),
             metrics: Metrics::new(),
+            key_files: config.key_files.clone(),
             spool_directory,
             extract_options: config.extract_options.clone(),
         })

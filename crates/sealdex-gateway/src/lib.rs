@@ -18,6 +18,7 @@ mod drives;
 mod endpoint;
 mod error;
 mod head_exchange;
+mod key_files;
 pub mod limits;
 mod line_blocks;
 mod metrics;
@@ -36,4 +37,5 @@ mod version_set;
 
 pub use access::generate_api_key;
 pub use config::{GatewayConfig, GatewayError, HttpsConfig};
+pub use key_files::KeyFiles;
 pub use server::{Gateway, run_gateway};

@@ -148,7 +148,12 @@ async fn connect_client(
                 sleep(RETRY_INTERVAL).await;
             }
             // Each attempt tells the other gateways, some of which may be down now.
-            Err(error @ LogDiverged { .. }) => tracing::error!(%error, "refusing to serve"),
+            Err(error @ LogDiverged { .. }) => tracing::error!(
+                %error,
+                "refusing to serve. Start the servers that have the later log. To accept the loss of \
+                 updates instead, stop every process and delete the file `head` in each gateway's \
+                 data directory, and `heads` in each server's"
+            ),
             result => return result,
         }
     }

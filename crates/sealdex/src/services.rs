@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use sealdex_client::ClientConfig;
-use sealdex_gateway::{GatewayConfig, GatewayError, HttpsConfig};
+use sealdex_gateway::{GatewayConfig, GatewayError, HttpsConfig, KeyFiles};
 use sealdex_process::ServiceArguments;
 use sealdex_process::files::{read_json_file, read_text_file};
 use sealdex_protocol::ClusterId;
@@ -20,10 +20,13 @@ pub async fn run_gateway(
     let bundle = &arguments.bundle;
     let settings: GatewaySettings = read_json_file(&bundle.join(bundle::GATEWAY_SETTINGS_FILE))?;
     let key_directory = key_directory.as_ref().unwrap_or(bundle);
+    let key_names = [bundle::MASTER_KEY_FILE, bundle::NEXT_MASTER_KEY_FILE];
+    let key_files = KeyFiles::record_files(key_names.map(|name| key_directory.join(name)));
     let client = read_client_config(bundle, key_directory)?;
     let shutdown = arguments.watch_for_shutdown()?;
     let config = GatewayConfig {
         client,
+        key_files,
         data_directory: arguments.create_data_directory()?,
         listen_address: arguments.listen.unwrap_or(settings.listen_address).to_string(),
         public_address: settings.public_address.map(|address| address.to_string()),

@@ -48,8 +48,12 @@ impl Cluster {
         let is_corroborated = replies.iter().any(|reply| reply.witness.server.number != number)
             || self.seeds.iter().all(|seed| seed.number == number);
         let is_keyed = 2 * replies.iter().flat_map(|reply| reply.key_id).count() > replies.len();
-        if !has_own_key && is_corroborated && (is_keyed || self.has_other_key_check(&log.base)) {
-            return Err(Error::WrongMasterKey);
+        if !has_own_key && (is_keyed || self.has_other_key_check(&log.base)) {
+            // An adoption would lock the cluster's data under a key that cannot decrypt it.
+            return match is_corroborated {
+                true => Err(Error::WrongMasterKey),
+                false => Ok(format!("server {number} shows the log of another master key")),
+            };
         }
         let has_head = self.log.head_file.get_head().seen.index > 0;
         if has_own_key

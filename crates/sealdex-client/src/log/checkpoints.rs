@@ -8,9 +8,9 @@ use sealdex_protocol::codec;
 use sealdex_protocol::command::Rejection;
 use tokio::time::{Instant, sleep};
 
-use crate::Result;
 use crate::attempt::proposal::{FencedProposal, Maintenance};
-use crate::cluster::{Cluster, OPERATION_TIMEOUT, run_blocking};
+use crate::cluster::{Cluster, OPERATION_TIMEOUT, retry_operation, run_blocking};
+use crate::{Error, Result};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A checkpoint is due after this many bytes of commands, plus half the size of the settings and of
@@ -23,11 +23,24 @@ const MAX_AGE: Duration = Duration::from_secs(60);
 impl Cluster {
     /// Makes the last checkpoint include every command that the replica has.
     pub async fn commit_checkpoint(self: &Arc<Self>) -> Result<()> {
-        let (_, checkpoint) = self.export_replica().await?;
-        match self.submit_proposal(checkpoint).await? {
-            // Another gateway has committed this index or a later one.
-            Ok(_) | Err(Rejection::Conflict) => Ok(()),
-            Err(rejection) => Err(rejection.into()),
+        retry_operation(|| async {
+            let (base, checkpoint) = self.export_replica().await?;
+            match self.submit_proposal(checkpoint).await? {
+                Err(Rejection::Conflict) => self.require_checkpoint(base.index).await,
+                result => Ok(result.map(drop)?),
+            }
+        })
+        .await
+    }
+
+    /// Fails unless another gateway has committed a checkpoint at `index` or later.
+    async fn require_checkpoint(&self, index: u64) -> Result<()> {
+        self.run_barrier().await?;
+        match self.log.replica.read().get_checkpoint() {
+            Some(checkpoint) if checkpoint.index >= index => Ok(()),
+            _ => Err(Error::Unavailable {
+                reason: format!("the leader refuses the checkpoint at index {index}"),
+            }),
         }
     }
 

@@ -57,7 +57,7 @@ impl Cluster {
     }
 
     /// Waits briefly for news of the leader, after a failed attempt.
-    pub(super) async fn wait_for_discovery(&self) {
+    pub async fn wait_for_discovery(&self) {
         let mut changes = self.log.leader.current.subscribe();
         self.log.leader.request_discovery();
         _ = timeout(DISCOVERY_INTERVAL, changes.changed()).await;
@@ -83,7 +83,9 @@ impl Cluster {
             match call.await {
                 Ok(Response::Synced(reply)) if !self.log.leader.is_avoided(address.number) => {
                     self.log.leader.current.send_if_modified(|leader| {
-                        let is_newer = leader.as_ref().is_none_or(|old| old.0 < reply.leader.term);
+                        let is_newer = leader.as_ref().is_none_or(|old| {
+                            old.0 < reply.leader.term && !self.is_quarantined(address.number)
+                        });
                         if is_newer {
                             *leader = Some((reply.leader.term, Arc::new(address)));
                         }

@@ -110,7 +110,11 @@ impl Cluster {
 
     /// Deposes a leader that stays silent, or whose replies the other servers keep disputing.
     pub async fn audit_leader(&self) {
+        let claim = self.log.leader.current.borrow().clone();
         let before = self.poll_digests(&self.get_membership(), 0).await;
+        if let Some((term, address)) = claim {
+            self.check_claimed_term(address.number, term, &before);
+        }
         let mut audited = None;
         for remaining_count in (0..COMPARISON_COUNT).rev() {
             let sync = match self.fetch_changes(Instant::now() + OPERATION_TIMEOUT, false).await {
@@ -134,6 +138,26 @@ impl Cluster {
                 Some(Disagreement::Unconfirmed) => self.depose_leader(server.number).await,
             }
         }
+    }
+
+    /// Stops following server `number` if the other servers' `replies`, which follow its claim to
+    /// lead in `term`, show that it has not won that term.
+    fn check_claimed_term(&self, number: u16, term: u64, replies: &[DigestReply]) {
+        let others = replies.iter().filter(|reply| reply.witness.server.number != number);
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            others.partition(|reply| reply.witness.term < term);
+        let (earlier, membership) = (list_numbers(earlier), self.get_membership());
+        // Without a state, or during a change, the voters of that term are not known.
+        if !membership.is_changing() && has_majority(&membership, |other| earlier.contains(&other))
+        {
+            self.quarantine_server(
+                number,
+                format_args!("it claims term {term}, in which no majority has voted"),
+            );
+        } else if self.has_state() || earlier.len() <= later.len() {
+            return;
+        }
+        self.log.leader.avoid_server(number, DEPOSITION_PERIOD);
     }
 
     /// Compares `sync` with what the servers stated `before` it, and with what they state now.

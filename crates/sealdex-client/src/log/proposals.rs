@@ -53,7 +53,9 @@ impl Cluster {
             let proposal = proposal.get_proposal();
             let claim = match result {
                 Ok(claim) => claim,
-                Err(Rejection::RequestIdReused) => return self.confirm_reuse(proposal).await,
+                Err(rejection @ (Rejection::RequestIdReused | Rejection::Superseded)) => {
+                    return self.confirm_earlier_request(proposal, rejection).await;
+                }
                 Err(rejection) => return Ok(Err(rejection)),
             };
             let Ok(found) =
@@ -172,17 +174,29 @@ impl Cluster {
         self.log.replica.read().find_gateway_index(proposal).ok()?
     }
 
-    /// Checks the claim that the request ID of `proposal` was used with another fingerprint. Callers
-    /// conclude from it that an earlier attempt has applied.
-    async fn confirm_reuse(&self, proposal: &Proposal) -> Result<Result<u64, Rejection>> {
+    /// Checks the claim that the request ID of `proposal` was used with another fingerprint, or that
+    /// its fence has applied. Callers conclude from either that an earlier attempt has applied.
+    async fn confirm_earlier_request(
+        &self,
+        proposal: &Proposal,
+        rejection: Rejection,
+    ) -> Result<Result<u64, Rejection>> {
         self.run_barrier().await?;
-        if self.log.replica.read().find_gateway_index(proposal) != Err(Rejection::RequestIdReused) {
+        let is_confirmed = match rejection {
+            Rejection::Superseded => proposal.fence.is_some_and(|id| {
+                let found =
+                    self.read_requests(|window| window.find_request(id, proposal.first_index));
+                matches!(found, Ok(Some(_)))
+            }),
+            _ => self.log.replica.read().find_gateway_index(proposal).as_ref() == Err(&rejection),
+        };
+        if !is_confirmed {
             return Err(Error::OutcomeUnknown {
                 reason: "the log lacks the request that the leader has reported".into(),
             });
         }
         self.record_acknowledgment(self.get_index()).await?;
-        Ok(Err(Rejection::RequestIdReused))
+        Ok(Err(rejection))
     }
 
     /// Makes a head at or after `index` outlive this process, and known to the other gateways.

@@ -81,6 +81,13 @@ pub(crate) async fn compact_cluster(context: &mut RequestContext, _: Request) ->
 #[utoipa::path(post, path = "/v1/key-rotation", responses(
     (status = 200, description = "The cluster uses the next key", body = KeyStatusResponse)))]
 pub(crate) async fn start_key_rotation(context: &mut RequestContext, _: Request) -> HandlerResult {
+    // The key in memory may be in no file any more, or not the one that the operator means.
+    if let Some(path) = context.state.key_files.find_changed_file() {
+        return Err(ApiError::invalid_input(format!(
+            "{} has changed since the gateway started: restart the gateways, so that they read it",
+            path.display()
+        )));
+    }
     context.state.client.start_key_rotation().await?;
     let status = get_key_status(&context.state.client);
     context.set_audit_target(&status);

@@ -48,6 +48,7 @@ impl TestSystem {
                     ..Default::default()
                 },
             },
+            key_files: Default::default(),
             listen_address: "127.0.0.1:0".to_owned(),
             public_address: None,
             data_directory: self.directory.path().join(gateway_name),

@@ -26,9 +26,7 @@ pub(super) async fn rotate_key(connection: ConnectionArguments) -> Result<()> {
         eprintln!("The gateways are rotating the key. They go on if you interrupt this command.");
     } else {
         eprintln!(
-            "warning: no rotation was started, because the last one has finished. If you have \
-             installed another key since, skip the steps below: restart the gateways, and run \
-             this command again."
+            "warning: no rotation was started, because the one to the installed key has finished."
         );
     }
     let spinner = start_spinner("");

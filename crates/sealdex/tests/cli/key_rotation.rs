@@ -72,6 +72,12 @@ fn gateways_rotate_to_protected_keys_with_rolling_restarts() {
             }
         }
         assert!(run_client("status").assert_success().contains("next key"));
+        let (loaded, moved) = (get_path("firm/gateway-1/next-master.key"), get_path("moved.key"));
+        fs::rename(&loaded, &moved).unwrap();
+        run_command(&home, "create-key firm/gateway-1/next-master.key").assert_success();
+        let options = format!("--url http://{first} --api-key {api_key}");
+        run_command(&home, &format!("rotate-key {options}")).assert_failure(&["has changed"]);
+        fs::rename(moved, loaded).unwrap();
         for is_repeated in [false, true] {
             let output = run_client("rotate-key");
             assert!(!is_repeated || output.stderr.contains("no rotation was started"));

@@ -119,7 +119,10 @@ pub(crate) fn plan_merges(runs: &[RunSummary], server_count: usize) -> Vec<Merge
     while let Some((shard, mut inputs)) = shards.pop_first() {
         inputs.sort_by_key(|run| run.weight);
         while inputs.len() > 1 && sum_weights(&inputs) > MAX_MERGE_WEIGHT {
-            inputs.pop();
+            // A run that must be rewritten goes alone if it does not fit.
+            if let Some(run) = inputs.pop().filter(|run| run.needs_rewrite) {
+                inputs = vec![run];
+            }
         }
         let weight = sum_weights(&inputs);
         let is_compaction = inputs.iter().any(|run| run.needs_compaction);
@@ -127,6 +130,12 @@ pub(crate) fn plan_merges(runs: &[RunSummary], server_count: usize) -> Vec<Merge
         if depth > shard.depth {
             // A split takes along the runs below it if they are small. Otherwise their merges
             // wait for its outputs.
+            let mut below = shards.iter().filter(|(other, _)| shard.contains_shard(**other));
+            // A compaction does not run the splits of newer runs, so it cannot wait for one.
+            if !is_compaction && below.any(|(_, runs)| runs.iter().any(|run| run.needs_compaction))
+            {
+                continue;
+            }
             let below = shards.extract_if(.., |other, _| shard.contains_shard(*other));
             let below: Vec<_> = below.flat_map(|(_, runs)| runs).collect();
             let total = weight + sum_weights(&below);

@@ -157,3 +157,23 @@ fn largest_merges_keep_up_one_by_one() {
     assert!((1..=24).contains(&max_waiting_count), "{max_waiting_count} merges wait at once");
     assert!(segment_count < 80 * 8640);
 }
+
+fn create_run(shard: Shard, weight: u64, is_due_for_compaction: bool) -> RunSummary {
+    let (needs_rewrite, needs_compaction) = (is_due_for_compaction, is_due_for_compaction);
+    RunSummary { id: RunId::generate(), shard, weight, needs_rewrite, needs_compaction }
+}
+
+#[test]
+fn compaction_rewrites_an_old_run_whatever_newer_runs_are_due() {
+    let leaf_depth = get_leaf_depth(4 * MAX_MERGE_WEIGHT, 9);
+    let leaves = (0..1 << leaf_depth).map(|prefix| Shard { depth: leaf_depth, prefix });
+    let below_split =
+        leaves.map(|leaf| create_run(leaf, (4 * MAX_MERGE_WEIGHT) >> leaf_depth, true));
+    let new_root = create_run(Shard::ROOT, MAX_MERGE_WEIGHT / 2, false);
+    let beside_new_run = create_run(Shard::ROOT, MAX_MERGE_WEIGHT, true);
+    for mut runs in [Vec::from_iter(below_split), vec![beside_new_run]] {
+        let old_run = runs[0].id;
+        runs.push(new_root);
+        assert!(plan_merges(&runs, 9).iter().any(|plan| plan.inputs.contains(&old_run)));
+    }
+}

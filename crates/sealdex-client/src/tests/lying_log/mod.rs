@@ -4,6 +4,7 @@ mod collusion;
 mod forged_syncs;
 mod forks;
 mod leader;
+mod rejections;
 mod storage;
 
 use std::sync::Arc;

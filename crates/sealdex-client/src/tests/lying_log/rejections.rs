@@ -1,0 +1,101 @@
+//! A server's false rejection or claim must not pass for the success of another command.
+
+use sealdex_protocol::catalog::Envelope;
+use sealdex_protocol::command::Rejection;
+use sealdex_transport::Connections;
+
+use super::*;
+
+fn reject_commands(predicate: fn(&Command) -> bool, rejection: Rejection) -> Interceptor {
+    Arc::new(move |request| {
+        if !matches!(request, Request::Propose(proposal) if predicate(&proposal.command)) {
+            return edit_response(|_| ());
+        }
+        *request = Request::Evaluate(Vec::new());
+        let rejection = rejection.clone();
+        Box::new(|result| *result = Err(rejection.into()))
+    })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn checkpoint_does_not_count_as_committed_on_the_word_of_the_leader() {
+    let (servers, client) = start_cluster(1).await;
+    client.delete_document("absent").await.unwrap();
+    let is_checkpoint = |command: &Command| matches!(command, Command::Checkpoint(_));
+    servers.set_interceptor(0, Some(reject_commands(is_checkpoint, Rejection::Conflict)));
+    assert!(client.0.indexer.purge_servers().await.is_err());
+    servers.set_interceptor(0, None);
+    client.0.indexer.purge_servers().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn step_does_not_count_as_superseded_on_the_word_of_the_leader() {
+    let (servers, client) = start_cluster(1).await;
+    let is_setting = |command: &Command| matches!(command, Command::PutSetting { .. });
+    servers.set_interceptor(0, Some(reject_commands(is_setting, Rejection::Superseded)));
+    for key in [None, Some("unused")] {
+        let step = client.begin_attempt(key, None).begin_step(None);
+        let result = step.put_setting(&[], "tombstones", 0, &[]).await;
+        assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follower_that_claims_the_highest_term_and_then_refuses_is_quarantined() {
+    let Scenario { servers, writer, .. } = Scenario::start(3).await;
+    let leader = wait_for_leader_index(&writer).await;
+    let liar = (leader + 1) % 3;
+    let mut claim = fetch_whole_state(&servers, &writer).await;
+    claim.leader.term = u64::MAX;
+    let lie: Interceptor = Arc::new(move |request| match *request {
+        Request::Sync { after_index: Some(u64::MAX) } => {
+            let claim = claim.clone();
+            Box::new(|result| *result = Ok(Response::Synced(claim)))
+        }
+        Request::Sync { .. } | Request::Propose(_) => {
+            Box::new(|result| *result = Err(ServerError::NotReady { reason: String::new() }))
+        }
+        _ => edit_response(|_| ()),
+    });
+    servers.set_interceptor(liar, Some(lie));
+    let (cluster, _shutdown) =
+        Cluster::start(&create_config(&servers), Default::default()).unwrap();
+    wait_until(async || {
+        cluster.wait_for_discovery().await;
+        cluster.run_barrier().await.is_ok() && cluster.is_quarantined(liar as u16 + 1)
+    })
+    .await;
+    wait_until(async || cluster.open_session(Task::Scan).await.is_ok()).await;
+    assert!(!cluster.is_quarantined(leader as u16 + 1));
+}
+
+/// No server lies here, but only the leader answers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn log_of_another_key_is_not_adopted_without_a_second_opinion() {
+    let servers = InProcessCluster::start(3).await;
+    let connections = Connections::new(&servers.gateway_identity()).unwrap();
+    // The first byte is the message version of log format 5.
+    let value = Envelope { ciphertext: vec![1; 300].into(), objects: Vec::new() };
+    let name = "master-key-check".into();
+    let check = Proposal::new(Command::PutSetting { name, expected_version: 0, value }, 0);
+    let call_leader = async |request: Request| {
+        for address in servers.seeds().iter().cycle() {
+            let call = connections.call(address, Lane::Interactive, &request, CALL_TIMEOUT);
+            if let Ok(response) = call.await {
+                return response;
+            }
+        }
+        unreachable!("there are servers")
+    };
+    call_leader(Request::Propose(check)).await;
+    let refusal = refuse_requests(|request| matches!(request, Request::GetDigest { .. }));
+    (0..3).for_each(|index| servers.set_interceptor(index, Some(refusal.clone())));
+    assert!(Client::connect(create_config(&servers)).await.is_err());
+
+    let Response::Synced(SyncReply { changes: Changes::State(log), .. }) =
+        call_leader(Request::Sync { after_index: None }).await
+    else {
+        panic!("expected the whole state")
+    };
+    assert!(log.replay_unverified().unwrap().get_checkpoint().is_none());
+}
