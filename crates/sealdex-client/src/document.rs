@@ -56,7 +56,9 @@ impl Body {
     /// Completes a [`Body::File`] with its text, and optionally its media type. They do not count when
     /// a retry is compared with this request, because another process may extract something else.
     pub fn add_extraction(&mut self, text: ExtractedText, detected_type: Option<String>) {
-        let Self::File { media_type, extracted, .. } = self else { return };
+        let request_fields = self.encode_request_fields();
+        let Self::File { media_type, content, extracted, .. } = self else { return };
+        content.request_fields = request_fields;
         *extracted = Some(text);
         if let Some(detected_type) = detected_type {
             *media_type = detected_type;
@@ -68,11 +70,11 @@ impl Body {
         if let Self::Analyzed { kind, content: _, source, analysis } = self {
             return Some(sealdex_protocol::codec::encode(&(kind, source, analysis)).into());
         }
-        let Self::File { name: _, content: _, media_type, words, source, extracted } = self else {
+        let Self::File { name: _, content, media_type, words, source, extracted } = self else {
             return None;
         };
         let encode = || sealdex_protocol::codec::encode(&(media_type, words, source, extracted));
-        Some(encode().into())
+        Some(content.request_fields.clone().unwrap_or_else(|| encode().into()))
     }
 }
 
@@ -89,7 +91,11 @@ pub enum BodyKind {
 
 /// The bytes of a file: in memory, or streamed by [`Client::upload_content`](crate::Client).
 #[derive(Clone)]
-pub struct Content(pub(crate) ContentSource);
+pub struct Content {
+    pub(crate) source: ContentSource,
+    /// Set by [`Body::add_extraction`]: the result of [`Body::encode_request_fields`] before it.
+    request_fields: Option<Bytes>,
+}
 
 #[derive(Clone)]
 pub(crate) enum ContentSource {
@@ -100,12 +106,12 @@ pub(crate) enum ContentSource {
 impl Content {
     /// Returns the bytes, unless they were streamed.
     pub fn get_bytes(&self) -> Option<Bytes> {
-        if let ContentSource::Memory(bytes) = &self.0 { Some(bytes.clone()) } else { None }
+        if let ContentSource::Memory(bytes) = &self.source { Some(bytes.clone()) } else { None }
     }
 
     /// Returns the SHA-256 of the bytes.
     pub fn get_hash(&self) -> [u8; 32] {
-        match &self.0 {
+        match &self.source {
             ContentSource::Memory(bytes) => hash_content(bytes),
             ContentSource::Uploaded { hash, .. } => *hash,
         }
@@ -124,7 +130,7 @@ impl From<Bytes> for Content {
 
 impl From<ContentSource> for Content {
     fn from(source: ContentSource) -> Self {
-        Self(source)
+        Self { source, request_fields: None }
     }
 }
 
@@ -185,9 +191,13 @@ impl Body {
     /// Returns the upload that holds the content, if the content was streamed.
     pub(crate) fn into_uploaded(self) -> Option<Uploaded> {
         match self {
-            Self::File { content: Content(ContentSource::Uploaded { uploaded, .. }), .. }
+            Self::File {
+                content: Content { source: ContentSource::Uploaded { uploaded, .. }, .. },
+                ..
+            }
             | Self::Analyzed {
-                content: Content(ContentSource::Uploaded { uploaded, .. }), ..
+                content: Content { source: ContentSource::Uploaded { uploaded, .. }, .. },
+                ..
             } => Some(uploaded),
             _ => None,
         }

@@ -367,7 +367,7 @@ fn describe_body(body: &Body) -> Result<(BodyKind, ContentLocation)> {
         check_limit("content", bytes.len(), MAX_CONTENT_BYTES as usize)
             .map(|()| ContentLocation::Inline(bytes))
     };
-    let (kind, Content(source)) = match body {
+    let (kind, Content { source, .. }) = match body {
         Body::Empty => return Ok((BodyKind::Empty, store_inline(Bytes::new())?)),
         Body::Text(text) => return Ok((BodyKind::Text, store_inline(text.clone().into())?)),
         Body::File { name, media_type, content, .. } => {

@@ -195,3 +195,23 @@ async fn request_on_an_idle_connection_is_no_retry_of_one_that_finished_before_i
         tokio::time::sleep(std::time::Duration::from_millis(300)).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_of_a_file_is_recognized_by_a_gateway_that_extracts_other_text() {
+    let (system, first) = start_single_server().await;
+    let mut config = system.build_config("other");
+    config.extract_options.max_text_bytes = 4;
+    let second = system.start_gateway_with(config).await;
+    let file =
+        json!({"name": "a.txt", "media_type": "text/plain", "content_base64": "bGVhc2UgZGVlZA=="});
+    for api in [&first, &second] {
+        api.upload_file("a.txt", b"lease deed", "all")
+            .header(KEY_HEADER, "put")
+            .expect_json()
+            .await;
+        let line = json!({"id": "line", "file": file});
+        api.import_lines([line]).header(KEY_HEADER, "import").expect_json().await;
+    }
+    let other_content = second.upload_file("a.txt", b"lease", "all");
+    other_content.header(KEY_HEADER, "put").expect_error(409, "already used").await;
+}
