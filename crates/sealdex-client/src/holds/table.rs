@@ -8,14 +8,14 @@ use sealdex_protocol::proposal::SettingVersion;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::search::Formula;
 use sealdex_text::query::{Query, Syntax, parse_stored_query};
-use sealdex_text::term::{HAS_WARNING, is_address, is_internal, is_label_only};
+use sealdex_text::term::{HAS_WARNING, is_label_only};
 use serde::{Deserialize, Serialize};
 
 use super::kept::KeptHolds;
 use crate::cluster::Cluster;
 use crate::error::{Error, Result};
-use crate::formula::{Condition, convert_query, get_pattern};
-use crate::record::Record;
+use crate::formula::{Condition, convert_query};
+use crate::record::{Record, assume_further_content};
 use crate::settings::{Setting, get_setting};
 use crate::tombstones::Tombstone;
 
@@ -164,13 +164,7 @@ fn include_unindexed_text(query: Query) -> Query {
         Query::Term(term) if is_label_only(term) => Query::from_constant(is_positive),
         // Further text cannot undo a match of an excluded term.
         _ if !is_positive => leaf.clone(),
-        Query::Term(term) | Query::Prefix(term) => {
-            let is_word = !is_internal(term.as_bytes()) && !term.contains(':');
-            if is_word || is_address(term) { Query::from_constant(true) } else { leaf.clone() }
-        }
-        Query::Date(_) => Query::any([leaf.clone(), !Query::Date(i32::MIN..=i32::MAX)]),
-        _ if get_pattern(leaf).is_some() => Query::from_constant(true),
-        _ => leaf.clone(),
+        _ => assume_further_content(leaf),
     });
     if possible == query {
         return query;

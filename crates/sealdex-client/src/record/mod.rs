@@ -15,4 +15,4 @@ mod version;
 pub(crate) use encode::build_kept_hold_term;
 pub use encode::build_source_query;
 pub(crate) use layout::{ContentLocation, HoldId, Record};
-pub(crate) use unindexed_text::exclude_unindexed_text;
+pub(crate) use unindexed_text::{assume_further_content, exclude_unindexed_text};
