@@ -23,6 +23,11 @@ are variant terms until that text is reindexed.
 Not fixed: a document of 0.1.0 has no positions, so until it is reindexed a wall on an abbreviation, a phrase or a field does not
 hide it. That release did not hide it either.
 
+Also not fixed: a wall on a word of 0.1.0 that is no word now, such as a bare combining mark or a Thai syllable cut inside the vowel
+sara am, does not hide text that is stored later. Stored documents keep those words. I denied each of the 11,044 words that the
+released 0.1.0 indexed in 1,500 generated texts of valid words, and 728 missed their text. The 20 most frequent were all such Thai
+fragments, and `ŉ` was not among them. Matching them needs the old segmenter beside the new analyzer, or a wall on every text with the base letter.
+
 ## Cost
 
 A wall on `client:smith` also hides `client:smith, john`. A label with a list or an accent has further terms.

@@ -235,3 +235,12 @@ fn a_required_keyword_is_its_whole_string_or_is_refused() {
         assert_eq!(parse_required_keyword(keyword).ok().as_deref(), expected, "{keyword}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the wall misses the fragment")]
+fn a_wall_on_a_fragment_of_a_thai_syllable_hides_new_text() {
+    // Release 0.1.0 cut `น้ำ` inside its vowel, and indexed this part as a word.
+    let wall = Restriction::new(&[], &["น้".into()]).unwrap();
+    let record = Record::encode(&create_text("a", &[], "น้ำเงิน")).unwrap();
+    assert!(!wall.allows_record(&record), "the wall misses the fragment");
+}
