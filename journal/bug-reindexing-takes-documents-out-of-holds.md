@@ -24,4 +24,4 @@ possibly absent would hold documents that were never held. Letting the stored da
 **Cost.** A record has one more byte, and each earlier hold on words one more term to search. A put of the same content over such a
 document gets 409, because the new record would leave the hold. The record format changes.
 
-**Tests.** `compatibility/reindexing.rs`, on a fixture of the second release.
+**Tests.** `compatibility/reindexing.rs`, on a fixture of the second release, and `tests/kept_holds.rs` for a hold of the third.

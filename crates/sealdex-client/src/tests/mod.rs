@@ -10,6 +10,7 @@ mod false_files;
 mod gateways;
 mod grown_clusters;
 mod imports;
+mod kept_holds;
 mod key_rotation;
 mod label_meanings;
 mod lost_replies;

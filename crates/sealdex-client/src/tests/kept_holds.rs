@@ -1,0 +1,52 @@
+//! Holds of the third release, when reindexing reads text that it did not.
+
+use bytes::Bytes;
+use sealdex_text::ExtractedText;
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_hold_of_an_earlier_release_keeps_a_document_that_no_longer_matches() {
+    let (_servers, client) = start_cluster(1).await;
+    let stored_holds = vec![(["earlier", "client:a lease NOT draft", "", ""], false)];
+    let value = sealdex_protocol::codec::encode(&(2u8, stored_holds));
+    let begin_attempt = || client.begin_attempt(None, None);
+    assert!(begin_attempt().put_setting(b"", "holds", 0, &value).await.unwrap());
+    let query = "client:b lease NOT draft".into();
+    let hold = Hold { name: "current".into(), query, ..Hold::default() };
+    client.add_hold(hold, &begin_attempt()).await.unwrap();
+
+    let create_exported_file = |(id, label, text): (&str, &str, &str)| {
+        let body = Body::File {
+            name: "-".into(),
+            media_type: "text/plain".into(),
+            words: split_words(text),
+            content: Bytes::new().into(),
+            source: None,
+            extracted: Some(ExtractedText { text: format!("{text} \u{1e}"), ..Default::default() }),
+        };
+        Document { body, ..create_document(id, label) }
+    };
+    let files = [
+        ("kept", "client:a", "lease"),
+        ("excluded", "client:a", "lease draft"),
+        ("current", "client:b", "lease"),
+    ];
+    import_documents(&client, files.map(create_exported_file).into()).await;
+    let ids = client.list_outdated_ids(10).await.unwrap();
+    let documents = client.get_outdated_documents(&ids).await.unwrap();
+    let reindexings = documents.into_iter().map(|document| Reindexing {
+        content_hash: document.content_hash.unwrap(),
+        document,
+        extracted: ExtractedText { text: "lease draft".into(), ..Default::default() },
+    });
+    assert_eq!(client.reindex_documents(reindexings.collect()).await.unwrap(), 3);
+
+    for _ in 0..2 {
+        assert!(matches!(client.delete_document("kept").await, Err(Error::OnHold { .. })));
+        client.compact().await.unwrap();
+    }
+    for id in ["excluded", "current"] {
+        client.delete_document(id).await.unwrap();
+    }
+}
