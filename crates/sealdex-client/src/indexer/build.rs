@@ -11,6 +11,7 @@ use sealdex_scheme::segment::{BuildOptions, SegmentSource, SourceText, build_seg
 use sealdex_text::DocumentDate;
 
 use super::contents::{Repacking, RunRecords, pack_contents};
+use super::vocabulary::{WeighedShard, split_into_shards};
 use super::{Indexer, policy};
 use crate::Result;
 use crate::cluster::{ObjectWriter, run_blocking};
@@ -80,7 +81,8 @@ fn count_pairs<'a>(records: impl IntoIterator<Item = &'a HashedRecord>) -> u64 {
 }
 
 impl Indexer {
-    /// Builds one run for each shard at `depth` that has any of the ascending `records`.
+    /// Builds one run for each shard at `depth` that has any of the ascending `records`, or
+    /// several deeper ones if its build would exceed this client's memory.
     pub(super) async fn build_runs(
         &self,
         session: SessionId,
@@ -89,28 +91,29 @@ impl Indexer {
         repacking: Repacking,
         purged: PurgePoint,
     ) -> Result<Vec<BuiltRun>> {
-        let get_shard = move |record: &HashedRecord| Shard::from_hash(record.hash.0, depth);
-        let runs = run_blocking(records.len() * 64, move || {
+        let max_weight = self.workers.get_max_build_weight();
+        let runs = run_blocking(usize::MAX, move || {
             records.iter_mut().for_each(|hashed| hashed.record = hashed.record.upgrade());
             let record_bytes: usize = records.iter().map(|hashed| hashed.record.0.len()).sum();
             let size = count_pairs(&records)
                 .max((records.len() + record_bytes / RECORD_BYTES_PER_PAIR) as u64);
-            let shards = records.chunk_by(|left, right| get_shard(left) == get_shard(right));
-            let runs = shards.map(|records| RunRecords {
+            let shards = split_into_shards(&records, depth, max_weight);
+            let runs = shards.iter().map(|(_, records)| RunRecords {
                 records: records.to_vec(),
                 uploads: Vec::new(),
                 has_foreign_content: false,
             });
-            (Vec::from_iter(runs), size)
+            (Vec::from_iter(runs), Vec::from_iter(shards.iter().map(|(shard, _)| *shard)), size)
         });
-        let (runs, size) = runs.await?;
+        let (runs, shards, size) = runs.await?;
         let needs_segments = self.needs_segments(size, depth).await?;
-        let mut runs = pack_contents(&self.cluster, session, runs, repacking).await?;
+        let runs = pack_contents(&self.cluster, session, runs, repacking).await?;
+        let mut runs = Vec::from_iter(shards.into_iter().zip(runs));
         // In shard order, concurrent imports would all upload to the same servers at once.
         runs.shuffle(&mut rand::rng());
-        let builds = runs.into_iter().map(|run| {
-            self.build_run(session, get_shard(&run.records[0]), run, purged, needs_segments)
-        });
+        let builds = runs
+            .into_iter()
+            .map(|(shard, run)| self.build_run(session, shard, run, purged, needs_segments));
         // Unordered, so that one slow replica group does not hold up the builds behind it.
         futures::stream::iter(Vec::from_iter(builds))
             .buffer_unordered(MAX_CONCURRENT_RUNS)
@@ -134,7 +137,7 @@ impl Indexer {
     async fn build_run(
         &self,
         session: SessionId,
-        shard: Shard,
+        WeighedShard { shard, weighted_pair_count }: WeighedShard,
         run: RunRecords,
         purged: PurgePoint,
         needs_segment: bool,
@@ -151,7 +154,7 @@ impl Indexer {
                 (
                     count_pairs(&records),
                     Vec::from_iter(objects),
-                    serialize_records(records, key_epoch),
+                    serialize_records(records, key_epoch, weighted_pair_count),
                 )
             })
             .await?;
@@ -220,6 +223,7 @@ impl Indexer {
 fn serialize_records(
     records: Vec<HashedRecord>,
     key_epoch: u32,
+    weighted_pair_count: u64,
 ) -> (Bytes, RunSections, LocatedRecords) {
     let unassigned = RecordLocation::default();
     let mut located = Vec::from_iter(records.into_iter().map(|record| (record, unassigned)));
@@ -237,7 +241,7 @@ fn serialize_records(
     let sections = RunSections {
         table_bytes: records_start as u64,
         key_epoch,
-        weighted_pair_count: count_weighted_pairs(records.clone()),
+        weighted_pair_count,
         outdated_record_count: records.filter(|hashed| hashed.record.is_outdated()).count() as u32,
     };
     data.reserve_exact(offset as usize);

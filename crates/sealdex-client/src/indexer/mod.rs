@@ -13,6 +13,7 @@ mod publish;
 mod reencryption;
 mod scheduler;
 mod tasks;
+mod vocabulary;
 mod watchdog;
 mod workers;
 
@@ -86,7 +87,11 @@ impl Indexer {
             is_paced: false,
         }));
         if rewrites.is_empty() {
-            policy::plan_merges(&summaries, self.count_servers())
+            policy::plan_merges(
+                &summaries,
+                self.count_servers(),
+                self.workers.get_max_build_weight(),
+            )
         } else {
             rewrites
         }

@@ -54,7 +54,7 @@ impl PendingPublication {
     /// Returns the records of an import in ascending order of hash, and none of a seal or merge.
     fn list_imported_records(&self) -> Vec<HashedRecord> {
         let mut runs = Vec::from_iter(self.runs.iter().filter(|_| self.fence.is_some()));
-        runs.sort_by_key(|run| run.shard.prefix);
+        runs.sort_by_key(|run| run.records[0].hash);
         runs.into_iter().flat_map(|run| run.records.iter().cloned()).collect()
     }
 }

@@ -63,6 +63,8 @@ impl Indexer {
             if oldest.0 != first_index {
                 oldest = (first_index, Instant::now());
             }
+            let unsealed_time = first_index.map(|_| oldest.1.elapsed());
+            self.watchdog.set_unsealed_time(unsealed_time.unwrap_or_default());
             let is_due =
                 tail_bytes >= SEAL_BYTES || oldest.1.elapsed() >= SEAL_AGE.min(purge_interval);
             if first_index.is_some() && is_due && !is_sealing {
@@ -108,6 +110,10 @@ impl Indexer {
         let mut lost = Vec::from_iter(catalog.runs.iter().filter(|run| self.is_segment_lost(run)));
         let is_rebuilding = !lost.is_empty();
         let mut plans = self.plan_merges(&catalog, 0);
+        self.watchdog.retain_failures(|id| {
+            lost.iter().any(|run| run.run.id == id)
+                || plans.iter().any(|plan| plan.inputs.contains(&id))
+        });
         self.cluster.read_state(|state| {
             // With many servers down, a new object costs up to one copy on each survivor.
             let members = &state.membership.members;
@@ -140,16 +146,20 @@ impl Indexer {
                 rebuilds.next_start_time = Instant::now() + LARGE_REBUILD_INTERVAL;
             }
             self.start_task("rebuild", permits, move |indexer| async move {
-                indexer.rebuild_segment(id).await
+                let result = indexer.rebuild_segment(id).await;
+                indexer.watchdog.record_attempt("rebuild", id, &result);
+                result
             });
         }
         for plan in plans {
             let permits = self.get_merge_permits(plan.weight);
-            self.start_task(
-                "merge",
-                permits,
-                |indexer| async move { indexer.merge_runs(&plan).await },
-            );
+            self.start_task("merge", permits, |indexer| async move {
+                let result = indexer.merge_runs(&plan).await;
+                if let Some(&run) = plan.inputs.last() {
+                    indexer.watchdog.record_attempt("merge", run, &result);
+                }
+                result
+            });
         }
     }
 

@@ -2,6 +2,9 @@
 //!
 //! Every network call has a timeout, so a healthy task is woken every few seconds unless it waits
 //! for a segment build. A cancelled task releases its permits and its session, and runs again.
+//!
+//! A task that fails or retries without end, or whose build never ends, is only reported. To cancel
+//! it would not help, and would keep a slow machine from ever finishing a long build.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -11,7 +14,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use sealdex_protocol::RunId;
 use serde::Serialize;
+use tokio::time::Instant;
 
 use crate::{Error, Result};
 
@@ -19,6 +24,10 @@ use crate::{Error, Result};
 const REPORT_SECONDS: u64 = 15;
 /// A task that was not woken for this long is cancelled.
 const CANCEL_SECONDS: u64 = 120;
+/// A task that has run or failed for this long is listed, even if it is woken or builds a segment.
+const OVERDUE_SECONDS: u64 = 600;
+/// The seal is listed once an update has been the oldest in the tail for this long.
+const OVERDUE_SEAL_SECONDS: u64 = 60;
 
 /// A seal, merge, rebuild or import of this client that makes no progress.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -32,6 +41,10 @@ pub struct StalledTask {
 #[derive(Default)]
 pub(crate) struct Watchdog {
     stalled: Mutex<BTreeMap<u64, StalledTask>>,
+    /// The tasks whose last attempt failed, by their kind and a run, with the first failure's time.
+    failures: Mutex<BTreeMap<(&'static str, RunId), Instant>>,
+    /// How long the oldest update in the tail has been that.
+    unsealed_seconds: AtomicU64,
     next_id: AtomicU64,
     restart_count: AtomicU64,
 }
@@ -59,7 +72,7 @@ impl Watchdog {
             work.as_mut().poll(context)
         })]);
         // Counts timeouts instead of elapsed time, so that a pause of the process is no stall.
-        let mut idle_seconds = 0;
+        let (mut idle_seconds, mut running_seconds) = (0, 0);
         while idle_seconds < CANCEL_SECONDS {
             if let Ok(result) = tokio::time::timeout(Duration::from_secs(1), work.next()).await {
                 return result.expect("the set has one future");
@@ -70,8 +83,12 @@ impl Watchdog {
             } else if !is_building() {
                 idle_seconds += 1;
             }
+            running_seconds += 1;
             if idle_seconds >= REPORT_SECONDS {
                 self.stalled.lock().insert(registration.id, StalledTask { task, idle_seconds });
+            } else if running_seconds >= OVERDUE_SECONDS {
+                let overdue = StalledTask { task, idle_seconds: running_seconds };
+                self.stalled.lock().insert(registration.id, overdue);
             }
         }
         self.restart_count.fetch_add(1, Relaxed);
@@ -81,8 +98,37 @@ impl Watchdog {
         })
     }
 
+    /// Records the outcome of an attempt of `task` on `run`.
+    pub(super) fn record_attempt<T>(&self, task: &'static str, run: RunId, result: &Result<T>) {
+        let mut failures = self.failures.lock();
+        match result {
+            Ok(_) => _ = failures.remove(&(task, run)),
+            Err(_) => _ = failures.entry((task, run)).or_insert_with(Instant::now),
+        }
+    }
+
+    /// Forgets the failures on each run for which no task `is_due`, as another client has done it.
+    pub(super) fn retain_failures(&self, is_due: impl Fn(RunId) -> bool) {
+        self.failures.lock().retain(|&(_, run), _| is_due(run));
+    }
+
+    /// Records for how long the oldest update in the tail has been that, whichever client seals.
+    pub(super) fn set_unsealed_time(&self, time: Duration) {
+        self.unsealed_seconds.store(time.as_secs(), Relaxed);
+    }
+
     pub fn list_stalled_tasks(&self) -> Vec<StalledTask> {
-        self.stalled.lock().values().cloned().collect()
+        let mut tasks = Vec::from_iter(self.stalled.lock().values().cloned());
+        for (&(task, _), first_failure_time) in self.failures.lock().iter() {
+            let idle_seconds = first_failure_time.elapsed().as_secs();
+            let is_overdue = idle_seconds >= OVERDUE_SECONDS;
+            tasks.extend(is_overdue.then_some(StalledTask { task, idle_seconds }));
+        }
+        let idle_seconds = self.unsealed_seconds.load(Relaxed);
+        if idle_seconds >= OVERDUE_SEAL_SECONDS && tasks.iter().all(|other| other.task != "seal") {
+            tasks.push(StalledTask { task: "seal", idle_seconds });
+        }
+        tasks
     }
 
     pub fn count_restarts(&self) -> u64 {
@@ -121,6 +167,54 @@ mod tests {
         assert!(matches!(result, Err(Error::Unavailable { .. })));
         assert_eq!(semaphore.available_permits(), 1);
         assert_eq!(watchdog.count_restarts(), 1);
+        assert_eq!(watchdog.list_stalled_tasks(), []);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn endless_retry_and_endless_build_are_reported() {
+        for (retry_seconds, is_building) in [(3, false), (100_000, true)] {
+            let watchdog = Watchdog::default();
+            let work = async {
+                for _ in 0..100_000 {
+                    sleep(Duration::from_secs(retry_seconds)).await;
+                }
+                Ok(())
+            };
+            let list_tasks = async {
+                sleep(Duration::from_millis(OVERDUE_SECONDS * 1000 + 500)).await;
+                watchdog.list_stalled_tasks()
+            };
+            let listed = tokio::select! {
+                _ = watchdog.watch_task("merge", || is_building, work) => panic!("the task ended"),
+                listed = list_tasks => listed,
+            };
+            assert_eq!(listed, [StalledTask { task: "merge", idle_seconds: OVERDUE_SECONDS }]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failing_task_is_reported_until_it_succeeds_or_is_not_due() {
+        let watchdog = Watchdog::default();
+        let runs = [[1; 16], [2; 16]].map(RunId);
+        let failure = Result::<()>::Err(Error::Unavailable { reason: String::new() });
+        for _ in 0..OVERDUE_SECONDS {
+            runs.iter().for_each(|&run| watchdog.record_attempt("merge", run, &failure));
+            assert_eq!(watchdog.list_stalled_tasks(), []);
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(watchdog.list_stalled_tasks().len(), 2);
+        watchdog.record_attempt("merge", runs[0], &Ok(()));
+        assert_eq!(watchdog.list_stalled_tasks().len(), 1);
+        watchdog.retain_failures(|run| run != runs[1]);
+        assert_eq!(watchdog.list_stalled_tasks(), []);
+    }
+
+    #[test]
+    fn seal_is_reported_while_the_tail_does_not_advance() {
+        let watchdog = Watchdog::default();
+        watchdog.set_unsealed_time(Duration::from_secs(61));
+        assert_eq!(watchdog.list_stalled_tasks(), [StalledTask { task: "seal", idle_seconds: 61 }]);
+        watchdog.set_unsealed_time(Duration::ZERO);
         assert_eq!(watchdog.list_stalled_tasks(), []);
     }
 

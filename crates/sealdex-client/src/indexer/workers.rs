@@ -13,6 +13,8 @@ use crate::{Error, Result};
 pub(super) const MAX_SMALL_WEIGHT: u64 = 2_000_000;
 /// The total weight of the large segments that are in memory at once.
 const MAX_WEIGHT_IN_MEMORY: u64 = 128_000_000;
+/// However small the memory is, no lighter run is split. One document can be as heavy.
+const MIN_SPLIT_WEIGHT: u64 = 4 * MAX_SMALL_WEIGHT;
 
 const MAX_LARGE_UPLOADS: usize = 8;
 
@@ -56,6 +58,11 @@ impl BuildWorkers {
             memory: Semaphore::new(max_weight as usize),
             max_weight,
         })
+    }
+
+    /// Returns the weight above which a run is split before it is built.
+    pub fn get_max_build_weight(&self) -> u64 {
+        self.max_weight.max(MIN_SPLIT_WEIGHT)
     }
 
     /// Waits until a segment of `weight` may be held in memory.

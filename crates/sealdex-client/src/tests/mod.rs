@@ -9,6 +9,7 @@ mod error_causes;
 mod false_files;
 mod gateways;
 mod grown_clusters;
+mod heavy_documents;
 mod imports;
 mod kept_holds;
 mod key_rotation;

@@ -98,6 +98,6 @@ mod tests {
             }
         }
         assert_eq!(runs.len(), 64);
-        assert!(policy::plan_merges(&runs, 40).is_empty());
+        assert!(policy::plan_merges(&runs, 40, u64::MAX).is_empty());
     }
 }

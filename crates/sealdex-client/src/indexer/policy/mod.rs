@@ -4,6 +4,7 @@
 //! depth. The runs of one shard merge geometrically, and an inner shard splits when it has grown
 //! to half the size of a leaf.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use sealdex_protocol::{RunId, Shard};
@@ -104,15 +105,24 @@ impl Trie {
     }
 }
 
-/// Returns the merges that are due. No run is an input of two.
-pub(crate) fn plan_merges(runs: &[RunSummary], server_count: usize) -> Vec<MergePlan> {
+/// Returns the merges that are due. No run is an input of two. A build splits an output that is
+/// above `max_build_weight`.
+pub(crate) fn plan_merges(
+    runs: &[RunSummary],
+    server_count: usize,
+    max_build_weight: u64,
+) -> Vec<MergePlan> {
     let trie = Trie::new(sum_weights(runs), server_count);
     let mut shards = BTreeMap::<Shard, Vec<RunSummary>>::new();
+    let subtree_weights = LazyCell::new(|| sum_subtree_weights(runs));
     for run in runs {
         // After the data or the cluster has shrunk, runs two levels below the leaves move up.
         let excess = run.shard.depth.saturating_sub(trie.leaf_depth);
         let shift = if excess >= 2 || run.needs_compaction { excess } else { 0 };
-        let shard = Shard { depth: run.shard.depth - shift, prefix: run.shard.prefix >> shift };
+        // They stop where their merge would be split again. The margin is for sampled weights.
+        let mut ancestors = (1..=shift).rev().map(|shift| get_ancestor(run.shard, shift));
+        let shard = ancestors.find(|shard| subtree_weights[shard] <= max_build_weight / 4 * 3);
+        let shard = shard.unwrap_or(run.shard);
         shards.entry(shard).or_default().push(*run);
     }
     let mut plans = Vec::new();
@@ -169,6 +179,21 @@ pub(crate) fn plan_merges(runs: &[RunSummary], server_count: usize) -> Vec<Merge
         }
     }
     plans
+}
+
+fn get_ancestor(shard: Shard, shift: u8) -> Shard {
+    Shard { depth: shard.depth - shift, prefix: shard.prefix >> shift }
+}
+
+/// Returns for each shard the weight of the runs in it and below it.
+fn sum_subtree_weights(runs: &[RunSummary]) -> BTreeMap<Shard, u64> {
+    let mut weights = BTreeMap::new();
+    for run in runs {
+        for shift in 0..=run.shard.depth {
+            *weights.entry(get_ancestor(run.shard, shift)).or_default() += run.weight;
+        }
+    }
+    weights
 }
 
 /// Keeps only the heaviest paced merge, and none while one is running. All clients then compete for

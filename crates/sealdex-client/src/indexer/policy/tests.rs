@@ -67,7 +67,7 @@ impl Simulation {
 
     fn run_merges(&mut self) {
         for _ in 0..10 {
-            let plans = plan_merges(&self.runs, self.server_count);
+            let plans = plan_merges(&self.runs, self.server_count, MAX_MERGE_WEIGHT);
             if plans.is_empty() {
                 return;
             }
@@ -144,7 +144,7 @@ fn largest_merges_keep_up_one_by_one() {
             .iter_mut()
             .for_each(|run| run.weight -= run.weight * SEAL_WEIGHT / total_weight);
         simulation.add_documents(SEAL_WEIGHT);
-        let mut plans = plan_merges(&simulation.runs, 40);
+        let mut plans = plan_merges(&simulation.runs, 40, MAX_MERGE_WEIGHT);
         max_waiting_count =
             max_waiting_count.max(plans.iter().filter(|plan| plan.is_paced).count());
         // A merge of a whole leaf takes four seal intervals.
@@ -174,6 +174,22 @@ fn compaction_rewrites_an_old_run_whatever_newer_runs_are_due() {
     for mut runs in [Vec::from_iter(below_split), vec![beside_new_run]] {
         let old_run = runs[0].id;
         runs.push(new_root);
-        assert!(plan_merges(&runs, 9).iter().any(|plan| plan.inputs.contains(&old_run)));
+        assert!(
+            plan_merges(&runs, 9, MAX_MERGE_WEIGHT)
+                .iter()
+                .any(|plan| plan.inputs.contains(&old_run))
+        );
     }
+}
+
+#[test]
+fn runs_move_up_only_while_their_merge_fits_the_memory() {
+    let runs = (0..8).map(|prefix| create_run(Shard { depth: 3, prefix }, 5_000_000, false));
+    let runs = Vec::from_iter(runs);
+    let list_depths = |max_build_weight| {
+        Vec::from_iter(plan_merges(&runs, 3, max_build_weight).iter().map(|plan| plan.depth))
+    };
+    assert_eq!(list_depths(MAX_MERGE_WEIGHT), [0]);
+    assert_eq!(list_depths(32_000_000), [1, 1]);
+    assert_eq!(list_depths(8_000_000), [0; 0]);
 }

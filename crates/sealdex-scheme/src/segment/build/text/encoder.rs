@@ -32,16 +32,28 @@ impl PostingBuffer {
         self.count += 1;
     }
 
-    /// Like [`Self::add_posting`], for a `posting` that may precede the last. That takes a joined
-    /// word inside another occurrence of itself, which needs words that are cut at their limit.
+    /// Adds `posting` unless it precedes the last, and returns whether it did.
     #[inline]
-    pub fn insert_posting(&mut self, posting: Posting) {
-        if posting.value >= self.last_value {
-            return self.add_posting(posting);
+    pub fn try_add_posting(&mut self, posting: Posting) -> bool {
+        let is_ascending = posting.value >= self.last_value;
+        if is_ascending {
+            self.add_posting(posting);
         }
-        let mut postings = Vec::from_iter(std::mem::take(self).iter_postings().chain([posting]));
+        is_ascending
+    }
+
+    /// Adds `postings`, which are in any order. Encodes the whole list again.
+    pub fn merge_postings(&mut self, mut postings: Vec<Posting>) {
         postings.sort_by_key(|posting| posting.value);
-        postings.into_iter().for_each(|posting| self.add_posting(posting));
+        let earlier = std::mem::take(self);
+        let mut postings = postings.into_iter().peekable();
+        for next in earlier.iter_postings() {
+            while let Some(posting) = postings.next_if(|posting| posting.value < next.value) {
+                self.add_posting(posting);
+            }
+            self.add_posting(next);
+        }
+        postings.for_each(|posting| self.add_posting(posting));
     }
 
     /// Adds `ordinal` unless it is the last value, and returns whether it did.

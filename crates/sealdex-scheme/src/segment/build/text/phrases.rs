@@ -95,6 +95,9 @@ impl Phrases<'_> {
             }
         };
         let mut lists = HashMap::<u32, PostingBuffer>::default();
+        // A joined word inside another occurrence of itself is out of order. That needs words that
+        // are cut at their limit.
+        let mut unordered = HashMap::<u32, Vec<Posting>>::default();
         let mut postings = postings.iter_postings().peekable();
         let mut batch = Vec::new();
         while postings.peek().is_some() {
@@ -111,9 +114,14 @@ impl Phrases<'_> {
                         extended.shapes[..=word_count].rotate_right(1);
                         extended.value -= shape.count_tokens();
                     }
-                    lists.entry(word).or_default().insert_posting(extended);
+                    if !lists.entry(word).or_default().try_add_posting(extended) {
+                        unordered.entry(word).or_default().push(extended);
+                    }
                 });
             }
+        }
+        for (word, postings) in unordered {
+            lists.entry(word).or_default().merge_postings(postings);
         }
         lists
     }
