@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
@@ -21,7 +22,10 @@ pub(crate) struct ConnectionSlot {
 }
 
 impl ConnectionSlots {
+    /// Lowers `limit` so that half of the file descriptors remain for servers, files and parsers.
     pub fn new(limit: usize, shutdown: CancellationToken) -> Self {
+        let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let limit = (descriptor_count / 2).min(limit as u64) as usize;
         Self { limit, permits: Arc::new(Semaphore::new(limit)), slots: VecDeque::new(), shutdown }
     }
 
@@ -52,6 +56,18 @@ impl ConnectionSlots {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Runs itself again in a process with a low limit.
+    #[test]
+    fn connections_take_at_most_half_of_the_file_descriptors() {
+        if getrlimit(Resource::Nofile).current == Some(100) {
+            return assert_eq!(ConnectionSlots::new(1000, CancellationToken::new()).limit, 50);
+        }
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", r#"ulimit -n 100 && exec "$0" at_most_half_of_the_file_descriptors"#]);
+        let output = command.arg(std::env::current_exe().unwrap()).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains(" 1 passed"), "{output:?}");
+    }
 
     #[tokio::test]
     async fn oldest_open_connections_close_near_the_limit() {

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::admission::{RequestClass, UserShare};
 use crate::context::GatewayState;
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorCode};
 use crate::limits::{MEMORY_PER_FILE_BYTE, MEMORY_PER_PARSER, READING_OCR_TIMEOUT};
 
 /// The memory that a caller of [`extract_spooled_file`] reserves for a file of `file_bytes`.
@@ -25,7 +25,8 @@ pub(crate) fn estimate_parser_memory(file_bytes: usize) -> usize {
 }
 
 /// Extracts the text of the file `name` in a slot of `class`. Each of its images waits for a slot
-/// for OCR, and none is started after this future is dropped.
+/// for OCR, and none is started after this future is dropped. Fails if the extraction was
+/// interrupted, because its result would be stored as if the file had no more text.
 pub(crate) async fn extract_spooled_file(
     user: &UserShare,
     class: RequestClass,
@@ -47,7 +48,11 @@ pub(crate) async fn extract_spooled_file(
         Some(Box::new(slot.ok()??.ok()?))
     });
     let path = path.to_owned();
-    user.run_in_slot(class, move || extract_file(&path, &name, &options)).await
+    let extraction = user.run_in_slot(class, move || extract_file(&path, &name, &options)).await?;
+    match extraction.interruption {
+        Some(reason) => Err(ApiError::new(ErrorCode::Unavailable, format!("{reason}; retry"))),
+        None => Ok(extraction),
+    }
 }
 
 /// Extracts the text of the file `name` from its `bytes`.

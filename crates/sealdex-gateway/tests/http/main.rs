@@ -12,6 +12,7 @@ mod fairness;
 mod fencing;
 mod harness;
 mod holds;
+mod interruptions;
 mod invalid_input;
 mod key_rotation;
 mod labels;

@@ -28,6 +28,9 @@ pub struct Extraction {
     pub members: Vec<Member>,
     /// Why `text` is empty or incomplete. It may quote the file, so do not log it.
     pub warning: Option<String>,
+    /// A failure that the file did not cause, such as a killed parser. The result must then not be
+    /// stored, and the extraction may be repeated. It never quotes the file.
+    pub interruption: Option<String>,
 }
 
 impl From<Extraction> for ExtractedText {
@@ -50,6 +53,7 @@ pub(super) struct Collector {
     format: Option<OfficeFormat>,
     warnings: IndexSet<String>,
     omitted_warning_count: usize,
+    pub interruption: Option<String>,
 }
 
 impl Collector {
@@ -178,6 +182,7 @@ impl Collector {
             fields,
             members,
             warning: (!warnings.is_empty()).then(|| warnings.join("; ")),
+            interruption: self.interruption,
         }
     }
 }

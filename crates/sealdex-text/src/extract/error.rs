@@ -25,11 +25,22 @@ pub(super) enum ExtractError {
     OcrUnavailable,
     #[error("the file was not parsed, because {mechanism} is unavailable: {reason}")]
     SandboxUnavailable { mechanism: &'static str, reason: String },
+    /// The cause is not in the file, so another attempt may succeed.
+    #[error("text extraction was interrupted: {reason}")]
+    Interrupted { reason: String },
     #[error("text extraction failed: {0}")]
     Io(#[from] io::Error),
 }
 
 impl ExtractError {
+    pub(super) fn from_interruption(reason: impl ToString) -> Self {
+        Self::Interrupted { reason: reason.to_string() }
+    }
+
+    pub(super) fn describe_interruption(&self) -> Option<String> {
+        matches!(self, Self::Interrupted { .. }).then(|| self.to_string())
+    }
+
     pub(super) fn damaged(format: &'static str, reason: impl ToString) -> Self {
         Self::Damaged { format, reason: reason.to_string() }
     }

@@ -89,13 +89,15 @@ impl Default for ExtractOptions {
 /// Extracts the text of the file at `path`, whose original name is `file_name`. Blocks.
 ///
 /// A failure is reported in [`Extraction::warning`], beside the text that was read before it.
+/// One that the file did not cause is also in [`Extraction::interruption`].
 pub fn extract_file(path: &Path, file_name: &str, options: &ExtractOptions) -> Extraction {
     let mut collector = Collector::new(options.max_text_bytes);
     let (format, result) = match open_file(path, file_name) {
         Ok((file, format)) => (format, read_file(file, format, options, &mut collector)),
-        Err(error) => (Format::Unsupported, Err(error.into())),
+        Err(error) => (Format::Unsupported, Err(ExtractError::from_interruption(error))),
     };
     if let Err(error) = result {
+        collector.interruption = error.describe_interruption().or(collector.interruption);
         collector.add_event(Event::Warning(error.to_string()));
         collector.add_event(Event::UnreadMembers);
     }
@@ -123,7 +125,7 @@ fn read_file(
             Ok(())
         }
         (_, Some(program)) => {
-            let has_ocr = !options.ocr_timeout.is_zero() && ocr::get_tesseract_task().is_some();
+            let has_ocr = !options.ocr_timeout.is_zero() && ocr::get_tesseract_task()?.is_some();
             let task = Task::Parse { format, has_ocr };
             let mut queue =
                 OcrQueue::new(program, options.ocr_timeout, &options.acquire_ocr_permit, collector);

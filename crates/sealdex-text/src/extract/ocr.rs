@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::env;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -12,7 +13,7 @@ use super::collector::Collector;
 use super::error::{ExtractError, Result};
 use super::event::{Event, Image, ImageRole};
 use super::limits::{MAX_IMAGE_OCR_TIME, MAX_OCR_PROCESSES};
-use super::process::{Task, run_worker};
+use super::process::{Task, is_interrupted, run_worker};
 use super::readings::find_new_passages;
 use super::recognition::Recognition;
 use super::scan::RENDERED_PAGE_START;
@@ -71,6 +72,8 @@ struct PassResult {
     /// The page's warning, if it is a scan in which no other pass finds a word.
     scan_warning: Option<String>,
     is_last_pass: bool,
+    /// See [`super::Extraction::interruption`].
+    interruption: Option<String>,
 }
 
 /// Recognizes several images at once, and passes all events on in their original order.
@@ -138,6 +141,7 @@ impl<'a> OcrQueue<'a> {
     }
 
     fn add_pass(&mut self, mut pass: PassResult) {
+        self.collector.interruption = pass.interruption.or(self.collector.interruption.take());
         if pass.role == ImageRole::Scan {
             self.empty_scan_warning = pass.scan_warning;
         } else if pass.has_words && self.empty_scan_warning.take().is_some() {
@@ -153,7 +157,7 @@ impl<'a> OcrQueue<'a> {
 fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
     let mut recognition = Recognition::default();
     let run_tesseract = |extra_arguments: &[&str], recognition: &mut Recognition| {
-        let mut task = get_tesseract_task().ok_or(ExtractError::OcrUnavailable)?;
+        let mut task = get_tesseract_task()?.ok_or(ExtractError::OcrUnavailable)?;
         if let Task::Execute { arguments, .. } = &mut task {
             arguments.extend(extra_arguments.iter().map(|&argument| argument.to_owned()));
         }
@@ -178,6 +182,7 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
         skipped_text = recognition.merge_skipped_areas(second);
     }
     let Recognition { text, has_page, word_count, uncertain_count, .. } = recognition;
+    let interruption = result.as_ref().err().and_then(ExtractError::describe_interruption);
     let failure = match result {
         Err(ExtractError::Timeout(_)) => {
             Some("not read, because the OCR of this file exceeded its timeout".to_owned())
@@ -212,25 +217,45 @@ fn recognize_image(recognizer: &Recognizer, image: Image) -> PassResult {
         has_words: word_count > 0,
         scan_warning: scan_warning.map(|warning| image.location + &warning),
         is_last_pass: image.is_last_pass,
+        interruption,
     }
 }
 
 /// Only success is cached, so that installing tesseract needs no restart.
-pub(super) fn get_tesseract_task() -> Option<Task> {
+pub(super) fn get_tesseract_task() -> Result<Option<Task>> {
     static TASK: OnceLock<Task> = OnceLock::new();
-    let task = TASK.get().cloned().or_else(find_tesseract)?;
-    Some(TASK.get_or_init(|| task).clone())
+    if let Some(task) = TASK.get() {
+        return Ok(Some(task.clone()));
+    }
+    Ok(find_tesseract()?.map(|task| TASK.get_or_init(|| task).clone()))
 }
 
-fn find_tesseract() -> Option<Task> {
-    let program = env::split_paths(&env::var_os("PATH")?)
-        .find_map(|directory| directory.join("tesseract").canonicalize().ok())?;
+fn find_tesseract() -> Result<Option<Task>> {
+    let paths = env::var_os("PATH");
+    let mut directories = paths.iter().flat_map(env::split_paths);
+    let program = directories.find_map(|directory| directory.join("tesseract").canonicalize().ok());
+    let Some(program) = program else { return Ok(None) };
     let mut command = Command::new(&program);
     command
         .arg("--list-langs")
         .env_clear()
         .envs(env::vars_os().filter(|(name, _)| name == "TESSDATA_PREFIX"));
-    let listing = String::from_utf8(command.output().ok()?.stdout).ok()?;
+    let reason = match command.output() {
+        Ok(output) if is_interrupted(output.status) => output.status.to_string(),
+        Ok(output) => return Ok(build_tesseract_task(program, output.stdout)),
+        // It is not an executable file, or its interpreter is missing.
+        Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::NotFound) => {
+            return Ok(None);
+        }
+        Err(error) => error.to_string(),
+    };
+    Err(ExtractError::from_interruption(format!(
+        "cannot list the languages of tesseract: {reason}"
+    )))
+}
+
+fn build_tesseract_task(program: PathBuf, listing: Vec<u8>) -> Option<Task> {
+    let listing = String::from_utf8(listing).ok()?;
     let model_directory = listing.split('"').nth(1)?;
     let (orientation_models, mut languages): (Vec<&str>, Vec<&str>) =
         listing.lines().skip(1).partition(|&name| name == "osd");

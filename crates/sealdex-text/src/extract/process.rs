@@ -1,12 +1,14 @@
 //! Starts a worker process and reads its output lines, within a timeout.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use super::error::{ExtractError, Result};
@@ -18,8 +20,17 @@ pub const WORKER_SUBCOMMAND: &str = "extract-text";
 
 /// Detects a binary that was replaced while the gateway was running.
 pub(super) const PROTOCOL_VERSION: u8 = 4;
+/// What a worker of another version writes to its standard error.
+pub(super) const VERSION_ERROR: &str = "unsupported worker version";
 
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(50);
+/// A longer wait means that this process was paused or starved, which is not the worker's time.
+const MAX_CHARGED_WAIT: Duration = Duration::from_millis(200);
+/// If a worker with more resident memory gets SIGKILL, its file has exhausted the machine's memory,
+/// and would do so again.
+const MAX_ORDINARY_RESIDENT_BYTES: u64 = 1 << 30;
+/// The exit status of a program whose libraries could not be loaded.
+const LOADER_FAILURE_STATUS: i32 = 127;
 
 /// The longest line holds an image in base64.
 const MAX_LINE_BYTES: u64 = MAX_MEMBER_BYTES * 3 / 2;
@@ -58,7 +69,10 @@ pub(super) fn run_worker(
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
-        .spawn()?;
+        .spawn()
+        .map_err(|error| {
+            ExtractError::from_interruption(format!("cannot start a worker: {error}"))
+        })?;
     let mut stdin = child.stdin.take().expect("standard input is piped");
     let mut stdout = BufReader::new(child.stdout.take().expect("standard output is piped"));
     let mut stderr = child.stderr.take().expect("standard error is piped");
@@ -75,31 +89,48 @@ pub(super) fn run_worker(
             drop(exit_sender);
             message
         });
-        scope.spawn(move || {
+        // Returns the last line if it is unterminated, as it may be when the worker is killed.
+        let line_reader = scope.spawn(move || {
             loop {
                 let mut line = Vec::new();
                 let length = stdout.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line);
-                if !matches!(length, Ok(1..)) || line_sender.send(line).is_err() {
-                    return;
+                if !line.ends_with(b"\n") && (line.len() as u64) < MAX_LINE_BYTES {
+                    return length.map(|_| line);
+                } else if line_sender.send(line).is_err() {
+                    return Ok(Vec::new());
                 }
             }
         });
-        let mut cpu_time = Duration::ZERO;
+        let mut last_sample = ProcessSample::default();
+        let mut stopped_time = Duration::ZERO;
         let mut forward_lines = || loop {
             let start = Instant::now();
             let line = line_receiver.recv_timeout(SAMPLING_INTERVAL);
-            let mut elapsed = start.elapsed();
+            let mut elapsed = start.elapsed().min(MAX_CHARGED_WAIT);
             if line.is_err()
-                && let Some((is_runnable, total)) = read_cpu_time(child.id())
+                && let Some(sample) = read_process_sample(child.id())
             {
-                let used = total.saturating_sub(std::mem::replace(&mut cpu_time, total));
                 // A busy machine must not make a file unreadable, but a blocked process has to end.
-                elapsed = if is_runnable { elapsed.min(used) } else { elapsed };
+                match sample.state {
+                    'R' => {
+                        elapsed = elapsed.min(sample.cpu_time.saturating_sub(last_sample.cpu_time))
+                    }
+                    'T' | 't' | 'D' => stopped_time += std::mem::take(&mut elapsed),
+                    _ => {}
+                }
+                // A process that is exiting has no resident memory.
+                let resident_bytes = sample.resident_bytes.max(last_sample.resident_bytes);
+                last_sample = ProcessSample { resident_bytes, ..sample };
             }
             *remaining = remaining.saturating_sub(elapsed);
             match line {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 _ if remaining.is_zero() => return Err(ExtractError::Timeout(timeout)),
+                _ if stopped_time > timeout => {
+                    let reason =
+                        format!("the worker was stopped or waited for a disk for {timeout:?}");
+                    return Err(ExtractError::from_interruption(reason));
+                }
                 Ok(line) => consume_line(&line)?,
                 Err(RecvTimeoutError::Timeout) => {}
             }
@@ -107,31 +138,76 @@ pub(super) fn run_worker(
         let result = forward_lines();
         drop(line_receiver);
         // The signal does not change the status of a process that is already exiting.
-        let status = child.kill().and_then(|()| child.wait())?;
+        let status = child.kill().and_then(|()| child.wait());
         result?;
-        let message =
-            check_status(status, &error_reader.join().expect("the reader does not panic"))?;
+        let message = check_status(
+            status.map_err(ExtractError::from_interruption)?,
+            &error_reader.join().expect("the reader does not panic"),
+            last_sample.resident_bytes,
+        )?;
+        let last_line = line_reader.join().expect("the reader does not panic");
+        let last_line = last_line.map_err(ExtractError::from_interruption)?;
+        if !last_line.is_empty() {
+            consume_line(&last_line)?;
+        }
         match writer.join().expect("the writer does not panic") {
-            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+                Err(ExtractError::from_interruption(error))
+            }
             _ => Ok(message),
         }
     })
 }
 
-/// Returns whether a process is runnable, and its CPU time. Only Linux reports them.
-fn read_cpu_time(process_id: u32) -> Option<(bool, Duration)> {
-    const MILLIS_PER_TICK: u64 = 10;
-    let status = std::fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
-    let mut fields = status.rsplit_once(") ")?.1.split(' ');
-    let is_runnable = fields.next()? == "R";
-    let ticks: u64 = fields.skip(10).take(2).filter_map(|field| field.parse::<u64>().ok()).sum();
-    Some((is_runnable, Duration::from_millis(ticks * MILLIS_PER_TICK)))
+/// What only Linux reports of a process.
+#[derive(Default)]
+struct ProcessSample {
+    /// The letter that `ps` shows.
+    state: char,
+    cpu_time: Duration,
+    resident_bytes: u64,
 }
 
-fn check_status(status: ExitStatus, stderr: &[u8]) -> Result<String> {
+fn read_process_sample(process_id: u32) -> Option<ProcessSample> {
+    const MILLIS_PER_TICK: u64 = 10;
+    let status = std::fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
+    let fields = Vec::from_iter(status.rsplit_once(") ")?.1.split(' '));
+    // proc_pid_stat(5) numbers the fields from 1, and the state is the third.
+    let read_number = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
+    Some(ProcessSample {
+        state: fields.first()?.chars().next()?,
+        cpu_time: Duration::from_millis((read_number(14)? + read_number(15)?) * MILLIS_PER_TICK),
+        resident_bytes: read_number(24)? * rustix::param::page_size() as u64,
+    })
+}
+
+/// Whether a process ended by a signal that it cannot have caused.
+pub(super) fn is_interrupted(status: ExitStatus) -> bool {
+    const SIGNALS: [Signal; 7] = [
+        Signal::KILL,
+        Signal::TERM,
+        Signal::INT,
+        Signal::HUP,
+        Signal::QUIT,
+        Signal::USR1,
+        Signal::USR2,
+    ];
+    SIGNALS.iter().any(|signal| status.signal() == Some(signal.as_raw()))
+}
+
+fn check_status(status: ExitStatus, stderr: &[u8], resident_bytes: u64) -> Result<String> {
     let message = String::from_utf8_lossy(stderr).replace('\n', " ");
     if status.success() {
         return Ok(message);
     }
-    Err(ExtractError::ParserFailed { reason: format!("{status} {message}").trim().to_owned() })
+    let is_out_of_memory = status.signal() == Some(Signal::KILL.as_raw())
+        && resident_bytes > MAX_ORDINARY_RESIDENT_BYTES;
+    let is_unloadable = status.code() == Some(LOADER_FAILURE_STATUS);
+    Err(if is_unloadable || is_interrupted(status) && !is_out_of_memory {
+        ExtractError::from_interruption(format!("the worker ended with {status}"))
+    } else if message.contains(VERSION_ERROR) {
+        ExtractError::from_interruption("the program was replaced, and the gateway needs a restart")
+    } else {
+        ExtractError::ParserFailed { reason: format!("{status} {message}").trim().to_owned() }
+    })
 }

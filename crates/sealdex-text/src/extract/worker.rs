@@ -10,7 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use super::dispatch::parse_stream;
 use super::event::Event;
 use super::limits::MAX_MEMORY_BYTES;
-use super::process::{PROTOCOL_VERSION, Task, WorkerRequest};
+use super::process::{PROTOCOL_VERSION, Task, VERSION_ERROR, WorkerRequest};
 #[cfg(target_os = "linux")]
 use super::sandbox;
 
@@ -21,7 +21,7 @@ const NICENESS: i32 = 10;
 pub fn run_extraction_worker(request: &str) -> io::Result<()> {
     let request: WorkerRequest = serde_json::from_str(request)?;
     if request.version != PROTOCOL_VERSION {
-        return Err(io::Error::other(format!("unsupported worker version {}", request.version)));
+        return Err(io::Error::other(format!("{VERSION_ERROR} {}", request.version)));
     }
     lower_limit(Resource::Data, MAX_MEMORY_BYTES);
     // A core dump would put plaintext on disk.

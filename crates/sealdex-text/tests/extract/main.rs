@@ -6,6 +6,7 @@ mod charsets;
 mod files;
 mod guessed_formats;
 mod helpers;
+mod interruptions;
 mod mail;
 mod mail_syntax;
 mod members;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use sealdex_text::{ExtractOptions, PART_SEPARATOR, extract_file};
 
 use super::output::{escape_text, write_output};
@@ -24,6 +24,9 @@ pub(super) fn print_text(ExtractArguments { file, all }: ExtractArguments) -> Re
     };
     let extraction =
         extract_file(&file, &file.file_name().unwrap_or_default().to_string_lossy(), &options);
+    if let Some(reason) = &extraction.interruption {
+        bail!("{}: {reason}", file.display());
+    }
     if let Some(warning) = &extraction.warning {
         eprintln!("warning: {}", escape_text(warning));
     }
