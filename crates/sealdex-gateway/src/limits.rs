@@ -122,6 +122,8 @@ pub const MAX_DIRECTORY_BYTES: usize = 64 << 20;
 pub const MAX_DIRECTORY_RULES: usize = 20_000;
 /// The total size of the directory rules as JSON.
 pub const MAX_DIRECTORY_RULE_BYTES: usize = 8 << 20;
+/// Bytes of the labels that the rules give to one directory, with repeats.
+pub const MAX_DIRECTORY_LABEL_BYTES: usize = 1 << 20;
 /// Callers whose rights a gateway keeps in memory.
 pub const MAX_CACHED_CALLERS: usize = 50_000;
 /// One person's revoked sessions that have not expired. One more revokes all of their tokens.

@@ -151,6 +151,10 @@ impl RequestPermit {
         Ok(())
     }
 
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.reservation.get_bytes()
+    }
+
     /// Grows the request's reservation to `total_bytes`.
     pub fn reserve_memory(&mut self, total_bytes: usize) -> Result<(), ApiError> {
         if total_bytes > self.reservation.get_bytes().max(MAX_UNRESERVED_BYTES) {

@@ -16,6 +16,7 @@ use sealdex_text::query::Query;
 use super::rules::RuleSet;
 use crate::access::DirectoryEntry;
 use crate::error::ApiError;
+use crate::limits::{MEMORY_PER_JSON_DELIMITER, MEMORY_PER_TEXT_BYTE};
 
 /// The terms that a wall denies or a hold selects.
 pub(crate) struct ProtectedLabels(HashSet<String>);
@@ -69,10 +70,14 @@ impl ProtectedLabels {
 }
 
 /// Whether a document with only `labels` matches `query`.
-fn matches_labels(query: &Query, labels: &[String]) -> bool {
-    let has_label = |term: &str| labels.iter().any(|label| label == term);
-    query.evaluate(&mut |leaf| Some(matches!(leaf, Query::Term(term) if has_label(term))))
-        == Some(true)
+fn matches_labels(query: &Query, labels: &HashSet<String>) -> bool {
+    query.evaluate(&mut |leaf| {
+        Some(matches!(leaf, Query::Term(term) if labels.contains(term.as_str())))
+    }) == Some(true)
+}
+
+fn estimate_label_memory<'a>(labels: impl Iterator<Item = &'a String>) -> usize {
+    labels.map(|label| label.len() * MEMORY_PER_TEXT_BYTE + 2 * MEMORY_PER_JSON_DELIMITER).sum()
 }
 
 /// A directory that has stored files, at any depth.
@@ -94,6 +99,8 @@ pub(crate) struct LabelFinder<'a> {
     /// The directories that are being added.
     pub roots: HashSet<String>,
     pub cache: HashMap<String, Option<StoredDirectory>>,
+    /// What `cache` and the answers so far hold, and what the reply will.
+    pub memory_bytes: usize,
 }
 
 impl LabelFinder<'_> {
@@ -103,7 +110,7 @@ impl LabelFinder<'_> {
         directory: &str,
         find_required: bool,
     ) -> Result<Option<DirectoryLabels>, ApiError> {
-        let labels = self.rules.list_labels(directory);
+        let labels = self.rules.list_labels(directory)?;
         if !labels.is_empty() && !self.allows_labels(&labels) {
             return Ok(None);
         }
@@ -111,11 +118,14 @@ impl LabelFinder<'_> {
             true => self.find_required_labels(directory, &labels).await?,
             false => Some(Vec::new()),
         };
+        self.memory_bytes += estimate_label_memory(labels.iter().chain(required.iter().flatten()));
         Ok(required.map(|required| DirectoryLabels { labels, required }))
     }
 
     fn allows_labels(&self, labels: &[String]) -> bool {
-        let deniable = Vec::from_iter(labels.iter().flat_map(|label| list_deniable_labels(label)));
+        let deniable =
+            HashSet::from_iter(labels.iter().flat_map(|label| list_deniable_labels(label)));
+        let labels = &HashSet::from_iter(labels.iter().cloned());
         self.restriction.iter_required().all(|query| matches_labels(&query, labels))
             && !self.restriction.iter_denied().any(|query| matches_labels(query, &deniable))
     }
@@ -127,7 +137,13 @@ impl LabelFinder<'_> {
     ) -> Result<Option<Vec<String>>, ApiError> {
         for parent in iter_source_directories(directory) {
             if !self.cache.contains_key(parent) {
-                self.cache.insert(parent.to_owned(), self.inspect_directory(parent).await?);
+                let stored = self.inspect_directory(parent).await?;
+                let labels = stored.iter().flat_map(|stored| {
+                    stored.common_labels.iter().chain(stored.subdirectory_labels.iter().flatten())
+                });
+                let parent = parent.to_owned();
+                self.memory_bytes += estimate_label_memory(labels.chain([&parent]));
+                self.cache.insert(parent, stored);
             }
             let Some(stored) = self.cache[parent].clone() else { continue };
             let mut required = stored.common_labels;
@@ -137,7 +153,7 @@ impl LabelFinder<'_> {
                     iter_source_directories(parent).any(|root| self.roots.contains(root));
                 required.retain(|label| is_added && !subdirectory_labels.contains(label));
             }
-            let parent_labels = self.rules.list_labels(parent);
+            let parent_labels = self.rules.list_labels(parent)?;
             required.retain(|label| !is_label_replaced(label, &parent_labels, labels));
             required.retain(|label| !stored.is_hidden || !labels.contains(label));
             return Ok((required.is_empty() || !stored.is_hidden).then_some(required));
@@ -182,7 +198,7 @@ impl LabelFinder<'_> {
             && is_common(build_source_query(&source[..=directory.len() + length])).await?
         {
             stored.subdirectory_labels =
-                Some(self.rules.list_labels(get_source_directory(&source)));
+                Some(self.rules.list_labels(get_source_directory(&source))?);
         }
         stored.is_hidden = self.find_match(files, &self.restriction).await?.is_none();
         Ok(Some(stored))

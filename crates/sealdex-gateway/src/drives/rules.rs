@@ -7,6 +7,7 @@ use sealdex_protocol::limits::{MAX_FILE_NAME_BYTES, MAX_KEYWORD_BYTES};
 use sealdex_text::normalize_keyword;
 
 use crate::error::ApiError;
+use crate::limits::MAX_DIRECTORY_LABEL_BYTES;
 
 /// Checks `rule`, and returns it in its stored form, with its ID.
 pub(crate) fn normalize_rule(rule: DirectoryRule) -> Result<DirectoryRule, ApiError> {
@@ -68,24 +69,36 @@ impl RuleSet {
     }
 
     /// Returns the distinct labels of a file in `directory`, in the order of their rules.
-    pub fn list_labels(&self, directory: &str) -> Vec<String> {
-        let mut labels = Vec::new();
-        let rules = iter_source_directories(directory).filter_map(|parent| self.0.get(parent));
-        for rule in rules.flatten() {
-            labels.extend_from_slice(&rule.keywords);
-            let levels = rule.path_labels.iter().flat_map(|template| template.split('/'));
-            let names = directory[rule.directory.len()..].split_terminator('/');
-            for (level, value) in levels.zip(names.map(normalize_keyword)) {
-                match parse_placeholder(level) {
-                    Some(name) => labels.push(format!("{name}:{value}")),
-                    None if level == "*" || level == value => {}
-                    None => break,
+    pub fn list_labels(&self, directory: &str) -> Result<Vec<String>, ApiError> {
+        let (mut labels, mut label_bytes) = (Vec::new(), 0);
+        let mut add_label = |label: String| {
+            label_bytes += label.len();
+            if label_bytes > MAX_DIRECTORY_LABEL_BYTES {
+                let subject = format!("the list of labels that the rules give to {directory:?}");
+                return Err(ApiError::too_large(&subject, MAX_DIRECTORY_LABEL_BYTES));
+            }
+            labels.push(label);
+            Ok(())
+        };
+        for parent in iter_source_directories(directory) {
+            let Some(rules) = self.0.get(parent) else { continue };
+            let names = directory[parent.len()..].split_terminator('/');
+            let names = Vec::from_iter(names.map(normalize_keyword));
+            for rule in rules {
+                rule.keywords.iter().cloned().try_for_each(&mut add_label)?;
+                let levels = rule.path_labels.iter().flat_map(|template| template.split('/'));
+                for (level, value) in levels.zip(&names) {
+                    match parse_placeholder(level) {
+                        Some(name) => add_label(format!("{name}:{value}"))?,
+                        None if level == "*" || level == value => {}
+                        None => break,
+                    }
                 }
             }
         }
         let mut distinct = std::collections::HashSet::new();
         labels.retain(|label| distinct.insert(label.clone()));
-        labels
+        Ok(labels)
     }
 }
 
@@ -113,7 +126,7 @@ mod tests {
             ("Clients/*/{client}", "h:/d/forms/a/acme/", ""),
         ] {
             let rules = RuleSet::new(build_rule(template).ok());
-            assert_eq!(rules.list_labels(directory).join("|"), expected, "{template}");
+            assert_eq!(rules.list_labels(directory).unwrap().join("|"), expected, "{template}");
         }
     }
 

@@ -17,7 +17,7 @@ use crate::context::RequestContext;
 use crate::drives::{LabelFinder, ProtectedLabels, RuleSet, normalize_directory, normalize_rule};
 use crate::endpoint::HandlerResult;
 use crate::error::{ApiError, ErrorCode};
-use crate::limits::{MAX_DIRECTORY_RULE_BYTES, MAX_DIRECTORY_RULES, MAX_SEARCHES_PER_REQUEST};
+use crate::limits::MAX_SEARCHES_PER_REQUEST;
 use crate::request::read_json;
 use crate::response::respond_with_json;
 
@@ -52,18 +52,6 @@ pub(crate) async fn create_directory_rule(
         return Err(ApiError::new(ErrorCode::Forbidden, message));
     }
     let directory = &context.state.access.directory;
-    let mut rules = select_rules(directory.list_entries().await?);
-    rules.retain(|other| other.id != rule.id);
-    rules.push(rule.clone());
-    // Writers must not use up the space for walls and API keys.
-    let byte_count = serde_json::to_vec(&rules).expect("rules serialize").len();
-    if rules.len() > MAX_DIRECTORY_RULES || byte_count > MAX_DIRECTORY_RULE_BYTES {
-        let message = format!(
-            "directory rules are at their limit of {MAX_DIRECTORY_RULES} rules or \
-             {MAX_DIRECTORY_RULE_BYTES} bytes; one rule with path_labels can replace many"
-        );
-        return Err(ApiError::new(ErrorCode::TooLarge, message));
-    }
     directory.put_entry(DirectoryEntry::Rule(rule.clone()), context.get_attempt()).await?;
     Ok(respond_with_json(&rule))
 }
@@ -92,7 +80,7 @@ pub(crate) async fn find_directory_labels(
     }
     context.set_audit_target(&body.directories);
     let given_rules = body.rules.into_iter().map(normalize_rule).collect::<Result<Vec<_>, _>>()?;
-    let client = &context.state.client;
+    let client = &context.state.client.clone();
     let entries = context.state.access.directory.list_entries().await?;
     let protected = &ProtectedLabels::new(&entries, &client.get_hold_query()?);
     let mut finder = LabelFinder {
@@ -102,11 +90,15 @@ pub(crate) async fn find_directory_labels(
         rules: RuleSet::new(given_rules.into_iter().chain(select_rules(entries))),
         protected,
         cache: Default::default(),
+        memory_bytes: context.get_permit().get_reserved_bytes(),
     };
     let mut directories = Vec::new();
     for query in body.directories {
         let directory = normalize_directory(&query.directory)?;
         directories.push(finder.find_labels(&directory, query.find_required).await?);
+        context.get_permit().reserve_memory(finder.memory_bytes)?;
+        // Without a search, nothing above waits, and thousands of rules may apply to each directory.
+        tokio::task::yield_now().await;
     }
     let normalized = body.labels.iter().map(|label| normalize_keyword(label).into()).collect();
     let labels = body.labels.into_iter().filter(|label| protected.contains_label(label));

@@ -1,8 +1,9 @@
 //! Finds all matches of a query, for a request that then acts on each.
 
 use sealdex_api::SearchBody;
-use sealdex_text::query::{Query, parse_query};
+use sealdex_text::query::Query;
 
+use super::query_parsing::QueryParser;
 use super::search_request::build_search_request;
 use crate::context::RequestContext;
 use crate::error::ApiError;
@@ -16,9 +17,13 @@ pub(super) async fn find_matches(
     estimate_memory: fn(&str) -> usize,
 ) -> Result<(Query, Vec<String>), ApiError> {
     let body = SearchBody { query: Some(query_text.to_owned()), ..SearchBody::default() };
-    let mut search = build_search_request(body, &context.caller)?;
+    let caller = context.caller.clone();
+    let parse = move || build_search_request(body, &caller);
+    let mut search = QueryParser::new(context)
+        .parse_and_charge(context, query_text.len(), parse, |search| search.query.as_ref())
+        .await?;
     context.admit_search(&mut search).await?;
-    let query = parse_query(query_text).map_err(ApiError::invalid_input)?;
+    let query = search.query.clone().expect("a search without keywords has a query");
     let mut results = context.state.client.search(search).await?;
     let mut ids = Vec::new();
     let mut memory_bytes = MEMORY_PER_QUERY_REQUEST;

@@ -7,6 +7,7 @@ use sealdex_api::{SearchBody, SearchResponse};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::query_parsing::QueryParser;
 use super::search_reply::{MAX_INLINE_IDS, SearchReply, prepare_search};
 use crate::admission::RequestPermit;
 use crate::context::RequestContext;
@@ -47,8 +48,9 @@ pub(crate) async fn search_many(context: &mut RequestContext, request: Request) 
     }
     context.set_audit_target(&body);
     let mut searches = Vec::with_capacity(search_count);
+    let mut parser = QueryParser::new(context);
     for (index, search) in body.searches.into_iter().enumerate() {
-        let search = prepare_search(search, &caller);
+        let search = prepare_search(context, &mut parser, search).await;
         let (mut search, options) =
             search.map_err(|error| error.with_location(format_args!("searches[{index}]")))?;
         context.admit_search(&mut search).await?;

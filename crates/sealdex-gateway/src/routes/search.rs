@@ -4,6 +4,7 @@ use axum::extract::Request;
 use axum::http::header::ACCEPT_ENCODING;
 use sealdex_api::{SearchBody, SearchResponse, prefers_zstd};
 
+use super::query_parsing::QueryParser;
 use super::search_reply::{MAX_INLINE_IDS, SearchReply, prepare_search};
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -22,7 +23,8 @@ pub(crate) async fn search_documents(
     let (head, body) = request.into_parts();
     let body: SearchBody = read_json(context, body).await?;
     context.set_audit_target(&body);
-    let (mut search, options) = prepare_search(body, &context.caller)?;
+    let mut parser = QueryParser::new(context);
+    let (mut search, options) = prepare_search(context, &mut parser, body).await?;
     context.admit_search(&mut search).await?;
     let client = &context.state.client;
     let mut reply = SearchReply::new(client, client.search(search).await?, options).await?;

@@ -5,9 +5,11 @@ use sealdex_client::{Client, SearchRequest, SearchResults};
 use sealdex_text::query::{QueryHint, list_hints};
 use serde_json::json;
 
+use super::query_parsing::QueryParser;
 use super::search_explanation::RequiredTerms;
 use super::search_request::build_search_request;
 use crate::access::Caller;
+use crate::context::RequestContext;
 use crate::error::ApiError;
 use crate::response::BodyWriter;
 
@@ -29,7 +31,18 @@ pub(super) struct SearchReply {
     unmatched_terms: Option<Vec<String>>,
 }
 
-pub(super) fn prepare_search(
+pub(super) async fn prepare_search(
+    context: &mut RequestContext,
+    parser: &mut QueryParser,
+    body: SearchBody,
+) -> Result<(SearchRequest, ReplyOptions), ApiError> {
+    let caller = context.caller.clone();
+    let text_bytes = body.query.as_ref().map_or(0, String::len);
+    let parse = move || parse_search(body, &caller);
+    parser.parse_and_charge(context, text_bytes, parse, |(search, _)| search.query.as_ref()).await
+}
+
+fn parse_search(
     body: SearchBody,
     caller: &Caller,
 ) -> Result<(SearchRequest, ReplyOptions), ApiError> {

@@ -15,6 +15,7 @@ use utoipa::ToSchema;
 
 use super::documents::find_permitted_document;
 use super::extraction::{estimate_parser_memory, extract_spooled_file, spool_content};
+use super::query_parsing::QueryParser;
 use crate::admission::RequestClass;
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -63,9 +64,15 @@ struct TextResponse {
 pub(crate) async fn get_text(context: &mut RequestContext, mut request: Request) -> HandlerResult {
     let body = std::mem::take(request.body_mut());
     let TextRequest { query, excerpt_only } = read_json(context, body).await?;
-    let query = query.as_deref().filter(|query| !query.trim().is_empty()).map(parse_query);
-    let query = query.unwrap_or(Ok(Query::any([])));
-    let query = query.map_err(|error| ApiError::invalid_input(error).with_location("query"))?;
+    let text_bytes = query.as_ref().map_or(0, String::len);
+    let parse = move || {
+        let query = query.as_deref().filter(|query| !query.trim().is_empty()).map(parse_query);
+        let query = query.unwrap_or(Ok(Query::any([])));
+        query.map_err(|error| ApiError::invalid_input(error).with_location("query"))
+    };
+    let query = QueryParser::new(context)
+        .parse_and_charge(context, text_bytes, parse, |query| Some(query))
+        .await?;
     let document = find_permitted_document(context, request).await?;
 
     // Like an upload, this spools a file and runs a parser.

@@ -8,6 +8,7 @@ mod copies;
 mod credentials;
 mod directory;
 mod documents;
+mod expansions;
 mod fairness;
 mod fencing;
 mod harness;

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::pattern::Pattern;
 use crate::date::DocumentDate;
@@ -64,6 +64,10 @@ pub(super) fn find_token_ranges(pattern: &Pattern, document: DocumentText) -> Ve
 
 /// The positions of two parts differ by more than any distance.
 pub const PART_DISTANCE: u64 = 1 << 32;
+
+/// Each proximity among alternatives can add other spans at every token, so with more of them, only
+/// the extreme spans are kept.
+const MAX_UNPRUNED_PROXIMITIES: usize = 16;
 
 /// Consecutive tokens.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -200,9 +204,7 @@ impl<'a> Occurrences<'a> {
                 let lists = lists.filter(|(word, _)| word.starts_with(prefix.as_bytes()));
                 lists.flat_map(|(_, &list_index)| &self.spans[list_index]).copied().collect()
             }
-            Pattern::Any(parts) => {
-                parts.iter().flat_map(|part| self.find_spans(part).into_owned()).collect()
-            }
+            Pattern::Any(parts) => return self.find_alternatives(parts).into(),
             Pattern::Sequence(parts) => self.find_sequence(parts),
             Pattern::Near { operands, .. } => {
                 let [left, right] = operands.each_ref().map(|operand| self.find_spans(operand));
@@ -214,6 +216,33 @@ impl<'a> Occurrences<'a> {
         spans.sort();
         spans.dedup();
         spans.into()
+    }
+
+    /// Returns the distinct matches of any of `parts`, ascending. Its memory is linear in the text,
+    /// however many `parts` match the same tokens.
+    fn find_alternatives(&self, parts: &[Pattern]) -> Vec<Span> {
+        let parts = Vec::from_iter({
+            let mut distinct = HashSet::default();
+            parts.iter().filter(move |part| distinct.insert(*part))
+        });
+        let proximity_count: usize = parts.iter().copied().map(count_proximities).sum();
+        let compact_spans = |spans: &mut Vec<Span>| {
+            spans.sort();
+            spans.dedup();
+            if proximity_count > MAX_UNPRUNED_PROXIMITIES {
+                retain_extreme_spans(spans);
+            }
+        };
+        let (mut spans, mut compacted_count) = (Vec::new(), 0);
+        for part in parts {
+            if spans.len() > 2 * compacted_count {
+                compact_spans(&mut spans);
+                compacted_count = spans.len();
+            }
+            spans.extend_from_slice(&self.find_spans(part));
+        }
+        compact_spans(&mut spans);
+        spans
     }
 
     /// Joins chunks of `parts` of doubling length. Equal chunks are joined once, and unequal ones
@@ -240,6 +269,24 @@ impl<'a> Occurrences<'a> {
         }
         level.remove(parts).unwrap_or_default().into_owned()
     }
+}
+
+fn count_proximities(pattern: &Pattern) -> usize {
+    let nested_count: usize = pattern.get_parts().iter().map(count_proximities).sum();
+    nested_count + usize::from(matches!(pattern, Pattern::Near { .. }))
+}
+
+/// Keeps the shortest and the longest of the ascending `spans` at each start and at each end. As in
+/// [`Proximity::join_spans`], the others lie inside those.
+fn retain_extreme_spans(spans: &mut Vec<Span>) {
+    let get_extremes = |group: &[Span]| [group[0], group[group.len() - 1]];
+    let by_start = spans.chunk_by(|left, right| left.start == right.start);
+    let mut extremes = Vec::from_iter(by_start.flat_map(get_extremes));
+    spans.sort_by_key(|span| span.end);
+    extremes.extend(spans.chunk_by(|left, right| left.end == right.end).flat_map(get_extremes));
+    extremes.sort();
+    extremes.dedup();
+    *spans = extremes;
 }
 
 /// Extends each of `first` by those of `second` that start at its end. All ascend by start.

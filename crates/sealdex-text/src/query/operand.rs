@@ -5,12 +5,11 @@ use icu_properties::props::GeneralCategoryGroup;
 use super::error::SyntaxProblem;
 use super::lexer::{Syntax, is_format_control, measure_passage};
 use super::pattern::Pattern;
-use super::range::{expand_range, has_inexact_start, has_mixed_ends, lower_dates};
+use super::range::{KeywordRange, expand_range, has_inexact_start, has_mixed_ends, lower_dates};
 use super::text::lower_label_or_pattern;
 use super::tree::Query;
 use super::typed_label::split_typed_label;
 use crate::amount::is_amount_symbol;
-use crate::date::DocumentDate;
 use crate::fold::{is_in_category, is_invisible, is_letter_or_digit, is_mark};
 use crate::label::{QUOTES, iter_apostrophe_spellings, list_implied_labels};
 use crate::limits::MAX_TERM_BYTES;
@@ -98,7 +97,7 @@ fn lower_whole_operand(source: &str, syntax: Syntax) -> Result<Operand, SyntaxPr
             Err(SyntaxProblem::InexactLabel)
         }
         "date" => lower_date_operand(value, &keyword, range.unwrap_or_default(), syntax),
-        _ if matches!(range, Ok(Some(_))) => Ok(lower_keywords(range?.unwrap_or_default())),
+        _ if matches!(range, Ok(Some(_))) => Ok(lower_keywords(range?.into_iter().flatten())),
         "from" => lower_field(Field::From, value),
         "to" => lower_field(Field::To, value),
         "name" => lower_field(Field::Name, value),
@@ -143,7 +142,8 @@ pub(super) fn strip_wildcard(source: &str) -> Option<&str> {
     stem.trim_end_matches(QUOTES).ends_with(is_word_end).then_some(stem)
 }
 
-fn lower_keywords(keywords: Vec<String>) -> Operand {
+fn lower_keywords(keywords: impl Iterator<Item = String>) -> Operand {
+    let keywords = Vec::from_iter(keywords);
     let word_count = keywords.len();
     let query = Query::any(keywords.iter().map(|keyword| Query::from_keyword(keyword)));
     Operand { query, pattern: None, word_count }
@@ -162,7 +162,7 @@ fn lower_label(keyword: &str) -> Query {
 fn lower_date_operand(
     value: &str,
     keyword: &str,
-    range: Option<Vec<String>>,
+    range: Option<KeywordRange>,
     syntax: Syntax,
 ) -> Result<Operand, SyntaxProblem> {
     let dates = lower_dates(&value.replace(QUOTES, ""), syntax);
@@ -171,8 +171,7 @@ fn lower_date_operand(
         return Err(SyntaxProblem::InvalidDate);
     }
     // A label that spells a day is one of its document's dates, so `dates` already matches it.
-    let is_day = |label: &String| DocumentDate::from_label(label.as_bytes()).is_some();
-    let range = range.filter(|labels| dates.is_none() || !labels.iter().all(is_day));
+    let range = range.filter(|labels| dates.is_none() || !labels.has_only_dates());
     let labels = range.map_or_else(|| lower_label(keyword).into(), lower_keywords);
     Ok(Operand { query: Query::any([labels.query].into_iter().chain(dates)), ..labels })
 }

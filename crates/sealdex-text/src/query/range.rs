@@ -7,14 +7,47 @@ use super::error::SyntaxProblem;
 use super::lexer::Syntax;
 use super::tree::Query;
 use crate::amount::is_currency_symbol;
-use crate::date::{format_day, parse_day, parse_period};
+use crate::date::{DocumentDate, format_day, parse_day, parse_period};
 use crate::label::split_label;
 use crate::limits::{MAX_QUERY_WORDS, MAX_TERM_BYTES};
 use crate::term::{HAS_FOREIGN_DATES, HAS_SEVERAL_DATES};
 
+/// The keywords of a range. Each is built only when it is read, because a query may discard them
+/// without counting them toward its limit.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) enum KeywordRange {
+    Numbers { prefix: String, width: usize, values: RangeInclusive<u64> },
+    Days { name: String, days: RangeInclusive<i32> },
+}
+
+impl Iterator for KeywordRange {
+    type Item = String;
+
+    fn next(&mut self) -> Option<String> {
+        match self {
+            Self::Numbers { prefix, width, values } => {
+                values.next().map(|value| format!("{prefix}{value:0width$}", width = *width))
+            }
+            Self::Days { name, days } => {
+                days.next().map(|day| format!("{name}:{}", format_day(day)))
+            }
+        }
+    }
+}
+
+impl KeywordRange {
+    /// Whether every keyword is a label that spells one of its document's dates.
+    pub fn has_only_dates(&self) -> bool {
+        // A range of numbers leaves its month after 31 keywords, and one of days has one spelling.
+        let tested_count = if let Self::Days { .. } = self { 1 } else { usize::MAX };
+        let mut labels = self.clone().take(tested_count);
+        labels.all(|label| DocumentDate::from_label(label.as_bytes()).is_some())
+    }
+}
+
 /// Lists the keywords of `year:2018..2021` or `signed:2002-08-01..2002-08-31`. Returns `None` if
 /// the normalized `keyword` does not look like a range.
-pub(super) fn expand_range(keyword: &str) -> Result<Option<Vec<String>>, SyntaxProblem> {
+pub(super) fn expand_range(keyword: &str) -> Result<Option<KeywordRange>, SyntaxProblem> {
     let Some((head, last)) = keyword.rsplit_once("..") else { return Ok(None) };
     let is_digit = |character: char| character.is_ascii_digit();
     let has_digits = [head.ends_with(is_digit), last.starts_with(is_digit)];
@@ -55,20 +88,23 @@ pub(super) fn has_mixed_ends(keyword: &str) -> bool {
 }
 
 /// Pads each number with zeros to the width of `first`.
-fn expand_numbers(prefix: &str, first: &str, last: &str) -> Option<Vec<String>> {
+fn expand_numbers(prefix: &str, first: &str, last: &str) -> Option<KeywordRange> {
     let width = first.len();
     let first = first.parse::<u64>().ok()?;
     let last = last.parse::<u64>().ok()?;
-    (last.checked_sub(first)? < MAX_QUERY_WORDS as u64)
-        .then(|| (first..=last).map(|value| format!("{prefix}{value:0width$}")).collect())
+    (last.checked_sub(first)? < MAX_QUERY_WORDS as u64).then(|| KeywordRange::Numbers {
+        prefix: prefix.to_owned(),
+        width,
+        values: first..=last,
+    })
 }
 
-fn expand_days(head: &str, last: &str) -> Option<Vec<String>> {
+fn expand_days(head: &str, last: &str) -> Option<KeywordRange> {
     let (name, first) = split_label(head)?;
     let first = parse_day(first).filter(|&day| format_day(day) == first)?;
     let last = parse_day(last)?;
     (usize::try_from(last - first).ok()? < MAX_QUERY_WORDS)
-        .then(|| (first..=last).map(|day| format!("{name}:{}", format_day(day))).collect())
+        .then(|| KeywordRange::Days { name: name.to_owned(), days: first..=last })
 }
 
 /// Returns the query for the value of `date:`, which is a period or a range with optional ends.

@@ -1,0 +1,15 @@
+# One search with many alternatives aborts the gateway
+
+Found by a model tester.
+
+**How it showed.** `(the|the|...) w/5 contract` with 2,000 alternatives asked for 4.6 GB on one long text. So did distinct
+alternatives, as in `(the w/1 the)|(the w/2 the)|...`.
+
+**Cause.** The matcher collected the spans of all alternatives before it removed repeats. Searches, holds and highlights share it.
+
+**Fix.** It skips equal alternatives, and removes repeats whenever the spans have doubled. That is not enough for distinct
+proximities, whose spans differ. With over 16 of them in one list, it keeps the shortest and the longest span at each start
+and at each end. An enclosing proximity tests only a start, an end or the widest span, so it finds the same documents. Under
+two more ordered proximities a match in between can be lost, as it can for a single proximity, which keeps only the farthest partners.
+
+**Tests.** `tests/resource_limits.rs` in `sealdex-text`, under limits of 256 MiB and 60 CPU seconds.
