@@ -14,6 +14,8 @@ is the promised context on both sides.
 **What failed, and what remains.** Windows of 26 words still lost a phrase of 27. Word 95 and fast-saved files also keep the
 reading with both texts, since their marks may be elsewhere; Word 95 has only that one.
 
-**Cost.** A DOC with changes is parsed twice. Comparing readings hashes up to 51 windows for each word.
+**Cost.** A DOC with changes is parsed twice. Comparing readings hashes up to 51 windows for each word: 11 MB of
+contracts took 1.2 CPU seconds instead of 0.5 as Windows-1252 text, and 2.5 instead of 0.7 as HTML with a deletion in every
+paragraph (one run each, on a busy machine).
 
 **Test.** `crates/sealdex-text/tests/extract/tracked_changes.rs`.

@@ -133,28 +133,18 @@ fn a_missing_language_is_reported() {
 
 #[test]
 fn a_ruled_table_is_recognized_without_a_stated_resolution() {
-    let line = load_first_line();
-    let ink = Vec::from_iter(line.enumerate_pixels().filter(|pixel| pixel.2[0] < 128));
-    let [left, top] =
-        [ink.iter().map(|pixel| pixel.0).min(), ink.iter().map(|pixel| pixel.1).min()];
-    let text_height = ink.iter().map(|pixel| pixel.1).max().unwrap() - top.unwrap();
-    let (row_height, rule_width) = (text_height + 40, 6);
-    let mut page = GrayImage::from_pixel(2550, 1400, Luma([u8::MAX]));
-    for (x, y, pixel) in page.enumerate_pixels_mut() {
-        let (x, y) = (x.wrapping_sub(300), y.wrapping_sub(500));
-        let is_rule = x % 900 < rule_width || y % row_height < rule_width;
-        if is_rule && x < 1800 + rule_width && y < 4 * row_height + rule_width {
-            *pixel = Luma([0]);
-        }
+    // Pillow drew this page. Its resolution is 300 dpi.
+    let page = include_bytes!("../../sealdex-text/tests/fixtures/table.png");
+    let (text, warnings) = extract_bytes(page, &[]);
+    for word in ["tenant", "Amsel", "Essex", "Castle", "Timber"] {
+        assert!(text.contains(word), "{word}: {text} {warnings}");
     }
-    let rows = (0..4).map(|row| 522 + row * row_height);
-    for (x, y) in rows.chain([200, 280]).flat_map(|y| [(330, y), (1230, y)]) {
-        for pixel in &ink {
-            page[(x + pixel.0 - left.unwrap(), y + pixel.1 - top.unwrap())] = Luma([0]);
-        }
-    }
-    let mut file = Cursor::new(Vec::new());
-    page.write_to(&mut file, ImageFormat::Png).unwrap();
-    let (text, warnings) = extract_bytes(file.get_ref(), &[]);
-    assert!(text.matches("default").count() >= 12, "{text} {warnings}");
+}
+
+#[test]
+fn text_that_exceeds_one_line_of_the_worker_is_read() {
+    // JSON escapes this control character in 6 bytes.
+    let page = ["<html>", &"easement ".repeat(1000), &"\x1b".repeat(65 << 20)].concat();
+    let (text, warnings) = extract_bytes(page.as_bytes(), &[]);
+    assert!(text.contains("easement") && warnings.contains("exceeds the limit"), "{warnings}");
 }

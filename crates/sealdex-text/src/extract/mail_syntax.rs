@@ -41,7 +41,11 @@ pub(super) fn is_envelope(line: &[u8]) -> bool {
 pub(super) fn get_header_name(line: &[u8]) -> Option<&[u8]> {
     let is_name_byte = |byte: &&u8| byte.is_ascii_alphanumeric() || b"-_.$".contains(byte);
     let (name, remainder) = line.split_at(line.iter().take_while(is_name_byte).count());
-    remainder.starts_with(b":").then_some(name)
+    remainder
+        .iter()
+        .find(|byte| !b" \t".contains(byte))
+        .is_some_and(|&byte| byte == b':')
+        .then_some(name)
 }
 
 /// Whether `bytes` begin with header lines that include a transport header, or `min_count` of the

@@ -39,6 +39,12 @@ fn a_character_set_that_cannot_be_applied_is_reported() {
 
 #[test]
 fn a_stray_byte_leaves_the_rest_of_its_line_in_utf8() {
+    let subject = extract_bytes("a.eml", "Subject: =?utf-8?q?d=C3=A9lai_=AE?=\n\nText");
+    let card =
+        "BEGIN:VCARD\nNOTE;CHARSET=UTF-8;ENCODING=QUOTED-PRINTABLE:d=C3=A9lai =AE\nEND:VCARD";
+    for extraction in [subject, extract_bytes("a.vcf", card)] {
+        assert_phrases(&extraction, &["délai"], &[]);
+    }
     let long = "исковое заявление ".repeat(3);
     for text in ["délai", "иск", &long] {
         let line = [text.as_bytes(), b" \x93Ren\xe9e\x94 \xae"].concat();

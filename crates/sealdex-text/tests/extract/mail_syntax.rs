@@ -21,6 +21,8 @@ fn lines_before_the_headers_hide_nothing() {
             assert_eq!(extraction.fields.dates.len(), 1);
         }
     }
+    let obsolete = extract_bytes("a.eml", "From : bo@firm.example\nTo: ada\n\nText");
+    assert_eq!(obsolete.fields.from, ["bo@firm.example"]);
     assert_warns(&extract_bytes("a.eml", "Dear Bo,\nbGllbg==\n"), "no headers");
 }
 

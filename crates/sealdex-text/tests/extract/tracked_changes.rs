@@ -60,8 +60,8 @@ fn a_reading_is_indexed_although_its_short_sequences_occur_elsewhere() {
         let (before, after) = (words[..length].join(" "), words[length..2 * length].join(" "));
         // Each decoy lacks only the first or the last word of the earlier version.
         let earlier = format!("x {before} not {after} y");
-        let decoys = format!("<p>z {before} not {after} y</p><p>x {before} not {after} z</p>");
-        let page = format!("{decoys}<p>x {before} <del>not </del>{after} y</p>");
-        assert_phrases(&extract_bytes("a.html", page), &[&earlier], &[]);
+        let decoys = format!(r"z {before} not {after} y\par x {before} not {after} z\par");
+        let file = format!(r"{{\rtf1 {decoys} x {before} {{\deleted not }}{after} y}}");
+        assert_phrases(&extract_bytes("a.rtf", file), &[&earlier], &[]);
     }
 }

@@ -132,10 +132,9 @@ pub(in crate::extract) fn extract_calendar(
                 {
                     value.extend(["\n", continuation]);
                 }
-                value = output.decode_text(
-                    &decode_quoted_printable(value.as_bytes()),
-                    get_parameter("CHARSET"),
-                )?;
+                let bytes = decode_quoted_printable(value.as_bytes());
+                value = output.decode_text(&bytes, get_parameter("CHARSET"))?;
+                output.add_other_decodings(&bytes, &value);
             }
             _ => {}
         }

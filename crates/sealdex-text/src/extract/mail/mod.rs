@@ -125,7 +125,8 @@ fn extract_undeclared_text(bytes: &[u8], output: &mut Output) -> Result {
 fn extract_entity(bytes: &[u8], default_type: &str, output: &mut Output) -> Result {
     let (header_bytes, body) = headers::split_headers(bytes);
     let header_text = headers::decode_headers(header_bytes, |bytes, charset, text| {
-        output.check_charset(bytes, charset, text)
+        output.check_charset(bytes, charset, text);
+        output.add_other_decodings(bytes, text);
     })?;
     output.add_alternative(&headers::select_typed_lines(&decode_file(header_bytes)?));
     let Some(message) = headers::parse_headers(&header_text) else {
