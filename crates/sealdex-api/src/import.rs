@@ -59,7 +59,7 @@ pub struct RestoreResponse {
     pub restored: u64,
     /// The names of the API keys that were added.
     pub api_keys: Vec<String>,
-    /// One for each API key, group or sign-on provider that was skipped as possibly removed.
+    /// One for each API key, group, sign-on provider, rule or hold that was skipped or removed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
 }

@@ -111,9 +111,9 @@ impl StoredDocument {
 }
 
 impl Restriction {
-    /// Whether `document` is allowed.
-    pub fn allows_document(&self, document: &StoredDocument) -> bool {
-        self.allows_record(&document.record)
+    /// Whether `document` is allowed. Fails if that is unknown until it is indexed again.
+    pub fn allows_document(&self, document: &StoredDocument) -> Result<bool> {
+        self.decide_access(&document.record)
     }
 }
 

@@ -201,17 +201,51 @@ pub(crate) struct BackupReader {
 }
 
 impl BackupReader {
-    /// Opens a backup that has any of `master_keys`.
+    /// Opens a backup that has any of `master_keys`. The manifests of its chain may precede it, so
+    /// that a wrong order fails before the first document.
     pub async fn open(
         master_keys: Vec<MasterKey>,
         body: Body,
         account: &MemoryAccount,
     ) -> Result<Self, ApiError> {
-        let reader = Self::open_input(master_keys, RESTORE_KEY_ERROR, body, account).await?;
-        if reader.section != Section::Documents {
-            return Err(build_error("the file is only the manifest of a backup"));
+        let mut reader = Self::open_input(master_keys, RESTORE_KEY_ERROR, body, account).await?;
+        let mut newest_generation = None;
+        while reader.section != Section::Documents {
+            let generation = reader.read_generation().await?;
+            match newest_generation {
+                Some(newest_generation) => check_base_generation(generation, newest_generation)?,
+                None => newest_generation = Some(generation),
+            }
+            if !reader.open_next_file().await? {
+                return Err(build_error("the file is only the manifest of a backup"));
+            }
         }
         Ok(reader)
+    }
+
+    /// Reads the rest of the current file, and returns its generation.
+    async fn read_generation(&mut self) -> Result<u32, ApiError> {
+        let mut generation = 0;
+        while let Some(entries) = self.read_entries().await? {
+            if let Some(&Entry::Generation(number)) = entries.first() {
+                generation = number;
+            }
+        }
+        Ok(generation)
+    }
+
+    /// After the end of a file, consumes the input, and returns the generation of the next file.
+    /// Returns `None` if there is none, or if it is damaged or has another master key.
+    pub async fn read_next_generation(&mut self) -> Result<Option<u32>, ApiError> {
+        if !self.open_next_file().await? {
+            return Ok(None);
+        }
+        let generation = match self.read_generation().await {
+            Err(error) if error.code == ErrorCode::InvalidBackup => None,
+            result => Some(result?),
+        };
+        while read_chunk(&mut self.input.body).await?.is_some() {}
+        Ok(generation)
     }
 
     /// Opens a backup of which the documents may be omitted.
@@ -401,6 +435,20 @@ impl Input {
     async fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH], ApiError> {
         Ok(self.read_exact(LENGTH).await?[..].try_into().expect("read_exact returns LENGTH bytes"))
     }
+}
+
+/// Fails unless a backup of `generation` can be a base of one of `newest_generation`.
+pub(crate) fn check_base_generation(
+    generation: u32,
+    newest_generation: u32,
+) -> Result<(), ApiError> {
+    if generation >= newest_generation {
+        return Err(build_error(format!(
+            "the backups are out of order: one of generation {generation} cannot be a base of one \
+             of generation {newest_generation}"
+        )));
+    }
+    Ok(())
 }
 
 fn build_damage_error(offset: u64, reason: &str) -> ApiError {

@@ -11,9 +11,10 @@ use sealdex_protocol::proposal::SettingVersion;
 use sealdex_scheme::ordinals::OrdinalSet;
 
 use super::coverage::CoverageCache;
-use super::table::HoldCache;
+use super::table::{HoldCache, HoldTable};
 use crate::error::Result;
 use crate::snapshot::{CatalogView, HashedRecord, Snapshots};
+use crate::{Setting, Tombstone};
 
 const MAX_CONCURRENT_READS: usize = 32;
 
@@ -27,7 +28,7 @@ pub(crate) struct ImportHoldCheck {
 
 impl ImportHoldCheck {
     /// Fails if a hold forbids replacing `deletions` with the ascending `records`. Otherwise returns
-    /// the version of the holds under which they may be published.
+    /// the version of the holds under which they may be published. The holds in `exempt` do not count.
     pub async fn check_replacements(
         &mut self,
         snapshots: &Arc<Snapshots>,
@@ -35,12 +36,22 @@ impl ImportHoldCheck {
         catalog: &Arc<CatalogView>,
         deletions: &[(RunId, Vec<u32>)],
         records: &[HashedRecord],
+        exempt: &[Tombstone],
     ) -> Result<SettingVersion> {
         let cluster = &snapshots.cluster;
         let holds = &self.holds.load_table(cluster)?;
         if holds.is_empty() {
             return Ok(holds.get_required_setting());
         }
+        let binding = &match exempt {
+            [] => holds.clone(),
+            _ => {
+                let mut binding = holds.holds.clone();
+                binding.retain(|hold| !exempt.contains(&hold.get_tombstone()));
+                let value = HoldTable::encode_holds(&binding);
+                Arc::new(HoldTable::parse(Some(Setting { version: holds.version, value }))?)
+            }
+        };
         for (run_id, ordinals) in deletions {
             if self.checked_runs.contains(&(*run_id, holds.version)) {
                 continue;
@@ -50,7 +61,7 @@ impl ImportHoldCheck {
                 let old = run.read_record(cluster, ordinal, sealdex_transport::Lane::Bulk).await?;
                 let hash = cluster.keys.hash_document_id(old.get_header().id);
                 let index = records.binary_search_by_key(&hash, |new| new.hash);
-                holds.check_replacement(&old, index.ok().map(|index| &records[index].record))
+                binding.check_replacement(&old, index.ok().map(|index| &records[index].record))
             };
             let mut ordinals = OrdinalSet::from_ordinals(ordinals, run.descriptor.document_count);
             coverage.retain_covered(snapshots, holds, (catalog, run), &mut ordinals).await;

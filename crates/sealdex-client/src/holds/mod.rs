@@ -6,10 +6,12 @@
 mod coverage;
 mod import_check;
 mod kept;
+mod restore;
 mod table;
 
 pub(crate) use coverage::CoverageCache;
 pub(crate) use import_check::ImportHoldCheck;
+pub use restore::RestoredHolds;
 use sealdex_protocol::limits::{MAX_HOLD_NAME_BYTES, MAX_HOLD_TABLE_BYTES};
 use table::HOLDS_SETTING;
 pub use table::{Hold, LegacyHold, RESTORED_SUFFIX};
@@ -60,34 +62,6 @@ impl Client {
             check_limit("the table of all holds", table_bytes, MAX_HOLD_TABLE_BYTES)?;
             if replace_holds(&table, &holds, attempt, &request).await? {
                 return Ok(hold);
-            }
-        }
-    }
-
-    /// Places those `holds` of a backup that this cluster neither has nor has released.
-    pub async fn restore_holds(&self, holds: &[Hold], step: &Attempt) -> Result<()> {
-        step.synchronize().await?;
-        loop {
-            let table = self.0.holds.load_table(&self.0.cluster)?;
-            let mut merged = table.holds.clone();
-            for hold in holds {
-                if step.has_tombstone(hold.get_tombstone())? {
-                    continue;
-                }
-                let mut hold = hold.clone();
-                while merged
-                    .iter()
-                    .any(|other| other.name == hold.name && other.query != hold.query)
-                {
-                    hold.name += RESTORED_SUFFIX;
-                }
-                if merged.iter().all(|other| other.name != hold.name) {
-                    hold.parse_query()?;
-                    merged.push(hold);
-                }
-            }
-            if merged == table.holds || replace_holds(&table, &merged, step, &[]).await? {
-                return Ok(());
             }
         }
     }

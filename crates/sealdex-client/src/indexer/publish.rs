@@ -37,6 +37,8 @@ pub(crate) struct PendingPublication {
     pub(super) replaces: Replaced,
     pub(super) fence: Option<Arc<ImportFence>>,
     pub(super) label_keeper: Option<LabelKeeper>,
+    /// Whether [`Indexer::order_after_conditional_updates`] has run for `session`.
+    pub(super) excludes_conditional_updates: bool,
 }
 
 pub(super) enum Replaced {
@@ -48,7 +50,15 @@ pub(super) enum Replaced {
 
 impl PendingPublication {
     pub(super) fn new(session: SessionGuard, runs: Vec<BuiltRun>, replaces: Replaced) -> Self {
-        Self { session, runs, other_uploads: Vec::new(), replaces, fence: None, label_keeper: None }
+        Self {
+            session,
+            runs,
+            other_uploads: Vec::new(),
+            replaces,
+            fence: None,
+            label_keeper: None,
+            excludes_conditional_updates: false,
+        }
     }
 
     /// Returns the records of an import in ascending order of hash, and none of a seal or merge.
@@ -64,7 +74,6 @@ impl Indexer {
     pub(super) async fn publish_runs(&self, mut pending: PendingPublication) -> Result<()> {
         let (mut superseded, mut failure_count) = (HashMap::default(), 0);
         let mut hold_check = ImportHoldCheck::default();
-        let mut excludes_conditional_updates = false;
         let imported_records = &pending.list_imported_records();
         loop {
             let catalog = self.load_latest_catalog().await?;
@@ -105,12 +114,13 @@ impl Indexer {
                     &catalog,
                     &deletions,
                     imported_records,
+                    fence.exempt_holds.get().map_or(&[], Vec::as_slice),
                 );
                 required_setting = Some(check.await?);
             }
             let publication = self.create_publication(&pending, &catalog, deletions).await?;
             if pending.fence.is_some()
-                && !std::mem::replace(&mut excludes_conditional_updates, true)
+                && !std::mem::replace(&mut pending.excludes_conditional_updates, true)
             {
                 self.order_after_conditional_updates(pending.session.id, imported_records).await?;
             }
@@ -136,7 +146,7 @@ impl Indexer {
     /// The tail overrides every run, which orders its updates after an import. That is wrong for a
     /// conditional update, which read the version before the import. So this excludes further ones
     /// until the session ends, and seals those that wrote an imported document.
-    async fn order_after_conditional_updates(
+    pub(super) async fn order_after_conditional_updates(
         &self,
         session: SessionId,
         records: &[HashedRecord],

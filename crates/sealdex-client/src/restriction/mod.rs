@@ -39,6 +39,8 @@ struct Rule {
     /// What `required` and `granted` demand.
     requirement: OnceLock<Formula<Condition>>,
     walls: OnceLock<RuleWalls>,
+    /// See [`Restriction::depends_on_analysis`].
+    depends_on_analysis: OnceLock<bool>,
 }
 
 /// How the walls of a rule differ from the `term_walls` of its [`SharedSets`].
@@ -102,6 +104,7 @@ impl Restriction {
     fn get_rule_mut(&mut self) -> &mut Rule {
         let rule = Arc::make_mut(self.0.get_or_insert_default());
         rule.walls.take();
+        rule.depends_on_analysis.take();
         rule.requirement.take();
         rule
     }
@@ -211,6 +214,27 @@ impl Restriction {
         self.iter_denied_sets().flat_map(KeywordSet::get_queries)
     }
 
+    /// Whether reindexing can hide a document, because a word, a phrase or a field is denied.
+    pub(crate) fn depends_on_analysis(&self) -> bool {
+        let compute = || self.iter_denied().any(|query| query.has_leaf(Query::depends_on_analysis));
+        self.0.as_ref().is_some_and(|rule| *rule.depends_on_analysis.get_or_init(compute))
+    }
+
+    /// Like [`Self::allows_record`], but fails if `record` is allowed only by an outdated analysis.
+    pub(crate) fn decide_access(&self, record: &Record) -> Result<bool> {
+        let is_allowed = self.allows_record(record);
+        if is_allowed
+            && record.is_outdated()
+            && self.depends_on_analysis()
+            && self.iter_denied().any(|query| record.may_match(query))
+        {
+            let reason =
+                "a denied word may hide a document that is being indexed again; retry later";
+            return Err(Error::Unavailable { reason: reason.into() });
+        }
+        Ok(is_allowed)
+    }
+
     /// Fails unless both versions of a document are allowed, and `new` keeps each protected label.
     pub(crate) fn check_replacement(
         &self,
@@ -248,7 +272,9 @@ impl Restriction {
         let Some(index) = index else { return false };
         let requirement =
             rule.requirement.get_or_init(|| convert_query(keys, &Query::all(self.iter_required())));
+        let outdated = || convert_query(keys, &Query::select_outdated_documents());
         is_certain(requirement, index, old, true)
+            && (!self.depends_on_analysis() || is_certain(&outdated(), index, old, false))
             && self.get_walls(keys).iter().all(|wall| is_certain(&wall.formula, index, old, false))
             && rule
                 .protected_labels
@@ -262,10 +288,10 @@ impl Restriction {
         &self,
         records: impl IntoIterator<Item = &'a Record>,
     ) -> Result<()> {
-        match records.into_iter().find(|record| !self.allows_record(record)) {
-            Some(record) => Err(Error::Forbidden { id: Some(record.get_id()) }),
-            None => Ok(()),
-        }
+        records.into_iter().try_for_each(|record| match self.decide_access(record)? {
+            true => Ok(()),
+            false => Err(Error::Forbidden { id: Some(record.get_id()) }),
+        })
     }
 
     pub(crate) fn allows_record(&self, record: &Record) -> bool {

@@ -20,7 +20,10 @@ pub(super) async fn search_current_documents(
     epoch: Option<u64>,
     first_attempt: impl Future<Output = Result<SearchResults>>,
 ) -> Result<SearchResults> {
-    let is_independent = || !search.query.has_leaf(|leaf| is_unknown(search, leaf));
+    let is_independent = || {
+        !search.query.has_leaf(|leaf| is_unknown(search, leaf))
+            && !search.restriction.depends_on_analysis()
+    };
     if epoch.is_some() || is_independent() {
         let results = first_attempt.await;
         if client.0.snapshots.get_current_epoch() == epoch || is_independent() {
@@ -42,6 +45,12 @@ async fn wait_for_reindexing(client: &Client, search: &PreparedSearch) -> Result
         if Instant::now() >= deadline {
             let reason = "the query depends on documents that are being indexed again; retry \
                           later, or search for whole words and labels with allow_outdated";
+            let reason = match search.restriction.depends_on_analysis() {
+                true => {
+                    "a denied word may hide documents that are being indexed again; retry later"
+                }
+                false => reason,
+            };
             return Err(Error::Unavailable { reason: reason.into() });
         }
         sleep(POLL_INTERVAL).await;
@@ -58,7 +67,7 @@ async fn has_outdated_candidate(client: &Client, search: &PreparedSearch) -> Res
     if outdated_version.await?.is_none() {
         return Ok(false);
     }
-    let outdated = match search.allows_outdated {
+    let outdated = match search.allows_outdated && !search.restriction.depends_on_analysis() {
         true => Query::from_term(IS_OUTDATED),
         false => Query::select_outdated_documents(),
     };

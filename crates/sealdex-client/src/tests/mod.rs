@@ -27,6 +27,7 @@ mod query_properties;
 mod races;
 mod reindexing;
 mod residents;
+mod restores;
 mod retries;
 mod rollback_evidence;
 mod safe_losses;

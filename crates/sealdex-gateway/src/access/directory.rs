@@ -17,9 +17,11 @@ use crate::error::{ApiError, ErrorCode};
 
 const HASHED_BUCKET_COUNT: usize = 1024;
 /// The first byte of a bucket. A JSON list of entries follows; in format 1, a postcard list of keys.
-const FORMAT_VERSION: u8 = 3;
-/// The layout of format 3, in a directory that a release without tombstones has written to.
-const UPGRADED_FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 5;
+/// The layout of format 5, in a directory that a release without tombstones has written to.
+const UPGRADED_FORMAT_VERSION: u8 = 4;
+/// Formats 2 and 3 are formats 4 and 5 without creation IDs.
+const PREVIOUS_FORMAT_VERSION: u8 = 3;
 
 /// The last bucket is the whole table of format 1. It only loses entries.
 static BUCKET_NAMES: LazyLock<Vec<String>> = LazyLock::new(|| {
@@ -41,7 +43,7 @@ pub(super) struct Directory {
     pub version: u64,
     pub index: DirectoryIndex,
     buckets: Vec<Bucket>,
-    /// Whether a bucket has format 1 or 2.
+    /// Whether a bucket has format 1, 2 or 4.
     is_upgraded: bool,
 }
 
@@ -52,7 +54,7 @@ struct Bucket {
     entries: Vec<Arc<DirectoryEntry>>,
 }
 
-struct BucketWrite {
+pub(super) struct BucketWrite {
     name: &'static str,
     /// The bucket's current version.
     version: u64,
@@ -62,10 +64,10 @@ struct BucketWrite {
 }
 
 #[derive(serde::Serialize)]
-enum Change {
+pub(super) enum Change {
     Add(Arc<DirectoryEntry>),
     Put(Arc<DirectoryEntry>),
-    /// Like `Add`, unless the entry has a tombstone.
+    /// Like `Put`, but the entry keeps the creation ID that it has.
     Restore(Arc<DirectoryEntry>),
     Remove,
 }
@@ -126,15 +128,6 @@ impl DirectoryStore {
         })
     }
 
-    /// Like [`Self::add_entry`], but also returns `false` if an admin has removed `entry`.
-    pub async fn restore_entry(
-        &self,
-        entry: DirectoryEntry,
-        step: &Attempt,
-    ) -> Result<bool, ApiError> {
-        self.apply_change(&entry.get_id(), Change::Restore(entry.into()), step).await
-    }
-
     /// Returns the tombstone that stands for all removals of releases without tombstones.
     pub fn get_unrecorded_tombstone() -> Tombstone {
         Tombstone::new("unrecorded removals", &())
@@ -148,13 +141,6 @@ impl DirectoryStore {
     /// Whether an entry has `id`, as of the last read barrier.
     pub fn contains_id(&self, id: &DirectoryEntryId) -> Result<bool, ApiError> {
         self.read_index(|index| index.entries.contains_key(id))
-    }
-
-    /// Whether exactly `entry` is stored, as of the last read barrier.
-    pub fn contains_entry(&self, entry: &DirectoryEntry) -> Result<bool, ApiError> {
-        self.read_index(|index| {
-            index.entries.get(&entry.get_id()).is_some_and(|stored| **stored == *entry)
-        })
     }
 
     /// Adds or replaces `entry`.
@@ -275,12 +261,6 @@ impl DirectoryStore {
         let encode_write = |directory: &Directory| match &change {
             // Another request has removed the entry meanwhile.
             Change::Remove if get_tombstone(directory) != tombstone => Ok(None),
-            Change::Restore(entry)
-                if let Some(tombstone) = entry.get_tombstone()
-                    && attempt.has_tombstone(tombstone)? =>
-            {
-                Ok(None)
-            }
             _ => self.encode_change(directory, id, &change),
         };
         Ok(self.write_bucket(&request, attempt, encode_write).await?
@@ -289,7 +269,7 @@ impl DirectoryStore {
     }
 
     /// Repeats `encode_write` until its write applies. Returns `false` if it has none.
-    async fn write_bucket(
+    pub(super) async fn write_bucket(
         &self,
         request: &[u8],
         attempt: &Attempt,
@@ -307,7 +287,7 @@ impl DirectoryStore {
         }
     }
 
-    fn encode_change(
+    pub(super) fn encode_change(
         &self,
         directory: &Directory,
         id: &DirectoryEntryId,
@@ -315,10 +295,12 @@ impl DirectoryStore {
     ) -> Result<Option<BucketWrite>, ApiError> {
         let previous = directory.index.entries.get(id);
         let new_entry = match (change, previous) {
-            (Change::Add(_) | Change::Restore(_), Some(_)) | (Change::Remove, None) => {
-                return Ok(None);
+            (Change::Add(_), Some(_)) | (Change::Remove, None) => return Ok(None),
+            (Change::Add(entry) | Change::Put(entry), _) => {
+                let previous = previous.map(|previous| &**previous);
+                Some(Arc::new((**entry).clone().assign_creation_id(previous)))
             }
-            (Change::Add(entry) | Change::Put(entry) | Change::Restore(entry), _) => Some(entry),
+            (Change::Restore(entry), _) => Some(entry.clone()),
             (Change::Remove, _) => None,
         };
         let is_previous = |entry| previous.is_some_and(|previous| Arc::ptr_eq(previous, entry));
@@ -330,7 +312,7 @@ impl DirectoryStore {
         });
         let bucket = &directory.buckets[index];
         let entries = Vec::from_iter(
-            bucket.entries.iter().filter(|entry| !is_previous(entry)).chain(new_entry),
+            bucket.entries.iter().filter(|entry| !is_previous(entry)).chain(&new_entry),
         );
         let format = if directory.is_upgraded { UPGRADED_FORMAT_VERSION } else { FORMAT_VERSION };
         let mut value = vec![format];
@@ -362,7 +344,8 @@ impl Directory {
             }
             let Some(setting) = client.get_setting(name)? else { continue };
             let entries = decode_bucket(name, &setting.value)?;
-            self.is_upgraded |= setting.value[0] != FORMAT_VERSION;
+            self.is_upgraded |=
+                ![PREVIOUS_FORMAT_VERSION, FORMAT_VERSION].contains(&setting.value[0]);
             // An unchanged entry keeps its parsed keywords.
             for entry in &entries {
                 match self.index.entries.get_mut(&entry.get_id()) {
@@ -412,7 +395,7 @@ fn decode_entries(value: &[u8]) -> Option<Vec<Arc<DirectoryEntry>>> {
             let keys: Vec<Format1Key> = postcard::from_bytes(keys).ok()?;
             Some(keys.into_iter().map(|key| Arc::new(key.into())).collect())
         }
-        (&(UPGRADED_FORMAT_VERSION | FORMAT_VERSION), json) => serde_json::from_slice(json).ok(),
+        (2..=FORMAT_VERSION, json) => serde_json::from_slice(json).ok(),
         _ => None,
     }
 }

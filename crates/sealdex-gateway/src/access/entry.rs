@@ -1,5 +1,6 @@
 //! The entries of the directory, and their validation.
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use sealdex_api::access::{ApiKeyDescription, Group, Scope, SignOnSettings, Wall};
@@ -17,7 +18,7 @@ use crate::limits::MAX_NAME_BYTES;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum DirectoryEntry {
     Wall(Wall),
-    Group(Group),
+    Group(Created<Group>),
     Person(Person),
     ApiKey {
         description: ApiKeyDescription,
@@ -32,8 +33,29 @@ pub(crate) enum DirectoryEntry {
         /// Authenticates the tokens of people who signed in under these settings.
         #[serde(with = "hex")]
         token_key: [u8; 32],
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        creation_id: Option<CreationId>,
     },
-    Rule(sealdex_api::DirectoryRule),
+    Rule(Created<sealdex_api::DirectoryRule>),
+}
+
+/// Tells an entry from an earlier or later one with its name. It is random, and an edit keeps it.
+/// Entries of formats 1 to 3 have none.
+type CreationId = u64;
+
+/// Settings with the ID of their creation.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Created<T> {
+    #[serde(flatten)]
+    pub settings: T,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    creation_id: Option<CreationId>,
+}
+
+impl<T> From<T> for Created<T> {
+    fn from(settings: T) -> Self {
+        Self { settings, creation_id: None }
+    }
 }
 
 /// What limits access sorts first, so that a restore adds it before anything that gives access.
@@ -130,7 +152,7 @@ impl DirectoryEntry {
             ));
         }
         normalize_single_keywords("grant", &mut group.grant)?;
-        Ok(Self::Group(group))
+        Ok(Self::Group(group.into()))
     }
 
     pub fn from_wall(mut wall: Wall) -> Result<Self, ApiError> {
@@ -166,23 +188,73 @@ impl DirectoryEntry {
         if let Self::Person(person) = self { Some(person) } else { None }
     }
 
-    /// Returns what the removal of this entry records, if the entry gives access.
+    /// Returns this entry as a new creation, or as an edit of `previous`.
+    pub fn assign_creation_id(mut self, previous: Option<&Self>) -> Self {
+        if let Self::Group(Created { creation_id, .. })
+        | Self::Rule(Created { creation_id, .. })
+        | Self::SignOn { creation_id, .. } = &mut self
+        {
+            *creation_id = previous.map_or_else(|| Some(rand::random()), Self::get_creation_id);
+        }
+        self
+    }
+
+    fn get_creation_id(&self) -> Option<CreationId> {
+        match self {
+            Self::Group(Created { creation_id, .. })
+            | Self::Rule(Created { creation_id, .. })
+            | Self::SignOn { creation_id, .. } => *creation_id,
+            _ => None,
+        }
+    }
+
+    /// Whether `other` differs at most in its creation and its token key.
+    pub fn has_same_settings(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::SignOn { settings, .. }, Self::SignOn { settings: other, .. }) => {
+                settings == other
+            }
+            _ => self.clone().assign_creation_id(Some(other)) == *other,
+        }
+    }
+
+    /// Returns what the removal of this entry records, if the entry can give access.
     pub fn get_tombstone(&self) -> Option<Tombstone> {
         match self {
             Self::ApiKey { secret_hash, .. } => Some(Tombstone::new("API key", secret_hash)),
-            Self::Group(group) => Some(Tombstone::new("group", &group.name)),
+            Self::Wall(_) | Self::Person(_) => None,
+            _ => Some(Tombstone::new("creation", &(self.get_id(), self.get_creation_id()))),
+        }
+    }
+
+    /// Returns what a release without creation IDs recorded for the removal of this entry, or of any
+    /// other with its name.
+    pub fn get_name_tombstone(&self) -> Option<Tombstone> {
+        match self {
+            _ if self.get_creation_id().is_some() => None,
+            Self::Group(group) => Some(Tombstone::new("group", &group.settings.name)),
             Self::SignOn { .. } => Some(Tombstone::new("sign-on", &())),
             _ => None,
         }
     }
 
+    /// Returns the tombstones that keep a restore from adding this entry.
+    pub fn iter_blocking_tombstones(&self) -> impl Iterator<Item = Tombstone> {
+        self.get_tombstone().into_iter().chain(self.get_name_tombstone())
+    }
+
+    /// Whether `tombstones` record the removal of exactly this entry.
+    pub fn is_removed_by(&self, tombstones: &BTreeSet<Tombstone>) -> bool {
+        self.get_tombstone().is_some_and(|tombstone| tombstones.contains(&tombstone))
+    }
+
     pub fn get_id(&self) -> DirectoryEntryId {
         match self {
             Self::Wall(wall) => DirectoryEntryId::Wall(wall.name.clone()),
-            Self::Group(group) => DirectoryEntryId::Group(group.name.clone()),
+            Self::Group(group) => DirectoryEntryId::Group(group.settings.name.clone()),
             Self::ApiKey { description, .. } => DirectoryEntryId::ApiKey(description.name.clone()),
             Self::Person(person) => DirectoryEntryId::Person(person.id.clone()),
-            Self::Rule(rule) => DirectoryEntryId::Rule(rule.id.clone()),
+            Self::Rule(rule) => DirectoryEntryId::Rule(rule.settings.id.clone()),
             Self::SignOn { .. } => DirectoryEntryId::SignOn,
         }
     }

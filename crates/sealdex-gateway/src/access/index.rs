@@ -7,7 +7,7 @@ use sealdex_api::access::{Group, SignOnSettings, Wall};
 use sealdex_client::{KeywordSet, Restriction};
 
 use super::api_key::SecretHash;
-use super::entry::{DirectoryEntry, DirectoryEntryId, normalize_name};
+use super::entry::{Created, DirectoryEntry, DirectoryEntryId, normalize_name};
 use super::person::{Person, Profile};
 use super::token::TokenClaims;
 use super::walls::{NameIndex, WallIndex, iter_group_spellings, iter_wall_groups};
@@ -60,7 +60,7 @@ impl DirectoryIndex {
                 let key = IndexedKey { entry: entry.clone(), restriction: OnceLock::new() };
                 self.keys_by_secret.insert(*secret_hash, key);
             }
-            DirectoryEntry::Group(group) => {
+            DirectoryEntry::Group(Created { settings: group, .. }) => {
                 self.grants
                     .insert(group.name.clone(), KeywordSet::parse_allowed(group.grant.clone()));
             }
@@ -79,7 +79,7 @@ impl DirectoryIndex {
                 self.keys_by_name.remove_entry(names, &key.name);
                 self.keys_by_secret.remove(secret_hash);
             }
-            DirectoryEntry::Group(group) => _ = self.grants.remove(&group.name),
+            DirectoryEntry::Group(group) => _ = self.grants.remove(&group.settings.name),
             DirectoryEntry::Person(person) => {
                 self.people_by_name.remove_entry(person.iter_names(), &person.id);
                 self.people_by_group.remove_entry(iter_person_groups(person), &person.id);
@@ -93,7 +93,7 @@ impl DirectoryIndex {
         let found = self.grants.get_key_value(name);
         let (name, grant) = found.or_else(|| self.grants.get_key_value(name.strip_prefix('/')?))?;
         match &**self.entries.get(&DirectoryEntryId::Group(name.clone()))? {
-            DirectoryEntry::Group(group) => Some((group, grant)),
+            DirectoryEntry::Group(group) => Some((&group.settings, grant)),
             _ => None,
         }
     }
@@ -119,7 +119,7 @@ impl DirectoryIndex {
     /// stored `token_key`, so that alone must not authenticate a token.
     pub(super) fn get_sign_on(&self) -> Option<(&SignOnSettings, [u8; 32])> {
         match &**self.entries.get(&DirectoryEntryId::SignOn)? {
-            DirectoryEntry::SignOn { settings, token_key } => {
+            DirectoryEntry::SignOn { settings, token_key, .. } => {
                 Some((settings, blake3::keyed_hash(&self.epoch_secret, token_key).into()))
             }
             _ => None,

@@ -30,6 +30,9 @@ pub(crate) struct Person {
     /// The name and the groups at the latest sign-in.
     pub name: String,
     pub groups: Vec<String>,
+    /// When a sign-in last changed `name` or `groups`. Formats 1 to 3 lack this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    profile_time: Option<SystemTime>,
     /// Every name so far, and whether this person was its first holder.
     pub names: BTreeMap<String, bool>,
     token_generation: u64,
@@ -46,8 +49,36 @@ impl Person {
             groups: profile.groups.clone(),
             ..previous.cloned().unwrap_or_default()
         };
+        if previous != Some(&person) {
+            person.profile_time = Some(SystemTime::now());
+        }
         person.names.entry(profile.name.clone()).or_insert(is_name_free);
         person
+    }
+
+    /// Returns this person with the names and sign-outs of `restored`, and the later profile.
+    pub fn merge(&self, restored: &Self) -> Self {
+        let mut merged = self.clone();
+        if restored.profile_time > self.profile_time {
+            merged.profile_time = restored.profile_time;
+            merged.name = restored.name.clone();
+            merged.groups = restored.groups.clone();
+        }
+        for (name, is_owned) in &restored.names {
+            *merged.names.entry(name.clone()).or_insert(true) &= is_owned;
+        }
+        if restored.token_generation > self.token_generation {
+            merged.token_generation = restored.token_generation;
+            merged.revoked_sessions.clear();
+        }
+        if restored.token_generation == merged.token_generation {
+            for (&session_id, &expiry) in &restored.revoked_sessions {
+                if expiry + REVOKED_SESSION_RETENTION > SystemTime::now() {
+                    merged.revoke_session(session_id, expiry);
+                }
+            }
+        }
+        merged
     }
 
     /// Returns the names by which walls and API keys refer to this person.

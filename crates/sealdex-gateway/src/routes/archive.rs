@@ -123,9 +123,10 @@ pub(crate) async fn export_by_query(
             let (state, caller, query, restriction) = &*selection;
             let document = state.client.get_document(&id).await?;
             state.access.check_not_revoked(caller)?;
-            let document = document.filter(|document| {
-                restriction.allows_document(document) && document.matches(query)
-            });
+            let document = match document.filter(|document| document.matches(query)) {
+                Some(document) if restriction.allows_document(&document)? => Some(document),
+                _ => None,
+            };
             let content =
                 document.as_ref().map(|document| start_content_read(&state.client, document));
             Ok::<_, ApiError>((id, document, content))

@@ -28,7 +28,7 @@ pub(crate) async fn create_backup(context: &mut RequestContext, _: Request) -> H
 
 /// Get a backup without the documents that are unchanged since an earlier one
 #[utoipa::path(post, path = "/v1/backup",
-    request_body(description = "The earlier backup, or only its manifest and trailer",
+    request_body(description = "The earlier backup, or only its manifest and trailer. Those of a backup that the new one replaces may follow",
         content(("application/octet-stream"))),
     responses((status = 200, description = "The backup file", content_type = "application/octet-stream")))]
 pub(crate) async fn create_incremental_backup(
@@ -49,11 +49,17 @@ pub(crate) async fn create_incremental_backup(
             }
         }
     }
-    reader.expect_end().await?;
+    let replaced_generation = reader.read_next_generation().await?;
     let base_generation = base_generation.ok_or_else(|| {
         let message = "the earlier backup has format 1, without a manifest; take a full backup";
         ApiError::new(ErrorCode::InvalidBackup, message)
     })?;
+    if let Some(generation) = replaced_generation.filter(|&number| number < base_generation) {
+        return Err(ApiError::invalid_input(format!(
+            "the new backup would replace one of generation {generation}, which its base of \
+             generation {base_generation} may need; choose another file name, or take a full backup"
+        )));
+    }
     let base_versions = base_versions.into_sorted().await?;
     stream_backup(context, base_generation + 1, base_versions, Some(base_key)).await
 }

@@ -101,7 +101,7 @@ pub(crate) async fn revoke_api_key(
 pub(crate) async fn list_groups(context: &mut RequestContext, _: Request) -> HandlerResult {
     let entries = context.state.access.directory.list_entries().await?.into_iter();
     let groups = entries.filter_map(|entry| match entry {
-        DirectoryEntry::Group(group) => Some(group),
+        DirectoryEntry::Group(group) => Some(group.settings),
         _ => None,
     });
     Ok(respond_with_json(&GroupList { groups: groups.collect() }))

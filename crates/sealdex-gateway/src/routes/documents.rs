@@ -102,8 +102,8 @@ pub(super) async fn find_permitted_document(
     let id = read_document_id(&mut request).await?;
     context.set_audit_target(&id);
     let restriction = context.caller.restriction.clone();
-    let document = context.state.client.get_document(&id).await?;
-    document
-        .filter(|document| restriction.allows_document(document))
-        .ok_or_else(|| sealdex_client::Error::NotFound { id }.into())
+    match context.state.client.get_document(&id).await? {
+        Some(document) if restriction.allows_document(&document)? => Ok(document),
+        _ => Err(sealdex_client::Error::NotFound { id }.into()),
+    }
 }

@@ -52,7 +52,7 @@ pub(crate) async fn create_directory_rule(
         return Err(ApiError::new(ErrorCode::Forbidden, message));
     }
     let directory = &context.state.access.directory;
-    directory.put_entry(DirectoryEntry::Rule(rule.clone()), context.get_attempt()).await?;
+    directory.put_entry(DirectoryEntry::Rule(rule.clone().into()), context.get_attempt()).await?;
     Ok(respond_with_json(&rule))
 }
 
@@ -113,7 +113,7 @@ pub(crate) async fn find_directory_labels(
 
 fn select_rules(entries: Vec<DirectoryEntry>) -> Vec<DirectoryRule> {
     let rules = entries.into_iter().filter_map(|entry| match entry {
-        DirectoryEntry::Rule(rule) => Some(rule),
+        DirectoryEntry::Rule(rule) => Some(rule.settings),
         _ => None,
     });
     rules.collect()

@@ -28,13 +28,18 @@ pub(crate) async fn export_documents(
 ) -> HandlerResult {
     let has_end_marker = read_boolean_parameter(&request, "end_marker")?;
     let restriction = context.caller.restriction.clone();
-    let is_allowed = move |document: &StoredDocument| restriction.allows_document(document);
+    let selection = restriction.clone();
+    let is_allowed =
+        move |document: &StoredDocument| selection.allows_document(document).unwrap_or(false);
     let (mut scan, _) =
         DocumentScan::start(context.state.client.clone(), is_allowed, context.get_permit()).await?;
     let produce = async move |mut writer: BodyWriter| {
         while let Some((document, content)) = scan.next_document().await? {
             if let Some(content) = content {
                 write_line(&mut writer, &document, content).await?;
+            } else {
+                // An export must not omit a document that may turn out to be allowed.
+                restriction.allows_document(&document)?;
             }
         }
         if has_end_marker {

@@ -8,17 +8,21 @@ use axum::extract::Request;
 use bytes::Bytes;
 use sealdex_api::RestoreResponse;
 use sealdex_client::{
-    Attempt, Body, BodyKind, Content, Document, EncodedDocuments, Importer, MemoryAccount,
-    MemoryReservation,
+    Attempt, Body, BodyKind, Content, Document, EncodedDocuments, Importer, KeywordSet,
+    MemoryAccount, MemoryReservation,
 };
 use sealdex_text::ExtractedText;
+use sealdex_text::query::Query;
 use tempfile::SpooledTempFile;
 use tokio_util::io::ReaderStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::restored_settings::RestoredSettings;
+use crate::access::DirectoryEntry;
 use crate::admission::UserShare;
-use crate::backup_format::{BackupReader, Entry, EntryKind, FRAME_BYTES, build_error};
+use crate::backup_format::{
+    BackupReader, Entry, EntryKind, FRAME_BYTES, build_error, check_base_generation,
+};
 use crate::context::{GatewayState, RequestContext};
 use crate::drives::ProtectedLabels;
 use crate::endpoint::HandlerResult;
@@ -58,13 +62,14 @@ struct Restore {
 
 /// Add the documents, holds and access rules of a backup that has one of this gateway's master keys
 #[utoipa::path(post, path = "/v1/restore", params(("Idempotency-Key" = Option<String>, Header)),
-    request_body(description = "The backup file. An incremental one is followed by its bases",
+    request_body(description = "The backup file. An incremental one is followed by its bases. The manifests of all, in the same order, may precede them",
         content(("application/octet-stream"))),
     responses((status = 200, description = "All is durable and searchable", body = RestoreResponse)))]
 pub(crate) async fn restore_backup(
     context: &mut RequestContext,
     request: Request,
 ) -> HandlerResult {
+    context.caller.check_unrestricted("restore")?;
     let state = context.state.clone();
     let account = context.get_permit().get_memory_account().clone();
     let reader =
@@ -102,12 +107,20 @@ pub(crate) async fn restore_backup(
     Ok(respond_with_json(&response))
 }
 
-/// Returns the labels that a wall denies or a hold selects, as of the last read barrier.
+/// Returns the labels that a wall or an API key denies or a hold selects, as of the last read barrier.
 fn list_protected_labels(state: &GatewayState) -> sealdex_client::Result<Vec<String>> {
     let entries = state.access.directory.list_replica_entries();
     let entries =
         entries.map_err(|error| sealdex_client::Error::Corrupt { reason: error.message })?;
-    Ok(ProtectedLabels::new(&entries, &state.client.get_hold_query()?).into_sorted())
+    let mut queries = vec![state.client.get_hold_query()?];
+    for entry in &entries {
+        if let DirectoryEntry::ApiKey { description, .. } = entry {
+            queries.extend_from_slice(
+                KeywordSet::parse_denied(description.deny.clone()).get_queries(),
+            );
+        }
+    }
+    Ok(ProtectedLabels::new(&entries, &Query::any(queries)).into_sorted())
 }
 
 impl Restore {
@@ -153,6 +166,9 @@ impl Restore {
                     entry => self.add_document_entry(entry).await?,
                 }
             }
+            if !self.settings.pending_holds.is_empty() {
+                self.importer.exempt_from_holds(&self.settings.pending_holds);
+            }
             self.encode_documents().await?;
         }
         self.import_encoded(0).await?;
@@ -174,12 +190,7 @@ impl Restore {
         while let Some(entries) = self.reader.read_entries().await? {
             for entry in entries {
                 match entry {
-                    Entry::Generation(number) if number >= newest_generation => {
-                        return Err(build_error(format!(
-                            "the backups are out of order: one of generation {number} cannot be a \
-                             base of one of generation {newest_generation}"
-                        )));
-                    }
+                    Entry::Generation(number) => check_base_generation(number, newest_generation)?,
                     Entry::Version(version) => is_needed = missing.remove_version(version),
                     entry if is_needed => self.add_document_entry(entry).await?,
                     _ => {}

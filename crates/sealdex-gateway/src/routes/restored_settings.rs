@@ -1,6 +1,6 @@
 //! Restores what a backup has besides documents: protections before them, and access after them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use sealdex_api::access::Wall;
 use sealdex_client::{Attempt, Hold, RESTORED_SUFFIX, SetChange, Tombstone};
 use tempfile::SpooledTempFile;
 
-use crate::access::{DirectoryEntry, DirectoryEntryId, DirectoryStore};
+use crate::access::{DirectoryEntry, DirectoryEntryId, DirectoryStore, RestoreOutcome};
 use crate::backup_format::{Entry, FRAME_BYTES, build_error};
 use crate::context::GatewayState;
 use crate::error::ApiError;
@@ -18,13 +18,15 @@ pub(super) struct RestoredSettings {
     state: Arc<GatewayState>,
     step: Attempt,
     /// `None` for a backup of a release without tombstones.
-    tombstones: Option<Vec<Tombstone>>,
+    tombstones: Option<BTreeSet<Tombstone>>,
     holds: Vec<Hold>,
     directory_entries: Vec<DirectoryEntry>,
     /// The fingerprints of the added files, in the order of their buckets.
     fingerprints: SpooledTempFile,
     bucket_lengths: BTreeMap<u8, usize>,
     has_pending_protections: bool,
+    /// See [`sealdex_client::RestoredHolds::pending`].
+    pub pending_holds: Vec<Tombstone>,
     /// Whether anything may have been stored.
     pub has_changes: bool,
     pub added_key_names: Vec<String>,
@@ -42,6 +44,7 @@ impl RestoredSettings {
             holds: Vec::new(),
             directory_entries: Vec::new(),
             has_pending_protections: false,
+            pending_holds: Vec::new(),
             has_changes: false,
             added_key_names: Vec::new(),
             warnings: Vec::new(),
@@ -82,13 +85,18 @@ impl RestoredSettings {
         Ok(None)
     }
 
-    /// Adds the groups, the API keys and the sign-on provider.
+    /// Adds the groups, the API keys and the sign-on provider, once the documents are published.
     pub async fn install_access(&mut self) -> Result<(), ApiError> {
         let entries = std::mem::take(&mut self.directory_entries);
-        let result = match self.tombstones {
-            Some(_) => self.install_entries(entries).await,
-            None => self.install_legacy_access(entries).await,
+        let install = async {
+            self.state.client.finish_restored_holds(&self.pending_holds, &self.step).await?;
+            match self.tombstones {
+                Some(_) => self.install_entries(entries).await?,
+                None => self.install_legacy_access(entries).await?,
+            }
+            self.apply_removal(&DirectoryEntryId::SignOn).await
         };
+        let result = install.await;
         self.ignore_error_after_retry(result).await
     }
 
@@ -98,15 +106,14 @@ impl RestoredSettings {
         &mut self,
         entries: Vec<DirectoryEntry>,
     ) -> Result<(), ApiError> {
-        let (directory, tombstone) =
-            (&self.state.access.directory, DirectoryStore::get_unrecorded_tombstone());
-        if !directory.is_upgraded()? && !self.step.has_tombstone(tombstone)? {
+        let tombstone = DirectoryStore::get_unrecorded_tombstone();
+        if !self.has_unrecorded_removals()? {
             self.has_changes = true;
             self.install_entries(entries).await?;
             return Ok(self.step.add_tombstones(&[tombstone]).await?);
         }
         for id in entries.iter().map(DirectoryEntry::get_id) {
-            if !directory.contains_id(&id)? {
+            if !self.state.access.directory.contains_id(&id)? {
                 self.warnings.push(format!(
                     "the {id} was not restored, because the release that wrote the backup did not \
                      record removals; create it again if it is still needed"
@@ -114,6 +121,12 @@ impl RestoredSettings {
             }
         }
         Ok(())
+    }
+
+    /// Whether the cluster has state of a release without tombstones.
+    fn has_unrecorded_removals(&self) -> Result<bool, ApiError> {
+        Ok(self.state.access.directory.is_upgraded()?
+            || self.step.has_tombstone(DirectoryStore::get_unrecorded_tombstone())?)
     }
 
     /// Call this once the documents are published, or their files would count as deleted.
@@ -137,31 +150,122 @@ impl RestoredSettings {
     async fn install_protections(&mut self) -> Result<(), ApiError> {
         self.has_changes = true;
         let holds = std::mem::take(&mut self.holds);
-        // An entry has a tombstone if it was added again, or if its removal was interrupted.
-        let mut tombstones =
-            std::collections::BTreeSet::from_iter(self.tombstones.iter().flatten().copied());
-        let live = self.directory_entries.iter().filter_map(DirectoryEntry::get_tombstone);
-        for tombstone in live.chain(holds.iter().map(Hold::get_tombstone)) {
-            tombstones.remove(&tombstone);
+        if let Some(tombstones) = &mut self.tombstones {
+            // An entry has a tombstone if it was added again, or if its removal was interrupted.
+            let live =
+                self.directory_entries.iter().flat_map(DirectoryEntry::iter_blocking_tombstones);
+            for tombstone in live.chain(holds.iter().map(Hold::get_tombstone)) {
+                tombstones.remove(&tombstone);
+            }
+            self.step.add_tombstones(&Vec::from_iter(tombstones.iter().copied())).await?;
         }
-        self.step.add_tombstones(&Vec::from_iter(tombstones)).await?;
-        self.state.client.restore_holds(&holds, &self.step).await?;
-        let protections =
-            self.directory_entries.extract_if(.., |entry| entry.get_tombstone().is_none());
-        let protections = protections.collect();
+        self.install_holds(&holds).await?;
+        self.apply_removals().await?;
+        let is_protection = |entry: &mut DirectoryEntry| {
+            matches!(
+                entry,
+                DirectoryEntry::Wall(_) | DirectoryEntry::Person(_) | DirectoryEntry::Rule(_)
+            )
+        };
+        let protections = self.directory_entries.extract_if(.., is_protection).collect();
         self.install_entries(protections).await
     }
 
+    async fn install_holds(&mut self, holds: &[Hold]) -> Result<(), ApiError> {
+        let restored = self.state.client.restore_holds(holds, &self.step).await?;
+        self.pending_holds = restored.pending;
+        self.warnings.extend(restored.skipped_names.iter().map(|name| {
+            format!("the hold {name:?} was not restored, because an admin has released it")
+        }));
+        if self.tombstones.is_none() && self.has_unrecorded_removals()? {
+            self.warnings.extend(restored.added_names.iter().map(|name| {
+                format!(
+                    "the hold {name:?} was placed, but the release that wrote the backup did not \
+                     record whether it was released later"
+                )
+            }));
+        }
+        for hold in self.state.client.list_holds().await? {
+            if self.get_tombstones().contains(&hold.get_tombstone()) {
+                self.warnings.push(format!(
+                    "the backup records the release of the hold {:?}, which stays in force until \
+                     an admin releases it here",
+                    hold.name
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn get_tombstones(&self) -> &BTreeSet<Tombstone> {
+        self.tombstones.as_ref().unwrap_or(const { &BTreeSet::new() })
+    }
+
+    /// Removes the stored entries that the backup records as removed. The provider stays until its
+    /// successor replaces it, because a key's unknown person is refused only while there is one.
+    async fn apply_removals(&mut self) -> Result<(), ApiError> {
+        for entry in self.state.access.directory.list_entries().await? {
+            let (id, tombstones) = (entry.get_id(), self.get_tombstones());
+            if entry.is_removed_by(tombstones) {
+                if id != DirectoryEntryId::SignOn {
+                    self.apply_removal(&id).await?;
+                }
+            } else if entry.get_name_tombstone().is_some_and(|name| tombstones.contains(&name)) {
+                self.warnings.push(format!(
+                    "the backup records the removal of a {id}, but not whether it is this \
+                     cluster's; remove it if it is no longer needed"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply_removal(&mut self, id: &DirectoryEntryId) -> Result<(), ApiError> {
+        let directory = &self.state.access.directory;
+        if directory.restore_removal(id, self.get_tombstones(), &self.step).await? {
+            self.warnings.push(format!("the {id} was removed, as in the backup's cluster"));
+        }
+        Ok(())
+    }
+
+    /// `entries` are sorted by ID, so the provider precedes the keys.
     async fn install_entries(&mut self, entries: Vec<DirectoryEntry>) -> Result<(), ApiError> {
+        let directory = &self.state.access.directory;
+        let people = Vec::from_iter(entries.iter().filter_map(DirectoryEntry::as_person));
+        directory.restore_people(&people, &self.step).await?;
+        let mut lacks_provider = false;
         for entry in entries {
             let id = entry.get_id();
-            if let DirectoryEntry::Wall(wall) = entry {
-                self.install_wall(wall).await?;
-            } else if self.state.access.directory.restore_entry(entry, &self.step).await?
-                && let DirectoryEntryId::ApiKey(name) = id
-            {
-                self.added_key_names.push(name);
-            }
+            let reason = match entry {
+                DirectoryEntry::Person(_) => continue,
+                DirectoryEntry::Wall(wall) => {
+                    self.install_wall(wall).await?;
+                    continue;
+                }
+                DirectoryEntry::ApiKey { description, .. }
+                    if description.person.is_some()
+                        && lacks_provider
+                        && !directory.contains_id(&id)? =>
+                {
+                    "its person needs the sign-on provider"
+                }
+                _ => {
+                    match directory.restore_entry(&entry, self.get_tombstones(), &self.step).await?
+                    {
+                        RestoreOutcome::Added if let DirectoryEntryId::ApiKey(name) = &id => {
+                            self.added_key_names.push(name.clone());
+                            continue;
+                        }
+                        RestoreOutcome::Added | RestoreOutcome::Present => continue,
+                        RestoreOutcome::Conflicting => "this cluster has another one",
+                        RestoreOutcome::Removed => {
+                            lacks_provider |= id == DirectoryEntryId::SignOn;
+                            "an admin has removed it"
+                        }
+                    }
+                }
+            };
+            self.warnings.push(format!("the {id} was not restored, because {reason}"));
         }
         Ok(())
     }
@@ -171,9 +275,9 @@ impl RestoredSettings {
         let directory = &self.state.access.directory;
         loop {
             let entry = DirectoryEntry::Wall(wall.clone());
-            if directory.restore_entry(entry.clone(), &self.step).await?
-                || directory.contains_entry(&entry)?
-            {
+            let outcome =
+                directory.restore_entry(&entry, self.get_tombstones(), &self.step).await?;
+            if outcome != RestoreOutcome::Conflicting {
                 return Ok(());
             }
             wall.name += RESTORED_SUFFIX;

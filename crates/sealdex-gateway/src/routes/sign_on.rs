@@ -34,7 +34,7 @@ pub(crate) async fn put_sign_on(context: &mut RequestContext, request: Request) 
     let settings: SignOnSettings = read_json(context, request.into_body()).await?;
     context.set_audit_target(&SignOnSettings { client_secret: None, ..settings.clone() });
     Provider::discover(settings.clone()).await?;
-    let entry = DirectoryEntry::SignOn { settings, token_key: rand::random() };
+    let entry = DirectoryEntry::SignOn { settings, token_key: rand::random(), creation_id: None };
     context.state.access.directory.put_entry(entry, context.get_attempt()).await?;
     Ok(respond_with_json(&json!({})))
 }

@@ -25,6 +25,7 @@ mod provider;
 mod queries;
 mod query_model;
 mod restore_limits;
+mod restored_access;
 mod restores;
 mod retries;
 mod startup;

@@ -49,6 +49,15 @@ pub async fn sign_in(api: &Api) -> Api {
 
 /// Returns `None` if the gateway refuses the sign-in.
 pub async fn try_sign_in(api: &Api) -> Option<Api> {
+    complete_sign_in(api, "").await
+}
+
+/// Like [`sign_in`], for another person than `ann`.
+pub async fn sign_in_as(api: &Api, subject: &str, name: &str) -> Api {
+    complete_sign_in(api, &format!("~{subject}~{name}")).await.unwrap()
+}
+
+async fn complete_sign_in(api: &Api, code_suffix: &str) -> Option<Api> {
     let browser = reqwest::Client::builder().no_proxy().tls_certs_only([]);
     let browser = browser.redirect(reqwest::redirect::Policy::none()).build().unwrap();
     let url = format!("http://{}/v1/sign-on", api.address);
@@ -56,7 +65,7 @@ pub async fn try_sign_in(api: &Api) -> Option<Api> {
     let [location, cookie] =
         ["location", "set-cookie"].map(|name| start.headers()[name].to_str().unwrap());
     let [state, nonce] = ["state", "nonce"].map(|name| find_parameter(location, name));
-    let callback = browser.get(format!("{url}/callback?state={state}&code={nonce}"));
+    let callback = browser.get(format!("{url}/callback?state={state}&code={nonce}{code_suffix}"));
     let response =
         callback.header("cookie", cookie.split(';').next().unwrap()).send().await.unwrap();
     let location = response.headers().get("location")?.to_str().unwrap();
@@ -68,11 +77,14 @@ fn find_parameter(form: &str, name: &str) -> String {
     parameters.find(|(key, _)| key == name).unwrap_or_default().1.into()
 }
 
-fn create_id_token(issuer: &str, nonce: &str, changes: &Value) -> String {
+/// `code` is the nonce, which a subject and a name may follow.
+fn create_id_token(issuer: &str, code: &str, changes: &Value) -> String {
+    let (nonce, person) = code.split_once('~').unwrap_or((code, "1~ann"));
+    let (subject, name) = person.split_once('~').unwrap();
     let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let mut claims = json!({
-        "iss": issuer, "aud": "c", "sub": "1", "iat": now, "exp": now + 600, "nonce": nonce,
-        "email": "ann", "email_verified": true, "groups": ["staff"],
+        "iss": issuer, "aud": "c", "sub": subject, "iat": now, "exp": now + 600, "nonce": nonce,
+        "email": name, "email_verified": true, "groups": ["staff"],
     });
     let entries = claims.as_object_mut().unwrap();
     entries.extend(changes.as_object().unwrap().clone());

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
-use futures::TryFutureExt;
+use futures::{Stream, StreamExt, TryStreamExt};
 use indicatif::HumanBytes;
 use reqwest::{Body, Method, RequestBuilder};
 use sealdex_api::{BACKUP_TRAILER_BYTES, decode_backup_trailer};
@@ -15,7 +15,7 @@ use tokio::io::AsyncSeekExt;
 use tokio_util::io::ReaderStream;
 
 use super::GatewayClient;
-use super::output::{start_progress, write_output};
+use super::output::{OutputClosed, start_progress, write_output};
 
 pub(super) const READ_BUFFER_BYTES: usize = 1 << 20;
 /// The record that ends a ZIP archive without a comment.
@@ -41,8 +41,26 @@ pub(super) enum EndMarker {
 
 pub(super) enum RequestBody {
     Json(serde_json::Value),
-    /// A file's bytes from an offset.
-    FileSuffix(PathBuf, u64),
+    Files(Vec<FileSuffix>),
+}
+
+/// A file's bytes from an offset.
+#[derive(Clone)]
+pub(super) struct FileSuffix {
+    pub path: PathBuf,
+    pub offset: u64,
+}
+
+/// Streams the concatenation of `files`.
+pub(super) fn stream_suffixes(
+    files: Vec<FileSuffix>,
+) -> impl Stream<Item = std::io::Result<Bytes>> {
+    let open_file = async |FileSuffix { path, offset }| {
+        let mut file = tokio::fs::File::open(path).await?;
+        file.seek(SeekFrom::Start(offset)).await?;
+        std::io::Result::Ok(ReaderStream::with_capacity(file, READ_BUFFER_BYTES))
+    };
+    futures::stream::iter(files).then(open_file).try_flatten()
 }
 
 /// A request whose response is a file.
@@ -64,7 +82,16 @@ impl<'a> Download<'a> {
 /// A file is replaced only by a complete download.
 pub(super) async fn write_download(download: &Download<'_>, destination: &Path) -> Result<()> {
     if destination == "-" {
-        return download_chunks(download, write_output).await;
+        return match download_chunks(download, write_output).await {
+            // Only a document's content may be cut short on purpose, as by `head`.
+            Err(error)
+                if error.is::<OutputClosed>()
+                    && download.end_marker != EndMarker::ContentLength =>
+            {
+                anyhow::bail!("the output is incomplete: {error}\nhint: see why its reader exited")
+            }
+            result => result,
+        };
     }
     let context = || format!("cannot write {}", destination.display());
     if fs::metadata(destination).is_ok_and(|metadata| !metadata.is_file()) {
@@ -97,18 +124,12 @@ pub(super) async fn download_chunks(
 ) -> Result<()> {
     let Download { gateway, path, body, end_marker } = download;
     let method = if body.is_some() { Method::POST } else { Method::GET };
-    let attach_body = |request: RequestBuilder| {
-        let (file, offset) = match body {
-            None => return request,
-            Some(RequestBody::Json(value)) => return request.json(value),
-            Some(RequestBody::FileSuffix(file, offset)) => (file.clone(), *offset),
-        };
-        let open_file = async move {
-            let mut file = tokio::fs::File::open(file).await?;
-            file.seek(SeekFrom::Start(offset)).await?;
-            std::io::Result::Ok(ReaderStream::with_capacity(file, READ_BUFFER_BYTES))
-        };
-        request.body(Body::wrap_stream(open_file.try_flatten_stream()))
+    let attach_body = |request: RequestBuilder| match body {
+        None => request,
+        Some(RequestBody::Json(value)) => request.json(value),
+        Some(RequestBody::Files(files)) => {
+            request.body(Body::wrap_stream(stream_suffixes(files.clone())))
+        }
     };
     let mut response =
         gateway.send_request(0, method, path, attach_body, futures::future::ok).await?;

@@ -16,7 +16,10 @@ use tokio_util::io::ReaderStream;
 use super::ConnectionArguments;
 use super::archive::export_matches;
 use super::by_query::check_query_option;
-use super::download::{Download, EndMarker, READ_BUFFER_BYTES, RequestBody, write_download};
+use super::download::{
+    Download, EndMarker, FileSuffix, READ_BUFFER_BYTES, RequestBody, stream_suffixes,
+    write_download,
+};
 use super::output::{format_count, start_progress, write_output};
 
 #[derive(clap::Args)]
@@ -54,14 +57,17 @@ pub struct RestoreArguments {
 pub(super) async fn create_backup(arguments: BackupArguments) -> Result<()> {
     let mut body = None;
     if let Some(base) = arguments.since {
-        let offset = find_manifest(&base)
+        let manifest = find_manifest(&base)
             .with_context(|| format!("cannot use {} as the earlier backup", base.display()))?;
         ensure!(
             fs::canonicalize(&arguments.file).ok() != Some(fs::canonicalize(&base)?),
             "the new backup would replace {}, which it needs\nhint: choose another file name",
             base.display()
         );
-        body = Some(RequestBody::FileSuffix(base, offset));
+        // The gateway refuses to replace a backup that the base may need.
+        let replaced =
+            find_manifest(&arguments.file).ok().filter(|_| arguments.file != Path::new("-"));
+        body = Some(RequestBody::Files([manifest].into_iter().chain(replaced).collect()));
     }
     let gateway = &arguments.connection.connect()?;
     let requirement = if body.is_some() { " and the earlier backups" } else { "" };
@@ -74,14 +80,17 @@ pub(super) async fn create_backup(arguments: BackupArguments) -> Result<()> {
     Ok(())
 }
 
-/// Returns the offset of the manifest in the backup at `path`.
-fn find_manifest(path: &Path) -> Result<u64> {
+/// Returns the manifest and the trailer of the backup at `path`.
+fn find_manifest(path: &Path) -> Result<FileSuffix> {
+    // Opening a pipe would wait for its writer.
+    ensure!(fs::metadata(path)?.is_file(), "it is not a regular file");
     let mut file = File::open(path)?;
     let offset = file.metadata()?.len().saturating_sub(BACKUP_TRAILER_BYTES as u64);
     let mut trailer = BackupTrailer::default();
     file.seek(SeekFrom::Start(offset))?;
     file.read_exact(&mut trailer)?;
-    decode_backup_trailer(&trailer).and_then(|length| offset.checked_sub(length)).context(
+    let offset = decode_backup_trailer(&trailer).and_then(|length| offset.checked_sub(length));
+    offset.map(|offset| FileSuffix { path: path.to_owned(), offset }).context(
         "it is not a backup, is truncated, or was written by version 0.1\nhint: take a full backup",
     )
 }
@@ -102,6 +111,9 @@ pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     let inputs = arguments.files.iter().rev().map(|file| inspect_input(file));
     let (paths, lengths): (Vec<_>, Vec<_>) = inputs.collect::<Result<_>>()?;
     let length: Option<u64> = lengths.into_iter().sum();
+    // With the manifests first, the gateway checks the order before it installs anything.
+    let manifests = paths.iter().map(|path| find_manifest(path.as_ref()?).ok());
+    let manifests = manifests.collect::<Option<Vec<_>>>().filter(|all| all.len() > 1);
     let progress = start_progress(length);
     let is_consumed = Arc::new(AtomicBool::new(false));
     let attach_body = |request: RequestBuilder| {
@@ -114,10 +126,12 @@ pub(super) async fn restore_backup(arguments: RestoreArguments) -> Result<()> {
         let (progress, is_consumed) = (progress.clone(), is_consumed.clone());
         progress.set_position(0);
         let chunks = futures::stream::iter(paths.clone()).flat_map(stream_input);
-        request.body(Body::wrap_stream(chunks.inspect_ok(move |chunk| {
+        let chunks = chunks.inspect_ok(move |chunk| {
             is_consumed.store(length.is_none(), Relaxed);
             progress.inc(chunk.len() as u64);
-        })))
+        });
+        let manifests = stream_suffixes(manifests.clone().unwrap_or_default());
+        request.body(Body::wrap_stream(manifests.chain(chunks)))
     };
     let reply: RestoreResponse =
         gateway.send_request(0, Method::POST, "/v1/restore", attach_body, Response::json).await?;

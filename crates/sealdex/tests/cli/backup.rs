@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, capture_output};
 
 /// Relays one request without a body as HTTP/1.0 does, and drops the response's last bytes.
 fn relay_request(proxy: &TcpListener, gateway_address: &str, dropped_bytes: usize) {
@@ -73,4 +73,52 @@ fn incremental_backups_hold_only_changes_and_restore_the_last_snapshot() {
     assert!(output.starts_with("Restored 3 documents"), "{output}");
     assert_eq!(cluster.search_ids("all"), ["added", "changed", "large"]);
     assert_eq!(cluster.search_ids("new"), ["changed"]);
+}
+
+#[test]
+fn incremental_backup_replaces_no_backup_of_its_own_chain() {
+    let cluster = Cluster::start(1);
+    for _ in 0..2 {
+        for arguments in ["sunday", "monday --since sunday", "tuesday --since monday"] {
+            cluster.run_command(&format!("backup {arguments}")).assert_success();
+        }
+    }
+    let full_backup = std::fs::read(cluster.get_path("sunday")).unwrap();
+    for name in ["sunday", "monday"] {
+        cluster
+            .run_command(&format!("backup {name} --since tuesday"))
+            .assert_failure(&["would replace"]);
+    }
+    assert_eq!(std::fs::read(cluster.get_path("sunday")).unwrap(), full_backup);
+    let other_cluster = Cluster::start(1);
+    other_cluster.run_command("backup foreign").assert_success();
+    std::fs::copy(other_cluster.get_path("foreign"), cluster.get_path("foreign")).unwrap();
+    cluster.run_command("backup foreign --since tuesday").assert_success();
+    cluster.run_command("restore sunday monday tuesday foreign").assert_success();
+}
+
+#[test]
+fn chain_in_the_wrong_order_installs_nothing() {
+    let cluster = Cluster::start(1);
+    cluster.run_command("wall set conflict --deny client:acme --everyone").assert_success();
+    cluster.run_command("backup sunday").assert_success();
+    cluster.run_command("backup monday --since sunday").assert_success();
+    cluster.run_command("wall remove conflict").assert_success();
+    cluster.run_command("backup tuesday --since monday").assert_success();
+    for files in ["monday tuesday sunday", "sunday tuesday monday"] {
+        cluster.run_command(&format!("restore {files}")).assert_failure(&["out of order"]);
+        assert!(!cluster.run_command("wall list").assert_success().contains("conflict"));
+    }
+}
+
+#[test]
+fn backup_and_export_fail_if_their_reader_has_exited() {
+    let cluster = Cluster::start(1);
+    cluster.write_file("a.jsonl", r#"{"id": "a", "text": "lease"}"#);
+    cluster.run_command("import a.jsonl").assert_success();
+    for arguments in ["backup -", "export", "export --query lease -"] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let output = capture_output(cluster.build_command(arguments).stdout(writer));
+        output.assert_failure(&["incomplete"]);
+    }
 }

@@ -53,7 +53,8 @@ impl Chunk {
         let _memory = self.indexer.reserve_build_memory(part.size).await;
         let mut attempt = 1;
         loop {
-            match self.indexer.watch_task("import", self.build_and_publish(part)).await {
+            let build = self.build_and_publish(part, attempt == MAX_PART_ATTEMPTS);
+            match self.indexer.watch_task("import", build).await {
                 Err(Error::Unavailable { reason }) if attempt < MAX_PART_ATTEMPTS => {
                     tracing::warn!(reason, attempt, "failed to import a part");
                     attempt += 1;
@@ -63,7 +64,7 @@ impl Chunk {
         }
     }
 
-    async fn build_and_publish(&self, part: &Part) -> Result<()> {
+    async fn build_and_publish(&self, part: &Part, is_last_attempt: bool) -> Result<()> {
         let cluster = &self.indexer.cluster;
         cluster.run_barrier().await?;
         if self.fence.is_superseded().await? {
@@ -83,6 +84,11 @@ impl Chunk {
         .await?;
         let source = self.fence.kept_labels.get().cloned();
         let mut label_keeper = source.map(|source| LabelKeeper::new(cluster.clone(), source));
+        // Continuous changes of protected labels would otherwise invalidate every build.
+        let excludes_conditional_updates = is_last_attempt && label_keeper.is_some();
+        if excludes_conditional_updates {
+            self.indexer.order_after_conditional_updates(session.id, &records).await?;
+        }
         if let Some(keeper) = &mut label_keeper {
             keeper.add_labels(&*self.indexer.load_latest_catalog().await?, &mut records).await?;
         }
@@ -95,6 +101,7 @@ impl Chunk {
             .other_uploads
             .extend(streamed.filter(|upload| objects.contains(&upload.object)).cloned());
         pending.label_keeper = label_keeper;
+        pending.excludes_conditional_updates = excludes_conditional_updates;
         pending.fence = Some(self.fence.clone());
         self.indexer.publish_runs(pending).await
     }

@@ -30,7 +30,7 @@ use crate::attempt::{Attempt, Guard, RequestDigest, spawn_periodically};
 use crate::cluster::{Cluster, POLL_INTERVAL, SessionGuard};
 use crate::snapshot::HashedRecord;
 use crate::update::hash_document;
-use crate::{BodyKind, ContentCheck, Document, Error, Result};
+use crate::{BodyKind, ContentCheck, Document, Error, Result, Tombstone};
 
 /// Computes the fingerprint of an input, however it is divided and published.
 #[derive(Default)]
@@ -88,6 +88,8 @@ pub(in crate::indexer) struct ImportFence {
     pub(super) content_check: OnceLock<Arc<ContentCheck>>,
     /// Set if documents keep some labels of the versions that they replace.
     pub(super) kept_labels: OnceLock<LabelSource>,
+    /// Identifies the holds that do not bind this import.
+    pub exempt_holds: OnceLock<Vec<Tombstone>>,
 }
 
 impl ImportFence {
@@ -117,6 +119,7 @@ impl ImportFence {
             may_have_published: AtomicBool::new(false),
             content_check: OnceLock::new(),
             kept_labels: OnceLock::new(),
+            exempt_holds: OnceLock::new(),
         })
     }
 

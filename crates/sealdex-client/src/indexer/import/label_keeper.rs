@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use sealdex_protocol::RunId;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
@@ -23,11 +23,14 @@ pub(in crate::indexer) struct LabelKeeper {
     labels: Vec<String>,
     /// The runs that were compared with the records under `labels`.
     checked_runs: HashSet<RunId>,
+    /// The labels that [`Self::add_labels`] copied, by the index of the record.
+    copied_labels: HashMap<usize, Vec<String>>,
 }
 
 impl LabelKeeper {
     pub(super) fn new(cluster: Arc<Cluster>, source: LabelSource) -> Self {
-        Self { cluster, source, labels: Vec::new(), checked_runs: HashSet::default() }
+        let (checked_runs, copied_labels) = Default::default();
+        Self { cluster, source, labels: Vec::new(), checked_runs, copied_labels }
     }
 
     /// Adds to the ascending `records` the protected labels of their versions in `catalog`.
@@ -36,31 +39,33 @@ impl LabelKeeper {
         catalog: &CatalogView,
         records: &mut [HashedRecord],
     ) -> Result<()> {
-        for (index, missing) in self.find_missing_labels(catalog, records).await? {
+        for (index, missing) in self.find_differing_labels(catalog, records).await? {
             let record = &mut records[index].record;
-            let labels = record.list_labels().into_iter().map(str::to_owned).chain(missing);
+            let labels = record.list_labels().into_iter().map(str::to_owned).chain(missing.clone());
             *record = record.replace_labels(&Vec::from_iter(labels))?;
+            self.copied_labels.insert(index, missing);
         }
         Ok(())
     }
 
-    /// Fails if a version has gained a protected label since [`Self::add_labels`], so that the
-    /// part is built again. `catalog` must have the version that the publication expects.
+    /// Fails if a version has gained a protected label since [`Self::add_labels`], or has lost a
+    /// copied one, so that the part is built again. `catalog` must have the version that the publication expects.
     pub async fn check_labels(
         &mut self,
         catalog: &CatalogView,
         records: &[HashedRecord],
     ) -> Result<()> {
-        match self.find_missing_labels(catalog, records).await?.is_empty() {
+        match self.find_differing_labels(catalog, records).await?.is_empty() {
             true => Ok(()),
             false => Err(Error::Unavailable {
-                reason: "a document gained a protected label while it was being replaced".into(),
+                reason: "a document's protected labels changed while it was being replaced".into(),
             }),
         }
     }
 
-    /// Returns the index of each record that lacks protected labels, with those labels.
-    async fn find_missing_labels(
+    /// Returns the index of each record that lacks protected labels of its version, or has copied
+    /// ones that its version lacks, with those labels.
+    async fn find_differing_labels(
         &mut self,
         catalog: &CatalogView,
         records: &[HashedRecord],
@@ -72,36 +77,42 @@ impl LabelKeeper {
         }
         let runs =
             Vec::from_iter(catalog.runs.iter().filter(|run| self.checked_runs.insert(run.run.id)));
-        if self.labels.is_empty() || runs.is_empty() {
+        if self.labels.is_empty() && self.copied_labels.is_empty() || runs.is_empty() {
             return Ok(Vec::new());
         }
         let protected = &WallLabels::from_labels(&self.labels);
         let hashes = Arc::new(Vec::from_iter(records.iter().map(|record| record.hash)));
-        let mut missing = Vec::new();
+        let mut differing = Vec::new();
         for (run, versions) in runs.iter().zip(find_ordinals(cluster, &runs, &hashes).await?) {
             let mut reads = Vec::new();
             for (hash, ordinal) in versions {
                 tokio::task::coop::consume_budget().await;
                 let index = hashes.binary_search(&hash).expect("it is one of the hashes");
                 let new = &records[index].record;
+                let copied = self.copied_labels.get(&index).map_or(&[][..], Vec::as_slice);
                 let are_kept = |resident| {
                     let old = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
                     protected.are_certainly_kept(&cluster.keys, resident, &old, new)
                 };
                 if run.deleted.contains(ordinal as usize)
-                    || run.get_resident_index().is_some_and(are_kept)
+                    || copied.is_empty() && run.get_resident_index().is_some_and(are_kept)
                 {
                     continue;
                 }
                 reads.push(async move {
                     let old = run.read_record(cluster, ordinal, Lane::Bulk).await?;
                     let removed = protected.list_removed_labels(&old, new).into_iter();
-                    Ok((index, Vec::from_iter(removed.map(|(label, _)| label))))
+                    let old_labels = old.list_labels();
+                    let stale = copied.iter().filter(|label| !old_labels.contains(&label.as_str()));
+                    Ok((
+                        index,
+                        Vec::from_iter(removed.map(|(label, _)| label).chain(stale.cloned())),
+                    ))
                 });
             }
             let results = run_concurrently(MAX_CONCURRENT_READS, reads).await?;
-            missing.extend(results.into_iter().filter(|(_, labels)| !labels.is_empty()));
+            differing.extend(results.into_iter().filter(|(_, labels)| !labels.is_empty()));
         }
-        Ok(missing)
+        Ok(differing)
     }
 }

@@ -23,7 +23,7 @@ use super::Indexer;
 use crate::cluster::run_blocking;
 use crate::record::Record;
 use crate::update::Uploaded;
-use crate::{Attempt, Client, Document, Error, Result};
+use crate::{Attempt, Client, Document, Error, Result, Tombstone};
 
 /// Records go to the disk whenever they reach this size in memory.
 const SPILL_BYTES: u64 = 32 << 20;
@@ -129,6 +129,13 @@ impl Importer {
         list_labels: impl Fn() -> Result<Vec<String>> + Send + Sync + 'static,
     ) {
         _ = self.fence.kept_labels.set(Arc::new(list_labels));
+    }
+
+    /// Lets the documents replace versions that only `holds` cover. See [`RestoredHolds::pending`].
+    ///
+    /// [`RestoredHolds::pending`]: crate::RestoredHolds::pending
+    pub fn exempt_from_holds(&self, holds: &[Tombstone]) {
+        self.fence.exempt_holds.get_or_init(|| holds.to_vec());
     }
 
     /// Adds `documents`. If the spool is full, this publishes all documents so far.
