@@ -67,11 +67,11 @@ export class UnknownOutcomeError extends Error {
 export const hasStatus = (error, status) =>
   error instanceof RequestError && error.status === status;
 
-/** A browser would resolve the IDs "." and ".." as path segments.
+/** A browser or a proxy may resolve some IDs as path segments, and so select another document.
  * @param {string} id */
 export const buildDocumentPath = (id, suffix = "") =>
-  [".", ".."].includes(id)
-    ? `documents/-${suffix}?id=${id}`
+  /^\.\.?$|[/\\;]/.test(id)
+    ? `documents/-${suffix}?id=${encodeURIComponent(id)}`
     : `documents/${encodeURIComponent(id)}${suffix}`;
 
 /** @param {string} path @param {RequestInit & { headers?: Record<string, string> }} options */

@@ -22,7 +22,7 @@ ZIP64_END_RECORD_BYTES = 56
 
 
 class Client:
-    """A thread-safe client of one or more gateways.
+    """A client of one or more gateways, which threads and forked processes may share.
 
     `url` (comma-separated), `api_key` and `ca_file` default to the variables SEALDEX_URL,
     SEALDEX_API_KEY and SEALDEX_CA_FILE. An attempt fails after `timeout` seconds without data, and
@@ -45,6 +45,8 @@ class Client:
         urls = [item.strip().rstrip("/") for item in url.split(",")]
         if not all(item.startswith(("http://", "https://")) for item in urls):
             raise ValueError(f"url must start with http:// or https://, got {url!r}")
+        if "?" in url or "#" in url:
+            raise ValueError(f"url must not have a query or a fragment, got {url!r}")
         ca_file = ca_file or os.environ.get("SEALDEX_CA_FILE")
         self._transport = Transport(urls, api_key.strip(), ca_file, timeout, retry_timeout)
         self.access = Access(self._transport)
@@ -213,12 +215,12 @@ class Client:
 
     def get_content(self, document_id: str) -> bytes:
         """Return the stored bytes. An unknown `document_id` raises the code "not_found"."""
-        path = build_document_path(document_id) + "/content"
+        path = build_document_path(document_id, "/content")
         return self._transport.send_request("GET", path).content
 
     def get_text(self, document_id: str) -> str:
         """Return up to 4 MiB of the readable text of a document in any indexed format."""
-        path = build_document_path(document_id) + "/text"
+        path = build_document_path(document_id, "/text")
         return "".join(self._transport.send_request("POST", path, json={}).json()["text"])
 
     def search_documents(
@@ -319,9 +321,12 @@ def encode_operation(operation: Put | Delete) -> dict[str, object]:
     return {"op": "put", "id": operation.id, "keywords": keywords, "text": operation.text}
 
 
-def build_document_path(document_id: str) -> str:
-    # Periods are encoded so that the IDs "." and ".." are not resolved as path segments.
-    return "/v1/documents/" + quote(document_id, safe="").replace(".", "%2E")
+def build_document_path(document_id: str, suffix: str = "") -> str:
+    encoded_id = quote(document_id, safe="")
+    # A URL parser or a proxy may resolve these as path segments, and so select another document.
+    if document_id in (".", "..") or not set(document_id).isdisjoint("/\\;"):
+        return f"/v1/documents/-{suffix}?id={encoded_id}"
+    return f"/v1/documents/{encoded_id}{suffix}"
 
 
 def decode_reply(reply_type: type[Reply], body: dict[str, Any]) -> Reply:

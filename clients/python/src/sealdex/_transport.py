@@ -1,5 +1,7 @@
 """HTTP requests with retries, idempotency keys and failover between gateways."""
 
+import functools
+import os
 import random
 import ssl
 import time
@@ -29,16 +31,25 @@ class Transport:
         self._urls = urls
         self._preferred_index = 0
         self._retry_timeout = retry_timeout
-        self._http = httpx.Client(
+        self._create_http = functools.partial(
+            httpx.Client,
             headers={"Authorization": f"Bearer {api_key}"},
             verify=ssl.create_default_context(cafile=ca_file),
             timeout=httpx.Timeout(timeout, connect=CONNECT_TIMEOUT_SECONDS),
             # A proxy from the environment would see plain HTTP requests.
             trust_env=all(url.startswith("https:") for url in urls),
         )
+        # A forked process must neither use nor close the sockets of its parent.
+        self._http_by_process = {os.getpid(): self._create_http()}
 
     def close(self) -> None:
-        self._http.close()
+        self._get_http().close()
+
+    def _get_http(self) -> httpx.Client:
+        process_id = os.getpid()
+        if process_id not in self._http_by_process:
+            self._http_by_process.setdefault(process_id, self._create_http())
+        return self._http_by_process[process_id]
 
     def send_request(
         self,
@@ -54,6 +65,7 @@ class Transport:
         With `output`, the response's body replaces the content of that file.
         """
         headers = {"Idempotency-Key": uuid.uuid4().hex, **(headers or {})}
+        http = self._get_http()
         index = self._preferred_index
         errors: list[SealdexError] = []
         deadline = None
@@ -61,7 +73,7 @@ class Transport:
         while True:
             url = self._urls[index]
             try:
-                with self._http.stream(method, url + path, headers=headers, **body) as response:
+                with http.stream(method, url + path, headers=headers, **body) as response:
                     read_body(response, output)
             except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as cause:
                 error = SealdexError("unavailable", f"cannot connect to {url}: {cause}")

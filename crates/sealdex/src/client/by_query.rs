@@ -22,3 +22,12 @@ pub(super) fn print_dry_run(mut reply: DryRunResponse, verb: &str) -> Result<()>
     eprintln!("Would {verb} {}. Nothing was changed.", format_count(reply.count, "document"));
     Ok(())
 }
+
+/// Accepts the value of `--query`, which may start with `-`, unless it is the next option. That
+/// happens when a shell variable is empty.
+pub(super) fn parse_query_option(value: &str) -> Result<String, &'static str> {
+    match value.starts_with("--") {
+        true => Err("the query is missing; to search for this text, put it in double quotes"),
+        false => Ok(value.to_owned()),
+    }
+}

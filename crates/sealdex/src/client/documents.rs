@@ -38,7 +38,7 @@ pub struct DeleteArguments {
     #[arg(required_unless_present = "query", value_name = "ID")]
     ids: Vec<String>,
     /// Delete every document that matches this query
-    #[arg(long, conflicts_with = "ids", requires = "confirmation", allow_hyphen_values = true)]
+    #[arg(long, conflicts_with = "ids", requires = "confirmation", allow_hyphen_values = true, value_parser = super::by_query::parse_query_option)]
     query: Option<String>,
     /// Delete nothing unless the query selects exactly this many documents
     #[arg(

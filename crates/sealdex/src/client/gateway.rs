@@ -248,9 +248,12 @@ pub(super) fn build_item_path(collection: &str, name: &str) -> Result<String> {
 
 /// Returns the path of the document `id`, followed by `suffix`.
 pub(super) fn build_document_path(id: &str, suffix: &str) -> Result<String> {
-    match id {
-        // The URL parser would resolve these path segments.
-        "." | ".." => Ok(format!("/v1/documents/-{suffix}?id={id}")),
-        _ => Ok(build_item_path("documents", id)? + suffix),
+    // A URL parser or a proxy may resolve these as path segments, and so select another document.
+    if matches!(id, "." | "..") || id.contains(['/', '\\', ';']) {
+        return Ok(format!(
+            "/v1/documents/-{suffix}?id={}",
+            utf8_percent_encode(id, NON_ALPHANUMERIC)
+        ));
     }
+    Ok(build_item_path("documents", id)? + suffix)
 }

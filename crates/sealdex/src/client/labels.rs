@@ -26,7 +26,7 @@ pub struct LabelArguments {
     #[arg(required_unless_present_any = ["query", "csv"], value_name = "ID")]
     ids: Vec<String>,
     /// Change every document that matches this query
-    #[arg(long, conflicts_with = "ids", allow_hyphen_values = true)]
+    #[arg(long, conflicts_with = "ids", allow_hyphen_values = true, value_parser = super::by_query::parse_query_option)]
     query: Option<String>,
     /// List the documents that the query selects, and change nothing
     #[arg(long, requires = "query", conflicts_with = "ids")]

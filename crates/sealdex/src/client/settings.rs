@@ -103,6 +103,10 @@ fn parse_url(text: &str) -> Result<String> {
         "{text} would receive the API key and documents unencrypted\n\
          hint: use https:// for a gateway that is not on loopback"
     );
+    ensure!(
+        url.query().is_none() && url.fragment().is_none(),
+        "the gateway URL {text:?} has a query or a fragment\nhint: remove everything from ? or # on"
+    );
     Ok(url.as_str().trim_end_matches('/').to_owned())
 }
 

@@ -1,5 +1,6 @@
 //! The client commands, run as a user runs them, against local clusters of real processes.
 
+mod addresses;
 mod backup;
 mod bench;
 mod deletions;

@@ -123,6 +123,11 @@ impl Input {
     fn list_root(&mut self, root: &Path, resolver: &mut PathResolver) -> Result<()> {
         let directory = if root.is_dir() { root } else { root.parent().unwrap_or(root) };
         let root_source = build_directory_source(directory)?;
+        // Two such directories could have one source, and each would delete the other's documents.
+        ensure!(
+            Path::new(".").join(directory).canonicalize()?.to_str().is_some(),
+            "the directory's absolute path is not valid UTF-8: rename it, or mount it with its encoding"
+        );
         let format_source = |path: &Path| {
             Ok::<_, anyhow::Error>(format!(
                 "{root_source}{}",
@@ -165,7 +170,8 @@ impl Input {
     ) {
         let input_source = format!("{}/", input_source.trim_end_matches('/'));
         let spellings = resolver.list_spellings(path);
-        let aliases = spellings.iter().map(|spelling| format_directory_source(spelling));
+        let spellings = spellings.iter().filter(|spelling| spelling.to_str().is_some());
+        let aliases = spellings.map(|spelling| format_directory_source(spelling));
         for source in [input_source.clone()].into_iter().chain(aliases) {
             if !self.scanned_directories.iter().any(|other| source.starts_with(&other.source)) {
                 self.scanned_directories.push(ScannedDirectory {
