@@ -144,7 +144,7 @@ fn a_ruled_table_is_recognized_without_a_stated_resolution() {
 #[test]
 fn text_that_exceeds_one_line_of_the_worker_is_read() {
     // JSON escapes this control character in 6 bytes.
-    let page = ["<html>", &"easement ".repeat(1000), &"\x1b".repeat(65 << 20)].concat();
+    let page = [r"{\rtf1 ", &"easement ".repeat(1000), &"\x1b".repeat(65 << 20), "}"].concat();
     let (text, warnings) = extract_bytes(page.as_bytes(), &[]);
-    assert!(text.contains("easement") && warnings.contains("exceeds the limit"), "{warnings}");
+    assert!(text.contains("easement") && warnings.contains("only in the first"), "{warnings}");
 }
