@@ -67,3 +67,10 @@ fn killed_recognition_is_an_interruption() {
     let reason = extract_with_options("a.pdf", LEASE_PDF, &options).interruption.unwrap();
     assert!(reason.contains("SIGTERM"), "{reason}");
 }
+
+#[test]
+fn pause_of_this_process_does_not_count_toward_the_timeout() {
+    let pause = "sleep 0.1; kill -STOP $PPID; sleep 3; kill -CONT $PPID";
+    let extraction = extract_with_command(&format!(r#"{pause}; echo '{{"Text":"lease"}}'"#));
+    assert_eq!((extraction.text.as_str(), extraction.warning), ("lease", None));
+}
