@@ -12,4 +12,7 @@ proximities, whose spans differ. With over 16 of them in one list, it keeps the 
 and at each end. An enclosing proximity tests only a start, an end or the widest span, so it finds the same documents. Under
 two more ordered proximities a match in between can be lost, as it can for a single proximity, which keeps only the farthest partners.
 
+**What remains.** The time still grows with the alternatives times the text. 999 distinct proximities on a segment of 15,000 documents
+had no answer in 100 s from a debug build on a busy machine. The gateway's peak memory stayed at 443 MiB.
+
 **Tests.** `tests/resource_limits.rs` in `sealdex-text`, under limits of 256 MiB and 60 CPU seconds.
