@@ -298,3 +298,29 @@ async fn gateway_without_a_head_deletes_no_live_file_after_a_rollback() {
     assert!(!has_order.load(Ordering::Relaxed), "the gateway ordered the deletion of a live file");
     assert!(matches!(result, Err(Error::LogDiverged { .. })), "{result:?}");
 }
+
+/// An open bug: journal/bug-stale-read-without-head-exchange.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the search returned a deleted document")]
+async fn lying_leader_and_lagging_follower_cannot_hide_an_update_from_a_rust_client() {
+    let (servers, writer) = start_cluster(3).await;
+    writer.put_document(create_document("deleted", "case")).await.unwrap();
+    let reader = create_passive_client(&servers);
+    assert_eq!(search_ids(&reader, "case").await, ["deleted"]);
+    let Changes::State(stale) = fetch_whole_state(&servers, &writer).await.changes else {
+        panic!("expected the whole state")
+    };
+    writer.delete_document("deleted").await.unwrap();
+
+    let leader = wait_for_leader_index(&writer).await;
+    let [follower, third] = [1, 2].map(|offset| (leader + offset) % 3);
+    servers.set_interceptor(leader, Some(show_log(&stale)));
+    servers.set_interceptor(follower, Some(show_log(&stale)));
+    servers.set_interceptor(third, Some(refuse_requests(|_| true)));
+    for _ in 0..10 {
+        if let Ok(mut results) = reader.search(create_search("case")).await {
+            let ids = results.collect_ids().await.unwrap();
+            assert!(ids.is_empty(), "the search returned a deleted document");
+        }
+    }
+}

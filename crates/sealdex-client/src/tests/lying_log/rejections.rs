@@ -99,3 +99,21 @@ async fn log_of_another_key_is_not_adopted_without_a_second_opinion() {
     };
     assert!(log.replay_unverified().unwrap().get_checkpoint().is_none());
 }
+
+/// An open bug: journal/bug-refused-update-applies.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the refused delete applied")]
+async fn update_that_the_leader_reports_as_refused_does_not_apply() {
+    let (servers, client) = start_cluster(1).await;
+    client.put_document(create_document("kept", "case")).await.unwrap();
+    let commit_and_refuse: Interceptor = Arc::new(|request| match request {
+        Request::Propose(proposal) if matches!(*proposal.command, Command::Update(_)) => {
+            Box::new(|result| *result = Err(ServerError::Overloaded))
+        }
+        _ => edit_response(|_| ()),
+    });
+    servers.set_interceptor(0, Some(commit_and_refuse));
+    if let Err(Error::Overloaded { .. }) = client.delete_document("kept").await {
+        assert_eq!(search_ids(&client, "case").await, ["kept"], "the refused delete applied");
+    }
+}

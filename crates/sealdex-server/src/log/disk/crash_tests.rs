@@ -9,6 +9,7 @@ use std::path::Path;
 
 use tempfile::TempDir;
 
+use super::frame::{decode_frame, encode_frame};
 use super::is_corruption;
 use super::tests::create_entry;
 use super::wal::{Metadata, Wal, WalRecord};
@@ -209,4 +210,14 @@ fn retry_replaces_the_bytes_of_a_failed_write() {
         wal.write_record(record, *must_rotate).unwrap();
         assert_eq!(&read_files(directory.path()), expected_files);
     }
+}
+
+/// An open bug: journal/bug-damaged-record-passes-for-torn-write.md.
+#[test]
+#[should_panic(expected = "the damaged record passed for an interrupted write")]
+fn flipped_bit_in_a_last_record_with_a_sector_of_zeros_is_corruption() {
+    let mut frame = encode_frame(&vec![0_u8; 2000]).unwrap();
+    frame[100] ^= 1;
+    let result = decode_frame::<Vec<u8>>(&frame, 0);
+    assert!(result.is_err(), "the damaged record passed for an interrupted write");
 }

@@ -1,0 +1,13 @@
+# `verify` accepts another server's `log/identity`
+
+Found by a model tester. **This is still open.**
+
+**How it shows.** That file is copied from another server to a running one. `verify` and `status --check` pass, and the server
+cannot restart.
+
+**Cause.** `check_files` in `log/integrity.rs` discards the result of `read_identity`.
+
+**Fix to try.** Compare it with the running identity, and rewrite the file.
+
+**Test.** `test_identity_of_another_server_is_reported_or_repaired` in `tests/known_bugs/test_storage.py`, marked as expected to
+fail.

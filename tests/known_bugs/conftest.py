@@ -1,0 +1,39 @@
+"""Turns each `known_bug` marker into an expected failure, and starts clusters."""
+
+import contextlib
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import REPOSITORY_DIRECTORY, BugObserved, Cluster
+
+
+def pytest_collection_modifyitems(items):
+    for item in items:
+        marker = item.get_closest_marker("known_bug")
+        path = f"journal/bug-{marker.args[0]}.md"
+        assert (REPOSITORY_DIRECTORY / path).exists(), f"{item.nodeid} needs {path}"
+        is_strict = not marker.kwargs.get("is_race")
+        item.add_marker(pytest.mark.xfail(reason=path, raises=BugObserved, strict=is_strict))
+
+
+@pytest.fixture
+def directory():
+    """Unlike `tmp_path`, this directory is deleted when the test ends."""
+    with tempfile.TemporaryDirectory(prefix="sealdex-", ignore_cleanup_errors=True) as name:
+        yield Path(name).resolve()
+
+
+@pytest.fixture
+def start_cluster(directory):
+    with contextlib.ExitStack() as stack:
+
+        def start_cluster(*arguments, name="cluster", **options):
+            return stack.enter_context(Cluster(directory / name, *arguments, **options).run())
+
+        yield start_cluster
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster()

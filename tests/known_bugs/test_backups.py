@@ -1,0 +1,119 @@
+"""Restores, exports, upgrades and key files."""
+
+import json
+import os
+import signal
+
+from harness import (
+    BINARY,
+    MIB,
+    check_behavior,
+    known_bug,
+    run_binary,
+    unpack_fixture,
+    update_gateway_settings,
+    wait_until,
+    write_file,
+)
+
+
+@known_bug("old-backup-refused-by-hold-on-words")
+def test_backup_of_earlier_release_restores_over_its_held_documents(start_cluster, directory):
+    fixture = unpack_fixture("fab3d6f-reindexing", directory / "fixture")
+    cluster = start_cluster(options=["--master-key", fixture / "cluster/master.key"])
+    cluster.run_cli("restore", fixture / "cluster.backup")
+    assert wait_until(lambda: cluster.get_status()["outdated_document_count"] == 0)
+    for name in ["exclusion", "date"]:
+        cluster.run_cli("hold", "release", name)
+    assert cluster.search_ids("$500") == {"invoice.eml"}
+    cluster.run_cli("hold", "create", "invoice", "$500")
+    result = cluster.try_cli("restore", fixture / "cluster.backup")
+    check_behavior(result.returncode == 0, result.stderr)
+
+
+@known_bug("restore-refused-by-hold-on-date")
+def test_restore_keeps_a_date_label_that_a_hold_selects(cluster, directory):
+    cluster.put_document("letter", "lease")
+    cluster.run_cli("backup", directory / "all.backup")
+    cluster.run_cli("label", "letter", "--add=date:2002-08-31")
+    cluster.run_cli("hold", "create", "period", "date:2002")
+    result = cluster.try_cli("restore", directory / "all.backup")
+    check_behavior(result.returncode == 0, result.stderr)
+
+
+@known_bug("export-of-large-file-is-not-importable")
+def test_export_of_large_file_is_imported(start_cluster, directory):
+    cluster = start_cluster(settings={"memory_budget_bytes": 1024 * MIB})
+    cluster.upload_file("video.bin", b"\0" + os.urandom(48 * MIB))
+    cluster.run_cli("export", directory / "all.jsonl")
+    result = cluster.try_cli("import", directory / "all.jsonl")
+    check_behavior(result.returncode == 0, result.stderr)
+
+
+@known_bug("damaged-frame-length-gets-429")
+def test_backup_with_damaged_frame_length_gets_400(start_cluster):
+    cluster = start_cluster(settings={"memory_budget_bytes": 256 * MIB})
+    for index in range(30):
+        cluster.upload_file(f"{index}.bin", b"\0" + os.urandom(2 * MIB))
+    backup, header_size = bytearray(cluster.send_request("GET", "/v1/backup").content), 25
+    first_frame_size = int.from_bytes(backup[header_size : header_size + 4], "little")
+    backup[header_size + 4 + first_frame_size + 3] ^= 0x10
+    status = cluster.get_status_code("POST", "/v1/restore", bytes(backup))
+    check_behavior(status == 400, status)
+
+
+@known_bug("terminated-export-leaves-plaintext", is_race=True)
+def test_terminated_export_leaves_no_file(cluster, directory):
+    cluster.import_documents({"id": str(i), "text": "secret " * 10_000} for i in range(400))
+    (output_directory := directory / "output").mkdir()
+    command = [BINARY, "export", output_directory / "all.jsonl"]
+    process = cluster.spawn_child(command, env=os.environ | cluster.build_variables())
+    while process.poll() is None and not os.listdir(output_directory):
+        pass
+    process.send_signal(signal.SIGTERM)
+    check_behavior(process.wait() == 0 or not os.listdir(output_directory), "a file remains")
+
+
+@known_bug("add-fails-during-index-rebuild")
+def test_add_works_during_the_index_rebuild(start_cluster, directory):
+    unpack_fixture("fab3d6f", directory)
+    # This only keeps the rebuild pending.
+    update_gateway_settings(directory / "cluster/gateway-1", {"indexer": {"enabled": False}})
+    cluster = start_cluster()
+    cluster.put_document("note", "rent")
+    write_file(directory / "drive/lease.txt", "lease")
+    result = cluster.try_cli("add", directory / "drive", "--retry-seconds=2")
+    check_behavior(result.returncode == 0, result.stderr)
+
+
+@known_bug("second-release-opens-migrated-data")
+def test_log_has_a_version_that_the_second_release_refuses(cluster, directory):
+    fixture = unpack_fixture("fab3d6f", directory / "fixture")
+    old_header, new_header = (
+        (root / "server-1/data/log/identity").read_bytes()[:8]
+        for root in [fixture / "cluster", cluster.directory]
+    )
+    assert old_header.endswith(b"\6")
+    check_behavior(new_header != old_header, new_header)
+
+
+@known_bug("protect-key-leaves-link-target")
+def test_protect_key_encrypts_the_target_of_a_link(directory):
+    target, link = directory / "secret.key", directory / "master.key"
+    assert run_binary("create-key", target).returncode == 0
+    link.symlink_to(target)
+    key = json.loads(target.read_text())["key"]
+    variables = {"SEALDEX_PASSPHRASE": "correct horse"}
+    result = run_binary("protect-key", "--passphrase", link, variables=variables)
+    check_behavior(result.returncode != 0 or key not in target.read_text(), "the key is plaintext")
+
+
+@known_bug("passphrase-file-keeps-bom")
+def test_byte_order_mark_is_no_part_of_the_passphrase(directory):
+    path = write_file(directory / "passphrase.txt", "\ufeffcorrect horse\r\n")
+    key_path, variables = directory / "master.key", {"SEALDEX_PASSPHRASE_FILE": str(path)}
+    assert run_binary("create-key", "--passphrase", key_path, variables=variables).returncode == 0
+    arguments = ["--servers=127.0.0.1:7800", "--master-key", key_path, "--passphrase"]
+    variables = {"SEALDEX_PASSPHRASE": "correct horse"}
+    result = run_binary("init", directory / "recovery", *arguments, variables=variables)
+    check_behavior(result.returncode == 0, result.stderr)

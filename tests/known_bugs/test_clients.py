@@ -1,0 +1,96 @@
+"""The Python client and the HTTP API."""
+
+import contextlib
+import itertools
+import os
+import socket
+
+import pytest
+from harness import check_behavior, known_bug
+from proxies import open_connection, start_http_proxy
+
+from sealdex import Client, Put, SealdexError
+
+
+@contextlib.contextmanager
+def check_error_type():
+    try:
+        yield
+    except SealdexError:
+        pass
+    except Exception as error:
+        check_behavior(False, repr(error))
+
+
+@known_bug("python-client-raises-foreign-errors")
+def test_truncated_reply_raises_the_error_of_the_client(cluster):
+    url = start_http_proxy(cluster.gateway, on_reply=lambda _, body: body[:5])
+    with Client(url, cluster.api_key, retry_timeout=1) as client, check_error_type():
+        client.search_documents(["lease"])
+
+
+@known_bug("export-is-readable-by-others")
+def test_exported_archive_is_private(cluster, directory):
+    cluster.put_document("memo", "privileged")
+    umask = os.umask(0o022)
+    try:
+        with Client(cluster.url, cluster.api_key) as client:
+            client.export_by_query("privileged", directory / "export.zip")
+    finally:
+        os.umask(umask)
+    mode = (directory / "export.zip").stat().st_mode
+    check_behavior(mode & 0o077 == 0, oct(mode))
+
+
+@known_bug("upload-loses-file-name")
+@pytest.mark.parametrize("parameter", [b"filename*=utf-8''Vega.txt", b'filename="Vega \xfc.txt"'])
+def test_file_name_is_kept_or_refused(cluster, parameter):
+    body = b'--B\r\nContent-Disposition: form-data; name="file"; %s\r\n\r\nterms\r\n--B--\r\n'
+    headers = {"Content-Type": "multipart/form-data; boundary=B"}
+    status = cluster.get_status_code("PUT", "/v1/documents/a", body % parameter, headers=headers)
+    assert status in (200, 400)
+    check_behavior(status == 400 or cluster.search_ids("name:vega"), "name:vega has no match")
+
+
+@known_bug("text-is-shown-as-file")
+def test_stored_text_is_displayed_whole(cluster):
+    text = "BEGIN:VCARD\nVERSION:3.0\nFN:Ann Lee\nEND:VCARD"
+    cluster.put_document("memo", text)
+    displayed_text = "".join(cluster.request_json("POST", "/v1/documents/memo/text", {})["text"])
+    check_behavior(displayed_text.strip() == text, displayed_text)
+
+
+@known_bug("text-ignores-if-match")
+def test_text_of_another_version_is_refused(cluster):
+    cluster.put_document("memo", "lease")
+    headers = {"If-Match": '"0"'}
+    assert cluster.get_status_code("GET", "/v1/documents/memo/content", headers=headers) == 412
+    status = cluster.get_status_code("POST", "/v1/documents/memo/text", {}, headers=headers)
+    check_behavior(status == 412, status)
+
+
+@known_bug("request-held-past-window-applies-again")
+def test_attempt_that_a_proxy_holds_past_the_window_undoes_no_delete(cluster):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        urls = f"http://127.0.0.1:{listener.getsockname()[1]},{cluster.url}"
+        with Client(urls, cluster.api_key, timeout=5) as client:
+            client.apply_batch([Put("memo", [], "lease")])
+        listener.settimeout(0)
+        with listener.accept()[0] as connection, connection.makefile("rb") as stream:
+            first_attempt = stream.read()
+    cluster.run_cli("delete", "memo")
+    end_index = cluster.get_status()["log_index"] + 263_000
+    head = "DELETE /v1/documents/%d HTTP/1.1\r\nHost: gateway\r\nIdempotency-Key: %d\r\n"
+    head += f"Authorization: Bearer {cluster.api_key}\r\n\r\n"
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(open_connection(cluster.gateway)) for _ in range(500)]
+        numbers = itertools.count()
+        while cluster.get_status()["log_index"] < end_index:
+            for connection, number in zip(connections, numbers, strict=False):
+                connection.sendall((head % (number, number)).encode())
+            for connection in connections:
+                while not (reply := connection.recv(4096)).endswith(b"}"):
+                    assert reply
+        connections[0].sendall(first_attempt)
+        assert connections[0].recv(4096)
+    check_behavior(cluster.get_labels("memo") is None, "the deleted document exists")

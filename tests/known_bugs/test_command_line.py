@@ -1,0 +1,164 @@
+"""`sealdex add`, `label`, `get` and `delete`."""
+
+import os
+import socket
+import subprocess
+
+import pytest
+from harness import MIB, check_behavior, known_bug, write_file
+from proxies import open_connection, start_http_proxy, start_thread
+
+
+@pytest.fixture
+def drive(directory):
+    write_file(directory / "drive/readme.txt", "public readme")
+    return directory / "drive"
+
+
+@known_bug("interrupted-add-revives-deleted")
+def test_sync_keeps_a_document_deleted_after_an_interrupted_add(cluster, drive):
+    path = write_file(drive / "a.txt", "harbor lease")
+
+    def kill_gateway(method, request_path):
+        if method == "PUT" and "readme" in request_path:
+            cluster.kill_process(cluster.gateway)
+
+    url = start_http_proxy(cluster.gateway, kill_gateway)
+    assert cluster.try_cli("add", drive, "--jobs=1", "--retry-seconds=1", url=url).returncode
+    cluster.restart_process(cluster.gateway)
+    cluster.wait_until_ready()
+    assert cluster.get_labels(path) is not None
+    cluster.run_cli("delete", path)
+    cluster.try_cli("add", drive, "--sync", "--delete")
+    check_behavior(cluster.get_labels(path) is None, "the deleted document exists")
+
+
+@known_bug("rename-revives-deleted-documents")
+def test_sync_keeps_a_document_deleted_after_its_directory_is_renamed(cluster, drive):
+    path = write_file(drive / "matters/a.txt", "expired record")
+    cluster.run_cli("add", drive)
+    cluster.run_cli("delete", path)
+    path.parent.rename(drive / "closed")
+    cluster.try_cli("add", drive, "--sync", "--delete")
+    check_behavior(not cluster.search_ids("expired"), "the deleted document exists")
+
+
+@known_bug("walled-file-leaves-no-evidence")
+def test_walled_file_that_is_moved_edited_and_renamed_stays_hidden(cluster, drive, directory):
+    walled_key = cluster.create_api_key("associate")
+    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
+    path = write_file(directory / "acme/settlement.txt", "secret terms")
+    cluster.run_cli("add", path.parent, "--keyword=client:acme")
+    write_file(path.rename(drive / "final.txt"), "secret terms, signed")
+    cluster.try_cli("add", drive)
+    check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
+
+
+@known_bug("moved-empty-file-loses-labels")
+def test_moved_empty_file_keeps_its_labels(cluster, drive):
+    path = write_file(drive / "old.txt", "")
+    cluster.run_cli("add", drive)
+    cluster.run_cli("label", path, "--add=matter:1")
+    path = path.rename(drive / "new.txt")
+    cluster.run_cli("add", drive, "--sync", "--delete")
+    check_behavior(cluster.get_labels(path) == ["matter:1"], cluster.get_labels(path))
+
+
+@known_bug("full-spool-stops-add")
+def test_file_that_exceeds_the_spool_stops_no_other_file(cluster, drive):
+    cluster.limit_file_size(cluster.gateway, 8 * MIB)
+    write_file(drive / "deposition.bin", os.urandom(8 * MIB + 100_000))
+    for index in range(20):
+        write_file(drive / f"memos/{index}.txt", f"closing memo {index}")
+    result = cluster.try_cli("add", drive, "--jobs=1", "--retry-seconds=2")
+    check_behavior(len(cluster.search_ids("closing")) == 20, result.stderr)
+
+
+@known_bug("full-output-disk-panics")
+def test_full_disk_of_the_output_causes_no_panic(cluster, drive):
+    with open("/dev/full", "wb") as output:
+        result = cluster.try_cli("add", drive, stdout=output, stderr=output)
+    check_behavior(result.returncode in (0, 1), result.returncode)
+
+
+INVALID_TABLES = {
+    "other-separator": "id,client\na,acme\nb;beta\n",
+    "unclosed-quotes": 'id,client\na,"acme\nb,"beta\n',
+    "second-header": "id,client,matter\na,acme,\nid,matter,client\nb,,beta\n",
+    "long-id": "id,client\na,acme\n" + "x" * 1100 + ",delta\n" + "a,acme\n" * 200 + "b,beta\n",
+}
+
+
+@known_bug("label-table-applies-invalid-rows")
+@pytest.mark.parametrize("name", INVALID_TABLES)
+def test_invalid_label_table_changes_nothing(cluster, directory, name):
+    cluster.import_documents({"id": document_id} for document_id in "ab")
+    path = write_file(directory / "labels.csv", INVALID_TABLES[name])
+    exit_code = cluster.try_cli("label", "--csv", path).returncode
+    labels = [cluster.get_labels(document_id) for document_id in "ab"]
+    is_refused = exit_code != 0 and labels == [[], []]
+    check_behavior(is_refused or labels == [["client:acme"], ["client:beta"]], labels)
+
+
+@known_bug("label-table-names-wrong-row")
+def test_row_number_counts_empty_lines(cluster, directory):
+    path = write_file(directory / "labels.csv", "id,client\n\n\n\n,acme\n")
+    message = cluster.try_cli("label", "--csv", path).stderr
+    assert "row" in message
+    check_behavior("row 5" in message, message)
+
+
+@known_bug("partial-delete-omits-count")
+def test_delete_that_stops_at_a_hold_reports_its_count(cluster):
+    ids = [f"case-{index}" for index in range(10_000)]
+    cluster.import_documents({"id": document_id, "keywords": ["case"]} for document_id in ids)
+    cluster.put_document("held", "lease", ["matter:1"])
+    cluster.run_cli("hold", "create", "litigation", "matter:1")
+    result = cluster.try_cli("delete", *ids, "held")
+    output = (result.stdout + result.stderr).replace(",", "")
+    check_behavior(cluster.search_ids("case") or "10000" in output, output)
+
+
+@known_bug("hold-count-omits-unread-files")
+def test_new_hold_counts_the_unread_files_that_it_covers(cluster):
+    cluster.upload_file("evidence", b"Rar!\x1a\x07\x00" + bytes(100))
+    output = cluster.run_cli("hold", "create", "words", "vega")
+    assert cluster.try_cli("delete", "evidence").returncode == 1
+    check_behavior("covers 0 documents" not in output, output)
+
+
+@known_bug("output-replaces-appended-file")
+def test_output_to_a_descriptor_appends(cluster, directory):
+    cluster.put_document("memo", "second")
+    path = write_file(directory / "all.txt", "first ")
+    with path.open("a") as output:
+        cluster.try_cli("get", "memo", "-o", "/dev/fd/1", stdout=output)
+    check_behavior(path.read_text().startswith("first "), path.read_text())
+
+
+@known_bug("argument-with-and-is-not-grouped")
+def test_argument_with_and_is_one_operand(cluster):
+    for text in ["lease", "lease unsigned", "lease draft unsigned"]:
+        cluster.put_document(text, text)
+    result = cluster.try_cli("search", "lease", "NOT", "draft AND unsigned")
+    is_grouped = sorted(result.stdout.splitlines()) == ["lease", "lease unsigned"]
+    check_behavior(result.returncode != 0 or is_grouped, result.stdout)
+
+
+@known_bug("stalled-error-reply-hangs-cli")
+def test_gateway_that_stalls_within_an_error_reply_is_abandoned(cluster):
+    connections = []
+
+    def relay_head():
+        connections.append(listener.accept()[0])
+        with open_connection(cluster.gateway) as upstream:
+            upstream.sendall(connections[0].recv(65536))
+            connections[0].sendall(upstream.recv(65536).partition(b"\r\n\r\n")[0] + b"\r\n\r\n")
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        start_thread(relay_head)
+        url = f"http://127.0.0.1:{listener.getsockname()[1]},{cluster.url}"
+        try:
+            cluster.try_cli("get", "--json", "unknown", url=url, timeout=30)
+        except subprocess.TimeoutExpired:
+            check_behavior(False, "the command did not end in 30 s")

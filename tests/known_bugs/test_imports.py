@@ -1,0 +1,123 @@
+"""Imports that fail, lose lines or name the wrong one."""
+
+import re
+import time
+
+from harness import check_behavior, encode_lines, known_bug, wait_until, write_file
+from proxies import ServerRelays, start_http_proxy
+
+
+def build_documents(count, text="lease"):
+    return [{"id": f"case-{index}", "text": text} for index in range(count)]
+
+
+def try_import(cluster, directory, content, *options, url=None):
+    path = write_file(directory / "documents.jsonl", content)
+    return cluster.try_cli("import", path, *options, url=url)
+
+
+def create_restricted_key(cluster):
+    """The imports of this key apply in checked batches of 1,000 lines."""
+    return cluster.create_api_key("loader", "--scope=write", "--deny=client:orion")
+
+
+@known_bug("import-rerun-fails")
+def test_import_can_be_run_again(cluster, directory):
+    content = encode_lines([{"id": "memo"}, {"id": "memo", "text": "lease"}])
+    assert try_import(cluster, directory, content).returncode == 0
+    result = try_import(cluster, directory, content)
+    check_behavior(result.returncode == 0, result.stderr)
+
+
+@known_bug("import-names-wrong-line", is_race=True)
+def test_import_names_the_first_invalid_line(cluster, directory):
+    cluster.import_documents(build_documents(1000))
+    content = encode_lines({"id": f"case-{index}"} for index in range(1000))
+    message = try_import(cluster, directory, content).stderr
+    check_behavior("line 1:" in message, message)
+
+
+@known_bug("import-names-wrong-line")
+def test_import_in_batches_names_the_line_of_the_file(cluster, directory):
+    content = encode_lines(build_documents(29_000, "x " * 500)) + b"{invalid\n"
+    options = ["--api-key", create_restricted_key(cluster), "--start-line=5001"]
+    result = try_import(cluster, directory, content, *options)
+    assert result.returncode == 1
+    check_behavior(re.findall(r"line (\d+):", result.stderr) == ["29001"], result.stderr)
+
+
+@known_bug("import-ignores-truncated-input")
+def test_import_fails_if_its_file_is_truncated_between_batches(cluster, directory):
+    def truncate_input(path, _):
+        if path.startswith("/v1/import?"):
+            write_file(directory / "documents.jsonl", "")
+
+    url = start_http_proxy(cluster.gateway, on_reply=truncate_input)
+    content = encode_lines(build_documents(30_000, "lease " * 20))
+    result = try_import(cluster, directory, content, "--batch-mib=1", url=url)
+    stored_count = len(cluster.search_ids("lease"))
+    check_behavior(result.returncode != 0 or stored_count == 30_000, stored_count)
+
+
+@known_bug("empty-text-erases-content")
+def test_line_with_empty_text_erases_no_content(cluster, directory):
+    cluster.upload_file("lease.txt", b"harbor lease")
+    try_import(cluster, directory, encode_lines([{"id": "lease.txt", "text": ""}]))
+    check_behavior(cluster.run_cli("get", "lease.txt") == "harbor lease", "the file is erased")
+
+
+@known_bug("invalid-utf16-merges-ids")
+def test_invalid_utf16_is_refused(cluster, directory):
+    lines = '{"id": "M\udcfcller", "text": "name"}\n{"id": "M\udcf6ller", "text": "name"}\n'
+    result = try_import(cluster, directory, lines.encode("utf-16", "surrogatepass"))
+    ids = cluster.search_ids("name")
+    check_behavior(result.returncode != 0 or len(ids) == 2, ids)
+
+
+@known_bug("imports-with-same-first-document-conflict")
+def test_different_imports_with_the_same_first_document_both_apply(cluster):
+    api_key, documents = create_restricted_key(cluster), build_documents(20_000, "x " * 500)
+
+    def generate_content():
+        yield encode_lines(documents[:-1])
+        assert wait_until(lambda: cluster.get_labels("case-0") is not None, 25)
+        cluster.import_documents([documents[0], {"id": "other"}])
+        yield encode_lines(documents[-1:])
+
+    response = cluster.send_request("POST", "/v1/import", generate_content(), api_key)
+    check_behavior(response.status_code == 200, response.text)
+
+
+@known_bug("import-revives-deleted-document")
+def test_document_that_is_deleted_during_its_import_stays_deleted(cluster):
+    cluster.put_document("case-0", "draft")
+
+    def generate_content():
+        yield encode_lines(build_documents(1))
+        assert wait_until(lambda: "import" in cluster.get_status()["active_tasks"], 25)
+        cluster.run_cli("delete", "case-0")
+        # The delete is sealed after 10 s.
+        for _ in range(20):
+            time.sleep(1)
+            yield b'{"id": "other"}\n'
+
+    cluster.request_json("POST", "/v1/import", generate_content())
+    check_behavior(cluster.get_labels("case-0") is None, "the deleted document exists")
+
+
+@known_bug("import-outlives-partition", is_race=True)
+def test_import_stores_nothing_after_its_gateway_was_cut_off_for_14_seconds(cluster):
+    def generate_content():
+        yield encode_lines(build_documents(1))
+        assert wait_until(lambda: "import" in cluster.get_status()["active_tasks"], 25)
+        leader = cluster.servers[cluster.get_status()["leader"] - 1]
+        relays.block_links(cluster.gateway, cluster.servers)
+        time.sleep(7)
+        cluster.restart_process(leader)
+        time.sleep(7)
+        relays.unblock_links()
+        time.sleep(1)
+
+    with ServerRelays(cluster) as relays:
+        status = cluster.get_status_code("POST", "/v1/import", generate_content())
+    check_behavior(status != 200, status)

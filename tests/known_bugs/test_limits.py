@@ -1,0 +1,91 @@
+"""Requests that exhaust a gateway or wait without end."""
+
+import contextlib
+import os
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psutil
+from harness import MIB, check_behavior, known_bug, wait_until, write_file
+from proxies import open_connection, start_thread
+
+
+def start_download(cluster, path, api_key):
+    """Return a connection from which only the status has been read."""
+    connection = open_connection(cluster.gateway)
+    request = f"GET {path} HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {api_key}\r\n\r\n"
+    connection.sendall(request.encode())
+    assert connection.recv(12).endswith(b"200")
+    return connection
+
+
+@known_bug("memory-budget-is-not-enforced")
+def test_wall_of_ranges_stays_near_the_memory_budget(start_cluster):
+    cluster = start_cluster(settings={"memory_budget_bytes": 128 * MIB})
+    wall = {"deny": [f"m{index}:1..4096" for index in range(200)], "everyone": True}
+    cluster.send_request("PUT", "/v1/walls/ranges", wall)
+    status = Path(f"/proc/{cluster.gateway['pid']}/status").read_text()
+    peak_bytes = int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024
+    check_behavior(peak_bytes < 256 * MIB, peak_bytes)
+
+
+@known_bug("uploads-abort-under-address-limit", is_race=True)
+def test_concurrent_uploads_succeed_under_an_address_space_limit(cluster):
+    # 256 arenas are the default of glibc on 32 cores.
+    cluster.restart_process(cluster.gateway, "ulimit -v 6000000; export MALLOC_ARENA_MAX=256")
+    cluster.wait_until_ready()
+    files = {"file": ("page.html", b"<html><p>" + b"lease of the premises " * 20_000)}
+
+    def upload_page(index):
+        return cluster.get_status_code("PUT", f"/v1/documents/{index}", files=files, timeout=30)
+
+    with ThreadPoolExecutor(48) as executor:
+        statuses = set(executor.map(upload_page, range(96)))
+    check_behavior(statuses <= {200, 429}, statuses)
+
+
+@known_bug("unread-download-blocks-uploads")
+def test_upload_gets_a_reply_while_another_user_does_not_read_a_download(start_cluster):
+    cluster = start_cluster(settings={"memory_budget_bytes": 1024 * MIB})
+    files = {"file": ("video.bin", b"\0" + os.urandom(64 * MIB))}
+    cluster.request_json("PUT", "/v1/documents/video", files=files)
+    with start_download(cluster, "/v1/documents/video/content", cluster.create_api_key("reader")):
+        status = cluster.get_status_code("PUT", "/v1/documents/copy", files=files, timeout=45)
+    check_behavior(status in (200, 429), status)
+
+
+@known_bug("prefix-of-serial-numbers-stalls")
+def test_prefix_of_many_serial_numbers_is_answered_or_refused(cluster):
+    cluster.import_documents(
+        {"id": str(i), "text": " ".join(f"acme{i * 200 + page:08} page" for page in range(200))}
+        for i in range(5000)
+    )
+    assert cluster.search_ids('"acme00000001 page"') == {"0"}
+    gateway = psutil.Process(cluster.gateway["pid"])
+    max_cpu_seconds = gateway.cpu_times().user + 10
+    search = {"query": '"acme* page"', "limit": 0}
+    thread = start_thread(cluster.get_status_code, "POST", "/v1/search", search)
+    assert wait_until(lambda: not thread.is_alive() or gateway.cpu_times().user > max_cpu_seconds)
+    check_behavior(gateway.cpu_times().user <= max_cpu_seconds, "over 10 s of CPU time")
+
+
+@known_bug("unread-response-keeps-slot", is_race=True)
+def test_unread_backups_release_their_slots_after_300_seconds(cluster, directory):
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    clock_path = write_file(directory / "clock", "+0")
+    variables = f"LD_PRELOAD={library} FAKETIME_TIMESTAMP_FILE={clock_path} FAKETIME_NO_CACHE=1"
+    cluster.upload_file("video", b"\0" + os.urandom(64 * MIB))
+    cluster.restart_process(cluster.gateway, f"export {variables} FAKETIME_DONT_FAKE_MONOTONIC=0")
+    cluster.wait_until_ready()
+    with contextlib.ExitStack() as stack:
+        for _ in range(8):
+            stack.enter_context(start_download(cluster, "/v1/backup", cluster.api_key))
+        time.sleep(5)
+        assert cluster.get_status_code("GET", "/v1/backup") == 429
+        for seconds in range(5, 400, 5):
+            write_file(directory / "next-clock", f"+{seconds}").rename(clock_path)
+            time.sleep(0.3)
+        status = cluster.get_status_code("GET", "/v1/backup")
+    check_behavior(status != 429, status)

@@ -1,0 +1,148 @@
+"""Purges and key rotations that do not finish, or that report success too early."""
+
+import contextlib
+import os
+import subprocess
+import time
+
+import pytest
+from harness import MIB, check_behavior, known_bug, repeat_in_background, wait_until
+from proxies import start_thread
+
+DEADLINE_SECONDS = 16
+SHORT_DEADLINE = {"indexer": {"purge_deadline_seconds": DEADLINE_SECONDS}}
+
+
+def store_large_file(cluster):
+    """Return the fragments that hold the document `large`."""
+    cluster.upload_file("large", b"\0" + os.urandom(6 * MIB))
+    cluster.run_cli("compact")
+    fragments = cluster.list_files("fragment", 2 * MIB)
+    assert fragments
+    return fragments
+
+
+def change_labels_in_background(cluster, document_id):
+    def change_label(_, index):
+        change = {"add_keywords": [f"review:{index + 1}"], "remove_keywords": [f"review:{index}"]}
+        cluster.send_request("PATCH", f"/v1/documents/{document_id}", change)
+
+    return repeat_in_background(change_label, 0.005)
+
+
+@contextlib.contextmanager
+def open_export(cluster):
+    """Yield a function that reads the export, which stays in progress until then."""
+    headers = {"Authorization": f"Bearer {cluster.api_key}"}
+    with cluster.client.stream("GET", f"{cluster.url}/v1/export", headers=headers) as response:
+        assert response.status_code == 200
+        yield response.read
+
+
+@known_bug("relabeling-keeps-old-object", is_race=True)
+def test_compact_purges_while_labels_of_another_document_change(cluster):
+    cluster.upload_file("kept", b"\0" + os.urandom(200_000))
+    fragments = store_large_file(cluster)
+    with change_labels_in_background(cluster, "kept"):
+        cluster.run_cli("delete", "large")
+        cluster.run_cli("compact")
+        remaining_fragments = fragments & cluster.list_files("fragment")
+    check_behavior(not remaining_fragments, remaining_fragments)
+
+
+@known_bug("relabeling-keeps-old-object", is_race=True)
+def test_rotation_finishes_while_labels_change(cluster):
+    cluster.install_next_key()
+    store_large_file(cluster)
+    with change_labels_in_background(cluster, "large"):
+        cluster.request_json("POST", "/v1/key-rotation")
+        is_finished = wait_until(lambda: not cluster.is_rotating(), 30)
+    check_behavior(is_finished, "still rotating after 30 s")
+
+
+@known_bug("export-inherits-pins", is_race=True)
+def test_rotation_finishes_while_exports_overlap(cluster):
+    cluster.install_next_key()
+    cluster.upload_file("large", b"\0" + os.urandom(16 * MIB))
+    with contextlib.ExitStack() as stack:
+        read_export = stack.enter_context(open_export(cluster))
+        cluster.request_json("POST", "/v1/key-rotation")
+        for _ in range(12):
+            time.sleep(2)
+            read_previous_export = read_export
+            read_export = stack.enter_context(open_export(cluster))
+            read_previous_export()
+        check_behavior(not cluster.is_rotating(), "still rotating after 12 exports")
+
+
+@known_bug("abandoned-verify-blocks-purge")
+def test_purge_continues_after_verify_is_interrupted(start_cluster):
+    cluster = start_cluster(settings=SHORT_DEADLINE)
+    fragments = store_large_file(cluster)
+    # Opening a FIFO blocks, as a read from a hung disk does.
+    path = min(cluster.list_files("fragment", 2 * MIB, cluster.servers[2:]))
+    path.unlink()
+    os.mkfifo(path)
+    with pytest.raises(subprocess.TimeoutExpired):
+        cluster.try_cli("verify", timeout=10)
+    cluster.run_cli("delete", "large")
+    is_purged = wait_until(
+        lambda: not fragments & cluster.list_files("fragment", 0, cluster.servers[:2]),
+        3 * DEADLINE_SECONDS,
+    )
+    check_behavior(is_purged, "the healthy servers still store the content")
+
+
+@known_bug("open-import-postpones-purge", is_race=True)
+def test_purge_continues_while_an_import_is_open(start_cluster):
+    cluster = start_cluster(5, settings=SHORT_DEADLINE)
+
+    def import_range(start, end):
+        cluster.import_documents(
+            {"id": str(index), "keywords": [f"f{i}:{index % (i + 2)}" for i in range(64)]}
+            for index in range(start, end)
+        )
+
+    def generate_lines():
+        yield b'{"id": "slow"}\n'
+        assert wait_until(lambda: "import" in cluster.get_status()["active_tasks"], 20)
+        thread = start_thread(lambda: [import_range(i, i + 20_000) for i in (220_000, 240_000)])
+        while thread.is_alive():
+            yield b'{"id": "slow"}\n'
+            time.sleep(1)
+        cluster.run_cli("delete", "0")
+        for _ in range(3 * DEADLINE_SECONDS):
+            yield b'{"id": "slow"}\n'
+            time.sleep(1)
+        check_behavior(not segments <= cluster.list_files("segment"), "no segment was replaced")
+
+    import_range(0, 220_000)
+    segments = cluster.list_files("segment")
+    assert len({path.name[:32] for path in segments}) == 4
+    cluster.request_json("POST", "/v1/import", generate_lines())
+
+
+@known_bug("restarts-postpone-purge", is_race=True)
+def test_purge_continues_while_the_gateway_keeps_restarting(start_cluster):
+    cluster = start_cluster(settings={"indexer": {"purge_deadline_seconds": 40}})
+    # Fewer than a quarter of the documents are deleted, so only the deadline starts a merge.
+    cluster.import_documents({"id": str(index)} for index in range(100))
+    fragments = store_large_file(cluster)
+    cluster.run_cli("delete", "large")
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        cluster.restart_process(cluster.gateway)
+        time.sleep(3)
+    check_behavior(not fragments & cluster.list_files("fragment"), "the content is still stored")
+
+
+@known_bug("full-disk-blocks-rotation")
+def test_rotate_key_ends_while_a_server_has_a_full_disk(cluster):
+    cluster.install_next_key()
+    store_large_file(cluster)
+    cluster.limit_file_size(cluster.servers[2], 0)
+    try:
+        cluster.try_cli("rotate-key", timeout=40)
+    except subprocess.TimeoutExpired:
+        assert cluster.is_rotating()
+        check_behavior(False, "rotate-key neither finished nor failed in 40 s")

@@ -1,0 +1,239 @@
+"""Repair, checks and monitoring that miss a fault of a server."""
+
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import psutil
+from harness import (
+    BINARY,
+    MIB,
+    SMALL_SEGMENTS,
+    check_behavior,
+    kill_processes,
+    known_bug,
+    list_processes_of,
+    repeat_in_background,
+    run_binary,
+    unpack_fixture,
+    wait_until,
+    write_file,
+)
+from proxies import ServerRelays, find_free_port
+
+
+def build_documents(document_count, keyword_count=20):
+    for index in range(document_count):
+        keywords = [f"w{(index * 61 + offset) % 5000}" for offset in range(keyword_count)]
+        yield {"id": f"case-{index}", "keywords": keywords}
+
+
+def create_deployment(directory):
+    """Return the bundle of the only server of a new cluster."""
+    result = run_binary("init", directory, f"--servers=127.0.0.1:{find_free_port()}")
+    assert result.returncode == 0, result.stderr
+    return directory / "server-1"
+
+
+@known_bug("rollback-without-witness")
+def test_delete_survives_old_disk_while_its_witnesses_are_down(cluster, directory):
+    intact, restored, lagging = cluster.servers
+    cluster.put_document("memo", "lease")
+    cluster.run_cli("compact")
+    cluster.kill_process(lagging)
+    cluster.kill_process(restored)
+    shutil.copytree(restored["data_dir"], directory / "old-disk")
+    cluster.restart_process(restored)
+    assert wait_until(lambda: cluster.get_status_code("DELETE", "/v1/documents/memo") == 200)
+    for process in [cluster.gateway, intact, restored]:
+        cluster.kill_process(process)
+    for process in [cluster.gateway, restored]:
+        shutil.rmtree(process["data_dir"])
+    shutil.move(directory / "old-disk", restored["data_dir"])
+    for process in [restored, lagging, cluster.gateway]:
+        cluster.restart_process(process)
+    is_back = wait_until(lambda: cluster.get_status_code("GET", "/v1/documents/memo") == 200, 90)
+    check_behavior(not is_back, "the deleted document is served")
+
+
+@known_bug("full-server-blocks-object-repair", is_race=True)
+def test_server_is_added_while_another_has_a_full_disk(start_cluster):
+    # Without merges each upload stays an object, which server 3 repairs with probability 1/5.
+    cluster = start_cluster(settings={"indexer": {"enabled": False}})
+    cluster.limit_file_size(cluster.servers[2], 0)
+    assert wait_until(lambda: cluster.get_status_code("PUT", "/v1/documents/a", {}) == 200)
+    for index in range(30):
+        cluster.upload_file(f"{index}.bin", b"\0" + os.urandom(MIB))
+    try:
+        for _ in range(2):
+            arguments = ["node", "add", "--cluster-dir", cluster.directory]
+            result = run_binary(*arguments, timeout=40)
+            assert result.returncode == 0, result.stderr
+    except subprocess.TimeoutExpired:
+        check_behavior(False, cluster.get_status()["repairs"])
+    finally:
+        # `node add` starts its server outside the supervisor's process tree.
+        kill_processes(list_processes_of(cluster.directory))
+
+
+@known_bug("unreachable-segment-is-not-rebuilt")
+def test_search_resumes_when_only_the_gateway_lost_a_replica_group(start_cluster):
+    cluster = start_cluster(7, settings=SMALL_SEGMENTS)
+    with ServerRelays(cluster) as relays:
+        cluster.import_documents(build_documents(2000))
+        leader = cluster.servers[cluster.get_status()["leader"] - 1]
+        holders = [item for item in cluster.servers if cluster.list_files("segment", 0, [item])]
+        assert len(holders) == 6
+        relays.block_links(cluster.gateway, holders[3:] if leader in holders[:3] else holders[:3])
+        search = {"any_of": [[f"w{index}" for index in range(100)]]}
+        is_served = wait_until(
+            lambda: cluster.get_status_code("POST", "/v1/search", search) == 200, 40
+        )
+        assert cluster.get_status_code("PUT", "/v1/documents/memo", {}) == 200
+    check_behavior(is_served, "every search failed for 40 s")
+
+
+@known_bug("two-cut-links-stop-gateway", is_race=True)
+def test_gateway_that_reaches_a_majority_and_its_leader_serves(cluster):
+    with ServerRelays(cluster) as relays:
+        cluster.put_document("memo", "lease")
+        leader = cluster.servers[cluster.get_status()["leader"] - 1]
+        first, second = (server for server in cluster.servers if server is not leader)
+        relays.block_links(leader, [first])
+        relays.block_links(first, [leader])
+        relays.block_links(cluster.gateway, [second])
+        time.sleep(1)
+        is_served = wait_until(
+            lambda: cluster.get_status_code("PUT", "/v1/documents/memo", {}) == 200, 30
+        )
+    check_behavior(is_served, "every put failed for 30 s")
+
+
+@known_bug("io-error-stops-server")
+def test_server_rejoins_with_an_unreadable_log_file(cluster):
+    cluster.put_document("memo", "lease")
+    cluster.run_cli("compact")
+    server = cluster.servers[2]
+    cluster.kill_process(server)
+    path = Path(server["data_dir"], "log/snapshot")
+    path.unlink()
+    # A read of this file at offset 0 fails with EIO, as that of a bad sector does.
+    path.symlink_to("/proc/self/mem")
+    cluster.restart_process(server)
+    process = cluster.children[-1]
+    assert wait_until(lambda: process.poll() is not None or cluster.is_ready())
+    check_behavior(process.poll() is None, "the server exited")
+
+
+@known_bug("founder-file-removed-without-formatting")
+def test_founder_keeps_its_marker_until_it_has_formatted(cluster, directory):
+    bundle = create_deployment(directory / "deployment")
+    assert (bundle / "founder").exists()
+    # The directory belongs to another cluster, so the server exits.
+    cluster.kill_process(cluster.servers[2])
+    result = run_binary("server", bundle, "--data-dir", cluster.servers[2]["data_dir"])
+    assert result.returncode != 0
+    check_behavior((bundle / "founder").exists(), "the new cluster can never start")
+
+
+@known_bug("verify-accepts-missing-trailer")
+def test_replica_without_its_trailer_is_reported_or_repaired(start_cluster):
+    cluster = start_cluster(settings=SMALL_SEGMENTS)
+    cluster.import_documents(build_documents(2000))
+    server = cluster.servers[2]
+    assert wait_until(lambda: cluster.list_files("segment", 0, [server]))
+    cluster.kill_process(server)
+    path = min(cluster.list_files("segment", 0, [server]))
+    truncated_size = path.stat().st_size - 64
+    os.truncate(path, truncated_size)
+    cluster.restart_process(server)
+    cluster.wait_until_ready()
+    is_reported = cluster.try_cli("verify").returncode != 0
+    is_truncated = path.exists() and path.stat().st_size == truncated_size
+    check_behavior(is_reported or not is_truncated, "verify passes")
+
+
+@known_bug("verify-accepts-foreign-identity")
+def test_identity_of_another_server_is_reported_or_repaired(cluster):
+    source, target = (Path(server["data_dir"], "log/identity") for server in cluster.servers[1:])
+    shutil.copyfile(source, target)
+    is_reported = cluster.try_cli("verify").returncode != 0
+    check_behavior(is_reported or target.read_bytes() != source.read_bytes(), "verify passes")
+
+
+@known_bug("server-converts-foreign-identity")
+def test_refused_data_directory_is_unchanged(directory):
+    data_directory = unpack_fixture("0.1.0", directory) / "cluster/server-3/data"
+    identity = (data_directory / "log/identity").read_bytes()
+    bundle = create_deployment(directory / "deployment")
+    assert run_binary("server", bundle, "--data-dir", data_directory).returncode != 0
+    is_unchanged = (data_directory / "log/identity").read_bytes() == identity
+    check_behavior(is_unchanged, "log/identity was converted")
+
+
+@known_bug("killed-local-leaves-processes", is_race=True)
+def test_no_process_outlives_local_that_is_killed_at_its_start(directory):
+    command = [BINARY, "local", "--data-dir", directory / "cluster", "--port=0", "--servers=9"]
+    supervisor = psutil.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    try:
+        while not (directory / "cluster/server-9/server.log").exists():
+            assert supervisor.poll() is None
+    finally:
+        supervisor.kill()
+        supervisor.wait()
+    time.sleep(8)
+    servers = list_processes_of(directory)
+    kill_processes(servers)
+    check_behavior(not servers, f"{len(servers)} servers were running")
+
+
+@known_bug("outage-hides-metrics", is_race=True)
+def test_metrics_answer_while_users_search_without_a_majority(cluster):
+    monitor_key = cluster.create_api_key("prometheus", "--scope=monitor")
+    keys = [cluster.create_api_key(f"user{index}", "--scope=read") for index in range(40)]
+
+    def send_search(thread_index, _):
+        cluster.send_request("POST", "/v1/search", {"query": "lease"}, keys[thread_index % 40])
+
+    statuses = []
+    with repeat_in_background(send_search, 1, thread_count=200):
+        for server in cluster.servers[:2]:
+            cluster.kill_process(server)
+        time.sleep(15)
+        for _ in range(5):
+            statuses.append(cluster.get_status_code("GET", "/metrics", api_key=monitor_key))
+    check_behavior(429 not in statuses, statuses)
+
+
+@known_bug("stale-document-count")
+def test_isolated_gateway_reports_no_stale_document_count(start_cluster):
+    cluster = start_cluster(3, 2)
+    with ServerRelays(cluster) as relays:
+        relays.block_links(cluster.gateway, cluster.servers)
+        cluster.put_document("memo", "lease", gateway_index=1)
+        response = cluster.send_request("GET", "/v1/status")
+    check_behavior(response.json().get("document_count") != 0, "document_count is 0")
+
+
+@known_bug("replicas-in-one-zone", is_race=True)
+def test_replicas_span_zones_while_two_disks_are_full(start_cluster):
+    cluster = start_cluster(9, options=["--zones=3"], settings=SMALL_SEGMENTS)
+    zones = {server["number"]: server["zone"] for server in cluster.get_status()["servers"]}
+    for number in [5, 8]:
+        # The server can then write its log, but no file.
+        path = Path(cluster.servers[number - 1]["data_dir"], "files")
+        shutil.rmtree(path)
+        write_file(path, "")
+    cluster.import_documents(build_documents(2000))
+
+    def spans_zones():
+        zones_by_segment = {}
+        for server in cluster.servers:
+            for path in cluster.list_files("segment", 0, [server]):
+                zones_by_segment.setdefault(path.name[:32], set()).add(zones[server["number"]])
+        assert zones_by_segment
+        return all(len(segment_zones) > 1 for segment_zones in zones_by_segment.values())
+
+    check_behavior(wait_until(spans_zones, 20), "all replicas of a segment are in one zone")
