@@ -16,3 +16,4 @@ two more ordered proximities a match in between can be lost, as it can for a sin
 had no answer in 100 s from a debug build on a busy machine. The gateway's peak memory stayed at 443 MiB.
 
 **Tests.** `tests/resource_limits.rs` in `sealdex-text`, under limits of 256 MiB and 60 CPU seconds.
+`test_many_proximities_of_a_common_word_are_answered_or_refused` in `tests/known_bugs/test_limits.py` shows the time, and is marked as expected to fail.

@@ -6,3 +6,5 @@ Those releases recorded neither a hold's release nor, in a backup, its cluster. 
 leave the same data, and no restore can tell them apart. Skipping the hold would let held documents be deleted, so it is placed.
 
 The restore now names each such hold in a warning if the cluster has data of those releases. Once it is released again, it stays released.
+
+`test_hold_that_the_second_release_released_stays_released` in `tests/known_bugs/test_backups.py` is marked as expected to fail.

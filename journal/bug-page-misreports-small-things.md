@@ -10,4 +10,5 @@ Found by a model tester. **This is still open.**
 
 **Fix to try.** Trace all searches of a view. Reproduce the others first.
 
-**Test.** None: the testers left no script, and none was written since.
+**Test.** `test_every_search_of_a_view_is_traced` and `test_upload_that_a_proxy_answers_with_500_is_not_called_unsaved` in
+`tests/known_bugs/test_page.py`, marked as expected to fail. The other four have no test.

@@ -117,3 +117,13 @@ def test_byte_order_mark_is_no_part_of_the_passphrase(directory):
     variables = {"SEALDEX_PASSPHRASE": "correct horse"}
     result = run_binary("init", directory / "recovery", *arguments, variables=variables)
     check_behavior(result.returncode == 0, result.stderr)
+
+
+@known_bug("old-backup-revives-released-hold")
+def test_hold_that_the_second_release_released_stays_released(start_cluster, directory):
+    unpack_fixture("fab3d6f-released-hold", directory)
+    cluster = start_cluster()
+    assert "settled" not in cluster.run_cli("hold", "list")
+    cluster.run_cli("restore", directory / "cluster.backup")
+    holds = cluster.run_cli("hold", "list")
+    check_behavior("settled" not in holds, holds)

@@ -2,6 +2,7 @@
 
 import gzip
 import io
+import json
 import shutil
 import zipfile
 from pathlib import Path
@@ -46,6 +47,10 @@ def build_archive_with_oversized_member():
 def build_corrupt_pdf():
     """Change one byte of a compressed stream, whose checksum then fails."""
     return (INPUT_DIRECTORY / "footnote-asterisk.pdf").read_bytes().replace(b"^CF7=", b"^CFA=")
+
+
+def build_message(headers, body=b"Signed."):
+    return lambda: b"From: ann@example.com\nTo: bob@example.com\n" + headers + b"\n\n" + body
 
 
 CASES = [
@@ -160,6 +165,58 @@ CASES = [
         "brackwater",
         FOUND,
         lambda: b"Status: \x1b[32mbrackwater\x1b[0m is ready\n",
+    ),
+    build_case(
+        "unusual-mail-misread",
+        "midnight.eml",
+        "date:2031",
+        FOUND_OR_WARNING,
+        build_message(b"Date: Tue, 4 Mar 2031 24:00:00 +0000"),
+    ),
+    build_case(
+        "unusual-mail-misread",
+        "flowed.eml",
+        "brackwater",
+        FOUND,
+        build_message(b"Content-Type: text/plain; format=flowed; delsp=yes", b"> brack \n> water"),
+    ),
+    build_case(
+        "unusual-mail-misread",
+        "raw-subject.eml",
+        "契約書",
+        FOUND_OR_WARNING,
+        build_message("Subject: 契約書".encode("iso2022_jp")),
+    ),
+    build_case(
+        "unusual-mail-misread",
+        "meta-charset.eml",
+        "договор",
+        FOUND_OR_WARNING,
+        build_message(
+            b"Content-Type: text/html; charset=us-ascii",
+            '<html><meta charset="koi8-r"> договор'.encode("koi8-r"),
+        ),
+    ),
+    build_case(
+        "unusual-text-misread",
+        "title.html",
+        "quenby",
+        FOUND,
+        lambda: b"<html><title>Ann <ann@quenby.example></title>",
+    ),
+    build_case(
+        "unusual-text-misread",
+        "nested.json",
+        "müller",
+        FOUND,
+        lambda: json.dumps({"a": json.dumps(["Müller"])}).encode(),
+    ),
+    build_case(
+        "unusual-text-misread",
+        "optional-hyphen.txt",
+        "agreement",
+        FOUND,
+        lambda: b"the agree\x1fment is signed",
     ),
 ]
 

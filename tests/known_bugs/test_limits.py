@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
-from harness import MIB, check_behavior, known_bug, wait_until, write_file
+from harness import MIB, SMALL_SEGMENTS, check_behavior, known_bug, wait_until, write_file
 from proxies import open_connection, start_thread
 
 
@@ -19,6 +19,16 @@ def start_download(cluster, path, api_key):
     connection.sendall(request.encode())
     assert connection.recv(12).endswith(b"200")
     return connection
+
+
+def check_search_ends(cluster, query):
+    """Check that `query` gets a reply within 10 s of the gateway's CPU time."""
+    gateway = psutil.Process(cluster.gateway["pid"])
+    max_cpu_seconds = gateway.cpu_times().user + 10
+    search = {"query": query, "limit": 0}
+    thread = start_thread(cluster.get_status_code, "POST", "/v1/search", search)
+    assert wait_until(lambda: not thread.is_alive() or gateway.cpu_times().user > max_cpu_seconds)
+    check_behavior(gateway.cpu_times().user <= max_cpu_seconds, "over 10 s of CPU time")
 
 
 @known_bug("memory-budget-is-not-enforced")
@@ -63,12 +73,15 @@ def test_prefix_of_many_serial_numbers_is_answered_or_refused(cluster):
         for i in range(5000)
     )
     assert cluster.search_ids('"acme00000001 page"') == {"0"}
-    gateway = psutil.Process(cluster.gateway["pid"])
-    max_cpu_seconds = gateway.cpu_times().user + 10
-    search = {"query": '"acme* page"', "limit": 0}
-    thread = start_thread(cluster.get_status_code, "POST", "/v1/search", search)
-    assert wait_until(lambda: not thread.is_alive() or gateway.cpu_times().user > max_cpu_seconds)
-    check_behavior(gateway.cpu_times().user <= max_cpu_seconds, "over 10 s of CPU time")
+    check_search_ends(cluster, '"acme* page"')
+
+
+@known_bug("alternatives-exhaust-memory", is_race=True)
+def test_many_proximities_of_a_common_word_are_answered_or_refused(start_cluster):
+    cluster = start_cluster(settings=SMALL_SEGMENTS)
+    cluster.import_documents({"id": str(i), "text": "the contract " * 150} for i in range(5000))
+    alternatives = "|".join(f"(the w/{distance} the)" for distance in range(1, 1000))
+    check_search_ends(cluster, f"({alternatives}) w/5 contract")
 
 
 @known_bug("unread-response-keeps-slot", is_race=True)

@@ -194,3 +194,26 @@ def test_download_has_the_displayed_version(page, cluster):
 def test_upload_stores_the_typed_labels(page, cluster, labels, query):
     upload_file(page, "a.txt", labels)
     check_behavior(cluster.search_ids(query), cluster.get_labels("a.txt"))
+
+
+@known_bug("page-misreports-small-things")
+def test_every_search_of_a_view_is_traced(page, cluster):
+    cluster.import_documents({"id": f"memo-{index}", "text": "lease"} for index in range(30))
+    requests = []
+    page.on("request", lambda request: requests.append(request))
+    submit_search(page, "lease")
+    expect(page.locator("#result-count")).to_have_text("30 documents")
+    searches = [request.post_data_json for request in requests if request.url.endswith("/search")]
+    assert searches
+    check_behavior(all(search.get("trace") for search in searches), searches)
+
+
+@known_bug("page-misreports-small-things")
+def test_upload_that_a_proxy_answers_with_500_is_not_called_unsaved(page, cluster):
+    routes = hold_requests(page, "PUT")
+    start_upload(page, "a.txt")
+    assert wait_in_page(page, lambda: routes, 30)
+    cluster.upload_file("a.txt", b"x")
+    routes[0].fulfill(status=500, body="proxy error")
+    is_misreported = wait_in_page(page, lambda: "not saved" in page.inner_text("#upload"), 10)
+    check_behavior(not is_misreported, "the stored file is reported as not saved")

@@ -91,3 +91,12 @@ def test_document_whose_date_changes_is_on_one_page(cluster):
     cluster.run_cli("label", "memo-3", "--add=date:2019-01-03", "--remove=date:2020-01-03")
     later_ids = cluster.search_ids(search | {"limit": 10, "cursor": page["cursor"]})
     check_behavior("memo-3" not in later_ids, later_ids)
+
+
+@known_bug("ampersand-makes-phrase")
+@pytest.mark.parametrize("query", ['"lease"&"rent"', "lease&&rent"])
+def test_ampersand_without_spaces_is_an_operator_or_refused(cluster, query):
+    cluster.put_document("memo", "The rent under this lease")
+    assert cluster.search_ids('"lease" & "rent"')
+    response = cluster.send_request("POST", "/v1/search", {"query": query})
+    check_behavior(response.status_code == 400 or response.json()["count"], response.text)

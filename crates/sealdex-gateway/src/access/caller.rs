@@ -168,3 +168,26 @@ impl Caller {
         blake3::keyed_hash(&hash_secret(owner), idempotency_key).to_string()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An open bug: journal/bug-api-key-secret-is-derivable.md.
+    #[test]
+    #[should_panic(expected = "the stored entries yield the secret")]
+    fn stored_entries_and_a_guessed_idempotency_key_do_not_yield_a_secret() {
+        let create_key = |name: &str, idempotency_key: Option<&str>| {
+            let description = serde_json::json!({"name": name, "scope": "admin"});
+            let description = serde_json::from_value(description).unwrap();
+            DirectoryEntry::create_api_key(description, idempotency_key).ok().unwrap()
+        };
+        let (creator_entry, creator_secret) = create_key("creator", None);
+        let creator = Caller::from_built_in_key(creator_secret.as_bytes(), Permission::Admin);
+        let (entry, _) = create_key("created", Some(&creator.scope_idempotency_key(b"1")));
+
+        let DirectoryEntry::ApiKey { secret_hash, .. } = creator_entry else { unreachable!() };
+        let guess = blake3::keyed_hash(&secret_hash, b"1").to_string();
+        assert!(entry.recover_secret(&guess).is_none(), "the stored entries yield the secret");
+    }
+}
