@@ -191,6 +191,9 @@ class Client:
         if_none_match: str | None = None,
     ) -> Upload:
         """Stream the file at `path` to the gateway, which stores it and indexes its words."""
+        name = Path(path).name.replace("\\", "_")
+        # httpx writes these characters of a part's file name ambiguously.
+        exact_name = {"file_name": name} if set(name) & set('%"\r\n') else {}
         with open(path, "rb") as file:
             if not file.seekable():
                 raise ValueError(f"{path} is not seekable, so a retry could not read it again")
@@ -198,8 +201,8 @@ class Client:
                 "PUT",
                 build_document_path(document_id),
                 headers=encode_condition(if_match, if_none_match),
-                data={"keyword": list_keywords(keywords)},
-                files={"file": (Path(path).name.replace("\\", "_"), file)},
+                data={"keyword": list_keywords(keywords), **exact_name},
+                files={"file": (name, file)},
             )
         return decode_reply(Upload, response.json())
 

@@ -38,6 +38,8 @@ pub(super) struct UploadForm {
     keywords: Vec<String>,
     /// Where the file came from, as `HOST:/absolute/path`.
     source: Option<String>,
+    /// The exact name, in place of that of `file`, where `%22` can stand for a quotation mark.
+    file_name: Option<String>,
 }
 
 struct SpooledFile {
@@ -81,9 +83,9 @@ pub(super) async fn receive_upload(
     context.synchronize_caller().await?;
     let state = &context.state;
     let account = permit.get_memory_account();
-    let UploadForm { mut file, keywords, source } =
+    let UploadForm { mut file, keywords, source, file_name } =
         read_form(state, account.try_reserve(0)?, body, boundary).await?;
-    file.name = decode_file_name(&file.name, id);
+    file.name = file_name.unwrap_or_else(|| decode_file_name(&file.name, id));
     let keyword_bytes: usize = keywords.iter().map(|keyword| keyword.len() + 8).sum();
     // The text is taken to be as long as the file until it is known.
     let estimate_memory = |text_bytes| {
@@ -147,6 +149,7 @@ pub(super) async fn receive_upload(
 }
 
 /// Clients do not escape `%`, so the end of the document's `id` decides if it spells the same name.
+/// Otherwise only `%22` is decoded, unless `name` has another escape, as one from a URL does.
 fn decode_file_name<'a>(name: &'a str, id: &str) -> String {
     // Returns the rest of `text`, if it ends with `character` as a client writes it.
     let strip_character = |text: &'a str, character: char| match FILE_NAME_ESCAPES
@@ -164,9 +167,9 @@ fn decode_file_name<'a>(name: &'a str, id: &str) -> String {
             None => break,
         }
     }
-    FILE_NAME_ESCAPES.iter().fold(name.to_owned(), |text, (character, escape)| {
-        text.replace(escape, &character.to_string())
-    })
+    let decoded = name.replace("%22", "\"");
+    let is_escape = |bytes: &[u8]| bytes[0] == b'%' && bytes[1..].iter().all(u8::is_ascii_hexdigit);
+    if decoded.as_bytes().windows(3).any(is_escape) { name.to_owned() } else { decoded }
 }
 
 async fn read_form(
@@ -199,7 +202,7 @@ async fn read_form(
     );
     let mut multipart = Multipart::new(chunks, boundary);
 
-    let (mut file, mut keywords, mut source) = (None, Vec::new(), None);
+    let (mut file, mut keywords, mut source, mut file_name) = (None, Vec::new(), None, None);
     while let Some(field) = multipart.next_field().await? {
         // One chunk can hold thousands of fields, and searches share this thread.
         tokio::task::coop::consume_budget().await;
@@ -209,16 +212,19 @@ async fn read_form(
             }
             "keyword" => keywords.push(read_text_field(field, "keyword").await?),
             "source" if source.is_none() => source = Some(read_text_field(field, "source").await?),
+            "file_name" if file_name.is_none() => {
+                file_name = Some(read_text_field(field, "file_name").await?);
+            }
             name => {
                 return Err(ApiError::invalid_input(format!(
                     "unexpected form field {name:?}; expected one `file`, any `keyword` fields \
-                     and at most one `source`"
+                     and at most one `source` and one `file_name`"
                 )));
             }
         }
     }
     let file = file.ok_or_else(|| ApiError::invalid_input("the form has no field `file`"))?;
-    Ok(UploadForm { file, keywords, source })
+    Ok(UploadForm { file, keywords, source, file_name })
 }
 
 async fn read_text_field(field: Field<'_>, name: &str) -> Result<String, ApiError> {
