@@ -18,7 +18,8 @@ changes every record. A file that leaves the given directories, is edited and is
 directory whose files and documents are all gone.
 
 **Cost.** 16 bytes for each labelled file and for each label. While a wall or hold exists, a renamed copy of a file outside the
-given directories needs `--keyword` or `--allow-missing-labels`. A writer behind a wall can test whether a walled file has a name.
+given directories needs `--keyword` or `--allow-missing-labels`. A writer behind a wall could test whether a walled file has a name,
+until [these fingerprints became private](bug-walled-writer-tests-file-names.md).
 
 **Test.** `file_that_moves_to_another_client_is_refused` and
 `file_from_outside_the_given_directories_needs_the_labels_of_its_document` in `crates/sealdex/tests/cli/sync_walls.rs`. Two tests

@@ -75,6 +75,22 @@ pub struct DirectoryLabels {
 #[schema(value_type = String)]
 pub struct FileFingerprint(#[serde(with = "hex")] pub [u8; 16]);
 
+impl FileFingerprint {
+    const PRIVATE_PREFIX: [u8; 3] = *b"prv";
+
+    /// Returns a key with the last 40 bits of `hash`, whose fingerprints are private.
+    pub fn build_private_key(hash: u64) -> u64 {
+        let mut bytes = hash.to_be_bytes();
+        bytes[..Self::PRIVATE_PREFIX.len()].copy_from_slice(&Self::PRIVATE_PREFIX);
+        u64::from_be_bytes(bytes)
+    }
+
+    /// Whether only a caller without a restriction can find it.
+    pub fn is_private(&self) -> bool {
+        self.0.starts_with(&Self::PRIVATE_PREFIX)
+    }
+}
+
 /// Fingerprints in one of the 256 parts of the set of added files.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

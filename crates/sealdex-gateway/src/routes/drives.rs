@@ -131,6 +131,9 @@ pub(crate) async fn find_added_files(
     let keys: HashSet<_> = files.fingerprints.iter().map(|item| &item.0[..8]).collect();
     let matches = added.into_iter().filter(|item| keys.contains(&item[..8]));
     files.fingerprints = matches.map(FileFingerprint).collect();
+    if context.caller.check_unrestricted("a private fingerprint").is_err() {
+        files.fingerprints.retain(|fingerprint| !fingerprint.is_private());
+    }
     Ok(respond_with_json(&files))
 }
 

@@ -28,7 +28,7 @@ pub fn run_commands(cluster: &Cluster, commands: &[&str]) {
 }
 
 /// Creates a key with the scope `write`, and returns the option that uses it.
-fn create_writer(cluster: &Cluster, arguments: &str) -> String {
+pub fn create_writer(cluster: &Cluster, arguments: &str) -> String {
     let output = cluster.run_command(&format!("api-key create {arguments} --scope write"));
     format!("--api-key {}", output.assert_success())
 }

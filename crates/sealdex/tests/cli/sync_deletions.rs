@@ -1,6 +1,7 @@
 //! `add --sync --delete` loses no document and no label of a file that exists.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 
 use crate::drives::{move_path, run_commands, start_with_files, write_files};
 use crate::harness::{Cluster, capture_output};
@@ -161,7 +162,7 @@ fn equal_files_that_move_together_keep_their_own_labels() {
 #[test]
 fn linked_directory_has_one_state_through_either_root() {
     let cluster = start_with_files(&["d/other", "v/deleted", "v/vanished", "v/edited"]);
-    std::os::unix::fs::symlink("../v", cluster.get_path("d/hr")).unwrap();
+    symlink("../v", cluster.get_path("d/hr")).unwrap();
     run_commands(&cluster, &["add d/hr -k team:hr", "delete d/hr/deleted"]);
     fs::remove_file(cluster.get_path("v/vanished")).unwrap();
     write_files(&cluster, &["v/nightly"]);
@@ -189,4 +190,81 @@ fn file_whose_path_is_now_a_directory_has_vanished() {
     move_path(&cluster, "t", "d/minutes/2026");
     run_commands(&cluster, &[SYNC]);
     assert_eq!(cluster.search_ids("matter:1"), ["d/minutes/2026"]);
+}
+
+#[test]
+fn new_link_deletes_no_document_of_its_target() {
+    let cluster = start_with_files(&["d/a", "d/b", "inbox/readme", "inbox/scan", "inbox/held"]);
+    run_in_directory(&cluster, "d", "add .");
+    run_in_directory(&cluster, "inbox", "add .");
+    run_commands(&cluster, &["label ./held --add matter:7", "hold create h matter:7"]);
+    for path in ["d/b", "inbox/scan", "inbox/held"] {
+        fs::remove_file(cluster.get_path(path)).unwrap();
+    }
+    write_files(&cluster, &["d/new"]);
+    symlink("../inbox", cluster.get_path("d/link")).unwrap();
+    fs::remove_file(cluster.get_path("inbox/readme")).unwrap();
+    run_in_directory(&cluster, "d", "add . --sync --delete");
+    assert_eq!(cluster.search_ids("lease"), ["./a", "./held", "./new", "./readme", "./scan"]);
+}
+
+#[test]
+fn either_id_of_a_file_stays_deleted() {
+    let cluster = start_with_files(&["d/2024/a", "d/2024/b", "d/c"]);
+    symlink("2024", cluster.get_path("d/current")).unwrap();
+    run_commands(&cluster, &[SYNC, "add ./d/c", "delete d/current/a d/2024/b d/c", SYNC]);
+    assert_eq!(cluster.search_ids("lease"), ["./d/c", "d/2024/a", "d/current/b"]);
+}
+
+#[test]
+fn file_in_a_linked_mount_point_does_not_end_the_refusal() {
+    let cluster = start_with_files(&["d/readme", "v/a", "v/b"]);
+    symlink("../v", cluster.get_path("d/m")).unwrap();
+    run_commands(&cluster, &[SYNC]);
+    move_path(&cluster, "v", "unmounted");
+    write_files(&cluster, &["v/linked", "v/direct", "v/today/scan"]);
+    run_commands(&cluster, &["add d/m/linked", "add v/direct", "add d/m/today"]);
+    for _ in 0..2 {
+        cluster.run_command(SYNC).assert_failure(&["d/m/\" has lost all", "--expected-count 2"]);
+    }
+}
+
+#[test]
+fn synchronization_of_a_subdirectory_does_not_end_the_refusal() {
+    let cluster = start_with_files(&["d/readme", "d/m/a", "d/m/b"]);
+    run_commands(&cluster, &[SYNC]);
+    move_path(&cluster, "d/m", "unmounted");
+    write_files(&cluster, &["d/m/today/first", "d/m/today/second.tmp"]);
+    let expected = ["d/m/\" has lost all", "--expected-count 2"];
+    cluster.run_command(SYNC).assert_failure(&expected);
+    move_path(&cluster, "d/m/today/second.tmp", "d/m/today/second");
+    run_commands(&cluster, &["add d/m/today --sync --delete"]);
+    write_files(&cluster, &["d/m/today/third"]);
+    run_commands(&cluster, &["add d/m/today --sync --delete"]);
+    cluster.run_command(SYNC).assert_failure(&expected);
+    // All files of the subdirectory are replaced, and its own job confirms that.
+    fs::remove_dir_all(cluster.get_path("d/m/today")).unwrap();
+    write_files(&cluster, &["d/m/today/fourth"]);
+    run_commands(&cluster, &["add d/m/today --sync --delete --expected-count 3"]);
+    cluster.run_command(SYNC).assert_failure(&expected);
+}
+
+#[test]
+fn label_changes_do_not_reach_another_existing_file() {
+    let cluster = start_with_files(&["d/other", "d/form", "d/restored", "d/stale"]);
+    run_commands(&cluster, &[SYNC, "label d/form d/restored d/stale --add state:open"]);
+    for name in ["form", "restored", "stale"] {
+        move_path(&cluster, &format!("d/{name}"), &format!("d/beta/{name}"));
+    }
+    cluster.write_file("d/acme/form", "lease d/form");
+    run_commands(&cluster, &["add d --sync"]);
+    write_files(&cluster, &["d/restored"]);
+    let relabel = "label d/acme/form d/restored d/stale --remove state:open --add state:closed";
+    run_commands(&cluster, &["add d --sync", relabel]);
+    ["d/acme/form", "d/restored"].iter().for_each(|path| cluster.write_file(path, *path));
+    run_commands(&cluster, &["add d --sync"]);
+    let expected = ["d/beta/form", "d/beta/restored", "d/beta/stale", "d/form"];
+    assert_eq!(cluster.search_ids("state:open -state:closed"), expected);
+    run_commands(&cluster, &[SYNC]);
+    assert_eq!(cluster.search_ids("state:open -state:closed"), expected[..2]);
 }

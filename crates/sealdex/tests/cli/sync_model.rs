@@ -1,5 +1,7 @@
 //! A seeded model of a shared drive, whose files change at random between runs of `add --sync`.
 
+mod scenarios;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
@@ -17,7 +19,7 @@ const ROUND_COUNT: usize = 25;
 const WALLED_LABEL: &str = "client:acme";
 const DIRECTORIES: [&str; 4] = ["d/open", "d/open", "d/linked", "d/acme"];
 /// Both cover all files, and give those behind a link different sources.
-const ROOTS: [&str; 2] = ["d", "d/open d/linked d/acme"];
+const ROOTS: [&str; 2] = ["d", "d/open d/linked d/acme d/scans d/years"];
 
 struct Document {
     content: String,
@@ -49,6 +51,8 @@ struct Model {
     /// The paths and contents of the documents that a user deleted.
     deleted_documents: BTreeSet<(String, String)>,
     is_interrupted: bool,
+    /// Whether each of these IDs, whose files are not in `files`, must have a document.
+    expected_ids: BTreeMap<String, bool>,
 }
 
 impl Model {
@@ -64,6 +68,7 @@ impl Model {
             public_contents: BTreeSet::new(),
             deleted_documents: BTreeSet::new(),
             is_interrupted: false,
+            expected_ids: BTreeMap::new(),
         };
         // These never change, so that no directory loses all its files.
         for directory in ["d/open", "v/linked", "v/acme"] {
@@ -73,6 +78,7 @@ impl Model {
             let link = model.cluster.get_path("d").join(name);
             std::os::unix::fs::symlink(format!("../v/{name}"), link).unwrap();
         }
+        scenarios::create_directories(&model.cluster);
         let wall = format!("wall set w --deny {WALLED_LABEL} --person ann");
         run_commands(&model.cluster, &[&format!("add d/acme -k {WALLED_LABEL}"), "add d", &wall]);
         for directory in DIRECTORIES {
@@ -212,14 +218,19 @@ impl Model {
 
     fn read_documents(&mut self) {
         self.documents.clear();
+        let mut ids = BTreeSet::new();
         for line in self.cluster.run_command("export").assert_success().lines() {
             let document: Value = serde_json::from_str(line).unwrap();
+            ids.insert(document["id"].as_str().unwrap().to_owned());
             let labels = serde_json::from_value(document["keywords"].clone()).unwrap();
             let mut words = line.split('"');
             if let Some(content) = words.find(|word| word.starts_with("body")).map(str::to_owned) {
                 let id = document["id"].as_str().unwrap().to_owned();
                 self.documents.insert(id, Document { content, labels });
             }
+        }
+        for (id, &exists) in &self.expected_ids {
+            assert_eq!(ids.contains(id), exists, "the existence of {id}");
         }
     }
 
@@ -296,9 +307,12 @@ impl Model {
     }
 }
 
-fn run_model(seed: u64) {
+/// `SEALDEX_MODEL_SEED` selects another seed. `start_round` adds steps to each round.
+fn run_model(round_count: usize, start_round: impl Fn(&mut Model, usize)) {
+    let seed = std::env::var("SEALDEX_MODEL_SEED").map_or(1, |seed| seed.parse().unwrap());
     let mut model = Model::new(seed);
-    for _ in 0..ROUND_COUNT {
+    for round in 0..round_count {
+        start_round(&mut model, round);
         for _ in 0..model.generator.random_range(1..=5) {
             match model.generator.random_bool(0.6) {
                 true => model.change_files(),
@@ -318,8 +332,15 @@ fn run_model(seed: u64) {
     assert!(model.public_contents.len() + model.walled_contents.len() > DIRECTORIES.len());
 }
 
-/// `SEALDEX_MODEL_SEED` selects another seed.
 #[test]
 fn random_changes_lose_no_file_no_wall_and_no_label_change() {
-    run_model(std::env::var("SEALDEX_MODEL_SEED").map_or(1, |seed| seed.parse().unwrap()));
+    run_model(ROUND_COUNT, |_, _| {});
+}
+
+#[test]
+fn random_changes_with_archives_second_ids_lost_mounts_and_copies() {
+    run_model(2 * scenarios::STEPS.len(), |model, round| {
+        model.synchronize_completely();
+        scenarios::STEPS[round % scenarios::STEPS.len()](model);
+    });
 }

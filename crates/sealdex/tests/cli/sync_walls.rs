@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use crate::drives::{move_path, run_commands, start_with_files, write_files};
+use crate::drives::{create_writer, move_path, run_commands, start_with_files, write_files};
 use crate::harness::capture_output;
 use crate::request_proxy::run_with_action;
 
@@ -113,4 +113,37 @@ fn file_with_the_name_of_an_existing_walled_file_is_stored() {
     let cluster = start_with_files(&["d/notes.txt", "e/notes.txt"]);
     run_commands(&cluster, &["add d -k client:acme", SET_WALL, "add e"]);
     assert_eq!(cluster.search_ids("lease -client:acme"), ["e/notes.txt"]);
+}
+
+#[test]
+fn writer_behind_a_wall_cannot_test_the_name_of_a_walled_file() {
+    let cluster = start_with_files(&["d/merger", "e/a"]);
+    let writer = create_writer(&cluster, "ann");
+    run_commands(&cluster, &["add d -k client:acme", "add e", SET_WALL]);
+    write_files(&cluster, &["e/merger", "e/divorce"]);
+    let probe_name = |name: &str| {
+        let output = cluster.run_command(&format!("add e/{name} --dry-run {writer}"));
+        (output.succeeded, output.stderr.replace(name, "NAME"))
+    };
+    assert_eq!(probe_name("merger"), probe_name("divorce"));
+    fs::remove_file(cluster.get_path("d/merger")).unwrap();
+    assert_eq!(probe_name("merger"), probe_name("divorce"));
+    cluster.run_command("add e/merger").assert_failure(&["--keyword client:acme"]);
+}
+
+#[test]
+fn moved_drive_keeps_each_client_of_files_with_one_name() {
+    let cluster = start_with_files(&["old/acme/letter", "old/beta/letter", "old/gamma/letter"]);
+    for client in ["acme", "beta", "gamma"] {
+        cluster.write_file(&format!("old/{client}/form"), "blank form");
+    }
+    run_commands(&cluster, &["add old --path-labels {client}", SET_WALL]);
+    run_commands(&cluster, &["hold create h client:beta"]);
+    move_path(&cluster, "old", "new");
+    cluster.write_file("new/gamma/letter", "amended lease");
+    let expected = ["failed: new/acme/letter", "failed: new/acme/form", "failed: new/beta/form"];
+    cluster.run_command("add new --dry-run").assert_failure(&expected);
+    run_commands(&cluster, &["add new --path-labels {client} --replace --keep-labels"]);
+    let expected = ["new/acme/form", "new/acme/letter", "old/acme/form", "old/acme/letter"];
+    assert_eq!(cluster.search_ids("client:acme"), expected);
 }

@@ -13,6 +13,7 @@ use crate::client::GatewayClient;
 
 const MAX_REQUEST_FINGERPRINTS: usize = 25_000;
 const MAX_CONCURRENT_BUCKETS: usize = 16;
+const HOST_NAME_PREFIX: &str = "labelled name ";
 
 pub(super) fn get_file_name(source: &str) -> &str {
     source.rsplit('/').next().unwrap_or(source)
@@ -26,11 +27,11 @@ pub(super) fn build_name_identity(directory: &str, source: &str) -> String {
 /// Returns the identity of all labelled files with the host and the file name of `source`.
 pub(super) fn build_host_name_identity(source: &str) -> String {
     let host = source.split('/').next().unwrap_or(source);
-    format!("labelled name {host}{}", get_file_name(source))
+    format!("{HOST_NAME_PREFIX}{host}{}", get_file_name(source))
 }
 
-/// Returns what stands for a source in the versions of `id`, if the ID has several sources or its
-/// source has several IDs.
+/// Returns what stands for a source in the versions of `id`, because an ID can have several sources
+/// and a source several IDs.
 pub(super) fn build_shared_identity(id: &str) -> String {
     format!("document {id}")
 }
@@ -44,11 +45,21 @@ pub(super) fn list_name_identities(roots: &HashSet<&str>, source: &str) -> Vec<S
 
 /// `identity` is a file's source, its SHA-256 or its [`build_name_identity`].
 fn build_label_key(identity: &str) -> u64 {
-    hash_text(&format!("labels of {identity}"))
+    build_key("labels", identity)
 }
 
 fn build_origin_key(identity: &str) -> u64 {
-    hash_text(&format!("origins of {identity}"))
+    build_key("origins", identity)
+}
+
+/// A caller behind a wall must not learn whether any file of a host has a given name.
+fn build_key(kind: &str, identity: &str) -> u64 {
+    let key = hash_text(&format!("{kind} of {identity}"));
+    if identity.starts_with(HOST_NAME_PREFIX) {
+        FileFingerprint::build_private_key(key)
+    } else {
+        key
+    }
 }
 
 pub(super) fn hash_source(source: &str) -> u32 {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use futures::StreamExt;
-use sealdex_api::get_source_directory;
+use sealdex_api::{get_source_directory, iter_source_directories};
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 use walkdir::WalkDir;
 
@@ -80,6 +80,7 @@ pub(super) fn hash_file(path: &Path) -> Result<(String, u64)> {
 
 /// A directory on the command line.
 pub(super) struct InputDirectory {
+    pub path: PathBuf,
     /// The prefix of the sources of its files.
     pub source: String,
 }
@@ -100,6 +101,8 @@ pub(super) struct Input {
     pub files: Vec<InputFile>,
     pub directories: Vec<InputDirectory>,
     pub scanned_directories: Vec<ScannedDirectory>,
+    /// Every spelling of the sources of `directories`.
+    pub given_sources: HashSet<String>,
     /// The paths that could not be listed.
     pub errors: Vec<(PathBuf, anyhow::Error)>,
 }
@@ -156,7 +159,9 @@ impl Input {
             }
         }
         if directory == root {
-            self.directories.push(InputDirectory { source: root_source });
+            let spellings = resolver.list_spellings(root);
+            self.given_sources.extend(spellings.iter().map(|path| format_directory_source(path)));
+            self.directories.push(InputDirectory { path: root.to_owned(), source: root_source });
         }
         Ok(())
     }
@@ -182,6 +187,22 @@ impl Input {
                 });
             }
         }
+    }
+
+    /// Returns the nearest given directory that contains `source`, in the spelling of `source`.
+    pub fn find_given_directory<'a>(&self, source: &'a str) -> Option<&'a str> {
+        iter_source_directories(source).find(|parent| self.given_sources.contains(*parent))
+    }
+
+    /// Whether `id` is a path under a given directory that leads to `source`.
+    pub fn has_given_path(&self, id: &str, source: &str, resolver: &mut PathResolver) -> bool {
+        let path = Path::new(id);
+        let is_source = |parent: &PathBuf| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            format_directory_source(parent) + &name == source
+        };
+        self.directories.iter().any(|root| path.starts_with(&root.path))
+            && resolver.list_spellings(path.parent().unwrap_or(path)).iter().any(is_source)
     }
 
     pub fn list_scanned_sources(&self) -> HashSet<&str> {

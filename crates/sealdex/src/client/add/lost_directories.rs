@@ -23,9 +23,25 @@ const SAMPLE_DOCUMENT_COUNT: usize = 20;
 /// A larger file of that sample counts as unchanged if its length is.
 const MAX_SAMPLE_FILE_BYTES: u64 = 1 << 20;
 
-/// A marker's value is the index of the lost directory in [`iter_source_directories`].
+/// A file has a marker for each lost directory, whose value is the index of that directory in
+/// [`iter_source_directories`].
 fn build_marker_key(id: &str) -> u64 {
     hash_text(&format!("added to a lost directory: {id}"))
+}
+
+/// States that the file `id` was stored while the `index`th directory of `source` was lost.
+pub(super) struct Marker<'a> {
+    id: &'a str,
+    source: &'a str,
+    index: usize,
+}
+
+pub(super) fn encode_markers(markers: &[Marker]) -> FileSet {
+    let mut set = FileSet::default();
+    for marker in markers {
+        set.add_value(build_marker_key(marker.id), marker.index as u64);
+    }
+    set
 }
 
 #[derive(Default)]
@@ -62,7 +78,10 @@ impl LostDirectories {
     ) -> BTreeSet<&'a str> {
         let mut counts = HashMap::<_, FileCounts>::new();
         for (id, stored) in stored_files {
-            let Some(directory) = stored.directory else { continue };
+            let Some(directory) = stored.directory.filter(|_| stored.is_from_given_directory)
+            else {
+                continue;
+            };
             let has_vanished = has_vanished(stored);
             let marker = self.markers.iter_values(build_marker_key(id)).min();
             let parents = iter_source_directories(&stored.input_source)
@@ -81,57 +100,73 @@ impl LostDirectories {
         counts.into_keys().collect()
     }
 
-    /// Adds a marker to `markers` for each of `files` that is under a lost directory.
-    pub async fn mark_files(
+    /// Returns a marker for each lost directory that contains one of `files`, in any spelling.
+    pub async fn build_markers<'a>(
         &self,
         gateway: &GatewayClient,
         input: &Input,
         stored_files: &StoredFiles<'_>,
-        files: &[&InputFile],
-        markers: &mut FileSet,
-    ) -> Result<()> {
+        files: &[&'a InputFile],
+    ) -> Result<Vec<Marker<'a>>> {
         let mut lost = self.list_directories(stored_files, |stored| stored.has_vanished);
-        // The mount point can also be above the given paths, if these have no documents yet.
-        let listed_roots = stored_files.values().filter_map(|stored| stored.directory);
-        let listed_roots = BTreeSet::from_iter(listed_roots.map(|scanned| &*scanned.root_source));
-        let roots = BTreeSet::from_iter(input.directories.iter().map(|root| &*root.source));
-        let new_files = files.iter().filter(|file| !stored_files.contains_key(&file.id));
-        let mut directories = BTreeSet::from_iter(new_files.map(|file| {
-            let root = iter_source_directories(&file.source).find(|parent| roots.contains(parent));
-            root.unwrap_or(get_source_directory(&file.source))
-        }));
-        directories.retain(|directory| !listed_roots.contains(directory));
-        let results: Vec<_> = futures::stream::iter(directories)
-            .map(|directory| find_lost_ancestor(gateway, directory))
-            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
-            .try_collect()
-            .await?;
-        lost.extend(results.into_iter().flatten());
+        // The mount point can also be above the given paths.
+        let mut directories = BTreeSet::new();
         for file in files {
-            let mut parents = iter_source_directories(&file.source);
-            if let Some(index) = parents.position(|parent| lost.contains(parent)) {
-                markers.add_value(build_marker_key(&file.id), index as u64);
+            let sources = file.iter_sources();
+            if input.find_given_directory(&file.source).is_some() {
+                directories.extend(sources.filter_map(|source| input.find_given_directory(source)));
+            } else {
+                directories.extend(sources.map(get_source_directory));
             }
         }
-        Ok(())
+        let ancestors: Vec<_> = futures::stream::iter(directories)
+            .map(|directory| list_lost_ancestors(gateway, directory))
+            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
+            .try_concat()
+            .await?;
+        // The listing of a given directory is exact, unlike a sample.
+        lost.extend(
+            ancestors.into_iter().filter(|path| input.find_given_directory(path).is_none()),
+        );
+        let mut markers = Vec::new();
+        for file in files {
+            let parents =
+                file.iter_sources().flat_map(|source| iter_source_directories(source).enumerate());
+            for (index, _) in parents.filter(|(_, parent)| lost.contains(parent)) {
+                markers.push(Marker { id: &file.id, source: &file.source, index });
+            }
+        }
+        Ok(markers)
     }
 
-    /// Call this once no directory of the input is lost. `markers` are those of this command.
-    pub async fn remove_markers(
+    /// Removes the markers for the directories of `input`. Call this once none of them is lost.
+    /// `markers` are those of this command.
+    pub async fn remove_markers<'a>(
         &self,
         gateway: &GatewayClient,
-        mut markers: FileSet,
+        input: &Input,
+        stored_files: &'a StoredFiles<'_>,
+        mut markers: Vec<Marker<'a>>,
     ) -> Result<()> {
-        self.markers.iter_pairs().for_each(|(key, value)| markers.add_value(key, value));
-        markers.remove_from_cluster(gateway).await
+        for (id, stored) in stored_files.iter().filter(|(_, file)| file.is_from_given_directory) {
+            for index in self.markers.iter_values(build_marker_key(id)) {
+                markers.push(Marker { id, source: &stored.input_source, index: index as usize });
+            }
+        }
+        markers.retain(|marker| {
+            let directory = iter_source_directories(marker.source).nth(marker.index);
+            directory.is_some_and(|directory| input.find_given_directory(directory).is_some())
+        });
+        encode_markers(&markers).remove_from_cluster(gateway).await
     }
 }
 
-/// Returns the nearest directory with documents from `directory` upwards, if it is lost.
-async fn find_lost_ancestor<'a>(
+/// Returns the lost ones among `directory` and its ancestors, up to the first with an intact file.
+async fn list_lost_ancestors<'a>(
     gateway: &GatewayClient,
     directory: &'a str,
-) -> Result<Option<&'a str>> {
+) -> Result<Vec<&'a str>> {
+    let mut lost = Vec::new();
     for parent in iter_source_directories(directory) {
         let search = SearchBody {
             source: Some(parent.to_owned()),
@@ -141,27 +176,41 @@ async fn find_lost_ancestor<'a>(
         };
         let ids = search_ids(gateway, search).await?;
         let mut counts = FileCounts::default();
+        let mut has_markers = false;
         for id in &ids {
             let Some(document) = gateway.find_document(0, id).await? else { continue };
-            let Some(path) = document.source.as_deref().and_then(find_local_path) else { continue };
+            let Some(source) = &document.source else { continue };
+            let Some(path) = find_local_path(source) else { continue };
             if is_file_missing(&path) {
                 counts.vanished += 1;
                 continue;
             }
-            let markers =
-                FileSet::from_keys([build_marker_key(id)]).find_in_cluster(gateway).await?;
-            match (markers.iter_pairs().next(), is_file_unchanged(&path, &document)) {
-                (Some(_), _) => {}
-                (None, false) => counts.edited += 1,
-                (None, true) => return Ok(None),
+            let key = build_marker_key(id);
+            let markers = FileSet::from_keys([key]).find_in_cluster(gateway).await?;
+            let marker = markers.iter_values(key).min();
+            has_markers |= marker.is_some();
+            let parent_index = iter_source_directories(source).position(|path| path == parent);
+            if marker.zip(parent_index).is_some_and(|(marker, index)| marker <= index as u64) {
+                continue;
+            }
+            match (is_file_unchanged(&path, &document), marker) {
+                (false, _) => counts.edited += 1,
+                (true, None) => return Ok(lost),
+                // Its marker is for a directory above `parent`.
+                (true, Some(_)) => {
+                    counts.unchanged += 1;
+                    break;
+                }
             }
         }
-        if !ids.is_empty() {
-            // The sample can consist of marked files.
-            return Ok((counts.is_lost() || counts.edited == 0).then_some(parent));
+        // The sample can consist of marked files.
+        if !ids.is_empty() && (counts.is_lost() || counts.edited + counts.unchanged == 0) {
+            lost.push(parent);
+        } else if !ids.is_empty() && !has_markers {
+            break;
         }
     }
-    Ok(None)
+    Ok(lost)
 }
 
 fn is_file_unchanged(path: &Path, document: &DocumentResponse) -> bool {

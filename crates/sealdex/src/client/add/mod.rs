@@ -30,11 +30,10 @@ use reqwest::Method;
 use sealdex_api::{DocumentResponse, ErrorCode};
 use sealdex_protocol::limits::MAX_ID_BYTES;
 
-use self::added_files::FileSet;
 use self::directory_rules::store_rules;
 use self::evidence::Evidence;
 use self::input::{Input, read_files};
-use self::lost_directories::LostDirectories;
+use self::lost_directories::{LostDirectories, encode_markers};
 use self::move_links::{copy_label_changes, remove_links};
 use self::moves::Moves;
 use self::options::AddOptions;
@@ -87,13 +86,18 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
 
     store_rules(gateway, input, options).await?;
     let mut recorder = Recorder::new(input, &evidence.history);
-    let mut markers = FileSet::default();
+    let mut markers = Vec::new();
     if !options.dry_run {
         let plans = plan.files.iter().filter(|plan| plan.may_store_content());
         let files = Vec::from_iter(plans.map(|plan| plan.file));
-        lost_directories.mark_files(gateway, input, stored_files, &files, &mut markers).await?;
-        let result =
-            recorder.record_plan(gateway, &plan, stored_files, linked_ids, markers.clone());
+        markers = lost_directories.build_markers(gateway, input, stored_files, &files).await?;
+        let result = recorder.record_plan(
+            gateway,
+            &plan,
+            stored_files,
+            linked_ids,
+            encode_markers(&markers),
+        );
         result.await.context("cannot record the files to add")?;
     }
     let Uploads { stored_ids, skipped_ids } =
@@ -121,7 +125,9 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let mut deletion = Ok(());
     if options.sync {
         deletion = match vanished_files.process_documents(report).await {
-            Ok(true) if !options.dry_run => lost_directories.remove_markers(gateway, markers).await,
+            Ok(true) if !options.dry_run => {
+                lost_directories.remove_markers(gateway, input, stored_files, markers).await
+            }
             result => result.map(drop),
         };
     }

@@ -3,7 +3,7 @@
 //! A link from one to the other holds the labels that the first had when they last agreed, so that
 //! a later command copies exactly the changes before it replaces or deletes that document.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -102,31 +102,45 @@ pub(super) async fn copy_label_changes(
     options: &AddOptions,
     report: &mut Report,
 ) -> Result<LinkedIds> {
-    let outdated = || stored_files.values().filter(|stored| stored.is_outdated());
-    let keys = outdated().filter_map(build_document_key);
+    let keys = stored_files.values().filter_map(build_document_key);
     let mut links = FileSet::from_keys(keys).find_in_cluster(gateway).await?;
     let ids_by_key: HashMap<_, _> = stored_files
         .iter()
         .filter_map(|(id, stored)| Some((build_document_key(stored)?, id)))
         .collect();
     let mut linked_ids = LinkedIds::new();
-    for stored in outdated() {
+    let mut obsolete_links = FileSet::default();
+    let has_file = |stored: &StoredFile| stored.input_file.is_some() && !stored.is_outdated();
+    for stored in stored_files.values() {
         let Some((key, sha256)) = build_document_key(stored).zip(stored.get_content_identity())
         else {
             continue;
         };
-        let targets = HashSet::<_>::from_iter(links.iter_values(key).map(get_target_hash));
-        let ids = targets.iter().filter_map(|&hash| ids_by_key.get(&build_link_key(hash, sha256)));
-        let mut ids = Vec::from_iter(ids.copied().cloned());
-        ids.sort();
-        if !ids.is_empty() {
-            linked_ids.insert(stored.document.id.clone(), ids);
+        let mut ids = BTreeSet::new();
+        for value in links.iter_values(key) {
+            let target_key = build_link_key(get_target_hash(value), sha256);
+            let Some(&id) = ids_by_key.get(&target_key) else { continue };
+            if stored.is_outdated() {
+                ids.insert(id.clone());
+            } else if has_file(stored) && has_file(&stored_files[id]) {
+                // The file is at both paths, so these are two files from now on.
+                obsolete_links.add_value(key, value);
+            }
         }
+        if !ids.is_empty() {
+            linked_ids.insert(stored.document.id.clone(), Vec::from_iter(ids));
+        }
+    }
+    if !options.dry_run {
+        obsolete_links.remove_from_cluster(gateway).await?;
     }
     // A file that has moved twice has a chain of links.
     let mut pending_ids = Vec::from_iter(linked_ids.keys());
     while let Some(from_id) = pending_ids.pop() {
         for to_id in linked_ids.get(from_id).into_iter().flatten() {
+            if !is_copy_due(stored_files, &linked_ids, [from_id, to_id], options) {
+                continue;
+            }
             match copy_changes(gateway, stored_files, &mut links, [from_id, to_id], options).await {
                 Ok(true) => pending_ids.push(to_id),
                 Ok(false) => {}
@@ -141,6 +155,23 @@ pub(super) async fn copy_label_changes(
         }
     }
     Ok(linked_ids)
+}
+
+/// Whether this command copies the label changes of the outdated `from_id` to `to_id`.
+fn is_copy_due(
+    stored_files: &StoredFiles<'_>,
+    linked_ids: &LinkedIds,
+    [from_id, to_id]: [&String; 2],
+    options: &AddOptions,
+) -> bool {
+    let from = &stored_files[from_id];
+    if !stored_files[to_id].is_outdated() {
+        return !from.has_vanished || options.delete && from.is_from_given_directory;
+    }
+    // All documents of one file have links to each other. Any other that `to_id` has a link to is a
+    // second copy of the original, which would get the changes of the first.
+    let is_same_file = |id: &String| id == from_id || linked_ids[from_id].contains(id);
+    linked_ids.get(to_id).into_iter().flatten().all(is_same_file)
 }
 
 /// Returns whether the labels of `to_id` have changed.

@@ -56,6 +56,11 @@ impl<'a> Moves<'a> {
     }
 }
 
+/// Returns how many components the ends of two sources have in common.
+pub(super) fn count_common_suffix(left: &str, right: &str) -> usize {
+    left.rsplit('/').zip(right.rsplit('/')).take_while(|(left, right)| left == right).count()
+}
+
 /// Iterates over the ends of `source` that start a component, from the longest to the empty one.
 fn iter_suffixes(source: &str) -> impl Iterator<Item = &str> {
     source.match_indices('/').map(|(index, _)| &source[index..]).chain([""])

@@ -20,8 +20,6 @@ pub(super) struct FilePlan<'a> {
     pub stored: Option<&'a StoredFile<'a>>,
     /// The documents that its bytes have moved from.
     pub former_documents: &'a [&'a StoredFile<'a>],
-    /// Whether another ID has a document with its source.
-    pub has_other_ids: bool,
     /// Whether some file inherits the labels of `stored`.
     pub has_successors: bool,
     /// Whether an earlier command has stored the bytes of `stored` under another ID.
@@ -81,7 +79,6 @@ impl<'a> Plan<'a> {
             let labels = choice.as_ref().map_or(Vec::new(), |choice| {
                 choice.list_labels(file, stored.map(|stored| &stored.document))
             });
-            let has_other_ids = !other_ids.is_empty();
             let refusal = match &choice {
                 Ok(_) => checker.check_path(file, stored, &other_ids, &labels).err(),
                 Err(error) => Some(error.clone()),
@@ -93,13 +90,12 @@ impl<'a> Plan<'a> {
                 file,
                 stored,
                 former_documents,
-                has_other_ids,
                 has_successors: stored.is_some_and(|stored| moves.is_paired(stored)),
                 has_links: linked_ids.contains_key(&file.id),
                 is_changed: is_file_changed(file, stored_files),
                 is_skipped: options.sync
                     && stored.is_none()
-                    && was_added_before(file, has_other_ids, &evidence.history),
+                    && was_added_before(file, &other_ids, &evidence.history),
                 choice,
                 labels,
                 refusal,
@@ -113,9 +109,10 @@ impl<'a> Plan<'a> {
     }
 }
 
-/// The version of a source says nothing about one ID if the source `has_other_ids`.
-fn was_added_before(file: &InputFile, has_other_ids: bool, history: &FileHistory) -> bool {
+/// The version of a source says nothing about this ID if one of `other_ids` has that very source.
+fn was_added_before(file: &InputFile, other_ids: &[&StoredFile], history: &FileHistory) -> bool {
     let shared_identity = build_shared_identity(&file.id);
-    let mut identities = file.iter_sources().filter(|_| !has_other_ids).chain([&*shared_identity]);
+    let is_unshared = |source: &&str| other_ids.iter().all(|other| other.get_source() != *source);
+    let mut identities = file.iter_sources().filter(is_unshared).chain([&*shared_identity]);
     identities.any(|identity| history.has_version(identity, &file.sha256))
 }

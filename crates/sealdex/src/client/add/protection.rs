@@ -14,7 +14,7 @@ use super::added_files::{
 };
 use super::evidence::Evidence;
 use super::input::{Input, InputFile};
-use super::moves::Moves;
+use super::moves::{Moves, count_common_suffix};
 use super::options::AddOptions;
 use super::sources::is_source_missing;
 use super::stored::{StoredFile, StoredFiles};
@@ -104,8 +104,11 @@ pub(super) struct LabelChecker<'a> {
     documents_by_content: HashMap<&'a str, BTreeMap<(ContentState, &'a [String]), &'a str>>,
     /// For each directory, the labels of all stored files directly in it.
     sibling_labels: HashMap<&'a str, Vec<&'a String>>,
-    /// The vanished files that have each protected label.
-    vanished_files: HashMap<&'a String, VanishedFiles<'a>>,
+    /// The vanished files that have each protected label, by the prefix of the sources that they
+    /// apply to. It is empty, unless they only came from the target of a link.
+    vanished_files: HashMap<(&'a String, &'a str), VanishedFiles<'a>>,
+    /// The SHA-256 of each file of this command.
+    input_contents: HashSet<&'a str>,
     /// The names of the files in `roots` that have vanished and have no listed document.
     vanished_names: IdentitySet,
     /// The bytes of the files, anywhere, whose documents were not found.
@@ -150,7 +153,9 @@ impl<'a> LabelChecker<'a> {
             }
             for label in keywords.iter().filter(|label| protected_labels.contains(*label)) {
                 if file.has_vanished {
-                    vanished_files.entry(label).or_default().add_file(label, file);
+                    let link = file.directory.filter(|_| !file.is_from_given_directory);
+                    let prefix = link.map_or("", |link| &link.input_source);
+                    vanished_files.entry((label, prefix)).or_default().add_file(label, file);
                 }
             }
         }
@@ -185,6 +190,11 @@ impl<'a> LabelChecker<'a> {
             unknown_contents: history.select_origins(|origin| is_unknown(&origin)),
             unknown_names: history
                 .select_origins(|origin| is_unknown(&origin) && is_absent(&origin)),
+            input_contents: input
+                .files
+                .iter()
+                .filter_map(InputFile::get_content_identity)
+                .collect(),
             options,
             evidence,
             moves,
@@ -253,8 +263,9 @@ impl<'a> LabelChecker<'a> {
     /// A file with new bytes may be an edited version of any vanished file.
     fn check_vanished_files(&self, file: &InputFile, labels: &[String]) -> CheckResult {
         let has_moved = !self.moves.get_former_documents(file).is_empty();
-        for (label, files) in &self.vanished_files {
+        for ((label, prefix), files) in &self.vanished_files {
             if !has_moved
+                && file.source.starts_with(prefix)
                 && !labels.contains(label)
                 && let Some(id) = files.find_former(label, get_file_name(&file.source), labels)
             {
@@ -278,9 +289,15 @@ impl<'a> LabelChecker<'a> {
         let has_vanished_name = !names.is_empty();
         let host_name = build_host_name_identity(&file.source);
         // The bytes of a moved file tell which document was its own.
-        if self.moves.get_former_documents(file).is_empty() {
+        if self.moves.get_former_documents(file).is_empty()
+            && self.list_outside_origins(file).is_empty()
+        {
             for document in self.iter_outside_documents(&host_name) {
-                if document.source.as_deref().is_some_and(is_source_missing) {
+                let has_moved = document
+                    .sha256
+                    .as_deref()
+                    .is_some_and(|hash| self.input_contents.contains(hash));
+                if !has_moved && document.source.as_deref().is_some_and(is_source_missing) {
                     let evidence = format!("the vanished file {:?} had", document.id);
                     self.require_labels(&document.keywords, labels, &evidence)?;
                 }
@@ -322,7 +339,7 @@ impl<'a> LabelChecker<'a> {
     pub fn check_content<'b>(
         &self,
         file: &InputFile,
-        equal_files: impl Iterator<Item = &'b EqualFile<'b>>,
+        equal_files: impl Iterator<Item = &'b EqualFile<'b>> + Clone,
         labels: &[String],
     ) -> CheckResult {
         let Some(sha256) = file.get_content_identity().filter(|_| self.is_enabled()) else {
@@ -338,7 +355,7 @@ impl<'a> LabelChecker<'a> {
         // Equal files that move together keep their own labels.
         let paired = documents().filter(|((state, _), _)| *state == ContentState::Paired);
         let paired_labels = paired.flat_map(|((_, keywords), _)| *keywords);
-        let present = Vec::from_iter(labels.iter().chain(paired_labels).cloned());
+        let mut present = Vec::from_iter(labels.iter().chain(paired_labels).cloned());
         let mut is_copy = false;
         for (&(state, keywords), id) in documents() {
             let evidence = format!("the identical file {id:?} has");
@@ -351,10 +368,21 @@ impl<'a> LabelChecker<'a> {
                 ContentState::Unpaired => self.require_labels(keywords, &present, &evidence)?,
             }
         }
+        let origins = self.list_outside_origins(file);
         for document in self.iter_outside_documents(sha256) {
             let evidence = format!("the identical file {:?} has", document.id);
             if document.source.as_deref().is_some_and(is_source_missing) {
-                self.require_labels(&document.keywords, labels, &evidence)?;
+                let is_successor = |other: &EqualFile| {
+                    self.require_labels(&document.keywords, &other.labels, "").is_ok()
+                };
+                if !origins.is_empty()
+                    && origins.iter().all(|origin| origin.id != document.id)
+                    && equal_files.clone().any(is_successor)
+                {
+                    present.extend_from_slice(&document.keywords);
+                } else {
+                    self.require_labels(&document.keywords, labels, &evidence)?;
+                }
             } else if document.sha256.as_deref() == Some(sha256) {
                 is_copy = true;
                 self.require_labels_or_replacements(&document.keywords, labels, &evidence)?;
@@ -386,6 +414,23 @@ impl<'a> LabelChecker<'a> {
             );
         }
         Ok(())
+    }
+
+    /// Returns the documents outside the given directories that `file` has moved from: among those
+    /// with its bytes and a missing file, the ones with the longest common end of the path.
+    fn list_outside_origins(&self, file: &InputFile) -> Vec<&'a DocumentResponse> {
+        let Some(sha256) = file.get_content_identity() else { return Vec::new() };
+        let mut by_similarity = BTreeMap::<_, Vec<_>>::new();
+        for document in self.iter_outside_documents(sha256) {
+            if let Some(source) = &document.source
+                && document.sha256.as_deref() == Some(sha256)
+                && is_source_missing(source)
+            {
+                let similarity = count_common_suffix(source, &file.source);
+                by_similarity.entry(similarity).or_default().push(document);
+            }
+        }
+        by_similarity.into_values().next_back().unwrap_or_default()
     }
 
     /// Iterates over the documents of the origins of `identity` that are not in `stored_files`.

@@ -60,7 +60,7 @@ impl<'a> Recorder<'a> {
         let mut links = Vec::new();
         for file_plan in plan.files.iter().filter(|file_plan| file_plan.may_store_content()) {
             let FilePlan { file, stored, labels, former_documents, .. } = file_plan;
-            self.add_labels(&mut fingerprints, file, labels);
+            self.add_labels(&mut fingerprints, file_plan);
             stored.inspect(|stored| add_document_labels(&mut fingerprints, &stored.document));
             let former_ids = former_documents.iter().map(|former| &former.document.id);
             let earlier_ids = former_ids.clone().filter_map(|id| linked_ids.get(id)).flatten();
@@ -77,12 +77,15 @@ impl<'a> Recorder<'a> {
     }
 
     /// A later wall or hold may name any label, so all are recorded.
-    fn add_labels(&self, fingerprints: &mut FileSet, file: &InputFile, labels: &[String]) {
+    fn add_labels(&self, fingerprints: &mut FileSet, plan: &FilePlan) {
+        let FilePlan { file, stored, labels, .. } = plan;
         let directory = self.get_root(file);
         let name = build_name_identity(directory, &file.source);
         let identities = file.iter_sources().chain(file.get_content_identity()).chain([&*name]);
         identities.for_each(|identity| fingerprints.add_labels(identity, labels));
-        add_host_name(fingerprints, directory, &file.source, labels);
+        // A search by name recognizes this origin only in the spelling that its document has.
+        let source = stored.map(StoredFile::get_source).filter(|source| file.has_source(source));
+        add_host_name(fingerprints, directory, source.unwrap_or(&file.source), labels);
     }
 
     fn get_root<'b>(&self, file: &'b InputFile) -> &'b str {
@@ -92,15 +95,14 @@ impl<'a> Recorder<'a> {
 
     /// Notes a file that has not failed. `source` is that of its document, if it has one.
     pub fn add_file(&mut self, plan: &FilePlan, source: Option<&str>) {
-        let FilePlan { file, labels, has_other_ids, .. } = plan;
+        let file = plan.file;
         let mut inserted = std::mem::take(&mut self.inserted);
-        self.add_labels(&mut inserted, file, labels);
+        self.add_labels(&mut inserted, plan);
         inserted.add_origins(self.get_root(file), &file.source, file.get_content_identity());
         self.inserted = inserted;
         let Some(source) = source else { return };
-        if *has_other_ids || !file.has_source(source) {
-            self.inserted.add_file(&build_shared_identity(&file.id), &file.sha256);
-        }
+        // A later command can give the source a second ID without seeing this document.
+        self.inserted.add_file(&build_shared_identity(&file.id), &file.sha256);
         if !file.has_source(source) {
             // The other source's synchronization can delete the document, which is no decision
             // about this file.

@@ -8,7 +8,7 @@ use reqwest::Method;
 use sealdex_api::{DocumentResponse, SearchBody, SearchResponse};
 
 use super::input::{Input, InputFile, ScannedDirectory};
-use super::sources::is_file_missing;
+use super::sources::{PathResolver, is_file_missing};
 use crate::client::GatewayClient;
 
 pub(super) const MAX_CONCURRENT_REQUESTS: usize = 32;
@@ -24,6 +24,9 @@ pub(super) struct StoredFile<'a> {
     pub has_vanished: bool,
     /// `None` if the document was found only by its ID.
     pub directory: Option<&'a ScannedDirectory>,
+    /// Whether it came from a given directory. One that only came from the target of a link is
+    /// evidence about labels, but is never deleted and tells nothing about a mount.
+    pub is_from_given_directory: bool,
     /// The source in the spelling of [`InputFile::source`].
     pub input_source: String,
     /// Whether it must not be replaced or deleted, because a change of its labels is not copied.
@@ -111,6 +114,7 @@ pub(super) fn build_stored_files(
         .flat_map(|file| file.iter_sources().map(move |source| (source, file)))
         .collect();
     let mut files = StoredFiles::new();
+    let mut resolver = PathResolver::new();
     for document in documents {
         let source = document.source.as_deref().unwrap_or_default();
         let directory =
@@ -119,11 +123,15 @@ pub(super) fn build_stored_files(
             directory.input_source.clone() + &source[directory.source.len()..]
         });
         let input_file = files_by_source.get(source).copied();
+        let is_from_given_directory = directory.is_some()
+            && (input.find_given_directory(source).is_some()
+                || input.has_given_path(&document.id, source, &mut resolver));
         let mut file = StoredFile {
             document,
             input_file,
             has_vanished: false,
             directory,
+            is_from_given_directory,
             input_source,
             has_pending_labels: false,
         };

@@ -40,6 +40,7 @@ impl<'a> VanishedFiles<'a> {
         // A file can reappear during the uploads.
         let mut vanished = Vec::from_iter(stored_files.values().filter(|file| {
             file.has_vanished
+                && file.is_from_given_directory
                 && !self.stored_ids.contains(&*file.document.id)
                 && file.is_file_missing()
         }));
