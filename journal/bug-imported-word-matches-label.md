@@ -1,12 +1,14 @@
-# A word of an imported file can match a label
+# An imported word matched a label query and a grant
 
-Found by a model tester. **This is still open.**
+**Found by** a model review. A file that was imported with `"words": ["client:acme"]` was found by `client:acme`, and a key that requires that label could read it. So did an entry with a space.
 
-**How it shows.** An import line has `client:acme` in `file.words`. The query `client:acme` then finds a document without that
-label.
+**Cause.** Labels and words share one term, and further terms tell them apart only where the text analyzer can produce the word. It produces none with a colon or a space, but `words` was indexed as given.
 
-**Cause.** Imported words become terms without a check of their form.
+**Fix.** A record stores such an entry under an internal term, wherever it came from: `words`, an exported `analysis`, a backup or an earlier record. The entry is also analyzed as text, so its words and its phrase find it.
+It has the variant terms of a label, so a wall or a hold that covered the document still does.
 
-**Fix to try.** Refuse a word that has the form of a label.
+**What was rejected.** Refusing the entry: earlier exports and backups would not load. Only splitting it into words: stored walls would cover less.
 
-**Test.** `test_word_of_an_imported_file_matches_no_label` in `tests/known_bugs/test_imports.py`, marked as expected to fail.
+**Cost.** A stored file keeps the old term until it is indexed again after the upgrade. An export gives an entry of 255 or 256 bytes with a hash in place of its end.
+
+**Tests.** `imported_word_matches_as_text_and_not_as_a_label` and `imported_word_satisfies_no_grant_and_stays_behind_its_wall`.

@@ -7,7 +7,7 @@ use crate::compound::{is_word_or_compound, visit_compounds};
 use crate::fold::{fold_words, is_unspaced};
 use crate::limits::{MAX_FIELD_WORDS, MAX_STREAM_BYTES};
 use crate::stream::{Symbol, iter_symbols};
-use crate::term::{Field, Term};
+use crate::term::{Field, Term, has_label_term};
 use crate::tokenizer::{Token, iter_groups, join_group, visit_token_spans};
 
 /// Version of the analyzer and its Unicode data. It changes whenever a text would give other terms.
@@ -79,6 +79,13 @@ impl Analyzer {
     pub fn add_unordered_word(&mut self, keyword: &str) {
         // Out of its context, a compound could give terms that the text does not have.
         if self.contains_word(keyword) {
+            return;
+        }
+        // A record has no searchable term for such a keyword, since that would be a label's.
+        if has_label_term(keyword) {
+            self.add_text(Field::Text, keyword);
+            self.words.extend(extract_words(keyword).into_iter().map(Term::from));
+            self.words.insert(keyword.into());
             return;
         }
         if keyword.bytes().all(|byte| byte.is_ascii_alphanumeric())

@@ -78,6 +78,11 @@ pub fn can_be_word(keyword: &str) -> bool {
     !keyword.contains([':', ' '])
 }
 
+/// Whether the imported `word` has a form that only a label can have.
+pub fn has_label_term(word: &str) -> bool {
+    !can_be_word(word) && !is_internal(word.as_bytes())
+}
+
 /// Whether `term` is neither a label nor a word of the text.
 pub fn is_internal(term: &[u8]) -> bool {
     term.first().is_some_and(u8::is_ascii_uppercase)

@@ -13,9 +13,12 @@ use sealdex_text::previous_version::{
 use sealdex_text::query::Query;
 use sealdex_text::term;
 use sealdex_text::{ANALYZER_VERSION, DocumentDate};
-use sealdex_text::{build_variant_term, list_label_variants, may_have_variants};
+use sealdex_text::{
+    build_variant_term, list_deniable_labels, list_label_variants, may_have_variants,
+};
 
 use super::analysis::Analysis;
+use super::escaped_words::escape_word;
 use super::layout::{
     ContentLocation, Details, FIRST_FORMAT_WITH_DETAILS, HoldId, RECORD_FORMAT, Record,
 };
@@ -224,7 +227,7 @@ impl<'a> Parts<'a> {
             terms.append_terms(labels);
             explicit_count = terms.count;
         } else {
-            terms.append_terms(&self.words);
+            terms.append_terms(self.words.iter().map(|word| escape_word(word)));
             self.append_labels(&mut terms);
             self.append_variants(&mut terms);
             self.assign_dates(&mut terms);
@@ -259,7 +262,7 @@ impl<'a> Parts<'a> {
             terms.append_terms(BTreeSet::from_iter(words.map(term::build_labeled_term)));
         }
         let mut missing = HashSet::from_iter(labels.clone());
-        for word in &self.words {
+        for word in self.words.iter().filter(|word| term::can_be_word(word)) {
             missing.remove(word);
         }
         for label in labels.filter(|label| missing.remove(label)) {
@@ -281,6 +284,8 @@ impl<'a> Parts<'a> {
             has_variant_date |= own.iter().any(|variant| is_date(variant)) && !is_date(label);
             variants.extend(own);
         }
+        let escaped_words = self.words.iter().filter(|word| term::has_label_term(word));
+        variants.extend(escaped_words.flat_map(|word| list_deniable_labels(word)));
         terms.append_terms(has_variant_date.then_some(term::HAS_VARIANT_DATE));
         if *analyzer_version == PREVIOUS_ANALYZER_VERSION {
             variants.extend(list_possible_abbreviations(&self.words, stream));

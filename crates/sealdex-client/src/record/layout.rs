@@ -16,6 +16,7 @@ use sealdex_scheme::segment::MIN_LONG_DOCUMENT_KEYWORDS;
 use sealdex_text::{ANALYZER_VERSION, DocumentDate, FileFields, Member};
 use serde::{Deserialize, Serialize};
 
+use super::escaped_words::unescape_word;
 use crate::cluster::Extents;
 use crate::document::BodyKind;
 use crate::error::Result;
@@ -151,7 +152,8 @@ impl Record {
             Some(details) => (0, details.word_count),
             None => (header.explicit_count, header.keyword_count),
         };
-        header.iter_keywords().skip(start as usize).take(count as usize).map(to_str).collect()
+        let terms = header.iter_keywords().skip(start as usize).take(count as usize).map(to_str);
+        terms.map(unescape_word).collect()
     }
 
     /// Returns the number of index terms, or more if the text lists need more memory to build.

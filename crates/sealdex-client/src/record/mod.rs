@@ -2,6 +2,7 @@
 
 mod analysis;
 mod encode;
+mod escaped_words;
 mod extracted;
 mod layout;
 mod matching;
