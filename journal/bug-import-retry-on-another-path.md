@@ -20,7 +20,7 @@ An update that adopts an equal one logs its key. Two rules need no equality:
 I first also refused a put whose client had disconnected. The manual promises that such a put applies, and equality is reliable for it.
 
 **Cost.** An import in batches, an atomic one too, logs four more commands, two of which write a setting. Two concurrent imports in several batches with the same first document conflict, as chunked ones did.
-An import whose client closes its sending half fails if another import begins meanwhile. The key of an import in batches from before the upgrade gets 409.
+An import whose client closes its sending half fails if another import begins meanwhile, [unless it is atomic](bug-disconnect-drops-atomic-import.md). The key of a restricted import from before the upgrade may get 409.
 
 **Tests.** `late_import_undoes_no_delete_whichever_way_it_and_its_retry_are_stored`, `key_of_an_import_covers_its_whole_input_before_and_after_the_first_wall`,
 `import_whose_client_has_closed_replaces_nothing_that_a_later_import_wrote`, `request_that_waited_during_a_stall_replaces_nothing_that_another_request_wrote` and `attempt_that_adopts_an_equal_request_records_its_key`.

@@ -427,7 +427,8 @@ impl Attempt {
         Ok(self.find_applied_request().await?.is_some())
     }
 
-    async fn find_applied_request(&self) -> Result<Option<AppliedRequest>> {
+    /// Returns the final command of an attempt with this key, if the replica has it.
+    pub(crate) async fn find_applied_request(&self) -> Result<Option<AppliedRequest>> {
         let Some((identity, _)) = &self.identity else { return Ok(None) };
         self.synchronize().await?;
         identity.find_request(self.get_cluster())

@@ -151,7 +151,7 @@ async fn import_as_one_batch(
     }
     // The body can arrive long after the request head was authenticated.
     context.check_not_revoked()?;
-    let result = importer.finish(documents).await;
+    let result = importer.finish_atomically(documents).await;
     result.map_err(|error| ApiError::from(error).with_applied_count(importer.get_applied_count()))
 }
 

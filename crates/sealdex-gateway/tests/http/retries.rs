@@ -73,12 +73,13 @@ async fn late_import_undoes_no_delete_whichever_way_it_and_its_retry_are_stored(
 #[tokio::test]
 async fn import_whose_client_has_closed_replaces_nothing_that_a_later_import_wrote() {
     let (_system, api) = start_single_server().await;
+    let restricted = api.create_key(json!({"name": "r", "scope": "write", "deny": ["a:b"]})).await;
     let draft = create_line("d", "draft").to_string();
-    for route in ["POST /v1/import", "POST /v1/import?atomic=true"] {
+    for (route, sender) in [("segments", &api), ("batches", &restricted)] {
         for (closes, expected_status, expected_label) in
             [(true, 503, "final"), (false, 200, "draft")]
         {
-            let late = HeldRequest::start(&api, route, &draft).await;
+            let late = HeldRequest::start(sender, "POST /v1/import", &draft).await;
             api.import_lines([create_line("other", "x"), create_line("d", "final")])
                 .expect_json()
                 .await;
@@ -90,6 +91,42 @@ async fn import_whose_client_has_closed_replaces_nothing_that_a_later_import_wro
             assert_eq!(api.search_ids(expected_label).await, ["d"], "{route}");
         }
     }
+}
+
+/// On one thread, the gateway cannot read the last byte before the end of the input has arrived.
+#[tokio::test]
+async fn atomic_import_whose_client_has_closed_applies_unless_its_retry_has() {
+    let (_system, api) = start_single_server().await;
+    let route = "POST /v1/import?atomic=true";
+    for (id, other_route) in [("a", route), ("b", "POST /v1/import")] {
+        let line = create_line(id, id).to_string();
+        let request = HeldRequest::start(&api, route, &line).await;
+        api.request(other_route).json(&create_line("other", "x")).expect_json().await;
+        let response = request.finish(true).await;
+        assert!(response.starts_with("HTTP/1.1 200"), "{other_route}: {response}");
+        assert_eq!(api.search_ids(id).await, [id]);
+
+        let late = HeldRequest::start(&api, route, &line).await;
+        api.request(other_route).body(line).expect_json().await;
+        delete_and_seal(&api, id).await;
+        let response = late.finish(true).await;
+        assert_eq!(api.search_ids(id).await, [""; 0], "{response}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retry_of_an_atomic_import_that_an_earlier_release_logged_as_a_batch_is_a_replay() {
+    let (_system, api) = start_single_server().await;
+    let batch = json!({"operations": [{"op": "put", "id": "d", "keywords": ["all"]}]});
+    api.request("POST /v1/batch").header(KEY_HEADER, "key").json(&batch).expect_json().await;
+    api.request("DELETE /v1/documents/d").expect_json().await;
+    let import = |keyword| {
+        let request = api.request("POST /v1/import?atomic=true").header(KEY_HEADER, "key");
+        request.json(&create_line("d", keyword))
+    };
+    assert_eq!(import("all").expect_json().await["imported"], 1);
+    import("other").expect_error(409, "already used").await;
+    api.request("GET /v1/documents/d").expect_error(404, "").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

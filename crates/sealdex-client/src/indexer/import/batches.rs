@@ -1,6 +1,7 @@
 //! An import that logs its documents as atomic batches, under the same fence as a bulk import.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::fence::{ImportFence, InputHasher, hash_input_document};
 use crate::cluster::run_blocking;
@@ -11,6 +12,7 @@ pub struct BatchImporter {
     client: Client,
     fence: Arc<ImportFence>,
     restriction: Restriction,
+    attempt: Attempt,
     /// The attempt of the last batch.
     part: Attempt,
     hasher: InputHasher,
@@ -35,6 +37,7 @@ impl Client {
             client: self.clone(),
             fence,
             restriction,
+            attempt,
             part,
             hasher: InputHasher::default(),
             document_count: 0,
@@ -64,6 +67,21 @@ impl BatchImporter {
         Ok(self.document_count)
     }
 
+    /// Like [`Self::finish`] for the whole input, which then applies even if its caller has disconnected.
+    pub async fn finish_atomically(&mut self, documents: Vec<Document>) -> Result<u64> {
+        assert_eq!(self.document_count, 0, "an atomic import has one batch");
+        self.fence.is_atomic.store(true, Relaxed);
+        // Earlier releases logged an atomic import under its key as a plain batch.
+        if self.attempt.is_applied().await? {
+            let operations = documents.iter().cloned().map(Operation::Put).collect();
+            match self.client.apply_attempt(operations, &self.attempt, &self.restriction).await {
+                Err(Error::IdempotencyKeyReused) => {}
+                result => return result.map(|()| documents.len() as u64),
+            }
+        }
+        self.finish(documents).await
+    }
+
     async fn add_input(&mut self, documents: Vec<Document>) -> Result<Vec<Operation>> {
         let (hashes, operations) = run_blocking(usize::MAX, move || {
             let hashes = Vec::from_iter(documents.iter().flat_map(hash_input_document));
@@ -88,7 +106,12 @@ impl BatchImporter {
             return Ok(());
         }
         match self.client.apply_attempt(operations, &self.part, &self.restriction).await {
-            Ok(()) => self.applied_count += operation_count,
+            Ok(()) => {
+                self.applied_count += operation_count;
+                if let Some(request) = self.part.find_applied_request().await? {
+                    self.fence.record_applied_batch(request.index);
+                }
+            }
             Err(Error::Superseded) if self.fence.is_superseded().await? => {}
             Err(error) => return Err(error),
         }

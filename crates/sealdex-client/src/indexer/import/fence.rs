@@ -10,7 +10,8 @@
 //!
 //! A user who interrupts an import may run it again with its input divided in another way. So an
 //! import whose caller has disconnected publishes nothing after any later import, and one whose
-//! process has stalled nothing after an import that began during the stall.
+//! process has stalled nothing after an import that began during the stall. An atomic import is an
+//! undivided input, so a disconnect does not affect it.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -84,6 +85,10 @@ pub(in crate::indexer) struct ImportFence {
     /// Set if the request has other steps than the import.
     request_step: OnceLock<(RequestDigest, Attempt)>,
     may_have_published: AtomicBool,
+    /// Whether the whole input is one batch, which applies although its caller has disconnected.
+    pub(super) is_atomic: AtomicBool,
+    /// Whether another attempt applied a batch before `session` started.
+    is_resumed: AtomicBool,
     /// Set if documents without content must not erase content.
     pub(super) content_check: OnceLock<Arc<ContentCheck>>,
     /// Set if documents keep some labels of the versions that they replace.
@@ -117,6 +122,8 @@ impl ImportFence {
             fingerprint: OnceLock::new(),
             request_step: OnceLock::new(),
             may_have_published: AtomicBool::new(false),
+            is_atomic: AtomicBool::new(false),
+            is_resumed: AtomicBool::new(false),
             content_check: OnceLock::new(),
             kept_labels: OnceLock::new(),
             exempt_holds: OnceLock::new(),
@@ -136,10 +143,11 @@ impl ImportFence {
         let first_document = self.first_document.get().copied();
         let mut later = self.later_imports.lock().await;
         later.read_setting(&self.attempt, first_document).await?;
-        let mut retries =
-            later.candidates.values().filter(|other| other.first_document == first_document);
-        let finished = self.fingerprint.get().copied().map(Phase::Finished);
-        let is_equal = |other: &RecentImport| Some(other.phase) == finished;
+        let retries = later.list_possible_retries(&self.cluster, first_document);
+        let mut retries = retries.iter();
+        let finished = self.fingerprint.get().copied();
+        let is_equal =
+            |other: &RecentImport| finished.is_some() && other.phase.get_fingerprint() == finished;
         let is_chunked = |other: &RecentImport| other.phase == Phase::PublishingChunks;
         // The final command would make an attempt with the same key skip its remaining chunks.
         if next_step == NextStep::Completion
@@ -149,12 +157,15 @@ impl ImportFence {
             return Err(Error::Superseded);
         }
         // An equal import that began later has replaced every version that this one must replace.
-        if retries.clone().any(|other| is_equal(other) && other.start_index > self.session.id.0) {
+        if retries.clone().any(|other| {
+            Some(other.phase) == finished.map(Phase::Finished)
+                && other.start_index > self.session.id.0
+        }) {
             return Ok(true);
         }
         self.check_session()?;
-        let may_be_abandoned =
-            later.has_any_during_stall || (later.has_any && self.attempt.is_disconnected());
+        let may_be_abandoned = later.has_any_during_stall
+            || (later.has_any && !self.is_atomic.load(Relaxed) && self.attempt.is_disconnected());
         if later.has_gap
             || (next_step == NextStep::Change && may_be_abandoned)
             || retries.any(|other| is_equal(other) || finished.is_none() || is_chunked(other))
@@ -194,6 +205,11 @@ impl ImportFence {
                 _ => {}
             }
         }
+    }
+
+    /// Notes that a batch of this request applied at `index`, possibly in another attempt.
+    pub(super) fn record_applied_batch(&self, index: u64) {
+        self.is_resumed.fetch_or(index < self.session.id.0, Relaxed);
     }
 
     /// See [`Importer::begin_step`](super::Importer::begin_step).
@@ -249,20 +265,21 @@ impl ImportFence {
 
     /// Records that the import is complete, which fences its other attempts.
     pub(super) async fn record_completion(&self, fingerprint: Fingerprint) -> Result<()> {
-        self.record_phase(Phase::Finished(fingerprint), NextStep::Completion).await?;
+        let phase = match self.is_resumed.load(Relaxed) {
+            true => Phase::Resumed(fingerprint),
+            false => Phase::Finished(fingerprint),
+        };
+        self.record_phase(phase, NextStep::Completion).await?;
         let digest = match self.request_step.get() {
             Some((digest, _)) => *digest,
             None => self.attempt.hash_request(&fingerprint),
         };
         loop {
-            // No attempt with this key may register between the check and the final command.
-            let mut required_setting = None;
-            if self.attempt.has_key() {
-                let version =
-                    self.cluster.read_state(|state| state.get_setting_version(IMPORTS_SETTING));
-                self.is_superseded_before(NextStep::Completion).await?;
-                required_setting = Some(SettingVersion { name: IMPORTS_SETTING.into(), version });
-            }
+            // No other attempt may register between the check and the final command.
+            let version =
+                self.cluster.read_state(|state| state.get_setting_version(IMPORTS_SETTING));
+            self.is_superseded_before(NextStep::Completion).await?;
+            let required_setting = Some(SettingVersion { name: IMPORTS_SETTING.into(), version });
             let command = Command::CloseSession(self.session.id);
             let identity = (digest, Guard::Absent);
             match self.attempt.commit_command(command, identity, required_setting).await? {

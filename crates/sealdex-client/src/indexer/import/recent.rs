@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
+use sealdex_protocol::ids::SessionId;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -33,6 +34,18 @@ pub(super) enum Phase {
     /// The last entry of a full list. It stands for all imports that have left the list, and has
     /// their highest `start_index`.
     Evicted,
+    /// Like `Finished`, but it skipped batches that an attempt with its key applied before `start_index`.
+    Resumed(Fingerprint),
+}
+
+impl Phase {
+    /// Returns the fingerprint of an input that is completely published.
+    pub fn get_fingerprint(self) -> Option<Fingerprint> {
+        match self {
+            Self::Finished(fingerprint) | Self::Resumed(fingerprint) => Some(fingerprint),
+            Self::PublishingChunks | Self::PublishingWholeInput | Self::Evicted => None,
+        }
+    }
 }
 
 /// Returns the setting's version and the imports, the last written first.
@@ -89,6 +102,29 @@ impl LaterImports {
             stall_count: 0,
             stalls: Vec::new(),
         }
+    }
+
+    /// Returns the candidates with `first_document` whose caller may have received a success, or may yet.
+    pub fn list_possible_retries(
+        &self,
+        cluster: &Cluster,
+        first_document: Option<Fingerprint>,
+    ) -> Vec<RecentImport> {
+        let candidates = self.candidates.values().copied();
+        let candidates = candidates.filter(|other| other.first_document == first_document);
+        let check_candidate = |mut other: RecentImport| {
+            // The final command of an import, which precedes its reply, closes its session.
+            let session = SessionId(other.start_index);
+            let is_published = other.phase.get_fingerprint().is_some();
+            if is_published && cluster.read_state(|state| state.is_session_closed(session)) {
+                return Some(other);
+            } else if is_published {
+                other.phase = Phase::PublishingWholeInput;
+            }
+            // An unfinished import that started earlier yields to this one once that has registered.
+            (other.start_index > self.own_index).then_some(other)
+        };
+        candidates.filter_map(check_candidate).collect()
     }
 
     /// Reads the replica. Call it before [`MAX_RECENT_IMPORTS`] further writes to the setting.
