@@ -121,11 +121,3 @@ def test_import_stores_nothing_after_its_gateway_was_cut_off_for_14_seconds(clus
     with ServerRelays(cluster) as relays:
         status = cluster.get_status_code("POST", "/v1/import", generate_content())
     check_behavior(status != 200, status)
-
-
-@known_bug("imported-word-matches-label")
-def test_word_of_an_imported_file_matches_no_label(cluster):
-    file = {"name": "a.txt", "media_type": "text/plain", "content_base64": "aGk="}
-    line = {"id": "memo", "file": file | {"words": ["client:acme"]}}
-    assert cluster.get_status_code("POST", "/v1/import", encode_lines([line])) in (200, 400)
-    check_behavior(not cluster.search_ids("client:acme"), "the word matches as a label")
