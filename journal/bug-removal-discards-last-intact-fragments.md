@@ -16,6 +16,8 @@ Gateways read and authenticate every object's fragments while a server is leavin
 
 Rejected: a scrub on each server misses wrong fragments with valid checksums. Marking every object as unverified would double the object table in snapshots, and change how released logs replay.
 
+My first version also read from the leaving server. A second model tester showed that its stalled disk then cost a timeout for each object.
+
 Cost: a removal reads all fragments once. An object that is already lost blocks it, with a warning that names the object.
 
 ## Test

@@ -21,6 +21,8 @@ Rejected: admitting the unknown leader's Raft calls. The second log's write coun
 
 Wrong guess: I returned deposits only with a nonempty list of garbage, to save traffic. `gateway_without_a_head_deletes_no_live_file_after_a_rollback` failed, and I reverted it. That test and the fork test now make their lying server hide its deposits, since otherwise their second gateway does not start. Their assertions are unchanged.
 
+A second model tester found that a server without a leader announced itself only every 2 s, which the 1 s of listening can miss. It now does so every 250 ms, as a leader does. It also found that one lying member could stop every gateway's start by describing a later membership. That now takes two servers, or one with a new number.
+
 Cost: a restart of a whole cluster takes 1 s longer, and a client's start waits up to 1 s for a silent seed. The protocol version is 9.
 
 Not covered: a fork whose later members all have lower numbers than an earlier one is found only by write counts and by gateways.

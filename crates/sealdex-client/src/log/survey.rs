@@ -4,7 +4,7 @@
 //! disks from before a membership change and elected a leader of their own. Only the others can
 //! contradict it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -22,9 +22,8 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the connections that a server can cause by naming peers.
 const MAX_SURVEYED_SERVERS: usize = 1024;
 
-/// What the servers stated before a sync began.
-#[derive(Default)]
-pub(super) struct Survey(Vec<StateDescription>);
+/// What the servers stated before a sync began, by their numbers.
+pub(super) struct Survey(BTreeMap<u16, StateDescription>);
 
 impl Cluster {
     /// Asks the seeds, and all servers that their answers name.
@@ -32,22 +31,26 @@ impl Cluster {
         let mut addresses = self.list_addresses();
         let mut contacted = HashSet::new();
         let mut calls = FuturesUnordered::new();
-        let mut descriptions = Vec::new();
+        let mut descriptions = BTreeMap::new();
         loop {
             for address in addresses.drain(..) {
                 if contacted.len() < MAX_SURVEYED_SERVERS && contacted.insert(address.clone()) {
                     calls.push(async move {
                         let request = Request::DescribeState;
-                        self.connections
-                            .call(&address, Lane::Interactive, &request, SURVEY_TIMEOUT)
-                            .await
+                        let call = self.connections.call(
+                            &address,
+                            Lane::Interactive,
+                            &request,
+                            SURVEY_TIMEOUT,
+                        );
+                        (address.number, call.await)
                     });
                 }
             }
             match calls.next().await {
-                Some(Ok(Response::StateDescribed(description))) => {
+                Some((number, Ok(Response::StateDescribed(description)))) => {
                     addresses.extend(description.addresses.iter().cloned());
-                    descriptions.push(description);
+                    descriptions.insert(number, description);
                 }
                 Some(_) => {}
                 None => return Survey(descriptions),
@@ -60,15 +63,24 @@ impl Survey {
     /// Returns the index of a head that `state` lacks, and that a gateway has deposited or that
     /// follows a change of the members of `state`.
     pub fn find_missing_head(&self, state: &LogState, keys: &Keyring) -> Option<u64> {
-        let superseding = self.0.iter().filter(|description| {
+        let mut superseding = Vec::from_iter(self.0.iter().filter(|(_, description)| {
             state.lacks_head(description.head)
                 && supersedes(&description.membership, &state.membership)
-        });
-        let deposits = self.0.iter().flat_map(|description| &description.deposits);
+        }));
+        // Such a claim is not authenticated, so one server needs a certificate that `state` never had.
+        if matches!(superseding[..], [(&number, _)] if number <= state.membership.highest_number) {
+            superseding.clear();
+        }
+        let deposits = self.0.values().flat_map(|description| &description.deposits);
         let data_keys = keys.open_state(state);
         let deposited = data_keys.iter().flat_map(|keys| decrypt_deposits(keys, deposits.clone()));
         let missing = deposited.filter(|head| head.is_missing_from(state)).map(|head| head.seen);
-        superseding.map(|description| description.head).chain(missing).map(|head| head.index).max()
+        superseding
+            .into_iter()
+            .map(|(_, description)| description.head)
+            .chain(missing)
+            .map(|head| head.index)
+            .max()
     }
 }
 

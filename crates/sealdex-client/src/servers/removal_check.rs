@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use rand::seq::IteratorRandom;
 use sealdex_protocol::ObjectId;
+use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::membership::MemberState;
 use sealdex_protocol::message::{Request, Response};
 use sealdex_protocol::removal::{ObjectRanges, Removal};
@@ -78,7 +79,14 @@ impl Cluster {
             let verified = self.read_state(|state| state.list_layouts(object).last().cloned());
             let Some(layout) = verified.filter(|layout| is_durable(layout)) else { return Ok(()) };
             let permit = self.reserve_check(&layout).await?;
-            let checked = self.check_layout(object, &layout, None).await?;
+            // The disk of a leaving server may be failing, so that each read lasts until its timeout.
+            let mut remaining = ObjectLayout::clone(&layout);
+            for holder in &mut remaining.holders {
+                holder.take_if(|id| {
+                    membership.get_member(*id).is_none_or(|member| !member.state.is_target())
+                });
+            }
+            let checked = self.check_layout(object, &remaining, None).await?;
             if checked.is_some_and(|checked| is_durable(&checked.intact)) {
                 return Ok(());
             }

@@ -84,6 +84,31 @@ async fn founder_with_a_disk_from_before_the_growth_rejoins() {
     assert_eq!(search_ids(&reader, "case").await, ["acknowledged"]);
 }
 
+/// An announcement may be late on a busy machine, so one start may lead. Every second one would
+/// without the announcements of a server that has no leader.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn server_without_a_leader_keeps_an_old_founder_from_leading() {
+    let mut cluster = GrownCluster::start().await;
+    cluster.servers.stop_server(2).await;
+    let connections = Connections::new(&cluster.servers.gateway_identity()).unwrap();
+    let mut lead_count = 0;
+    for _ in 0..6 {
+        cluster.servers.stop_server(0).await;
+        cluster.start_founder_with_old_disk().await;
+        let mut has_led = false;
+        wait_until(async || {
+            let (request, timeout) = (Request::Sync { after_index: None }, Duration::from_secs(60));
+            let call = connections.call(&cluster.founders[0], Lane::Interactive, &request, timeout);
+            let result = call.await;
+            has_led |= result.is_ok();
+            result.is_err_and(|error| error.to_string().contains("stale"))
+        })
+        .await;
+        lead_count += usize::from(has_led);
+    }
+    assert!(lead_count <= 1, "the founder led in {lead_count} starts");
+}
+
 /// The second log has more writes than the peers know of, so their counts prove nothing.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn founder_abandons_the_second_log_that_it_began_while_the_others_were_down() {

@@ -3,9 +3,11 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::message::{Request, ServerError};
+use sealdex_protocol::storage_message::StorageRequest;
 use sealdex_transport::Lane;
 
 use super::contents::{create_bytes, create_file};
@@ -87,6 +89,22 @@ async fn removal_repairs_wrong_fragments_that_have_valid_checksums() {
     assert_file_is_readable(&client).await;
 }
 
+/// Its disk may be failing, so that each read would last until its timeout.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removal_reads_nothing_from_the_leaving_server_if_the_others_suffice() {
+    let (mut servers, client) = start_with_file(5).await;
+    let has_read = Arc::new(AtomicBool::new(false));
+    let recorded = has_read.clone();
+    let record_reads: sealdex_testkit::Interceptor = Arc::new(move |request| {
+        let is_read = matches!(request, Request::Storage(StorageRequest::Read { range, .. }) if range.end > 100_000);
+        recorded.fetch_or(is_read, Ordering::Relaxed);
+        Box::new(|_| ())
+    });
+    servers.set_interceptor(4, Some(record_reads));
+    remove_servers(&mut servers, &client, &[4]).await;
+    assert!(!has_read.load(Ordering::Relaxed));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn verify_fails_until_wrong_parity_fragments_are_repaired() {
     let (mut servers, client) = start_with_file(5).await;
@@ -143,7 +161,7 @@ async fn membership_change_that_may_have_applied_is_not_reported_as_refused() {
     let (mut servers, client) = start_cluster(2).await;
     let address = servers.add_server().await;
     let set_errors = |select_error: fn(&MembershipCommand) -> Option<ServerError>| {
-        let has_failed = Arc::new(std::sync::atomic::AtomicBool::new(false));
+        let has_failed = Arc::new(AtomicBool::new(false));
         let interceptor: sealdex_testkit::Interceptor = Arc::new(move |request| {
             let error = match request {
                 Request::Propose(proposal) => match &*proposal.command {
@@ -153,7 +171,7 @@ async fn membership_change_that_may_have_applied_is_not_reported_as_refused() {
                 _ => None,
             };
             let Some(mut error) = error else { return Box::new(|_| ()) };
-            if has_failed.swap(true, std::sync::atomic::Ordering::Relaxed) {
+            if has_failed.swap(true, Ordering::Relaxed) {
                 error = ServerError::Overloaded;
             }
             *request = Request::Evaluate(Vec::new());

@@ -113,7 +113,7 @@ impl ElectionTimer {
     }
 
     /// Returns the log that a candidate needs. The last entries of a log may be uncommitted and on a
-    /// failed server only, so the gateways' heads replace the log of a server that no longer answers.
+    /// failed server only, so the gateways' heads replace the log of one that cannot campaign.
     pub fn get_required_log(&self, has_gateway_heads: impl Fn() -> bool) -> Option<LogId> {
         let LongestLogs { since_start, recent } = self.state.lock().longest_logs?;
         if has_gateway_heads() { recent[0].max(recent[1]) } else { since_start }

@@ -57,6 +57,10 @@ impl GatewayHeads {
         self.term.load(Ordering::SeqCst)
     }
 
+    pub fn has_report(&self) -> bool {
+        self.state.lock().first_report_time.is_some()
+    }
+
     /// Whether a gateway has reported, and no further report is expected.
     pub fn is_complete(&self) -> bool {
         self.state.lock().first_report_time.is_some_and(|time| time.elapsed() >= REPORT_TIMEOUT)

@@ -20,10 +20,11 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::TaskTracker;
 
 use super::announced_peers::AnnouncedPeers;
+use super::announcements::{ANNOUNCEMENT_INTERVAL, run_announcements};
 use super::disk::{CheckDepth, Identity, LogDirectory, is_corruption, is_disk_full};
 use super::gateway_heads::GatewayHeads;
 use super::handle::LogHandle;
-use super::leader::{ANNOUNCEMENT_INTERVAL, measure_latency};
+use super::leader::measure_latency;
 use super::replica::{Replica, ReplicaFiles};
 use super::rpc::{Message, forward_proposal};
 use super::types::{list_addresses, to_entry_id, to_server_id};
@@ -137,7 +138,7 @@ impl Log {
                 if verdict == Verdict::Stale {
                     break;
                 }
-                replica.timer.record_longest_log(reports.find_longest_log());
+                replica.timer.record_longest_log(reports.find_longest_log(Report::can_campaign));
                 // Another data directory has replaced this incarnation, which is intact and still votes.
                 if let Some((leader, report)) = reports.find_leader() {
                     _ = self.propose_incarnation(leader, report, handle.server_id()).await;
@@ -279,8 +280,10 @@ impl Log {
                 }
                 codec::encode(&Report::new(&*self.get_replica()?, subject))
             }
-            Message::AnnounceLeader(leader) => {
-                self.record_announcement(peer, leader)?;
+            Message::Announce { address, is_leader } => {
+                if is_leader || !self.has_address(&address) {
+                    self.record_announcement(peer, address)?;
+                }
                 codec::encode(&())
             }
             Message::Ping => codec::encode(&()),
@@ -343,6 +346,7 @@ impl Log {
             self.gateway_heads.clone(),
         );
         let replica = replica.await.map_err(|error| self.directory.wrap_error(error))?;
+        replica.spawn_task(run_announcements(replica.clone()));
         *self.replica.write() = Some(replica.clone());
         Ok(replica)
     }
@@ -362,7 +366,7 @@ impl Log {
                     if verdict == Verdict::IntactExceptVotes {
                         replica.skip_terms().await;
                     }
-                    replica.activate(reports.find_longest_log());
+                    replica.activate(reports.find_longest_log(|_| true));
                     let must_skip_terms =
                         verdict == Verdict::IntactWithoutLeader && !is_first_start;
                     replica.spawn_task(election::run_elections(replica.clone(), must_skip_terms));

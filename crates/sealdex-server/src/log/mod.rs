@@ -10,13 +10,14 @@
 //! | `admission` | which certificates may call this server |
 //! | `replica` | one incarnation's Raft node with its background tasks |
 //! | `evidence`, `gateway_heads`, `verification` | detection of a disk that lost writes |
-//! | `announced_peers`, `log_summary` | detection of a log that lacks later members |
+//! | `announcements`, `announced_peers`, `log_summary` | detection of a log that lacks later members |
 //! | `integrity` | detection and repair of damage to the files of a running replica |
 //! | `election`, `failure_detector`, `truncation` | duties of every replica |
 //! | `leader` | group commit, timeouts, membership, leadership transfer |
 
 mod admission;
 mod announced_peers;
+mod announcements;
 mod disk;
 mod election;
 mod election_timer;

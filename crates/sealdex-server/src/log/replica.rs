@@ -83,6 +83,8 @@ pub(super) struct Replica {
     pub transfer_time: Mutex<Option<std::time::Instant>>,
     /// Set on a leader that cannot commit because the disks of too many voters are full.
     pub is_quorum_full: AtomicBool,
+    /// Set if no quorum answered the last request for reports.
+    pub is_cut_off: AtomicBool,
     /// Cancelled when the replica must stop: at shutdown, or on proof that it has lost writes.
     pub stop: CancellationToken,
     /// The newest configuration that a peer has reported.
@@ -137,6 +139,7 @@ impl Replica {
             deposed_leader: Default::default(),
             transfer_time: Mutex::default(),
             is_quorum_full: AtomicBool::new(false),
+            is_cut_off: AtomicBool::new(false),
             stop,
             reported_configuration: Mutex::default(),
             expected_entry: Mutex::default(),

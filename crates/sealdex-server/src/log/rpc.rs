@@ -33,8 +33,8 @@ pub(super) enum Message {
     Ping,
     /// The reply is the `Duration` of a round of replication if the receiver were the leader.
     MeasureLatency,
-    /// Gives the leader's address to a member that does not answer its calls. The reply is `()`.
-    AnnounceLeader(ServerAddress),
+    /// Gives the sender's address to a member that does not answer its calls. The reply is `()`.
+    Announce { address: ServerAddress, is_leader: bool },
 }
 
 /// A node, and the highest write count of that node which the sender knows.

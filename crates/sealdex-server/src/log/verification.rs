@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -28,6 +29,8 @@ pub(super) struct Report {
     leader_term: Option<u64>,
     /// The term that the reporter witnesses, or `None` if its own log is not verified.
     witness_term: Option<u64>,
+    /// Whether it can write its log, reaches a quorum, and is verified or hears a gateway.
+    can_campaign: bool,
     /// The index of the reporter's state.
     pub index: u64,
     /// The member that has the asking server's number in that state.
@@ -49,11 +52,20 @@ impl Report {
             summary,
             leader_term,
             witness_term: replica.is_active().then(|| replica.get_followed_leader().0),
+            can_campaign: replica.store.check_writable().is_ok()
+                && !replica.is_cut_off.load(Ordering::Relaxed)
+                && (replica.is_active() || replica.gateway_heads.has_report()),
             index: state.index,
             member,
             is_member_running: member
                 .is_some_and(|id| replica.network.is_reachable(to_node_id(id))),
         }
+    }
+
+    /// A server that cannot counts as failed. If only such servers have a committed entry, then a
+    /// majority has failed.
+    pub fn can_campaign(&self) -> bool {
+        self.can_campaign
     }
 
     /// Whether the reporter's configuration gives `node` a vote.
@@ -143,6 +155,8 @@ impl Reports {
         if reports.proves_staleness(replica, &own_summary) {
             return (reports, Verdict::Stale);
         }
+        let is_cut_off = !has_quorum(&newest, |node| reports.has_answered(replica, node));
+        replica.is_cut_off.store(is_cut_off, Ordering::Relaxed);
         *replica.reported_configuration.lock() = newest;
         let verdict = match reports.find_confirmed_term() {
             Some(term) => {
@@ -165,10 +179,11 @@ impl Reports {
         leaders.max_by_key(|(_, report)| report.leader_term)
     }
 
-    /// Returns the longest log among the reporters that can campaign. A learner's copy of an entry
+    /// Returns the longest log among the voters that satisfy `predicate`. A learner's copy of an entry
     /// counts toward no commit.
-    pub fn find_longest_log(&self) -> Option<LogId> {
-        let voters = self.iter().filter(|report| report.has_voter(report.reporter));
+    pub fn find_longest_log(&self, predicate: fn(&Report) -> bool) -> Option<LogId> {
+        let voters =
+            self.iter().filter(|report| report.has_voter(report.reporter) && predicate(report));
         voters.filter_map(|report| report.last_log_id).max()
     }
 
@@ -197,12 +212,16 @@ impl Reports {
     /// Requires all voters of the newest configuration, or a quorum and the gateways.
     fn verify_without_leader(&self, replica: &Replica) -> Verdict {
         let newest = &replica.get_newest_configuration();
-        let has_answered = |node| node == replica.node || self.find_report(node).is_some();
+        let has_answered = |node| self.has_answered(replica, node);
         match has_quorum(newest, has_answered) {
             true if newest.voter_ids().all(has_answered) => Verdict::IntactWithoutLeader,
             true if replica.has_gateway_heads() => Verdict::IntactExceptVotes,
             _ => Verdict::Unknown,
         }
+    }
+
+    fn has_answered(&self, replica: &Replica, node: NodeId) -> bool {
+        node == replica.node || self.find_report(node).is_some()
     }
 
     fn find_report(&self, node: NodeId) -> Option<&Report> {

@@ -1,11 +1,13 @@
 //! Intact logs that another incarnation or a shorter log could displace.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::message::Request;
 use sealdex_protocol::proposal::Proposal;
 use sealdex_protocol::{EntryId, ServerId};
+use sealdex_testkit::Interceptor;
 use sealdex_transport::{Connections, Lane};
 
 use crate::cluster::{Cluster, read_files, wait_until};
@@ -71,5 +73,49 @@ async fn no_election_discards_the_last_update_while_its_holder_answers() {
         }
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
+    cluster.check_updates().await;
+}
+
+/// Stops all servers while only the leader has an uncommitted entry, and returns the leader's index.
+async fn stop_with_uncommitted_entry(cluster: &mut Cluster) -> usize {
+    let holder = cluster.find_leader().await;
+    for index in (0..cluster.servers.seeds().len()).filter(|&index| index != holder) {
+        cluster.servers.stop_server(index).await;
+        // The followers stop one by one, so this entry can be committed. It changes no update.
+        let request = Request::Propose(Proposal::new(Command::RequestPurge, 0));
+        _ = tokio::time::timeout(Duration::from_millis(20), cluster.call_server(holder, request))
+            .await;
+    }
+    cluster.servers.stop_server(holder).await;
+    holder
+}
+
+#[tokio::test]
+async fn majority_elects_a_leader_although_the_longest_log_can_call_no_server() {
+    let mut cluster = Cluster::start(3).await;
+    let holder = stop_with_uncommitted_entry(&mut cluster).await;
+    cluster.servers.set_refused_gateway(Some(&cluster.servers.server_identity(holder)));
+    for index in 0..3 {
+        cluster.servers.start_server(index).await;
+    }
+    cluster.write_updates(1).await;
+    cluster.check_updates().await;
+}
+
+#[tokio::test]
+async fn majority_elects_a_leader_although_the_longest_log_hears_no_gateway() {
+    let mut cluster = Cluster::start(5).await;
+    let holder = stop_with_uncommitted_entry(&mut cluster).await;
+    let drop_report: Interceptor = Arc::new(|request| {
+        if matches!(request, Request::ReportHead { .. }) {
+            *request = Request::GetStatus;
+        }
+        Box::new(|_| ())
+    });
+    cluster.servers.set_interceptor(holder, Some(drop_report));
+    for offset in 0..4 {
+        cluster.servers.start_server((holder + offset) % 5).await;
+    }
+    cluster.write_updates(1).await;
     cluster.check_updates().await;
 }

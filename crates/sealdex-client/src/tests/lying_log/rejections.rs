@@ -117,3 +117,17 @@ async fn update_that_the_leader_reports_as_refused_does_not_apply() {
         assert_eq!(search_ids(&client, "case").await, ["kept"], "the refused delete applied");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_member_cannot_stop_new_clients_by_describing_a_later_membership() {
+    let (servers, _client) = start_cluster(3).await;
+    let describe_growth = |response: &mut Response| {
+        if let Response::StateDescribed(description) = response {
+            description.head.index = 1 << 40;
+            Arc::make_mut(&mut description.membership).highest_number = 100;
+        }
+    };
+    servers.set_interceptor(0, Some(Arc::new(move |_| edit_response(describe_growth))));
+    let client = Client::connect(create_config(&servers)).await;
+    assert!(!matches!(client, Err(Error::LogDiverged { .. })));
+}
