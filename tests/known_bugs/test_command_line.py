@@ -54,6 +54,17 @@ def test_walled_file_that_is_moved_edited_and_renamed_stays_hidden(cluster, driv
     check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
 
 
+@known_bug("restricted-writer-stores-moved-walled-file")
+def test_restricted_writer_stores_no_moved_and_edited_walled_file(cluster, drive, directory):
+    walled_key = cluster.run_cli("api-key", "create", "associate", "--scope=write").strip()
+    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
+    path = write_file(directory / "acme/settlement.txt", "secret terms")
+    cluster.run_cli("add", path.parent, "--keyword=client:acme")
+    write_file(path.rename(drive / path.name), "secret terms, signed")
+    cluster.try_cli("add", drive, f"--api-key={walled_key}")
+    check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
+
+
 @known_bug("moved-empty-file-loses-labels")
 def test_moved_empty_file_keeps_its_labels(cluster, drive):
     path = write_file(drive / "old.txt", "")
