@@ -7,7 +7,8 @@ Found by a model tester.
 **Cause.** Only a name that starts with a letter and has no symbol counted as a label, so the others were also phrases.
 
 **Fix.** An operand is a label if the part before its colon has a letter (`typed_label.rs`). `"matter no":1042` writes a name
-with a space. A colon between digits keeps a timestamp such as `2019-01-01T10:45` text.
+with a space. A colon between digits keeps a timestamp such as `2019-01-01T10:45` text. That took citations for labels: see
+`bug-citation-read-as-label.md`.
 
 **Rejected.** Widening `split_label` would change what stored labels, walls and holds stand for.
 

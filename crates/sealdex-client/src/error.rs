@@ -31,6 +31,12 @@ pub enum Error {
         "removing the label {label:?} from document {id:?} needs the scope \"admin\", because a wall denies it"
     )]
     ProtectedLabel { id: String, label: String },
+    /// The update's labels take a document out of a period or a conjunction that a wall denies, and
+    /// the caller is no administrator.
+    #[error(
+        "changing these labels of document {id:?} needs the scope \"admin\", because a wall would no longer hide it"
+    )]
+    ProtectedMatch { id: String },
     /// The operation needs a document that does not exist.
     #[error("no document has the ID {id:?}")]
     NotFound { id: String },

@@ -18,6 +18,10 @@ impl Client {
         query: &Query,
         restriction: Restriction,
     ) -> Result<Vec<String>> {
+        // All members share the labels, which reindexing does not change.
+        if !query.has_leaf(Query::depends_on_analysis) {
+            return Ok(Vec::new());
+        }
         let has_text_exclusion = exclude_unindexed_text(query) != *query;
         let markers = [HAS_MEMBERS].into_iter().chain(has_text_exclusion.then_some(HAS_WARNING));
         let candidates = Query::all([query.clone(), Query::any(markers.map(Query::from_term))]);

@@ -92,7 +92,9 @@ impl From<sealdex_client::Error> for ApiError {
         let code = match &error {
             Error::InvalidInput { .. } => ErrorCode::InvalidInput,
             Error::TooLarge { .. } => ErrorCode::TooLarge,
-            Error::Forbidden { .. } | Error::ProtectedLabel { .. } => ErrorCode::Forbidden,
+            Error::Forbidden { .. }
+            | Error::ProtectedLabel { .. }
+            | Error::ProtectedMatch { .. } => ErrorCode::Forbidden,
             Error::IdempotencyKeyReused => ErrorCode::IdempotencyKeyReused,
             Error::NotFound { .. } => ErrorCode::NotFound,
             Error::PreconditionFailed { .. } => ErrorCode::PreconditionFailed,

@@ -5,6 +5,8 @@ use std::borrow::Cow;
 use indexmap::IndexSet;
 
 use crate::fold::{is_invisible, is_letter, is_letter_or_digit, is_mark};
+use crate::limits::MAX_TERM_BYTES;
+use crate::normalize::normalize_keyword;
 
 pub(crate) const QUOTES: [char; 4] = ['"', '“', '”', '„'];
 const LIST_SEPARATORS: [char; 7] = [' ', '\t', '\r', '\n', ',', ';', '|'];
@@ -37,6 +39,14 @@ pub(crate) fn remove_enclosures(keyword: &str) -> String {
         _ => true,
     });
     kept.map(|(_, character)| character).collect()
+}
+
+/// Returns the normalized `label` as a query or a grant spells it, if that differs: their double
+/// quotes are syntax, and have no escape.
+pub fn remove_label_quotes(label: &str) -> Option<String> {
+    let unquoted = label.contains(QUOTES).then(|| label.replace(QUOTES, ""))?;
+    let unquoted = normalize_keyword(&unquoted).into_owned();
+    (1..=MAX_TERM_BYTES).contains(&unquoted.len()).then_some(unquoted)
 }
 
 /// Returns `keyword`, then its other spellings with only straight or only curly apostrophes. Phones

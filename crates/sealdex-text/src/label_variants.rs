@@ -4,10 +4,11 @@
 //! Only walls and holds match these variants. Each is indexed under a term that no search, grant or
 //! removal can spell, so for those a label is its whole string.
 
+use crate::date::DocumentDate;
 use crate::fold::{fold_words, is_invisible};
 use crate::label::{QUOTES, list_label_readings, may_imply_labels};
 use crate::limits::MAX_TERM_BYTES;
-use crate::query::{Check, Condition, Query};
+use crate::query::{Check, Condition, Query, parse_query};
 use crate::term::{HAS_FOREIGN_DATES, HAS_SEVERAL_DATES, HAS_VARIANT_DATE, Term, is_internal};
 
 /// Returns the normalized `label` without accents, quotes, invisible characters, repeated spaces,
@@ -70,6 +71,15 @@ pub fn list_deniable_labels(label: &str) -> Vec<String> {
     labels
 }
 
+/// Returns the query of the protected `term` if it names a period, as `date:2003` does. Other
+/// `date:` labels then decide whether a document matches.
+pub fn parse_protected_period(term: &str) -> Option<Query> {
+    if !term.starts_with("date:") || DocumentDate::from_label(term.as_bytes()).is_some() {
+        return None;
+    }
+    parse_query(term).ok().filter(|query| query.has_leaf(Query::tests_date))
+}
+
 impl Query {
     /// Extends `self` to the documents that match it if their labels stand for their variants.
     pub fn include_label_variants(&self) -> Self {
@@ -100,7 +110,8 @@ impl Query {
         }
     }
 
-    fn tests_date(&self) -> bool {
+    /// Whether this leaf tests the dates of a document.
+    pub fn tests_date(&self) -> bool {
         match self {
             Self::Date(_) => true,
             Self::Check(check) => !matches!(**check, Check(Condition::Pattern(_))),

@@ -36,9 +36,10 @@ pub use extract::{
     run_extraction_worker,
 };
 pub use extracted::{ExtractedText, FileDate, FileFields, Member};
+pub use label::remove_label_quotes;
 pub use label_variants::{
     build_variant_term, list_covering_terms, list_deniable_labels, list_label_variants,
-    may_have_variants,
+    may_have_variants, parse_protected_period,
 };
 pub use normalize::normalize_keyword;
 pub use restore::restore_text;

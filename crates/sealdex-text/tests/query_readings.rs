@@ -1,6 +1,8 @@
 //! Forms of a query that have one reading, and those that are refused with both spellings.
 
-use sealdex_text::query::{Query, Syntax, check_query_argument, parse_query, parse_stored_query};
+use sealdex_text::query::{
+    Query, Syntax, check_query_argument, join_arguments, parse_query, parse_stored_query,
+};
 
 #[track_caller]
 fn assert_equivalent(pairs: &[[&str; 2]]) {
@@ -176,9 +178,10 @@ fn a_symbol_is_a_label_or_a_separator_or_refused() {
 
 #[test]
 fn text_matches_no_label_of_any_name() {
-    for label in ["401k:closed", "m&a:pending", "#tag:x", "401k:2019"] {
+    for label in ["401k:closed", "m&a:pending", "#tag:x"] {
         assert_eq!(parse_query(label), Ok(Query::from_term(label)));
     }
+    assert_eq!(parse_query("\"401k\":2019"), Ok(Query::from_term("401k:2019")));
     for label in ["m&a:pending", "matter no:1042"] {
         assert_eq!(Query::from_keyword_or_phrase(label), Query::from_term(label));
     }
@@ -187,6 +190,36 @@ fn text_matches_no_label_of_any_name() {
         let is_check = |leaf: &Query| matches!(leaf, Query::Check(_));
         assert!(parse_query(text).unwrap().has_leaf(is_check), "{text}");
     }
+}
+
+#[test]
+fn a_citation_with_a_colon_is_not_taken_for_a_label() {
+    let is_check = |leaf: &Query| matches!(leaf, Query::Check(_));
+    for text in
+        ["2A:14-1", "§2A:14", "401k:2019", "ann@acme.com:lease", "12(b)(6):dismissal", "3条:违约"]
+    {
+        let (name, value) = text.split_once(':').unwrap();
+        let spellings = [format!("\"{name}\":{value}"), format!("\"{text}\"")];
+        assert_ambiguous(&[[&format!("a NOT {text}"), text, &spellings[0], &spellings[1]]]);
+        let citation = format!("N.J.S.A. {text}");
+        assert!(Query::from_keyword_or_phrase(text).has_leaf(is_check), "{text}");
+        assert!(Query::from_keyword_or_phrase(&citation).has_leaf(is_check), "{citation}");
+        assert_eq!(join_arguments(std::slice::from_ref(&citation)), Ok(format!("\"{citation}\"")));
+    }
+    assert_equivalent(&[["401k:2018..2019", "\"401k\":2018|\"401k\":2019"]]);
+}
+
+#[test]
+fn a_stored_query_has_both_meanings_of_a_refused_label() {
+    for (query, label) in [("client:Acme Corp", "client:acme corp"), ("401k:a,b", "401k:b")] {
+        for syntax in [Syntax::Legacy, Syntax::Previous] {
+            let meanings = parse_stored_query(query, syntax).unwrap();
+            let mut has_label = |leaf: &Query| Some(*leaf == Query::from_term(label));
+            let is_covered = Query::any(meanings).evaluate(&mut has_label);
+            assert_eq!(is_covered, Some(true), "{query} in {syntax:?}");
+        }
+    }
+    assert_eq!(parse_stored_query("client:acme AND corp", Syntax::Previous).unwrap().len(), 1);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use sealdex_protocol::codec;
 use sealdex_protocol::proposal::SettingVersion;
 use sealdex_scheme::keys::LookupKeys;
 use sealdex_scheme::search::Formula;
+use sealdex_text::list_covering_terms;
 use sealdex_text::query::{Query, Syntax, parse_stored_query};
 use sealdex_text::term::{HAS_WARNING, is_label_only};
 use serde::{Deserialize, Serialize};
@@ -94,6 +95,7 @@ impl HoldTable {
         let mut kept = KeptHolds::default();
         for (hold, query) in holds.iter().zip(&mut covering_queries) {
             if hold.is_from_earlier_release() {
+                *query = include_quoted_labels(query);
                 kept.extend_query(hold.get_tombstone().into_bytes(), query);
             }
         }
@@ -170,6 +172,18 @@ fn include_unindexed_text(query: Query) -> Query {
         return query;
     }
     Query::any([query, Query::all([Query::from_term(HAS_WARNING), possible])])
+}
+
+/// Extends `query` to the documents that it excludes only by a quoted label without a name, such
+/// as `"draft"` for `-draft`. In earlier releases no term matched that label.
+fn include_quoted_labels(query: &Query) -> Query {
+    query.replace_leaves(&|leaf, is_positive| match leaf {
+        Query::Term(term) if !is_positive && !term.contains(':') => {
+            let variant_term = list_covering_terms(term).into_iter().nth(1);
+            Query::all([leaf.clone(), !Query::any(variant_term.map(Query::Term))])
+        }
+        _ => leaf.clone(),
+    })
 }
 
 fn decode_holds(bytes: &[u8]) -> Result<Vec<Hold>> {

@@ -12,7 +12,7 @@ use sealdex_text::previous_version::{
 };
 use sealdex_text::query::Query;
 use sealdex_text::term;
-use sealdex_text::{ANALYZER_VERSION, DocumentDate};
+use sealdex_text::{ANALYZER_VERSION, DocumentDate, remove_label_quotes};
 use sealdex_text::{
     build_variant_term, list_deniable_labels, list_label_variants, may_have_variants,
 };
@@ -244,8 +244,11 @@ impl<'a> Parts<'a> {
     /// Dates the document by its labels, or else by its file, and appends the markers of those dates.
     fn assign_dates(&mut self, terms: &mut PackedTerms) {
         let Details { labels, fields, members, dates, .. } = &mut self.details;
-        *dates =
-            labels.iter().filter_map(|label| DocumentDate::from_label(label.as_bytes())).collect();
+        let parse_date = |label: &&str| {
+            let unquoted = remove_label_quotes(label);
+            DocumentDate::from_label(unquoted.as_deref().unwrap_or(label).as_bytes())
+        };
+        *dates = labels.iter().filter_map(parse_date).collect();
         let mut file_dates = fields.list_own_dates(members.get_or_insert_default());
         file_dates.retain(|_| dates.is_empty());
         terms.append_terms(
@@ -257,6 +260,8 @@ impl<'a> Parts<'a> {
 
     fn append_labels(&self, terms: &mut PackedTerms) {
         let labels = self.details.labels.iter().copied();
+        let unquoted = Vec::from_iter(labels.clone().filter_map(remove_label_quotes));
+        let labels = labels.chain(unquoted.iter().map(String::as_str));
         if self.kind != BodyKind::Empty {
             let words = labels.clone().filter(|label| term::can_be_word(label));
             terms.append_terms(BTreeSet::from_iter(words.map(term::build_labeled_term)));

@@ -159,6 +159,11 @@ impl Restriction {
         self.get_protected_labels().is_some_and(|labels| labels.contains_label(label))
     }
 
+    /// Whether any change of labels, even an addition, may take a document out of a wall.
+    pub(crate) fn protects_compound_queries(&self) -> bool {
+        self.get_protected_labels().is_some_and(WallLabels::has_compound_queries)
+    }
+
     /// Whether every document is allowed.
     pub fn is_empty(&self) -> bool {
         self.get_required_set().is_none()
@@ -247,13 +252,16 @@ impl Restriction {
         {
             return Err(Error::from_erased_content(&old.get_id()));
         }
-        if let Some(labels) = self.get_protected_labels()
-            && let Some((old, new)) = old.zip(new)
-            && let Some((_, label)) = labels.list_removed_labels(old, new).into_iter().next()
-        {
+        let Some((labels, (old, new))) = self.get_protected_labels().zip(old.zip(new)) else {
+            return Ok(());
+        };
+        if let Some((_, label)) = labels.list_removed_labels(old, new).into_iter().next() {
             return Err(Error::ProtectedLabel { id: old.get_id(), label });
         }
-        Ok(())
+        match labels.is_match_removed(old, new) {
+            true => Err(Error::ProtectedMatch { id: old.get_id() }),
+            false => Ok(()),
+        }
     }
 
     /// Whether `index` shows that [`Self::check_replacement`] has the same result without the record of

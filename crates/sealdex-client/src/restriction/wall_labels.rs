@@ -10,10 +10,11 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_scheme::resident::ResidentIndex;
 use sealdex_scheme::search::{Formula, Terms};
 use sealdex_text::query::Query;
-use sealdex_text::{list_covering_terms, list_deniable_labels};
+use sealdex_text::term::is_internal;
+use sealdex_text::{list_covering_terms, list_deniable_labels, parse_protected_period};
 
 use super::keyword_set::KeywordSet;
-use crate::formula::{Condition, retain_possible};
+use crate::formula::{Condition, convert_query, retain_possible};
 use crate::record::Record;
 
 /// The labels that walls deny, each with its number of occurrences. Clones share one table.
@@ -25,13 +26,21 @@ struct LabelCounts {
     counts: HashMap<String, usize>,
     /// The labels of each field.
     terms: OnceLock<Vec<Terms>>,
+    /// For each wall with one, the result of [`build_compound_query`].
+    compound_queries: Vec<Query>,
 }
 
 impl WallLabels {
     pub(crate) fn from_labels(labels: &[String]) -> Self {
         let terms = labels.iter().flat_map(|label| list_covering_terms(label));
         let counts = terms.map(|term| (term.into(), 1)).collect();
-        Self(Arc::new(RwLock::new(LabelCounts { counts, terms: OnceLock::new() })))
+        let compound_queries =
+            labels.iter().filter_map(|label| parse_protected_period(label)).collect();
+        Self(Arc::new(RwLock::new(LabelCounts {
+            counts,
+            terms: OnceLock::new(),
+            compound_queries,
+        })))
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -43,10 +52,33 @@ impl WallLabels {
         list_deniable_labels(label).iter().any(|meaning| self.0.read().counts.contains_key(meaning))
     }
 
+    /// Whether a wall denies a period, or a label together with other terms.
+    pub(super) fn has_compound_queries(&self) -> bool {
+        !self.0.read().compound_queries.is_empty()
+    }
+
+    /// Whether the labels of `new` take `old` out of a period or a conjunction that a wall denies.
+    pub(crate) fn is_match_removed(&self, old: &Record, new: &Record) -> bool {
+        let relabeled = LazyCell::new(|| {
+            old.replace_labels(&Vec::from_iter(new.list_labels().into_iter().map(str::to_owned)))
+        });
+        self.0.read().compound_queries.iter().any(|query| {
+            old.matches(query)
+                && !new.matches(query)
+                && !relabeled.as_ref().is_ok_and(|relabeled| relabeled.matches(query))
+        })
+    }
+
     /// Replaces the keywords of one wall atomically. `None` stands for an absent wall.
     pub fn replace_wall(&self, old: Option<&KeywordSet>, new: Option<&KeywordSet>) {
-        let LabelCounts { counts, terms } = &mut *self.0.write();
+        let LabelCounts { counts, terms, compound_queries } = &mut *self.0.write();
         terms.take();
+        compound_queries.extend(new.and_then(build_compound_query));
+        if let Some(removed) = old.and_then(build_compound_query)
+            && let Some(index) = compound_queries.iter().position(|query| *query == removed)
+        {
+            compound_queries.swap_remove(index);
+        }
         for (set, increment) in [(new, 1), (old, -1)] {
             for query in set.into_iter().flat_map(KeywordSet::get_queries) {
                 let Query::Term(term) = query else { continue };
@@ -67,14 +99,16 @@ impl WallLabels {
         old: &OrdinalSet,
         new: &Record,
     ) -> bool {
-        let LabelCounts { counts, terms } = &*self.0.read();
+        let LabelCounts { counts, terms, compound_queries } = &*self.0.read();
         let convert_label = |label: &String| Terms::from_keyword(keys, label.as_bytes());
         let terms = terms.get_or_init(|| Terms::group_by_field(counts.keys().map(convert_label)));
         let kept = iter_label_meanings(new).filter(|label| counts.contains_key(&**label));
         let kept = Vec::from_iter(kept.map(|label| keys.digest_keyword(label.as_bytes())));
         terms.iter().all(|terms| {
             is_certain(&Formula::Terms(terms.exclude_keywords(&kept)), index, old, false)
-        })
+        }) && compound_queries
+            .iter()
+            .all(|query| is_certain(&convert_query(keys, query), index, old, false))
     }
 
     /// Returns each label of `old` that has a protected meaning which `new` lacks, and that meaning.
@@ -89,6 +123,17 @@ impl WallLabels {
         };
         old.list_labels().into_iter().filter_map(find_meaning).collect()
     }
+}
+
+/// Returns the disjunction of the queries of `set` that are not one term, but depend on labels.
+fn build_compound_query(set: &KeywordSet) -> Option<Query> {
+    let is_label = |leaf: &Query| matches!(leaf, Query::Term(term) if term.contains(':') && !is_internal(term.as_bytes()));
+    let queries = set.get_queries().iter().filter(|query| {
+        !matches!(query, Query::Term(_))
+            && query.has_leaf(|leaf| leaf.tests_date() || is_label(leaf))
+    });
+    let queries = Vec::from_iter(queries.cloned());
+    (!queries.is_empty()).then(|| Query::any(queries))
 }
 
 /// Whether `index` shows that `formula` has `value` for all `ordinals`.

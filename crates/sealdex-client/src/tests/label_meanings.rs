@@ -191,6 +191,14 @@ async fn a_wall_hides_what_a_search_for_its_keyword_finds() {
         "pric!",
         "price w/3 falcon",
         "client:acme.",
+        "\"project eagle\" OR \"project falcon\"",
+        "\"project eagle\", \"project falcon\"",
+        "from:\"Ann Lee\" OR to:\"Ann Lee\"",
+        "to:\"Bob Ray\", \"Ann Lee\"",
+        "price w/3 (eagle OR falcon)",
+        "to:Ann and falcon",
+        "to: \"Ann Lee\"",
+        "date:2018 to 2020",
     ] {
         let wall = Restriction::new(&[], &[keyword.into()]).unwrap();
         assert!(!wall.allows_record(&Record::encode(&message).unwrap()), "{keyword}");
@@ -214,6 +222,43 @@ async fn a_date_inside_a_label_serves_only_holds() {
     }
     place_hold(&client, "date:2003 client:acme").await;
     client.delete_document("message").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_and_a_grant_match_a_label_with_double_quotes() {
+    let (_servers, client) = start_cluster(1).await;
+    let labels = [
+        "set:all",
+        "tag:\"keep forever\"",
+        "ship:M/V “Aurora”",
+        "\"public\"",
+        "date:\"2003-05-06\"",
+    ];
+    let text = create_text("text", &labels, "A memo");
+    let empty = Document { body: Body::Empty, ..create_text("empty", &labels, "") };
+    let other = create_text("other", &["set:all"], "A memo");
+    import_documents(&client, vec![text, other]).await;
+    client.put_document(empty).await.unwrap();
+    let search = async |query: &str| {
+        let query = Some(parse_query(query).unwrap());
+        Vec::from_iter(
+            collect_matches(&client, SearchRequest { query, ..Default::default() }).await,
+        )
+    };
+    for query in [labels[1], "ship:\"M/V Aurora\"", labels[3], "date:2003"] {
+        assert_eq!(search(query).await, ["empty", "text"], "{query}");
+        assert_eq!(search(&format!("set:all NOT {query}")).await, ["other"], "{query}");
+    }
+    assert!(search("publ*").await.is_empty());
+    for keyword in [labels[1], labels[3]] {
+        let grant = Restriction::new(&[parse_required_keyword(keyword).unwrap()], &[]).unwrap();
+        assert_eq!(Vec::from_iter(find_allowed(&client, grant).await), ["empty", "text"]);
+    }
+    // In earlier releases, this exclusion did not match the quoted label.
+    let holds = vec![("old", "set:all -public", "", "", false)];
+    let value = sealdex_protocol::codec::encode(&(2u8, holds));
+    assert!(client.begin_attempt(None, None).put_setting(b"", "holds", 0, &value).await.unwrap());
+    assert_held(&client, "text").await;
 }
 
 #[test]

@@ -113,6 +113,8 @@ async fn a_new_analyzer_delays_the_queries_that_labels_do_not_decide() {
     import_documents(&client, vec![document]).await;
     assert_eq!(query_ids(&client, "client:a").await, ["letter"]);
     assert!(query_ids(&client, "client:b usc").await.is_empty());
+    let label = parse_query("client:a").unwrap();
+    assert!(client.list_partial_matches(&label, Restriction::default()).await.unwrap().is_empty());
     for query in ["pay", "\"500 under\"", "und* -$7", "500 w/3 42"] {
         let search = SearchRequest { allow_outdated: true, ..create_query(query) };
         assert_eq!(Vec::from_iter(collect_matches(&client, search).await), ["letter"], "{query}");

@@ -308,6 +308,7 @@ impl Selection {
     fn removes_protected_label(&self) -> bool {
         let MatchChange::Relabel(change) = &self.change else { return false };
         change.removed.iter().any(|label| self.restriction.protects_label(label))
+            || self.restriction.protects_compound_queries()
     }
 
     fn list_operations(&self, records: &Records) -> Result<Vec<LoggedOperation>> {

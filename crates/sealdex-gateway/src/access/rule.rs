@@ -3,7 +3,7 @@
 use sealdex_client::KeywordSet;
 use sealdex_protocol::limits::MAX_KEYWORD_BYTES;
 use sealdex_text::normalize_keyword;
-use sealdex_text::query::parse_required_keyword;
+use sealdex_text::query::{check_denied_keyword, parse_required_keyword};
 
 use crate::error::{ApiError, ErrorCode};
 use crate::limits::MAX_RULE_KEYWORDS;
@@ -23,7 +23,8 @@ pub(super) fn normalize_rule(require: &mut [String], deny: &mut [String]) -> Res
         return Err(ApiError::invalid_input(format!("{keyword:?} is in both require and deny")));
     }
     KeywordSet::from_denied(&typed)?;
-    Ok(())
+    let result = typed.iter().try_for_each(|keyword| check_denied_keyword(keyword));
+    result.map_err(|error| ApiError::invalid_input(format!("deny {error}")))
 }
 
 /// Replaces each of `keywords` with the label that it spells.

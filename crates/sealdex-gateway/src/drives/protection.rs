@@ -5,13 +5,14 @@
 
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 use sealdex_api::{
     DirectoryLabels, get_source_directory, hash_label, is_label_replaced, iter_source_directories,
 };
 use sealdex_client::{Client, KeywordSet, Restriction, SearchRequest, build_source_query};
-use sealdex_text::list_deniable_labels;
 use sealdex_text::query::Query;
+use sealdex_text::{DocumentDate, list_covering_terms, list_deniable_labels, remove_label_quotes};
 
 use super::rules::RuleSet;
 use crate::access::DirectoryEntry;
@@ -19,24 +20,33 @@ use crate::error::ApiError;
 use crate::limits::{MEMORY_PER_JSON_DELIMITER, MEMORY_PER_TEXT_BYTE};
 
 /// The terms that a wall denies or a hold selects.
-pub(crate) struct ProtectedLabels(HashSet<String>);
+#[derive(Default)]
+pub(crate) struct ProtectedLabels {
+    terms: HashSet<String>,
+    /// The days of the periods that walls deny.
+    periods: Vec<RangeInclusive<i32>>,
+}
 
 impl ProtectedLabels {
     pub fn new(entries: &[DirectoryEntry], holds: &Query) -> Self {
-        let mut labels = Self(HashSet::new());
+        let mut labels = Self::default();
         labels.add_terms(holds);
         for entry in entries {
             let DirectoryEntry::Wall(wall) = entry else { continue };
             let set = KeywordSet::parse_denied(wall.deny.clone());
             let terms = set.get_queries().iter().filter(|query| matches!(query, Query::Term(_)));
             terms.for_each(|term| labels.add_terms(term));
+            labels.periods.extend(set.get_queries().iter().filter_map(|query| match query {
+                Query::Date(days) => Some(days.clone()),
+                _ => None,
+            }));
         }
         labels
     }
 
     fn add_terms(&mut self, query: &Query) {
         match query {
-            Query::Term(term) => _ = self.0.insert(term.to_string()),
+            Query::Term(term) => _ = self.terms.insert(term.to_string()),
             Query::All(parts) | Query::Any(parts) => {
                 parts.iter().for_each(|part| self.add_terms(part));
             }
@@ -45,19 +55,20 @@ impl ProtectedLabels {
     }
 
     pub fn into_sorted(self) -> Vec<String> {
-        let mut labels = Vec::from_iter(self.0);
+        let mut labels = Vec::from_iter(self.terms);
         labels.sort_unstable();
         labels
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.terms.is_empty()
     }
 
     /// Returns those of the hexadecimal `hashes` that are the [`hash_label`] of a protected label.
     pub fn select_hashes(&self, mut hashes: Vec<String>) -> Vec<String> {
-        let protected =
-            LazyCell::new(|| self.0.iter().map(|label| hash_label(label)).collect::<HashSet<_>>());
+        let protected = LazyCell::new(|| {
+            self.terms.iter().map(|label| hash_label(label)).collect::<HashSet<_>>()
+        });
         hashes.retain(|hash| {
             u64::from_str_radix(hash, 16).is_ok_and(|hash| protected.contains(&hash))
         });
@@ -65,7 +76,9 @@ impl ProtectedLabels {
     }
 
     pub fn contains_label(&self, label: &str) -> bool {
-        list_deniable_labels(label).into_iter().any(|term| self.0.contains(&term))
+        let day = DocumentDate::from_label(label.as_bytes()).map(|date| date.get_day());
+        list_deniable_labels(label).into_iter().any(|term| self.terms.contains(&term))
+            || day.is_some_and(|day| self.periods.iter().any(|days| days.contains(&day)))
     }
 }
 
@@ -125,7 +138,8 @@ impl LabelFinder<'_> {
     fn allows_labels(&self, labels: &[String]) -> bool {
         let deniable =
             HashSet::from_iter(labels.iter().flat_map(|label| list_deniable_labels(label)));
-        let labels = &HashSet::from_iter(labels.iter().cloned());
+        let unquoted = labels.iter().filter_map(|label| remove_label_quotes(label));
+        let labels = &HashSet::from_iter(labels.iter().cloned().chain(unquoted));
         self.restriction.iter_required().all(|query| matches_labels(&query, labels))
             && !self.restriction.iter_denied().any(|query| matches_labels(query, &deniable))
     }
@@ -184,9 +198,23 @@ impl LabelFinder<'_> {
         };
         let mut common_labels = Vec::new();
         for label in labels {
-            if self.protected.contains_label(&label) && is_common(Query::from_term(&*label)).await?
-            {
+            if !self.protected.contains_label(&label) {
+                continue;
+            }
+            if is_common(Query::from_term(&*label)).await? {
                 common_labels.push(label);
+                continue;
+            }
+            // Each file may have another spelling of a protected label.
+            for meaning in list_deniable_labels(&label).into_iter().rev() {
+                let is_listed = |common: &String| list_deniable_labels(common).contains(&meaning);
+                let spellings = list_covering_terms(&meaning).into_iter().map(Query::Term);
+                if self.protected.terms.contains(&meaning)
+                    && !common_labels.iter().any(is_listed)
+                    && is_common(Query::any(spellings)).await?
+                {
+                    common_labels.push(meaning);
+                }
             }
         }
         let mut stored =

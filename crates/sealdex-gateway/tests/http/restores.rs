@@ -10,7 +10,7 @@ async fn place_hold(api: &Api, name: &str, query: &str) {
     api.request("POST /v1/holds").json(&json!({"name": name, "query": query})).expect_json().await;
 }
 
-async fn restore_backup(api: &Api, backup: &[u8]) {
+pub(crate) async fn restore_backup(api: &Api, backup: &[u8]) {
     api.request("POST /v1/restore").body(backup.to_vec()).expect_json().await;
 }
 

@@ -3,6 +3,7 @@
 use serde_json::json;
 
 use crate::harness::{ExpectResponse, start_single_server};
+use crate::restores::restore_backup;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_route_lets_a_writer_remove_the_label_of_a_wall() {
@@ -92,5 +93,58 @@ async fn denied_label_ignores_accents_and_a_required_one_does_not() {
         let put = writer.request("PUT /v1/documents/3").json(&json!({ "keywords": ["lease"] }));
         put.expect_error(403, "removing the label").await;
         admin.request("POST /v1/compact").expect_json().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_change_of_labels_by_a_writer_leaves_a_walled_period() {
+    let (_system, admin) = start_single_server().await;
+    let writer = admin.create_key(json!({ "name": "writer", "scope": "write" })).await;
+    let walled = admin.create_key(json!({ "name": "walled", "scope": "read" })).await;
+    writer.put_document("memo", json!({ "keywords": ["lease"] })).await;
+    let backup = admin.request("GET /v1/backup").expect_bytes().await;
+    writer.put_document("memo", json!({ "keywords": ["lease", "date:2003-05-06"] })).await;
+    let message = b"From: ann@example.com\nDate: Tue, 6 May 2003 10:00:00 +0000\n\nlease\n";
+    writer.upload_file("mail.eml", message, "tag:a").expect_json().await;
+    let wall = json!({ "deny": ["date:2003"], "people": ["walled"] });
+    admin.request("PUT /v1/walls/former-firm").json(&wall).expect_json().await;
+
+    let removal = json!({ "remove_keywords": ["date:2003-05-06"] });
+    let addition = json!({ "add_keywords": ["date:2010-01-01"] });
+    let addition_by_query = json!({ "query": "lease", "add_keywords": ["date:2010-01-01"] });
+    let document = json!({ "id": "memo", "keywords": ["lease"] });
+    for _ in 0..2 {
+        for request in [
+            writer.request("PATCH /v1/documents/memo").json(&removal),
+            writer.request("PUT /v1/documents/memo").json(&document),
+            writer.import_lines([document.clone()]),
+            writer.request("PATCH /v1/documents/mail.eml").json(&addition),
+            writer.request("POST /v1/update-by-query").json(&addition_by_query),
+        ] {
+            request.expect_error(403, "a wall would no longer hide it").await;
+        }
+        admin.request("POST /v1/compact").expect_json().await;
+    }
+
+    writer.put_document("memo", json!({ "keywords": ["lease", "date:2003-07-08"] })).await;
+    restore_backup(&admin, &backup).await;
+    assert!(walled.search_ids("lease").await.is_empty());
+    admin.request("PATCH /v1/documents/mail.eml").json(&addition).expect_json().await;
+    assert_eq!(walled.search_ids("lease").await, ["mail.eml"]);
+    admin.request("DELETE /v1/walls/former-firm").expect_json().await;
+    writer.put_document("memo", document).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wall_on_an_invalid_search_is_refused() {
+    let (_system, admin) = start_single_server().await;
+    let set_wall = |keyword: &str| {
+        admin.request("PUT /v1/walls/w").json(&json!({ "deny": [keyword], "everyone": true }))
+    };
+    for keyword in ["date:>2004", "falcon NEAR merger", "falcon /s merger", "\"a b\" c OR d"] {
+        set_wall(keyword).expect_error(400, "is not a valid search").await;
+    }
+    for keyword in ["\"date:>2004\"", "amt:>5", "size:5\"", "title:a - b", "to:Smith and Jones"] {
+        set_wall(keyword).expect_json().await;
     }
 }

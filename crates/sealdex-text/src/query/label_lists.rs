@@ -35,14 +35,21 @@ impl LabelList<'_> {
 
 /// Refuses `query` with both spellings if the value of a label may be a list.
 pub(super) fn check_label_lists(query: &str, lexemes: &[Lexeme]) -> Result<(), QueryError> {
-    let Some(list) = iter_label_lists(query, lexemes, Syntax::Current).next() else {
+    let Some((span, [as_list, as_label])) = spell_first_list(query, lexemes) else {
         return Ok(());
     };
-    Err(QueryError::AmbiguousLabel {
-        position: query[..list.span.start].chars().count() + 1,
-        as_list: list.format_alternatives(),
-        as_label: format!("{}:\"{}\"", list.name, list.value.replace(QUOTES, "")),
-    })
+    let position = query[..span.start].chars().count() + 1;
+    Err(QueryError::AmbiguousLabel { position, as_list, as_label })
+}
+
+/// Returns the span of the first possible list, and its spellings as alternatives and as one label.
+pub(super) fn spell_first_list(
+    query: &str,
+    lexemes: &[Lexeme],
+) -> Option<(Range<usize>, [String; 2])> {
+    let list = iter_label_lists(query, lexemes, Syntax::Current).next()?;
+    let as_label = format!("{}:\"{}\"", list.name, list.value.replace(QUOTES, ""));
+    Some((list.span.clone(), [list.format_alternatives(), as_label]))
 }
 
 /// Returns the stored `query` with each possible list written as alternatives.

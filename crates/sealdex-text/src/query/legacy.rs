@@ -2,15 +2,14 @@
 
 use indexmap::IndexSet;
 
+use super::arguments::check_query_argument;
 use super::error::QueryError;
 use super::label_lists::spell_label_lists;
 use super::lexer::Syntax;
 use super::parser::{parse_query, parse_with_syntax, read_lexemes};
+use super::spellings::{list_meanings, list_spellings};
 use super::tree::Query;
 use super::word_operators::spell_operators;
-
-/// Each ambiguous form of a query doubles its spellings, so only this many are parsed.
-const MAX_SPELLINGS: usize = 32;
 
 /// Returns the distinct meanings of a `query` that was stored in `syntax`, the original one first.
 pub fn parse_stored_query(query: &str, syntax: Syntax) -> Result<Vec<Query>, QueryError> {
@@ -39,17 +38,12 @@ pub fn parse_legacy_query(query: &str) -> Result<Vec<Query>, QueryError> {
 /// that is now refused with two spellings has the meanings of both.
 fn parse_previous_query(query: &str) -> Result<Vec<Query>, QueryError> {
     let mut meanings = IndexSet::from([parse_with_syntax(query, Syntax::Previous)?]);
-    let mut pending = vec![query.to_owned()];
-    for _ in 0..MAX_SPELLINGS {
-        let Some(query) = pending.pop() else { break };
-        match parse_query(&query) {
-            Ok(meaning) if meaning.is_bounded() => _ = meanings.insert(meaning),
-            Err(QueryError::Ambiguous { span, spellings, .. }) => {
-                let [before, after] = [&query[..span.start], &query[span.end..]];
-                pending.extend(spellings.iter().rev().map(|part| [before, part, after].concat()));
-            }
-            _ => {}
-        }
+    // `hold create` refuses `client:Acme Corp`, although the parser accepts it.
+    let argument = query.trim();
+    let spellings =
+        check_query_argument(argument).err().map(|error| list_spellings(argument, error));
+    for spelling in [query].into_iter().chain(spellings.iter().flatten().map(String::as_str)) {
+        meanings.extend(list_meanings(spelling).into_iter().filter(Query::is_bounded));
     }
     Ok(Vec::from_iter(meanings))
 }

@@ -19,6 +19,7 @@ mod prefix;
 mod range;
 mod rule;
 mod spaced_terms;
+mod spellings;
 mod symbols;
 mod text;
 mod tree;
@@ -34,7 +35,7 @@ pub use legacy::{parse_legacy_query, parse_stored_query};
 pub use lexer::Syntax;
 pub use parser::{list_required_operands, parse_query};
 pub use pattern::Pattern;
-pub use rule::{RuleError, parse_denied_keyword, parse_required_keyword};
+pub use rule::{RuleError, check_denied_keyword, parse_denied_keyword, parse_required_keyword};
 pub use tree::Query;
 
 pub use crate::term::Term;

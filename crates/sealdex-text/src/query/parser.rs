@@ -22,7 +22,7 @@ use super::spaced_terms::join_spaced_terms;
 use super::symbols::resolve_symbols;
 use super::text::lower_pattern;
 use super::tree::Query;
-use super::typed_label::{check_spaced_labels, split_typed_label};
+use super::typed_label::{check_citations, check_spaced_labels, split_typed_label};
 use super::word_operators::{check_ambiguities, resolve_conjunctions};
 use crate::limits::{MAX_PROXIMITY_DEPTH, MAX_QUERY_DEPTH, MAX_QUERY_WORDS};
 
@@ -86,6 +86,7 @@ impl<'a> Parser<'a> {
         if syntax == Syntax::Current && !lexemes.iter().any(is_unsupported) {
             check_hidden_operators(query, &lexemes)?;
             check_spaced_labels(query, &lexemes)?;
+            check_citations(query, &lexemes)?;
             lexemes = resolve_symbols(query, &lexemes)?;
         }
         if lexemes.is_empty() {

@@ -6,8 +6,11 @@
 use indexmap::IndexSet;
 
 use super::arguments::join_arguments;
+use super::error::{QueryError, SyntaxProblem};
+use super::lexer::{LexemeKind, Syntax, split_lexemes};
 use super::parser::parse_query;
 use super::range::expand_range;
+use super::spellings::{list_meanings, list_spellings};
 use super::tree::Query;
 use crate::label::{
     QUOTES, iter_apostrophe_spellings, list_implied_labels, list_label_readings, remove_enclosures,
@@ -24,6 +27,9 @@ pub enum RuleError {
          or put it in quotes"
     )]
     UnsupportedOperator { keyword: String },
+    /// The denied `keyword` has a field or an operator, but is no valid search.
+    #[error("{keyword:?} is not a valid search: {error}; for a label, put all of it in quotes")]
+    InvalidSearch { keyword: String, error: Box<QueryError> },
     /// The required `keyword` lists several.
     #[error(
         "{keyword:?} lists several keywords; a document needs every required keyword, so give \
@@ -54,11 +60,25 @@ pub fn parse_denied_keyword(keyword: &str) -> Result<Vec<Query>, RuleError> {
         add_alternatives(&mut queries, query.remove_leaves(|leaf| matches!(leaf, Query::Check(_))));
     }
     // The other readings have lost the quotes that keep their punctuation from being an operator.
-    let argument_count = if keyword.contains(QUOTES) { 1 } else { readings.len() };
-    for query in readings.iter().take(argument_count).filter_map(|next| parse_argument(next)) {
+    let arguments =
+        if keyword.contains(QUOTES) { list_quoted_arguments(keyword) } else { readings };
+    for query in arguments.iter().flat_map(|argument| parse_argument(argument)) {
         add_alternatives(&mut queries, query);
     }
     Ok(queries.into_iter().collect())
+}
+
+/// Refuses a new denied `keyword`, as typed, that is meant as a search but would hide only a label.
+pub fn check_denied_keyword(keyword: &str) -> Result<(), RuleError> {
+    let keyword = keyword.trim();
+    if !has_search_syntax(keyword) || !parse_argument(keyword).is_empty() {
+        return Ok(());
+    }
+    let keyword = keyword.to_owned();
+    match join_arguments(std::slice::from_ref(&keyword)).and_then(|query| parse_query(&query)) {
+        Ok(_) => Err(RuleError::UnsupportedOperator { keyword }),
+        Err(error) => Err(RuleError::InvalidSearch { keyword, error: error.into() }),
+    }
 }
 
 /// Returns the label that the normalized `keyword` requires: all of it, or all that is in quotes.
@@ -98,14 +118,58 @@ fn has_narrowing_operator(keyword: &str) -> bool {
     })
 }
 
-/// Returns the query of a search for `argument`, without its exclusions.
-fn parse_argument(argument: &str) -> Option<Query> {
-    let query = parse_query(&join_arguments(&[argument.to_owned()]).ok()?).ok()?;
-    let query = query.replace_leaves(&|leaf, is_positive| match is_positive {
-        true => leaf.clone(),
-        false => Query::from_constant(false),
+/// Returns the query of a search for each meaning of `argument`, without its exclusions.
+fn parse_argument(argument: &str) -> Vec<Query> {
+    let argument = argument.trim();
+    let spellings = match join_arguments(&[argument.to_owned()]) {
+        Ok(query) => vec![query],
+        Err(error) => list_spellings(argument, error),
+    };
+    let meanings = spellings.iter().flat_map(|spelling| list_meanings(spelling));
+    let queries = meanings.map(|query| {
+        query.replace_leaves(&|leaf, is_positive| match is_positive {
+            true => leaf.clone(),
+            false => Query::from_constant(false),
+        })
     });
-    query.is_bounded().then_some(query)
+    queries.filter(Query::is_bounded).collect()
+}
+
+/// Returns `keyword` and its items, with their quotes. An item without a name continues the label
+/// before it, as in `to:"ann lee", "bob ray"`.
+fn list_quoted_arguments(keyword: &str) -> IndexSet<String> {
+    let mut arguments = IndexSet::from([keyword.to_owned()]);
+    let mut prefix = String::new();
+    for item in split_items(keyword) {
+        match split_label(item) {
+            Some((name, value)) => {
+                prefix = format!("{name}:");
+                arguments.insert([&prefix, value.trim_start()].concat())
+            }
+            None => arguments.insert([&prefix, item].concat()),
+        };
+    }
+    arguments
+}
+
+/// Whether `keyword` has an operator or a field that no label is likely to have.
+fn has_search_syntax(keyword: &str) -> bool {
+    use SyntaxProblem::{InvalidDistance, UnsupportedOperator, UnsupportedScope};
+    let is_field = |(name, _): (&str, &str)| {
+        ["from", "to", "name", "date"].iter().any(|field| name.eq_ignore_ascii_case(field))
+    };
+    let lexemes = split_lexemes(keyword, Syntax::Current).unwrap_or_default();
+    split_label(keyword).is_some_and(is_field)
+        || lexemes.iter().any(|lexeme| {
+            matches!(
+                lexeme.kind,
+                LexemeKind::Or
+                    | LexemeKind::Near { .. }
+                    | LexemeKind::Unsupported(
+                        InvalidDistance | UnsupportedOperator | UnsupportedScope
+                    )
+            )
+        })
 }
 
 /// Adds each alternative of `query` that can match a document which no term of `queries` matches.

@@ -6,7 +6,7 @@ use super::lexer::{
     split_outside_quotes,
 };
 use super::range::expand_range;
-use crate::fold::{is_digit, is_letter, is_letter_or_digit};
+use crate::fold::{is_digit, is_letter, is_letter_or_digit, is_unspaced};
 use crate::label::{QUOTES, split_label};
 
 /// Splits the operand `source` into the name and the value of a label.
@@ -21,6 +21,19 @@ pub(super) fn has_label_form(keyword: &str) -> bool {
 
 /// Also splits `401k:closed`, `m&a:pending` and `"matter no":1042`, but not `2019-01-01T10:45`.
 fn split_any_name(source: &str) -> Option<(&str, &str)> {
+    split_possible_label(source).filter(|&(name, value)| !may_be_text(name, value))
+}
+
+/// Whether text has this form too, as in `2A:14-1`, `12(b)(6):dismissal`, `ann@acme.com:lease` and
+/// `3条:违约`.
+fn may_be_text(name: &str, value: &str) -> bool {
+    let name = name.trim_start_matches(['#', '@', '$', '§']);
+    let is_citation =
+        name.starts_with(is_digit) && (value.starts_with(is_digit) || name.contains(is_unspaced));
+    !name.contains(QUOTES) && (is_citation || name.contains(['(', '@']))
+}
+
+fn split_possible_label(source: &str) -> Option<(&str, &str)> {
     let name = &source[split_outside_quotes(source, &[':']).next()?];
     let value = source.get(name.len() + 1..)?;
     let is_name = name.contains(is_letter)
@@ -35,6 +48,23 @@ fn split_any_name(source: &str) -> Option<(&str, &str)> {
         || value.starts_with('\\')
         || measure_passage(source) == Some(source.len());
     (is_name && !is_text).then_some((name, value))
+}
+
+/// Refuses `401k:2019` and `2A:14-1`, which may be a label or a citation.
+pub(super) fn check_citations(query: &str, lexemes: &[Lexeme]) -> Result<(), QueryError> {
+    for Lexeme { span, .. } in lexemes.iter().filter(|lexeme| lexeme.kind == LexemeKind::Operand) {
+        let source = query[span.clone()].trim_start_matches('+');
+        // No text has a range, so `401k:2018..2021` has one reading.
+        if let Some((name, value)) = split_possible_label(source)
+            && !value.is_empty()
+            && may_be_text(name, value)
+            && !matches!(expand_range(source), Ok(Some(_)))
+        {
+            let spellings = [format!("\"{name}\":{value}"), quote_text(source)];
+            return Err(Readings::LabelOrText.locate_in(query, span.clone(), spellings));
+        }
+    }
+    Ok(())
 }
 
 /// Refuses `client: acme` and `client :acme`, which may be a label or pasted text.

@@ -10,6 +10,7 @@ mod files;
 mod harness;
 mod import;
 mod key_rotation;
+mod label_variants;
 mod local;
 mod membership;
 mod operation;

@@ -102,12 +102,17 @@ impl LabelKeeper {
                 reads.push(async move {
                     let old = run.read_record(cluster, ordinal, Lane::Bulk).await?;
                     let removed = protected.list_removed_labels(&old, new).into_iter();
+                    let mut removed = Vec::from_iter(removed.map(|(label, _)| label));
                     let old_labels = old.list_labels();
+                    if protected.is_match_removed(&old, new) {
+                        let new_labels = new.list_labels();
+                        let dates = old_labels.iter().filter(|label| {
+                            label.starts_with("date:") && !new_labels.contains(label)
+                        });
+                        removed.extend(dates.map(|&label| label.to_owned()));
+                    }
                     let stale = copied.iter().filter(|label| !old_labels.contains(&label.as_str()));
-                    Ok((
-                        index,
-                        Vec::from_iter(removed.map(|(label, _)| label).chain(stale.cloned())),
-                    ))
+                    Ok((index, Vec::from_iter(removed.into_iter().chain(stale.cloned()))))
                 });
             }
             let results = run_concurrently(MAX_CONCURRENT_READS, reads).await?;

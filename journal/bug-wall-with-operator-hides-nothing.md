@@ -1,0 +1,18 @@
+# A wall with `OR` beside a quoted term hid nothing
+
+Found by a model tester.
+
+**Symptom.** `--deny '"project falcon" OR "project eagle"'` was accepted and hid neither phrase. So did each keyword that a search
+refuses, such as `to:Smith and Jones` or `date:>2004`.
+
+**Cause.** A rule is stored in lower case, where `or` is ambiguous, and every parse error was ignored. A keyword with a quote was not
+split into items.
+
+**Fix.** A denied keyword hides every meaning that the refusal offers (`spellings.rs`, shared with stored holds), and its quoted items.
+A new keyword with a field or an operator that still has no meaning gets 400. A stored one keeps hiding its label, because
+refusing it would lock its key out.
+
+**Cost.** `client:Smith and Jones` now also denies `client:Smith AND Jones`, so it waits for reindexing as a denied word does.
+
+**Tests.** `a_wall_hides_what_a_search_for_its_keyword_finds` in `crates/sealdex-client/src/tests/label_meanings.rs`, and
+`wall_on_an_invalid_search_is_refused` in `crates/sealdex-gateway/tests/http/wall_labels.rs`.
