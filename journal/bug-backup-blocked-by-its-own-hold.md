@@ -7,8 +7,8 @@ succeeded, silently without the hold.
 
 **Cause.** Holds are installed first, and then protected the stale version against the one that they were placed on.
 
-**Fix.** A hold that a restore installs does not bind the restores that carry it, until one of them has published its documents. It binds every other request at once.
-Two markers among the tombstones record that start and end, so a rerun after a failure works. They are keyed for the cluster, because backups carry tombstones.
+**Fix.** A hold that a restore installs does not bind the restores that carry it for the versions that preceded it, until one of them has published its documents.
+It binds every other request at once. The first form of this [exempted too much](bug-failed-restore-disables-its-hold.md).
 Exempting every hold that is in the backup was rejected: a document that was edited and labelled after the backup would be lost.
 A restore now warns of each hold that it skips. It also no longer takes a hold with the same name and query for an earlier release's hold that covers two meanings.
 

@@ -9,6 +9,6 @@ Found by a model tester.
 **Fix.** It also sends the manifest of the file that it would replace. The gateway refuses if that has a lower generation than the base, as every ancestor has.
 Refusing any existing file was rejected, because next week's `monday.backup` rightly replaces this week's. Modification times cannot tell the two apart either.
 
-**Cost.** An unrelated backup of a lower generation under the same key is refused too.
+**Cost.** An unrelated backup of a lower generation under the same key was refused too, until [backups had a chain ID](bug-stale-file-blocks-incremental-backups.md).
 
 **Test.** `incremental_backup_replaces_no_backup_of_its_own_chain`.

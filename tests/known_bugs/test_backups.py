@@ -17,17 +17,14 @@ from harness import (
 )
 
 
-@known_bug("old-backup-refused-by-hold-on-words")
-def test_backup_of_earlier_release_restores_over_its_held_documents(start_cluster, directory):
+@known_bug("old-export-refused-by-hold-on-words")
+def test_export_of_earlier_release_imports_over_its_held_documents(cluster, directory):
     fixture = unpack_fixture("fab3d6f-reindexing", directory / "fixture")
-    cluster = start_cluster(options=["--master-key", fixture / "cluster/master.key"])
-    cluster.run_cli("restore", fixture / "cluster.backup")
+    cluster.run_cli("import", fixture / "export.jsonl")
     assert wait_until(lambda: cluster.get_status()["outdated_document_count"] == 0)
-    for name in ["exclusion", "date"]:
-        cluster.run_cli("hold", "release", name)
     assert cluster.search_ids("$500") == {"invoice.eml"}
     cluster.run_cli("hold", "create", "invoice", "$500")
-    result = cluster.try_cli("restore", fixture / "cluster.backup")
+    result = cluster.try_cli("import", fixture / "export.jsonl")
     check_behavior(result.returncode == 0, result.stderr)
 
 

@@ -69,6 +69,18 @@ pub(crate) enum Entry {
     Tombstones(Vec<sealdex_client::Tombstone>),
     /// Some of the fingerprints in one bucket of the added files. The buckets ascend.
     AddedFiles(u8, Vec<[u8; 16]>),
+    /// See [`ChainPosition::chain_id`]. Only the manifest has this.
+    ChainId(u128),
+}
+
+/// The relation of a backup to its bases.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ChainPosition {
+    /// Random for a full backup, and otherwise that of the base. `None` if the full backup has
+    /// format 1 to 3.
+    pub chain_id: Option<u128>,
+    /// See [`Entry::Generation`].
+    pub generation: u32,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -211,7 +223,7 @@ impl BackupReader {
         let mut reader = Self::open_input(master_keys, RESTORE_KEY_ERROR, body, account).await?;
         let mut newest_generation = None;
         while reader.section != Section::Documents {
-            let generation = reader.read_generation().await?;
+            let generation = reader.read_position().await?.generation;
             match newest_generation {
                 Some(newest_generation) => check_base_generation(generation, newest_generation)?,
                 None => newest_generation = Some(generation),
@@ -223,29 +235,33 @@ impl BackupReader {
         Ok(reader)
     }
 
-    /// Reads the rest of the current file, and returns its generation.
-    async fn read_generation(&mut self) -> Result<u32, ApiError> {
-        let mut generation = 0;
+    /// Reads the rest of the current file, and returns its position.
+    async fn read_position(&mut self) -> Result<ChainPosition, ApiError> {
+        let mut position = ChainPosition::default();
         while let Some(entries) = self.read_entries().await? {
-            if let Some(&Entry::Generation(number)) = entries.first() {
-                generation = number;
+            for entry in entries {
+                match entry {
+                    Entry::Generation(number) => position.generation = number,
+                    Entry::ChainId(id) => position.chain_id = Some(id),
+                    _ => {}
+                }
             }
         }
-        Ok(generation)
+        Ok(position)
     }
 
-    /// After the end of a file, consumes the input, and returns the generation of the next file.
+    /// After the end of a file, consumes the input, and returns the position of the next file.
     /// Returns `None` if there is none, or if it is damaged or has another master key.
-    pub async fn read_next_generation(&mut self) -> Result<Option<u32>, ApiError> {
+    pub async fn read_next_position(&mut self) -> Result<Option<ChainPosition>, ApiError> {
         if !self.open_next_file().await? {
             return Ok(None);
         }
-        let generation = match self.read_generation().await {
+        let position = match self.read_position().await {
             Err(error) if error.code == ErrorCode::InvalidBackup => None,
             result => Some(result?),
         };
         while read_chunk(&mut self.input.body).await?.is_some() {}
-        Ok(generation)
+        Ok(position)
     }
 
     /// Opens a backup of which the documents may be omitted.

@@ -4,19 +4,20 @@
 
 use std::sync::Arc;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use sealdex_protocol::RunId;
 use sealdex_protocol::proposal::SettingVersion;
 use sealdex_scheme::ordinals::OrdinalSet;
 
+use super::MAX_CONCURRENT_READS;
 use super::coverage::CoverageCache;
+use super::exemptions::HoldExemption;
 use super::table::{HoldCache, HoldTable};
-use crate::error::Result;
+use crate::error::{Error, Result};
+use crate::record::Record;
 use crate::snapshot::{CatalogView, HashedRecord, Snapshots};
-use crate::{Setting, Tombstone};
-
-const MAX_CONCURRENT_READS: usize = 32;
 
 /// Remembers its work, because a publication repeats the check whenever another one comes first.
 #[derive(Default)]
@@ -28,7 +29,8 @@ pub(crate) struct ImportHoldCheck {
 
 impl ImportHoldCheck {
     /// Fails if a hold forbids replacing `deletions` with the ascending `records`. Otherwise returns
-    /// the version of the holds under which they may be published. The holds in `exempt` do not count.
+    /// the version of the holds under which they may be published. `exemptions` is `None` unless
+    /// they are restored.
     pub async fn check_replacements(
         &mut self,
         snapshots: &Arc<Snapshots>,
@@ -36,21 +38,17 @@ impl ImportHoldCheck {
         catalog: &Arc<CatalogView>,
         deletions: &[(RunId, Vec<u32>)],
         records: &[HashedRecord],
-        exempt: &[Tombstone],
+        exemptions: Option<&[HoldExemption]>,
     ) -> Result<SettingVersion> {
         let cluster = &snapshots.cluster;
         let holds = &self.holds.load_table(cluster)?;
         if holds.is_empty() {
             return Ok(holds.get_required_setting());
         }
-        let binding = &match exempt {
-            [] => holds.clone(),
-            _ => {
-                let mut binding = holds.holds.clone();
-                binding.retain(|hold| !exempt.contains(&hold.get_tombstone()));
-                let value = HoldTable::encode_holds(&binding);
-                Arc::new(HoldTable::parse(Some(Setting { version: holds.version, value }))?)
-            }
+        let binding = &BindingHolds {
+            all: holds,
+            exemptions: exemptions.unwrap_or_default(),
+            subsets: Mutex::default(),
         };
         for (run_id, ordinals) in deletions {
             if self.checked_runs.contains(&(*run_id, holds.version)) {
@@ -61,7 +59,17 @@ impl ImportHoldCheck {
                 let old = run.read_record(cluster, ordinal, sealdex_transport::Lane::Bulk).await?;
                 let hash = cluster.keys.hash_document_id(old.get_header().id);
                 let index = records.binary_search_by_key(&hash, |new| new.hash);
-                binding.check_replacement(&old, index.ok().map(|index| &records[index].record))
+                let new = index.ok().map(|index| &records[index].record);
+                let result = binding.select_holds(&old)?.check_replacement(&old, new);
+                if result.is_err()
+                    && exemptions.is_some()
+                    && new.is_some_and(|new| holds.merge_held_analysis(&old, new).is_some())
+                {
+                    // The next build of the part keeps the analysis.
+                    let reason = "a document's holds or analysis changed during its restore".into();
+                    return Err(Error::Unavailable { reason });
+                }
+                result
             };
             let mut ordinals = OrdinalSet::from_ordinals(ordinals, run.descriptor.document_count);
             coverage.retain_covered(snapshots, holds, (catalog, run), &mut ordinals).await;
@@ -70,5 +78,34 @@ impl ImportHoldCheck {
             self.checked_runs.insert((*run_id, holds.version));
         }
         Ok(holds.get_required_setting())
+    }
+}
+
+/// Selects the holds that bind the replacement of each version.
+struct BindingHolds<'a> {
+    all: &'a Arc<HoldTable>,
+    exemptions: &'a [HoldExemption],
+    /// The remaining holds, by the indexes of the `exemptions` that apply.
+    subsets: Mutex<HashMap<Vec<usize>, Arc<HoldTable>>>,
+}
+
+impl BindingHolds<'_> {
+    fn select_holds(&self, old: &Record) -> Result<Arc<HoldTable>> {
+        let mut indexes = Vec::from_iter(0..self.exemptions.len());
+        indexes.retain(|&index| self.exemptions[index].contains_version(old));
+        if indexes.is_empty() {
+            return Ok(self.all.clone());
+        }
+        let mut subsets = self.subsets.lock();
+        if let Some(subset) = subsets.get(&indexes) {
+            return Ok(subset.clone());
+        }
+        let mut holds = self.all.holds.clone();
+        for &index in &indexes {
+            holds.retain(|hold| !self.exemptions[index].hold_ids.contains(&hold.get_tombstone()));
+        }
+        let subset = Arc::new(HoldTable::from_holds(&holds, self.all.version)?);
+        subsets.insert(indexes, subset.clone());
+        Ok(subset)
     }
 }

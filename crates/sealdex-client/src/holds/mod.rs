@@ -4,12 +4,15 @@
 //! servers reject it under any other. So a hold binds every client from its index in the log.
 
 mod coverage;
+mod exemptions;
+mod held_analysis;
 mod import_check;
 mod kept;
 mod restore;
 mod table;
 
 pub(crate) use coverage::CoverageCache;
+pub use exemptions::HoldExemption;
 pub(crate) use import_check::ImportHoldCheck;
 pub use restore::RestoredHolds;
 use sealdex_protocol::limits::{MAX_HOLD_NAME_BYTES, MAX_HOLD_TABLE_BYTES};
@@ -19,6 +22,8 @@ pub(crate) use table::{HoldCache, HoldTable};
 
 use crate::error::check_limit;
 use crate::{Attempt, Client, Error, Result, SettingsSnapshot};
+
+const MAX_CONCURRENT_READS: usize = 32;
 
 impl SettingsSnapshot {
     /// Returns the holds, oldest first.

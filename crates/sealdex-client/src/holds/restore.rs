@@ -1,11 +1,9 @@
 //! Installs the holds of a backup.
 
-use super::{Hold, RESTORED_SUFFIX, replace_holds};
-use crate::{Attempt, Client, Result, Tombstone};
+use sealdex_text::query::{Query, Syntax};
 
-/// The kinds of the tombstones that record the progress of a hold's restore.
-const STARTED_MARKER: &str = "restore of hold started";
-const FINISHED_MARKER: &str = "restore of hold finished";
+use super::{Hold, HoldExemption, RESTORED_SUFFIX, replace_holds};
+use crate::{Attempt, Client, Result};
 
 /// What [`Client::restore_holds`] did.
 #[derive(Default)]
@@ -14,9 +12,8 @@ pub struct RestoredHolds {
     pub added_names: Vec<String>,
     /// The names of the holds that an admin has released.
     pub skipped_names: Vec<String>,
-    /// Identifies the holds that a restore has placed, whose documents no restore has published yet.
-    /// They must not bind the backup's documents, which are the versions that they were placed on.
-    pub pending: Vec<Tombstone>,
+    /// The versions that the backup's documents may replace despite its holds.
+    pub exemptions: Vec<HoldExemption>,
 }
 
 impl Client {
@@ -33,10 +30,14 @@ impl Client {
                     continue;
                 }
                 let mut hold = hold.clone();
-                // A hold of an earlier release may cover more than another with the same query.
+                let may_keep_documents = hold.syntax != Syntax::Current
+                    && hold.parse_query()?.has_leaf(Query::depends_on_analysis);
+                // A hold of an earlier release may cover more than another with the same query. The
+                // documents that reindexing has kept under it record its ID.
                 let is_narrower = |other: &Hold, hold: &Hold| {
                     other.query != hold.query
                         || hold.has_two_meanings() && other.syntax != hold.syntax
+                        || may_keep_documents && other.get_tombstone() != hold.get_tombstone()
                 };
                 while merged
                     .iter()
@@ -50,32 +51,15 @@ impl Client {
                     merged.push(hold);
                 }
             }
-            let added = merged[table.holds.len()..].iter().map(Hold::get_tombstone);
-            let markers = Vec::from_iter(added.map(|id| self.build_marker(STARTED_MARKER, id)));
-            step.add_tombstones(&markers).await?;
-            if !markers.is_empty() && !replace_holds(&table, &merged, step, &[]).await? {
-                continue;
-            }
-            for id in holds.iter().map(Hold::get_tombstone) {
-                let marker = self.build_marker(STARTED_MARKER, id);
-                if (markers.contains(&marker) || step.has_tombstone(marker)?)
-                    && !step.has_tombstone(self.build_marker(FINISHED_MARKER, id))?
-                {
-                    restored.pending.push(id);
+            let added = &merged[table.holds.len()..];
+            if !added.is_empty() {
+                restored.exemptions.push(self.create_exemption(added, step).await?);
+                if !replace_holds(&table, &merged, step, &[]).await? {
+                    continue;
                 }
             }
+            restored.exemptions.extend(self.load_exemptions(holds)?);
             return Ok(restored);
         }
-    }
-
-    /// Makes the `pending` holds bind every later restore. Call it once the documents are published.
-    pub async fn finish_restored_holds(&self, pending: &[Tombstone], step: &Attempt) -> Result<()> {
-        let markers = pending.iter().map(|&id| self.build_marker(FINISHED_MARKER, id));
-        step.add_tombstones(&Vec::from_iter(markers)).await
-    }
-
-    /// The hash is keyed, so that the marker means nothing in a cluster that a backup carries it to.
-    fn build_marker(&self, kind: &str, hold_id: Tombstone) -> Tombstone {
-        Tombstone::new(kind, &(hold_id, self.hash_setting_key(kind.as_bytes())))
     }
 }

@@ -114,7 +114,7 @@ impl Indexer {
                     &catalog,
                     &deletions,
                     imported_records,
-                    fence.exempt_holds.get().map_or(&[], Vec::as_slice),
+                    fence.list_hold_exemptions(),
                 );
                 required_setting = Some(check.await?);
             }

@@ -34,6 +34,25 @@ impl Record {
         parts.encode()
     }
 
+    /// Returns this version as indexed like `stored`, which has the same content. It keeps its own
+    /// holds, and its further words without their positions.
+    pub fn merge_analysis(&self, stored: &Self) -> Self {
+        let (own, stored) = (self.upgrade(), stored.upgrade());
+        let (mut parts, Parts { mut words, details, .. }) =
+            (Parts::decode(&own), Parts::decode(&stored));
+        let Details { labels, content_hash, source, kept, .. } = parts.details;
+        parts.details = Details { labels, content_hash, source, ..details };
+        let stored_words = HashSet::from_iter(words.iter().copied());
+        let own_words = parts.words.iter().filter(|word| !term::is_internal(word.as_bytes()));
+        words.extend(own_words.filter(|word| !stored_words.contains(*word)));
+        if words.len() > stored_words.len() {
+            parts.details.kept.get_or_insert_default();
+        }
+        parts.details.word_count = words.len() as u32;
+        parts.words = words;
+        parts.encode().keep_holds(kept.unwrap_or_default().hold_ids)
+    }
+
     /// Returns this version of `text` as the earlier `analyzer_version` indexed it.
     pub fn analyze_by_version(&self, text: &str, analyzer_version: u8) -> Self {
         let analysis = Analysis::from_text_by_version(text, analyzer_version);

@@ -229,7 +229,7 @@ impl DirectoryEntry {
 
     /// Returns what a release without creation IDs recorded for the removal of this entry, or of any
     /// other with its name.
-    pub fn get_name_tombstone(&self) -> Option<Tombstone> {
+    fn get_name_tombstone(&self) -> Option<Tombstone> {
         match self {
             _ if self.get_creation_id().is_some() => None,
             Self::Group(group) => Some(Tombstone::new("group", &group.settings.name)),
@@ -243,9 +243,11 @@ impl DirectoryEntry {
         self.get_tombstone().into_iter().chain(self.get_name_tombstone())
     }
 
-    /// Whether `tombstones` record the removal of exactly this entry.
+    /// Whether `tombstones` record the removal of exactly this entry. Without a creation ID, the
+    /// tombstone may be that of another cluster's entry with the same name.
     pub fn is_removed_by(&self, tombstones: &BTreeSet<Tombstone>) -> bool {
-        self.get_tombstone().is_some_and(|tombstone| tombstones.contains(&tombstone))
+        (matches!(self, Self::ApiKey { .. }) || self.get_creation_id().is_some())
+            && self.get_tombstone().is_some_and(|tombstone| tombstones.contains(&tombstone))
     }
 
     pub fn get_id(&self) -> DirectoryEntryId {

@@ -7,7 +7,8 @@ use sealdex_scheme::keys::MasterKey;
 
 use crate::access::{DirectoryStore, list_snapshot_entries};
 use crate::backup_format::{
-    BASE_KEY_ERROR, BackupReader, BackupWriter, Entry, EntryKind, FRAME_BYTES, build_error,
+    BASE_KEY_ERROR, BackupReader, BackupWriter, ChainPosition, Entry, EntryKind, FRAME_BYTES,
+    build_error,
 };
 use crate::context::RequestContext;
 use crate::endpoint::HandlerResult;
@@ -23,7 +24,8 @@ const VERSIONS_PER_ENTRY: usize = 128;
     (status = 200, description = "The backup file", content_type = "application/octet-stream")))]
 pub(crate) async fn create_backup(context: &mut RequestContext, _: Request) -> HandlerResult {
     let base_versions = VersionSet::new(context.get_permit().get_memory_account())?;
-    stream_backup(context, 0, base_versions, None).await
+    let position = ChainPosition { chain_id: Some(rand::random()), generation: 0 };
+    stream_backup(context, position, base_versions, None).await
 }
 
 /// Get a backup without the documents that are unchanged since an earlier one
@@ -39,17 +41,19 @@ pub(crate) async fn create_incremental_backup(
     let base_key = context.state.client.list_master_keys().swap_remove(0);
     let mut reader = BackupReader::open_base(&base_key, request.into_body(), &account).await?;
     let mut base_versions = VersionSet::new(&account)?;
-    let mut base_generation = None;
+    let (mut base_generation, mut chain_id) = (None, None);
     while let Some(entries) = reader.read_entries().await? {
         for entry in entries {
             match entry {
                 Entry::Generation(number) => base_generation = Some(number),
+                Entry::ChainId(id) => chain_id = Some(id),
                 Entry::Manifest(versions) => base_versions.add_versions(&versions).await?,
                 _ => {}
             }
         }
     }
-    let replaced_generation = reader.read_next_generation().await?;
+    let replaced = reader.read_next_position().await?.filter(|next| next.chain_id == chain_id);
+    let replaced_generation = replaced.map(|replaced| replaced.generation);
     let base_generation = base_generation.ok_or_else(|| {
         let message = "the earlier backup has format 1, without a manifest; take a full backup";
         ApiError::new(ErrorCode::InvalidBackup, message)
@@ -61,12 +65,13 @@ pub(crate) async fn create_incremental_backup(
         )));
     }
     let base_versions = base_versions.into_sorted().await?;
-    stream_backup(context, base_generation + 1, base_versions, Some(base_key)).await
+    let position = ChainPosition { chain_id, generation: base_generation + 1 };
+    stream_backup(context, position, base_versions, Some(base_key)).await
 }
 
 async fn stream_backup(
     context: &mut RequestContext,
-    generation: u32,
+    ChainPosition { chain_id, generation }: ChainPosition,
     mut base_versions: VersionSet,
     base_key: Option<MasterKey>,
 ) -> HandlerResult {
@@ -121,6 +126,9 @@ async fn stream_backup(
         }
         backup.begin_manifest(&mut writer.buffer);
         backup.write_entry(&Entry::Generation(generation), &mut writer.buffer);
+        if let Some(chain_id) = chain_id {
+            backup.write_entry(&Entry::ChainId(chain_id), &mut writer.buffer);
+        }
         while let Some(versions) = manifest.pop_versions(VERSIONS_PER_ENTRY) {
             backup.write_entry(&Entry::Manifest(versions), &mut writer.buffer);
             writer.flush_if_full().await?;

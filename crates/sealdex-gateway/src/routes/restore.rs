@@ -166,8 +166,8 @@ impl Restore {
                     entry => self.add_document_entry(entry).await?,
                 }
             }
-            if !self.settings.pending_holds.is_empty() {
-                self.importer.exempt_from_holds(&self.settings.pending_holds);
+            if !self.settings.hold_exemptions.is_empty() {
+                self.importer.exempt_from_holds(&self.settings.hold_exemptions);
             }
             self.encode_documents().await?;
         }

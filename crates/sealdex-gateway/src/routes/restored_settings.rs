@@ -5,7 +5,7 @@ use std::io::{Read, Seek, Write};
 use std::sync::Arc;
 
 use sealdex_api::access::Wall;
-use sealdex_client::{Attempt, Hold, RESTORED_SUFFIX, SetChange, Tombstone};
+use sealdex_client::{Attempt, Hold, HoldExemption, RESTORED_SUFFIX, SetChange, Tombstone};
 use tempfile::SpooledTempFile;
 
 use crate::access::{DirectoryEntry, DirectoryEntryId, DirectoryStore, RestoreOutcome};
@@ -25,8 +25,8 @@ pub(super) struct RestoredSettings {
     fingerprints: SpooledTempFile,
     bucket_lengths: BTreeMap<u8, usize>,
     has_pending_protections: bool,
-    /// See [`sealdex_client::RestoredHolds::pending`].
-    pub pending_holds: Vec<Tombstone>,
+    /// See [`sealdex_client::RestoredHolds::exemptions`].
+    pub hold_exemptions: Vec<HoldExemption>,
     /// Whether anything may have been stored.
     pub has_changes: bool,
     pub added_key_names: Vec<String>,
@@ -44,7 +44,7 @@ impl RestoredSettings {
             holds: Vec::new(),
             directory_entries: Vec::new(),
             has_pending_protections: false,
-            pending_holds: Vec::new(),
+            hold_exemptions: Vec::new(),
             has_changes: false,
             added_key_names: Vec::new(),
             warnings: Vec::new(),
@@ -89,7 +89,7 @@ impl RestoredSettings {
     pub async fn install_access(&mut self) -> Result<(), ApiError> {
         let entries = std::mem::take(&mut self.directory_entries);
         let install = async {
-            self.state.client.finish_restored_holds(&self.pending_holds, &self.step).await?;
+            self.state.client.end_hold_exemptions(&self.hold_exemptions, &self.step).await?;
             match self.tombstones {
                 Some(_) => self.install_entries(entries).await?,
                 None => self.install_legacy_access(entries).await?,
@@ -173,7 +173,7 @@ impl RestoredSettings {
 
     async fn install_holds(&mut self, holds: &[Hold]) -> Result<(), ApiError> {
         let restored = self.state.client.restore_holds(holds, &self.step).await?;
-        self.pending_holds = restored.pending;
+        self.hold_exemptions = restored.exemptions;
         self.warnings.extend(restored.skipped_names.iter().map(|name| {
             format!("the hold {name:?} was not restored, because an admin has released it")
         }));
@@ -210,7 +210,7 @@ impl RestoredSettings {
                 if id != DirectoryEntryId::SignOn {
                     self.apply_removal(&id).await?;
                 }
-            } else if entry.get_name_tombstone().is_some_and(|name| tombstones.contains(&name)) {
+            } else if entry.iter_blocking_tombstones().any(|next| tombstones.contains(&next)) {
                 self.warnings.push(format!(
                     "the backup records the removal of a {id}, but not whether it is this \
                      cluster's; remove it if it is no longer needed"

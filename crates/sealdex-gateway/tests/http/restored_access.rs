@@ -175,6 +175,25 @@ async fn hold_of_a_backup_binds_restores_only_after_its_documents_are_published(
     assert!(restore_backup(&standby, &newer).await.contains("an admin has released it"));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn hold_of_a_failed_restore_protects_a_version_that_is_written_under_it() {
+    let (_source_system, source) = start_single_server().await;
+    let build_document = |text| json!({"keywords": ["client:acme"], "text": text});
+    source.put_document("lease", build_document("draft")).await;
+    source.put_document("memo", build_document("second")).await;
+    send_json(&source, "POST /v1/holds", &json!({"name": "h", "query": "client:acme"})).await;
+    let backup = create_backup(&source).await;
+
+    let (_system, target) = start_single_server().await;
+    target.put_document("memo", build_document("first")).await;
+    target.put_document("lease", json!({"text": "unheld"})).await;
+    let truncated = backup[..backup.len() - 40].to_vec();
+    target.request("POST /v1/restore").body(truncated).expect_error(400, "truncated").await;
+    target.put_document("lease", build_document("signed")).await;
+    target.request("POST /v1/restore").body(backup).expect_error(409, "lease").await;
+    assert_eq!(target.search_ids("signed").await, ["lease"]);
+}
+
 /// Stores a document, and gives it `label` after the returned backup.
 async fn add_label_after_backup(admin: &Api, label: &str) -> Vec<u8> {
     admin.put_document("brief", json!({"text": "lease"})).await;

@@ -98,6 +98,22 @@ fn incremental_backup_replaces_no_backup_of_its_own_chain() {
 }
 
 #[test]
+fn incremental_backup_replaces_a_backup_of_another_chain() {
+    let cluster = Cluster::start(1);
+    for arguments in [
+        "tuesday",
+        "wednesday --since tuesday",
+        "sunday",
+        "monday --since sunday",
+        "tuesday --since monday",
+        "wednesday --since tuesday",
+    ] {
+        cluster.run_command(&format!("backup {arguments}")).assert_success();
+    }
+    cluster.run_command("restore sunday monday tuesday wednesday").assert_success();
+}
+
+#[test]
 fn chain_in_the_wrong_order_installs_nothing() {
     let cluster = Cluster::start(1);
     cluster.run_command("wall set conflict --deny client:acme --everyone").assert_success();

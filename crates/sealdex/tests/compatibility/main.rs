@@ -271,6 +271,27 @@ fn third_released_export_imports_into_a_new_cluster() {
 }
 
 #[test]
+fn removal_of_a_released_group_removes_no_group_of_another_cluster() {
+    let start_cluster = || {
+        let mut fixture = Fixture::unpack(Release::Third);
+        fixture.start_processes();
+        fixture.wait_for_gateway();
+        fixture
+    };
+    let source = start_cluster();
+    source.run_command(&["group", "remove", "litigation"]);
+    source.run_command(&["backup", "later.backup"]);
+    let backup = std::fs::read(source.get_path("later.backup")).unwrap();
+    drop(source);
+
+    let target = start_cluster();
+    std::fs::write(target.get_path("later.backup"), backup).unwrap();
+    let (stdout, stderr) = target.capture_output(&["restore", "later.backup"]);
+    assert!(target.run_command(&["group", "list"]).contains("litigation"));
+    assert!(stderr.contains("not whether it is this cluster's"), "{stdout}{stderr}");
+}
+
+#[test]
 fn released_backup_revives_no_key_that_was_revoked_before_the_upgrade() {
     // The released cluster, and new ones that know of the revocation only from a backup.
     let mut upgraded_backup = Vec::new();

@@ -84,6 +84,31 @@ fn released_backup_is_indexed_again_and_keeps_its_documents_held() {
 }
 
 #[test]
+fn released_backup_restores_over_a_file_that_is_held_by_a_reindexed_term() {
+    let fixture = start_empty_cluster();
+    fixture.run_command(&["restore", "cluster.backup"]);
+    fixture.wait_for_reindexing();
+    fixture.run_command(&["hold", "create", "amount", "$500"]);
+    fixture.run_command(&["delete", "exempt"]);
+    fixture.run_command(&["restore", "cluster.backup"]);
+    fixture.run_command(&["get", "exempt"]);
+    fixture.assert_failure(&["delete", "invoice.eml"], "amount");
+    check_holds_until_their_release(&fixture);
+}
+
+#[test]
+fn hold_with_the_same_name_and_query_does_not_replace_that_of_a_released_backup() {
+    let fixture = start_empty_cluster();
+    fixture.run_command(&["hold", "create", "exclusion", "client:acme NOT USC"]);
+    for _ in 0..2 {
+        fixture.run_command(&["restore", "cluster.backup"]);
+    }
+    fixture.wait_for_reindexing();
+    fixture.assert_failure(&["delete", "cites"], "exclusion (restored)");
+    assert_eq!(fixture.run_command(&["hold", "list"]).matches("(restored)").count(), 1);
+}
+
+#[test]
 fn released_export_is_indexed_again() {
     let fixture = start_empty_cluster();
     fixture.run_command(&["import", "export.jsonl"]);

@@ -12,6 +12,7 @@ use super::label_keeper::LabelKeeper;
 use super::plan::{MAX_SHARED_BYTES, Part, plan_parts};
 use super::spool::Spool;
 use crate::cluster::{ObjectWriter, run_blocking};
+use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::record::ContentLocation;
 use crate::snapshot::HashedRecord;
@@ -90,7 +91,10 @@ impl Chunk {
             self.indexer.order_after_conditional_updates(session.id, &records).await?;
         }
         if let Some(keeper) = &mut label_keeper {
-            keeper.add_labels(&*self.indexer.load_latest_catalog().await?, &mut records).await?;
+            let catalog = self.indexer.load_latest_catalog().await?;
+            keeper.add_labels(&catalog, &mut records).await?;
+            let holds = HoldCache::default().load_table(cluster)?;
+            holds.keep_held_analyses(cluster, &catalog, &mut records).await?;
         }
         let mut pending =
             self.indexer.prepare_new_versions(session, hashes, records, Some(part.depth)).await?;

@@ -31,7 +31,7 @@ use crate::attempt::{Attempt, Guard, RequestDigest, spawn_periodically};
 use crate::cluster::{Cluster, POLL_INTERVAL, SessionGuard};
 use crate::snapshot::HashedRecord;
 use crate::update::hash_document;
-use crate::{BodyKind, ContentCheck, Document, Error, Result, Tombstone};
+use crate::{BodyKind, ContentCheck, Document, Error, HoldExemption, Result};
 
 /// Computes the fingerprint of an input, however it is divided and published.
 #[derive(Default)]
@@ -93,8 +93,8 @@ pub(in crate::indexer) struct ImportFence {
     pub(super) content_check: OnceLock<Arc<ContentCheck>>,
     /// Set if documents keep some labels of the versions that they replace.
     pub(super) kept_labels: OnceLock<LabelSource>,
-    /// Identifies the holds that do not bind this import.
-    pub exempt_holds: OnceLock<Vec<Tombstone>>,
+    /// Set if the documents may replace some held versions.
+    pub(super) hold_exemptions: OnceLock<Vec<HoldExemption>>,
 }
 
 impl ImportFence {
@@ -126,8 +126,13 @@ impl ImportFence {
             is_resumed: AtomicBool::new(false),
             content_check: OnceLock::new(),
             kept_labels: OnceLock::new(),
-            exempt_holds: OnceLock::new(),
+            hold_exemptions: OnceLock::new(),
         })
+    }
+
+    /// Returns `None` unless this import is a restore, which is one that keeps labels.
+    pub fn list_hold_exemptions(&self) -> Option<&[HoldExemption]> {
+        self.kept_labels.get().map(|_| self.hold_exemptions.get().map_or(&[][..], Vec::as_slice))
     }
 
     /// Whether another attempt has done this import's work. Call it after a barrier.

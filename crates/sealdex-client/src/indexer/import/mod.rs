@@ -23,7 +23,7 @@ use super::Indexer;
 use crate::cluster::run_blocking;
 use crate::record::Record;
 use crate::update::Uploaded;
-use crate::{Attempt, Client, Document, Error, Result, Tombstone};
+use crate::{Attempt, Client, Document, Error, HoldExemption, Result};
 
 /// Records go to the disk whenever they reach this size in memory.
 const SPILL_BYTES: u64 = 32 << 20;
@@ -124,6 +124,7 @@ impl Importer {
 
     /// Makes each document keep those labels of the version that it replaces which `list_labels`
     /// returns, in ascending order. It is called after a read barrier, before each publication.
+    /// An outdated document also keeps the analysis of a held version with the same content.
     pub fn keep_labels(
         &self,
         list_labels: impl Fn() -> Result<Vec<String>> + Send + Sync + 'static,
@@ -131,11 +132,9 @@ impl Importer {
         _ = self.fence.kept_labels.set(Arc::new(list_labels));
     }
 
-    /// Lets the documents replace versions that only `holds` cover. See [`RestoredHolds::pending`].
-    ///
-    /// [`RestoredHolds::pending`]: crate::RestoredHolds::pending
-    pub fn exempt_from_holds(&self, holds: &[Tombstone]) {
-        self.fence.exempt_holds.get_or_init(|| holds.to_vec());
+    /// Lets the documents of a restore replace the versions in `exemptions`.
+    pub fn exempt_from_holds(&self, exemptions: &[HoldExemption]) {
+        self.fence.hold_exemptions.get_or_init(|| exemptions.to_vec());
     }
 
     /// Adds `documents`. If the spool is full, this publishes all documents so far.

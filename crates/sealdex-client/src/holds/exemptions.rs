@@ -1,0 +1,135 @@
+//! The stored versions that a restore may replace although a hold of its backup covers them.
+//!
+//! Such a hold was placed on the backup's versions, not on those that the target had before it. A
+//! version that is written under the hold is never exempt.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt};
+use sealdex_protocol::codec;
+use sealdex_scheme::ordinals::OrdinalSet;
+use sealdex_transport::Lane;
+use serde::{Deserialize, Serialize};
+
+use super::MAX_CONCURRENT_READS;
+use super::{CoverageCache, Hold, HoldTable};
+use crate::record::Record;
+use crate::settings::{decode_setting, get_setting};
+use crate::{Attempt, Client, Result, Setting, Tombstone};
+
+/// Keeps the exemptions for a rerun, until a restore has published its documents. No backup has it.
+const EXEMPTIONS_SETTING: &str = "hold-exemptions";
+/// A rerun cannot replace the versions beyond this count.
+const MAX_STORED_VERSIONS: usize = 50_000;
+
+/// The versions that some holds covered just before a restore placed them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HoldExemption {
+    pub(super) hold_ids: Vec<Tombstone>,
+    versions: BTreeSet<Tombstone>,
+}
+
+impl HoldExemption {
+    pub(super) fn contains_version(&self, record: &Record) -> bool {
+        self.versions.contains(&hash_version(record))
+    }
+}
+
+fn hash_version(record: &Record) -> Tombstone {
+    Tombstone::new("version", &(record.get_id(), record.hash_content()))
+}
+
+impl HoldTable {
+    pub(super) fn from_holds(holds: &[Hold], version: u64) -> Result<Self> {
+        Self::parse(Some(Setting { version, value: Self::encode_holds(holds) }))
+    }
+}
+
+impl Client {
+    /// Stores and returns the exemption of the sealed versions that `holds` cover. It is valid only
+    /// if those holds are placed after this call.
+    pub(super) async fn create_exemption(
+        &self,
+        holds: &[Hold],
+        step: &Attempt,
+    ) -> Result<HoldExemption> {
+        let table = HoldTable::from_holds(holds, 0)?;
+        let versions = self.0.snapshots.retry_read(|| self.list_covered_versions(&table)).await?;
+        let hold_ids = holds.iter().map(Hold::get_tombstone).collect();
+        let exemption = HoldExemption { hold_ids, versions };
+        let add_exemption = |stored: &mut Vec<HoldExemption>| {
+            stored.retain(|other| other.hold_ids != exemption.hold_ids);
+            let stored_count: usize = stored.iter().map(|other| other.versions.len()).sum();
+            let versions = exemption.versions.iter().take(MAX_STORED_VERSIONS - stored_count);
+            let hold_ids = exemption.hold_ids.clone();
+            stored.push(HoldExemption { hold_ids, versions: versions.copied().collect() });
+        };
+        self.modify_exemptions(step, add_exemption).await?;
+        Ok(exemption)
+    }
+
+    /// Returns the stored exemptions from any of `holds`.
+    pub(super) fn load_exemptions(&self, holds: &[Hold]) -> Result<Vec<HoldExemption>> {
+        let hold_ids = BTreeSet::from_iter(holds.iter().map(Hold::get_tombstone));
+        let (_, mut exemptions) = self.read_exemptions()?;
+        exemptions.retain_mut(|exemption| {
+            exemption.hold_ids.retain(|id| hold_ids.contains(id));
+            !exemption.hold_ids.is_empty()
+        });
+        Ok(exemptions)
+    }
+
+    /// Makes the holds of `ended` bind every later restore. Call it once the documents are published.
+    pub async fn end_hold_exemptions(&self, ended: &[HoldExemption], step: &Attempt) -> Result<()> {
+        let hold_ids = BTreeSet::from_iter(ended.iter().flat_map(|ended| &ended.hold_ids));
+        let remove_holds = |stored: &mut Vec<HoldExemption>| {
+            stored.iter_mut().for_each(|other| other.hold_ids.retain(|id| !hold_ids.contains(id)));
+        };
+        self.modify_exemptions(step, remove_holds).await
+    }
+
+    fn read_exemptions(&self) -> Result<(u64, Vec<HoldExemption>)> {
+        decode_setting(get_setting(&self.0.cluster, EXEMPTIONS_SETTING)?)
+    }
+
+    async fn modify_exemptions(
+        &self,
+        step: &Attempt,
+        modify: impl Fn(&mut Vec<HoldExemption>),
+    ) -> Result<()> {
+        let step = step.begin_step(None);
+        loop {
+            let (version, stored) = self.read_exemptions()?;
+            let mut modified = stored.clone();
+            modify(&mut modified);
+            modified.retain(|next| !next.hold_ids.is_empty() && !next.versions.is_empty());
+            if modified == stored {
+                return Ok(());
+            }
+            let value = codec::encode(&modified);
+            if step.put_setting(&[], EXEMPTIONS_SETTING, version, &value).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn list_covered_versions(&self, holds: &HoldTable) -> Result<BTreeSet<Tombstone>> {
+        let (cluster, snapshots) = (&self.0.cluster, &self.0.snapshots);
+        let catalog = self.0.indexer.load_latest_catalog().await?;
+        let (coverage, mut versions) = (CoverageCache::default(), BTreeSet::new());
+        for run in &catalog.runs {
+            let mut ordinals = OrdinalSet::from_all_documents(run.descriptor.document_count);
+            ordinals.remove_bits(&run.deleted);
+            coverage.retain_covered(snapshots, holds, (&catalog, run), &mut ordinals).await;
+            let mut records = futures::stream::iter(Vec::from_iter(ordinals.iter_from(0)))
+                .map(|ordinal| run.read_record(cluster, ordinal, Lane::Bulk))
+                .buffer_unordered(MAX_CONCURRENT_READS);
+            while let Some(record) = records.try_next().await? {
+                if record.may_match(&holds.union) {
+                    versions.insert(hash_version(&record));
+                }
+            }
+        }
+        Ok(versions)
+    }
+}
