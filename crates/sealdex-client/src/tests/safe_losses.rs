@@ -131,6 +131,7 @@ async fn server_stores_files_again_after_its_file_directory_was_deleted() {
     fs::remove_dir_all(&directory).unwrap();
     wait_until(async || directory.exists()).await;
     wait_until(async || client.verify().await.unwrap().problems.is_empty()).await;
+    wait_for_tolerated_losses(&client, 1).await;
     servers.stop_server(0).await;
     let upload = || client.put_document(create_file("later", create_bytes(CONTENT_BYTES).into()));
     wait_until(async || upload().await.is_ok()).await;

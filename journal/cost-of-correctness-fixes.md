@@ -1,0 +1,24 @@
+# What the fixes after the third release cost
+
+`b6d62bf` and `6c8f4e8` alternated three times on an otherwise idle 32-core AMD EPYC virtual machine, with 1,000,000 documents on 5 servers and 2 gateways.
+Every answer was checked, and none was wrong.
+
+```sh
+GATEWAYS=2 scripts/benchmark-local.sh target/release/sealdex bench run --mix firm --concurrency 256 --duration 6
+GATEWAYS=2 scripts/benchmark-local.sh target/release/sealdex bench run --mix peak --rate 3000 --duration 8
+```
+
+Both steps ran in one cluster, followed by `add --sync` of 2,000 one-line files, twice.
+
+| | `b6d62bf` | `6c8f4e8` |
+|---|---|---|
+| `firm`, searches a second | 73,135; 71,343; 72,148 | 67,870; 69,561; 67,740 |
+| `peak`, search p99, ms | 2.5; 2.5; 2.5 | 2.4; 2.6; 2.6 |
+| `peak`, update p50, ms | 7.0; 6.9; 7.0 | 7.0; 6.9; 7.2 |
+| `peak`, update p99, ms | 194; 317; 360 | 255; 272; 354 |
+| Import, documents per gateway CPU-second | 6,909; 8,700; 9,097 | 8,620; 8,768; 9,313 |
+| First `add --sync`, s | 0.76; 0.80; 0.72 | 0.79; 0.78; 0.95 |
+| Unchanged `add --sync`, s | 0.38; 0.35; 0.31 | 0.40; 0.39; 0.36 |
+
+Closed-loop searches lost 6%. No profile was taken, and the fixes were not timed one by one. The lock on each socket read and write, and the charge for each
+parsed query, are on that path. The other ranges overlap. Text corpora, restores, removals and upgrades were not timed: each bug's file says what it adds there.
