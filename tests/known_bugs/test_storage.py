@@ -18,6 +18,7 @@ from harness import (
     repeat_in_background,
     run_binary,
     unpack_fixture,
+    update_gateway_settings,
     wait_until,
     write_file,
 )
@@ -37,25 +38,82 @@ def create_deployment(directory):
     return directory / "server-1"
 
 
+def check_memo_stays_deleted(cluster, duration):
+    def is_served():
+        return cluster.get_status_code("GET", "/v1/documents/memo") == 200
+
+    check_behavior(not wait_until(is_served, duration), "the deleted document is served")
+
+
+def remove_servers(cluster, servers):
+    for server in servers:
+        cluster.run_cli("node", "remove", str(server["number"]))
+        cluster.erase_disk(server)
+    cluster.run_cli("compact")
+
+
+def add_servers_again(cluster, servers):
+    """Return False if the cluster refuses the number of a removed server."""
+    for server in servers:
+        cluster.restart_process(server)
+        if cluster.try_cli("node", "add", str(server["number"]), server["address"]).returncode:
+            return False
+    return True
+
+
+@known_bug("reused-server-number", is_race=True)
+def test_old_disk_forms_no_second_cluster_after_numbers_are_reused(cluster, directory):
+    machine, others = [cluster.servers[0], cluster.gateway], cluster.servers[1:]
+    cluster.put_document("memo", "lease")
+    remove_servers(cluster, others)
+    for index, process in enumerate(machine):
+        cluster.copy_disk(process, directory / f"disk-{index}")
+    cluster.wait_until_ready()
+    if not add_servers_again(cluster, others):
+        return
+    assert wait_until(lambda: cluster.get_status()["tolerated_server_losses"] == 1)
+    cluster.run_cli("delete", "memo")
+    for index, process in enumerate(machine):
+        cluster.erase_disk(process, directory / f"disk-{index}")
+    seeds = [{"number": 1, "address": machine[0]["address"]}]
+    update_gateway_settings(cluster.directory / "gateway-1", {"seeds": seeds})
+    time.sleep(2)
+    for process in machine:
+        cluster.restart_process(process)
+    check_memo_stays_deleted(cluster, 30)
+
+
+@known_bug("reused-server-number", is_race=True)
+def test_majority_restarts_after_one_server_missed_the_reuse_of_numbers(start_cluster):
+    cluster = start_cluster(5)
+    remove_servers(cluster, cluster.servers[3:])
+    cluster.kill_process(cluster.servers[2])
+    if not add_servers_again(cluster, cluster.servers[3:]):
+        return
+    for server in cluster.servers:
+        cluster.kill_process(server)
+    cluster.erase_disk(cluster.gateway)
+    for process in [*cluster.servers[2:], cluster.gateway]:
+        cluster.restart_process(process)
+    is_served = wait_until(lambda: cluster.get_status_code("PUT", "/v1/documents/a", {}) == 200, 30)
+    assert all(child.poll() is None for child in cluster.children[-4:])
+    check_behavior(is_served, "every put failed for 30 s")
+
+
 @known_bug("rollback-without-witness")
 def test_delete_survives_old_disk_while_its_witnesses_are_down(cluster, directory):
     intact, restored, lagging = cluster.servers
     cluster.put_document("memo", "lease")
     cluster.run_cli("compact")
     cluster.kill_process(lagging)
-    cluster.kill_process(restored)
-    shutil.copytree(restored["data_dir"], directory / "old-disk")
-    cluster.restart_process(restored)
+    cluster.copy_disk(restored, directory / "old-disk")
     assert wait_until(lambda: cluster.get_status_code("DELETE", "/v1/documents/memo") == 200)
-    for process in [cluster.gateway, intact, restored]:
-        cluster.kill_process(process)
-    for process in [cluster.gateway, restored]:
-        shutil.rmtree(process["data_dir"])
-    shutil.move(directory / "old-disk", restored["data_dir"])
+    cluster.erase_disk(cluster.gateway)
+    cluster.kill_process(intact)
+    cluster.erase_disk(restored, directory / "old-disk")
     for process in [restored, lagging, cluster.gateway]:
         cluster.restart_process(process)
-    is_back = wait_until(lambda: cluster.get_status_code("GET", "/v1/documents/memo") == 200, 90)
-    check_behavior(not is_back, "the deleted document is served")
+    check_memo_stays_deleted(cluster, 90)
 
 
 @known_bug("full-server-blocks-object-repair", is_race=True)
