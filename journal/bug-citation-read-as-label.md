@@ -14,3 +14,4 @@ it is part of the phrase.
 phrase, as `10:45` does and as in the third release.
 
 **Tests.** `a_citation_with_a_colon_is_not_taken_for_a_label` in `crates/sealdex-text/tests/query_readings.rs`.
+The extra match in `keywords` is still open: a case of `test_text_matches_like_its_control` in `tests/known_bugs/test_queries.py` is marked as expected to fail.

@@ -9,6 +9,6 @@ equality, like that of a batch. So the rule no longer applies to atomic imports.
 
 **What was rejected.** Refusing only if one of its documents was written since it arrived: the tail cannot show that after an unrelated bulk import or a seal, so the refusals would remain.
 
-**Cost.** Like a batch, an abandoned atomic import may follow a different import of the same ID. The retry of a restricted import, or of files that the gateway extracts, may still get 409 across the upgrade, and applies nothing.
+**Cost.** Like a batch, an abandoned atomic import may follow a different import of the same ID. The retry of a restricted import, or of files that the gateway extracts, may still get 409 across the upgrade, and applies nothing. No test shows that, since no fixture has such a request.
 
 **Tests.** `atomic_import_whose_client_has_closed_applies_unless_its_retry_has` and `retry_of_an_atomic_import_that_an_earlier_release_logged_as_a_batch_is_a_replay`.

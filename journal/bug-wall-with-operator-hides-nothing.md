@@ -16,3 +16,4 @@ refusing it would lock its key out.
 
 **Tests.** `a_wall_hides_what_a_search_for_its_keyword_finds` in `crates/sealdex-client/src/tests/label_meanings.rs`, and
 `wall_on_an_invalid_search_is_refused` in `crates/sealdex-gateway/tests/http/wall_labels.rs`.
+The stored keyword is still open, and has no warning: `a_stored_wall_on_an_invalid_search_hides_what_it_was_meant_to` is marked `should_panic`.

@@ -156,3 +156,20 @@ def test_segment_size_does_not_depend_on_the_count_of_distinct_keywords(start_cl
         sizes.append(sum(path.stat().st_size for path in cluster.list_files("segment")))
     assert all(sizes)
     check_behavior(max(sizes) < 1.2 * min(sizes), sizes)
+
+
+@known_bug("wall-misses-variants-of-unusual-name")
+def test_wall_hides_a_list_of_values_whose_name_starts_with_a_digit(cluster):
+    api_key = cluster.create_api_key("associate", "--deny=401k:open", "--deny=plan:open")
+    for name in ["plan", "401k"]:
+        cluster.put_document(name, "secret", [f"{name}:closed,open"])
+    ids = cluster.search_ids("secret", api_key=api_key)
+    assert "plan" not in ids
+    check_behavior(not ids, ids)
+
+
+@known_bug("malformed-expiry-is-accepted")
+def test_expiry_with_two_fractions_is_refused(cluster):
+    body = {"name": "portal", "scope": "read", "expires": "2999-01-01T00:00:00.5.5+02:00"}
+    status = cluster.get_status_code("POST", "/v1/api-keys", body)
+    check_behavior(status == 400, status)

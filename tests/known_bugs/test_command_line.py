@@ -173,3 +173,10 @@ def test_gateway_that_stalls_within_an_error_reply_is_abandoned(cluster):
             cluster.try_cli("get", "--json", "unknown", url=url, timeout=30)
         except subprocess.TimeoutExpired:
             check_behavior(False, "the command did not end in 30 s")
+
+
+@known_bug("label-name-with-space-is-split")
+def test_argument_that_spells_a_label_with_a_space_in_its_name_finds_it(cluster):
+    cluster.put_document("memo", "lease", ["matter no:1042"])
+    result = cluster.try_cli("search", "matter no:1042")
+    check_behavior(result.returncode != 0 or result.stdout == "memo\n", result.stderr)

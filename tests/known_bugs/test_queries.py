@@ -40,6 +40,9 @@ TEXT_CASES = [
         "Give written notice now.",
         False,
     ),
+    build_case(
+        "citation-read-as-label", {"keywords": ["401k:2019"]}, "2019 401k", "401k 2019", False
+    ),
     build_case("long-words-share-term", LONG_WORD + "x", "a" * 200 + "y", LONG_WORD + "y", False),
     build_case("unusual-hyphens-and-apostrophes", "pocket", "out-of-pocket", "out\xadof\xadpocket"),
     build_case("unusual-hyphens-and-apostrophes", "Hawai'i", "Hawai\u2019i", "Hawai\u02bbi"),

@@ -289,3 +289,12 @@ fn a_wall_on_a_fragment_of_a_thai_syllable_hides_new_text() {
     let record = Record::encode(&create_text("a", &[], "น้ำเงิน")).unwrap();
     assert!(!wall.allows_record(&record), "the wall misses the fragment");
 }
+
+/// An open bug: journal/bug-wall-with-operator-hides-nothing.md.
+#[test]
+#[should_panic(expected = "the stored wall hides nothing")]
+fn a_stored_wall_on_an_invalid_search_hides_what_it_was_meant_to() {
+    let wall = Restriction::new(&[], &["date:>2004".into()]).unwrap();
+    let record = Record::encode(&create_message(&[])).unwrap();
+    assert!(!wall.allows_record(&record), "the stored wall hides nothing");
+}
