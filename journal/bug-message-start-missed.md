@@ -12,6 +12,6 @@ line resembles an envelope, the more headers must follow it. A file that begins 
 envelope, is a mailbox. A message without headers gets a warning.
 
 **What failed, and what remains.** Displaying every irregular envelope line put it before the subject, so a lone one is only
-indexed. A message whose plain body quotes a whole envelope and headers is read as two.
+indexed. For a body that quotes a whole envelope and headers, see `bug-quoted-envelope-splits-message.md`.
 
 **Test.** `crates/sealdex-text/tests/extract/mail_syntax.rs`.

@@ -8,7 +8,7 @@ use regex::{Captures, Regex};
 use serde::de::IgnoredAny;
 
 use super::error::Result;
-use super::html::decode_page;
+use super::html::{self, decode_page};
 use super::output::Output;
 use super::plain_text::{decode_alternative, decode_file, decode_stream};
 
@@ -52,6 +52,12 @@ fn is_json_prefix(text: &str) -> bool {
 pub(super) fn extract_xml(bytes: &[u8], output: &mut Output) -> Result {
     let page = decode_page(bytes, output)?;
     add_xml_text(&page, output)?;
+    if page.contains("<html") || page.contains("<HTML") {
+        output.read_quoted(&TAG.replace_all(&page, " "), |output| {
+            html::extract_text(&page, output);
+            Ok(())
+        });
+    }
     let Some(alternative) = decode_alternative(bytes, &page) else { return Ok(()) };
     output.is_alternative = true;
     add_xml_text(&alternative, output)

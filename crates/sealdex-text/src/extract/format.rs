@@ -22,6 +22,12 @@ static PROLOG: LazyLock<Regex> = LazyLock::new(|| {
 /// Root elements of Word and OpenDocument files that are saved as one XML file.
 const OFFICE_XML_ROOTS: [&str; 3] = ["<w:worddocument", "<pkg:package", "<office:document"];
 
+/// Elements that programs write before the `html` element of a page.
+const LEADING_HTML_ELEMENTS: [&str; 16] = [
+    "<a", "<base", "<body", "<br", "<center", "<div", "<font", "<head", "<link", "<meta", "<p",
+    "<script", "<span", "<style", "<table", "<title",
+];
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Format {
     Text,
@@ -40,6 +46,8 @@ pub(super) enum Format {
     EarlyExcel,
     /// A MIME message: EML, EMLX or MHT.
     Email,
+    /// A message by its content alone, which may be a mailbox without its first envelope line.
+    EmailOrMbox,
     /// Text that begins like a message, but may be a typed memo.
     TextWithHeaders,
     Mbox,
@@ -123,7 +131,7 @@ impl Format {
                 Self::TextWithHeaders
             }
             _ if has_transport_header => match text.contains('@') && !is_plain_text {
-                true => Self::Email,
+                true => Self::EmailOrMbox,
                 false => Self::TextWithHeaders,
             },
             _ if text.starts_with("begin:vcalendar") || text.starts_with("begin:vcard") => {
@@ -182,6 +190,7 @@ impl Format {
                 | Self::Xml
                 | Self::Json
                 | Self::Email
+                | Self::EmailOrMbox
                 | Self::Mbox
                 | Self::Calendar
         )
@@ -200,7 +209,7 @@ impl Format {
             Self::Zip => "application/zip",
             Self::Gzip => "application/gzip",
             Self::Rtf => "application/rtf",
-            Self::Email => "message/rfc822",
+            Self::Email | Self::EmailOrMbox => "message/rfc822",
             Self::Mbox => "application/mbox",
             Self::Compound
             | Self::EarlyExcel
@@ -216,7 +225,8 @@ impl Format {
 /// Judges by the start of the document, because XML can contain HTML and SVG.
 fn is_html(prolog: &str, root: &str) -> bool {
     let name = root.split(['>', '/', ' ', '\t', '\n']).next().unwrap_or_default();
-    let is_page_fragment = ["<head", "<body", "<meta", "<script"].contains(&name)
+    let is_edgar_filing = root.starts_with("<document>\n<type>") && !root.contains("</type>");
+    let is_page_fragment = (LEADING_HTML_ELEMENTS.contains(&name) || is_edgar_filing)
         && !prolog.contains("<?xml")
         && root.contains("<html");
     prolog.contains("<!doctype html") || ["<html", "<svg"].contains(&name) || is_page_fragment

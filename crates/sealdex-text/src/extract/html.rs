@@ -10,7 +10,7 @@ use regex::bytes::Regex;
 use super::error::Result;
 use super::output::Output;
 use super::plain_text::decode_alternative;
-use super::readings::{RunStyle, TextBuilder};
+use super::readings::{Readings, RunStyle, TextBuilder};
 
 /// Elements that can begin or end inside a word. Every other tag separates words.
 const INLINE_ELEMENTS: [&str; 21] = [
@@ -51,8 +51,43 @@ pub(super) fn extract_page(bytes: &[u8], charset: Option<&str>, output: &mut Out
 }
 
 pub(super) fn extract_text(html: &str, output: &mut Output) {
-    let html = escape_cdata(html);
-    let mut tokenizer = Tokenizer::new_with_emitter(&*html, DefaultEmitter::default());
+    let unwrapped = replace_cdata(html, escape_stray_brackets);
+    let page = render_page(&unwrapped, false);
+    output.add_readings(&page.readings);
+    let mut add_rendering = |html: &str, resolves_changes| {
+        let Readings { primary, alternative } = render_page(html, resolves_changes).readings;
+        let [primary, alternative] = [primary, alternative].map(|text| text.replace('\n', " "));
+        output.add_new_passages(&page.readings.primary, &[&primary, &alternative]);
+    };
+    if page.has_changes {
+        add_rendering(&unwrapped, true);
+    }
+    // XHTML and SVG display the markup in a CDATA section.
+    if ["<?xml", "xmlns", "<svg"].iter().any(|marker| html.contains(marker)) {
+        let escaped = replace_cdata(html, |text| text.replace('&', "&amp;").replace('<', "&lt;"));
+        if escaped != unwrapped {
+            add_rendering(&escaped, false);
+        }
+    }
+    if page.is_end_hidden {
+        output
+            .add_warning("a script or style element is not closed, and hides the rest of the page");
+    }
+    page.embedding_tags.iter().for_each(|tag| extract_embedded_content(tag, output));
+}
+
+struct RenderedPage {
+    readings: Readings,
+    embedding_tags: Vec<StartTag<()>>,
+    has_changes: bool,
+    is_end_hidden: bool,
+}
+
+/// A browser displays `del` and `ins` side by side. With `resolves_changes`, the readings are the
+/// versions after and before them instead.
+fn render_page(html: &str, resolves_changes: bool) -> RenderedPage {
+    let mut tokenizer = Tokenizer::new_with_emitter(html, DefaultEmitter::default());
+    let mut has_changes = false;
     let mut text = TextBuilder::default();
     let mut style = RunStyle::default();
     let mut embedding_tags = Vec::new();
@@ -88,9 +123,10 @@ pub(super) fn extract_text(html: &str, output: &mut Output) {
             _ => continue,
         };
         is_hidden = is_open && matches!(name.as_slice(), b"script" | b"style");
+        has_changes |= matches!(name.as_slice(), b"del" | b"ins");
         match str::from_utf8(&name).unwrap_or_default() {
             "sup" | "sub" => style.is_script = is_open,
-            "del" | "ins" => {
+            "del" | "ins" if resolves_changes => {
                 let depth = &mut change_depths[usize::from(name.as_slice() == b"ins")];
                 *depth = depth.saturating_add_signed(if is_open { 1 } else { -1 });
                 [style.is_deleted, style.is_inserted] = change_depths.map(|depth| depth > 0);
@@ -103,20 +139,32 @@ pub(super) fn extract_text(html: &str, output: &mut Output) {
             }
             // Only CSS decides whether `<span>a</span><span>b</span>` is one word.
             name if INLINE_ELEMENTS.contains(&name) => text.current.push_choice("", " "),
-            "td" | "th" | "s" | "strike" | "img" => text.current.push_text(" "),
+            "ins" => text.current.push_choice("", " "),
+            "td" | "th" | "del" | "s" | "strike" | "img" => text.current.push_text(" "),
             _ => text.current.push_text("\n"),
         }
     }
-    output.add_readings(&text.into_readings());
-    if is_hidden {
-        output
-            .add_warning("a script or style element is not closed, and hides the rest of the page");
+    RenderedPage {
+        readings: text.into_readings(),
+        embedding_tags,
+        has_changes,
+        is_end_hidden: is_hidden,
     }
-    embedding_tags.iter().for_each(|tag| extract_embedded_content(tag, output));
 }
 
-/// XHTML and SVG display a CDATA section, which the tokenizer would take for a comment.
-fn escape_cdata(html: &str) -> Cow<'_, str> {
+/// Escapes each `<` that begins no tag.
+fn escape_stray_brackets(text: &str) -> String {
+    static BRACKET: LazyLock<regex::Regex> = LazyLock::new(|| {
+        regex::Regex::new(r"<(/?[a-zA-Z][a-zA-Z0-9:]*(?:\s[^<>]*|/)?>)?")
+            .expect("the pattern is valid")
+    });
+    let escape =
+        |bracket: &regex::Captures| bracket.get(1).map_or("&lt;", |_| &bracket[0]).to_owned();
+    BRACKET.replace_all(text, escape).into_owned()
+}
+
+/// Replaces each CDATA section, which the tokenizer would take for a comment, by its escaped content.
+fn replace_cdata(html: &str, escape: fn(&str) -> String) -> Cow<'_, str> {
     static SECTION: LazyLock<regex::Regex> = LazyLock::new(|| {
         regex::Regex::new(r"(?s)<!\[CDATA\[(.*?)\]\]>").expect("the pattern is valid")
     });
@@ -125,7 +173,7 @@ fn escape_cdata(html: &str) -> Cow<'_, str> {
         let content = section[1].to_ascii_lowercase();
         match ["</script", "</style", "-->"].iter().any(|end| content.contains(end)) {
             true => section[0].to_owned(),
-            false => section[1].replace('&', "&amp;").replace('<', "&lt;"),
+            false => escape(&section[1]),
         }
     })
 }

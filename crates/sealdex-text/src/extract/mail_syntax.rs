@@ -76,6 +76,15 @@ pub(super) fn find_headers(bytes: &[u8], min_count: usize) -> Option<usize> {
     None
 }
 
+/// Whether the `leading` lines before some headers quote them, unlike the banner of an export: they
+/// end with a colon, are several sentences, or leave a quotation mark open, as in a CSV field.
+pub(super) fn is_quoting_text(leading: &[u8]) -> bool {
+    let last_bytes = || split_lines(leading).filter_map(|line| line.trim_ascii_end().last());
+    last_bytes().any(|&byte| byte == b':')
+        || last_bytes().filter(|byte| b".?!".contains(byte)).count() > 1
+        || memchr::memchr_iter(b'"', leading).count() % 2 == 1
+}
+
 /// Whether `bytes` begin with the line that separates the messages of a mailbox. Not every program
 /// escapes `From ` in a body, so the less the line resembles an envelope, the more must follow it.
 pub(super) fn starts_with_separator(bytes: &[u8]) -> bool {

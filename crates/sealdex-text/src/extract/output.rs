@@ -37,6 +37,12 @@ pub(super) struct Output<'a> {
     pub is_alternative: bool,
     /// While set, the content is attached to or embedded in a document, and does not date it.
     pub is_attachment: bool,
+    /// While set, the content adds no fields, and its alternative text adds no warnings.
+    pub is_quotation: bool,
+    /// While set, the content is a message that was found after other lines of a text.
+    pub is_guessed_message: bool,
+    /// The alternative text of the innermost [`Self::read_guessed`].
+    guessed_text: Option<String>,
     /// Whether the receiver of the events can recognize images.
     pub has_ocr: bool,
 }
@@ -52,6 +58,9 @@ impl<'a> Output<'a> {
             is_part_ended: false,
             is_alternative: false,
             is_attachment: false,
+            is_quotation: false,
+            is_guessed_message: false,
+            guessed_text: None,
             has_ocr,
         }
     }
@@ -69,6 +78,10 @@ impl<'a> Output<'a> {
 
     /// Adds a part that is indexed but not displayed.
     pub(super) fn add_alternative(&mut self, text: &str) {
+        if let Some(guessed_text) = &mut self.guessed_text {
+            guessed_text.push(PART_SEPARATOR);
+            return guessed_text.push_str(&text.replace('\n', " "));
+        }
         split_text(text).for_each(|chunk| (self.sink)(Event::Alternative(chunk.to_owned())));
     }
 
@@ -140,13 +153,13 @@ impl<'a> Output<'a> {
             _ => format!("{name} <{address}>"),
         };
         self.add_part(&mailbox);
-        if let Some(create_field) = create_field {
+        if let Some(create_field) = create_field.filter(|_| !self.is_quotation) {
             (self.sink)(Event::Field(create_field(mailbox)));
         }
     }
 
     pub(super) fn add_date(&mut self, date: Option<DateTime>) {
-        if let Some(date) = date.filter(DateTime::is_valid) {
+        if let Some(date) = date.filter(|date| date.is_valid() && !self.is_quotation) {
             let unix_seconds = date.to_timestamp();
             let utc_offset_seconds = (date.to_timestamp_local() - unix_seconds) as i32;
             let date = FileDate { unix_seconds, utc_offset_seconds };
@@ -167,6 +180,9 @@ impl<'a> Output<'a> {
     }
 
     pub(super) fn add_warning(&mut self, warning: impl ToString) {
+        if self.is_quotation && self.is_alternative {
+            return;
+        }
         let warning = self.describe_location() + &warning.to_string();
         (self.sink)(Event::Warning(warning));
     }
@@ -275,6 +291,26 @@ impl<'a> Output<'a> {
         self.is_part_ended = true;
     }
 
+    /// Calls `read` for another reading of `known`, which is already indexed, and adds only the
+    /// passages that differ from it.
+    pub(super) fn read_guessed(&mut self, known: &str, read: impl FnOnce(&mut Self) -> Result) {
+        let outer_text = self.guessed_text.replace(String::new());
+        self.read_nested("", |output| {
+            output.is_alternative = true;
+            read(output)
+        });
+        let text = std::mem::replace(&mut self.guessed_text, outer_text).unwrap_or_default();
+        self.add_new_passages(known, &[&text]);
+    }
+
+    /// Like [`Self::read_guessed`], for content that `known` only quotes.
+    pub(super) fn read_quoted(&mut self, known: &str, read: impl FnOnce(&mut Self) -> Result) {
+        self.read_guessed(known, |output| {
+            (output.is_quotation, output.is_attachment) = (true, true);
+            read(output)
+        });
+    }
+
     /// Calls `read` one level deeper, and turns its error or panic into a warning.
     pub(super) fn read_section(&mut self, label: &str, read: impl FnOnce(&mut Self) -> Result) {
         if self.labels.len() > MAX_NESTING_DEPTH {
@@ -284,6 +320,7 @@ impl<'a> Output<'a> {
         self.labels.push(label.to_owned());
         let was_alternative = self.is_alternative;
         let was_attachment = self.is_attachment;
+        let message_flags = (self.is_quotation, self.is_guessed_message);
         let result = catch_unwind(AssertUnwindSafe(|| read(self)))
             .unwrap_or_else(|_| Err(ExtractError::ParserFailed { reason: "panic".into() }));
         if let Err(error) = result {
@@ -291,6 +328,7 @@ impl<'a> Output<'a> {
         }
         self.is_alternative = was_alternative;
         self.is_attachment = was_attachment;
+        (self.is_quotation, self.is_guessed_message) = message_flags;
         self.labels.pop();
     }
 

@@ -15,6 +15,8 @@ const CHUNK_BYTES: u64 = 1 << 20;
 const DETECTION_BYTES: usize = 16 << 10;
 /// Fewer non-ASCII characters in a truncated line can be a legacy encoding that resembles UTF-8.
 const MIN_UTF8_CHARACTERS: usize = 16;
+/// By how many the invalid bytes of damaged UTF-8 can exceed its non-ASCII characters.
+const MAX_STRAY_BYTES: usize = 32;
 /// The top-level domains that make the detector favor Windows-1250, -1254, -1257, or no encoding.
 const ALTERNATIVE_DOMAINS: [Option<&[u8]>; 4] = [Some(b"cz"), Some(b"tr"), Some(b"lt"), None];
 
@@ -95,8 +97,12 @@ fn decode_chunk(bytes: &[u8]) -> Cow<'_, str> {
     if let Ok(text) = str::from_utf8(bytes) {
         return Cow::Borrowed(text);
     }
+    Cow::Owned(decode_lines(bytes, guess_encoding(&create_detector(bytes))))
+}
+
+fn guess_encoding(detector: &EncodingDetector) -> &'static Encoding {
     // A Western domain resolves ties in favor of Windows-1252: see journal/file-extraction.md.
-    Cow::Owned(decode_lines(bytes, create_detector(bytes).guess(Some(b"fr"), Utf8Detection::Deny)))
+    detector.guess(Some(b"fr"), Utf8Detection::Deny)
 }
 
 /// Returns other decodings of `bytes`, if the encoding of `text` is a guess. The detector cannot
@@ -113,12 +119,33 @@ pub(super) fn decode_alternative(bytes: &[u8], text: &str) -> Option<String> {
         encodings.insert(WINDOWS_1250);
     }
     let readings = encodings.into_iter().map(|encoding| decode_lines(bytes, encoding));
-    // A line may also be UTF-8 that is truncated, or that has a stray byte of another encoding.
-    let has_utf8 = count_utf8_characters(&select_legacy_lines(bytes)).0 > 0;
     readings
-        .chain(has_utf8.then(|| decode_mixed_utf8(bytes)))
+        .chain(decode_damaged_utf8(bytes, guess_encoding(&detector)))
         .filter(|reading| reading != text)
         .reduce(|first, second| format!("{first}{PART_SEPARATOR}{second}"))
+}
+
+/// Returns the text that may be UTF-8 which is truncated, or has stray bytes of another encoding.
+/// Most text in an Asian or Cyrillic `encoding` has some byte pairs that are valid UTF-8 by chance.
+fn decode_damaged_utf8(bytes: &[u8], encoding: &'static Encoding) -> Option<String> {
+    let legacy_lines = select_legacy_lines(bytes);
+    let (valid_count, invalid_count) = count_utf8_characters(&legacy_lines);
+    if valid_count == 0 {
+        return None;
+    }
+    if invalid_count <= count_utf8_characters(bytes).0 + MAX_STRAY_BYTES {
+        return Some(decode_mixed_utf8(bytes));
+    }
+    // A short word of a multi-byte encoding is often valid as a whole, so there the line decides.
+    let is_separator =
+        |byte: &u8| encoding.is_single_byte() && byte.is_ascii() && !byte.is_ascii_alphanumeric();
+    let has_utf8_word = |line: &&[u8]| {
+        let mut counts = line.split(is_separator).map(count_utf8_characters);
+        counts.any(|(valid_count, invalid_count)| valid_count >= invalid_count.max(1))
+    };
+    let lines = legacy_lines.split_inclusive(|&byte| byte == b'\n').filter(has_utf8_word);
+    let lines = Vec::from_iter(lines.map(decode_mixed_utf8));
+    (!lines.is_empty()).then(|| lines.join(&PART_SEPARATOR.to_string()))
 }
 
 /// Returns the lines of `bytes` that are not valid UTF-8.

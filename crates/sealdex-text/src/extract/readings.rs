@@ -24,7 +24,9 @@ const HASH_BASE: u64 = 0x9e37_79b9_7f4a_7c15;
 const INSERTION_START: char = '\u{fdd0}';
 const DELETION_START: char = '\u{fdd1}';
 const CHANGE_END: char = '\u{fdd2}';
-const CHANGE_MARKERS: [char; 3] = [INSERTION_START, DELETION_START, CHANGE_END];
+/// Text that was inserted and later deleted, which is in neither the first nor the last version.
+const SUPERSEDED_START: char = '\u{fdd3}';
+const CHANGE_MARKERS: [char; 4] = [INSERTION_START, DELETION_START, SUPERSEDED_START, CHANGE_END];
 
 #[derive(Default, Clone)]
 pub(super) struct Readings {
@@ -57,6 +59,7 @@ impl Readings {
 pub(super) struct TextBuilder {
     pub current: Readings,
     is_script: bool,
+    deletion_group: u64,
     suspended: Vec<Readings>,
     asides: Readings,
 }
@@ -68,6 +71,8 @@ pub(super) struct RunStyle {
     /// A tracked insertion. The text before all tracked changes is an alternative reading.
     pub is_inserted: bool,
     pub is_deleted: bool,
+    /// Differs between deletions that may be of different versions, such as those of two authors.
+    pub deletion_group: u64,
 }
 
 impl TextBuilder {
@@ -75,17 +80,26 @@ impl TextBuilder {
         if mem::replace(&mut self.is_script, style.is_script) != style.is_script {
             self.current.push_script_boundary(text);
         }
+        // Not every program records that deleted text was an insertion.
+        if style.is_deleted
+            && mem::replace(&mut self.deletion_group, style.deletion_group) != style.deletion_group
+            && self.current.primary.ends_with(CHANGE_END)
+        {
+            self.push_styled("", " ", style);
+        }
         self.push_styled(text, text, style);
     }
 
     /// Inserts text that a tracked change deleted, and that the file stores elsewhere.
-    pub(super) fn push_deletion(&mut self, deletion: &Readings) {
-        let style = RunStyle { is_deleted: true, ..RunStyle::default() };
-        self.push_styled(&deletion.primary, &deletion.alternative, style);
+    pub(super) fn push_deletion(&mut self, deletion: &Readings, is_inserted: bool) {
+        let style = RunStyle { is_deleted: true, is_inserted, ..RunStyle::default() };
+        // Adjacent deletions can be of different versions, so each is also a word of its own.
+        self.push_styled(&deletion.primary, &format!(" {} ", deletion.alternative), style);
     }
 
     fn push_styled(&mut self, primary: &str, alternative: &str, style: RunStyle) {
         let marker = match style {
+            RunStyle { is_deleted: true, is_inserted: true, .. } => Some(SUPERSEDED_START),
             RunStyle { is_deleted: true, .. } => Some(DELETION_START),
             RunStyle { is_inserted: true, .. } => Some(INSERTION_START),
             _ => None,
@@ -126,11 +140,14 @@ impl TextBuilder {
         }
         // Each version of the text has both readings.
         let Readings { primary, alternative } = &self.current;
-        let alternatives = IndexSet::from([
+        let mut alternatives = IndexSet::from([
             omit_changes(primary, INSERTION_START),
             omit_changes(alternative, INSERTION_START),
             omit_changes(alternative, DELETION_START),
         ]);
+        if primary.contains(SUPERSEDED_START) {
+            alternatives.extend([false, true].map(|flag| restore_superseded(primary, flag)));
+        }
         Readings {
             primary: omit_changes(primary, DELETION_START),
             alternative: Vec::from_iter(alternatives).join(&PART_SEPARATOR.to_string()),
@@ -138,11 +155,30 @@ impl TextBuilder {
     }
 }
 
-/// Removes the changes that begin with `start_marker`, and the markers of the others.
+/// Removes superseded text, the changes that begin with `start_marker`, and the markers of the others.
 fn omit_changes(text: &str, start_marker: char) -> String {
     let sections = text.split(CHANGE_END);
-    let kept = sections.map(|section| section.split(start_marker).next().unwrap_or_default());
+    let kept =
+        sections.filter_map(|section| section.split([start_marker, SUPERSEDED_START]).next());
     kept.flat_map(|section| section.split(CHANGE_MARKERS)).collect()
+}
+
+/// Returns the last version with its superseded text. With `is_replaced`, that text takes the position
+/// of the inserted run after it. Without, each of its runs is a word of its own.
+fn restore_superseded(text: &str, is_replaced: bool) -> String {
+    let gap = if is_replaced { "" } else { " " };
+    let mut restored = String::new();
+    let mut follows_superseded = false;
+    for section in text.split(CHANGE_END) {
+        let superseded = section.split_once(SUPERSEDED_START);
+        match superseded {
+            Some((unchanged, run)) => restored.extend([unchanged, gap, run, gap]),
+            None if is_replaced && follows_superseded && section.starts_with(INSERTION_START) => {}
+            None => restored += &omit_changes(section, DELETION_START),
+        }
+        follows_superseded = superseded.is_some();
+    }
+    restored
 }
 
 /// The polynomial hashes of the prefixes of a sequence of words.

@@ -11,9 +11,13 @@ fn doc_and_html_have_both_versions() {
     let doc = extract_bytes("a.doc", read_office_fixture("redline.doc"));
     let page = "<p>The tenant <del>may</del><ins>must</ins> <span><del>sub</del></span>\
         <span><ins>under</ins></span>let the house</p>";
-    for extraction in [doc, extract_bytes("a.html", page)] {
+    // A browser also displays the deleted text.
+    let displayed_page = "The tenant  may must  sub underlet the house";
+    for (extraction, displayed) in
+        [(doc, VERSIONS[1]), (extract_bytes("a.html", page), displayed_page)]
+    {
         assert_phrases(&extraction, &VERSIONS, &MIXTURES);
-        assert_eq!(extraction.text[..extraction.readable_bytes].trim(), VERSIONS[1]);
+        assert_eq!(extraction.text[..extraction.readable_bytes].trim(), displayed);
     }
 }
 
@@ -63,5 +67,40 @@ fn a_reading_is_indexed_although_its_short_sequences_occur_elsewhere() {
         let decoys = format!(r"z {before} not {after} y\par x {before} not {after} z\par");
         let file = format!(r"{{\rtf1 {decoys} x {before} {{\deleted not }}{after} y}}");
         assert_phrases(&extract_bytes("a.rtf", file), &[&earlier], &[]);
+    }
+}
+
+#[test]
+fn text_that_was_inserted_and_then_deleted_is_a_version_of_its_own() {
+    let xml = "<office:document>\
+        <text:changed-region text:id='a'><text:deletion><text:p>may</text:p></text:deletion></text:changed-region>\
+        <text:changed-region text:id='b'><text:deletion><text:p>should</text:p></text:deletion><text:insertion/></text:changed-region>\
+        <text:changed-region text:id='c'><text:insertion/></text:changed-region>\
+        <text:p>The tenant <text:change text:change-id='a'/><text:change text:change-id='b'/>\
+        <text:change-start text:change-id='c'/>must<text:change-end text:change-id='c'/> pay</text:p></office:document>";
+    let word_xml = "<w:wordDocument><p><t>The tenant </t><del><t>may</t></del>\
+        <ins><del><t>sho</t></del><del><t>uld</t></del></ins><ins><t>must</t></ins><t> pay</t></p></w:wordDocument>";
+    let rtf = r"{\rtf1 The tenant {\deleted may}{\revised\deleted should}{\revised must} pay}";
+    let expected = ["tenant may pay", "tenant must pay", "tenant should pay"];
+    for (name, file) in [("a.fodt", xml), ("a.xml", word_xml), ("a.rtf", rtf)] {
+        assert_phrases(&extract_bytes(name, file), &expected, &["mayshould"]);
+    }
+    // Word also marks the second deletion as an insertion. Those marks replace its time.
+    let mut doc = read_office_fixture("redline-twice.doc");
+    let offset = memchr::memmem::find(&doc, b"\x63\x48\x02\0\x64\x68").unwrap() + 4;
+    doc[offset..offset + 6].copy_from_slice(&[1, 8, 1, 1, 8, 1]);
+    let doc = extract_bytes("a.doc", doc);
+    assert_phrases(&doc, &[expected[0], expected[1], "tenant should"], &["mayshould"]);
+}
+
+#[test]
+fn adjacent_deletions_of_two_authors_are_also_separate_words() {
+    let word_xml = "<w:wordDocument><p><t>The tenant </t><del author='a'><t>may</t></del>\
+        <del author='b'><t>should</t></del><t> pay</t></p></w:wordDocument>";
+    let rtf = r"{\rtf1 The tenant {\deleted\revauthdel1 may}{\deleted\revauthdel2 should} pay}";
+    let doc = read_office_fixture("redline-twice.doc");
+    for (name, file) in [("a.xml", word_xml.as_bytes()), ("a.rtf", rtf.as_bytes()), ("a.doc", &doc)]
+    {
+        assert_phrases(&extract_bytes(name, file), &["tenant may", "should pay"], &[]);
     }
 }

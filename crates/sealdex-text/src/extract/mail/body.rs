@@ -95,8 +95,11 @@ pub(in crate::extract) fn extract_calendar(
     let mut depth = 0_usize;
     while let Some(line) = lines.next() {
         let (heading, value) = line.split_once(':').unwrap_or(("", line));
+        // Each of several concatenated files can begin with a byte order mark, or lack its last line end.
+        let heading = heading.trim_start_matches('\u{feff}');
         match heading.trim().to_ascii_uppercase().as_str() {
             "BEGIN" => depth += 1,
+            "END" if depth > 0 && value.to_ascii_uppercase().contains("BEGIN:") => {}
             "END" if depth > 0 => depth -= 1,
             // Plain text can follow a pasted card or event.
             _ if depth == 0 => {

@@ -7,17 +7,19 @@ mod addresses;
 pub(super) mod body;
 mod headers;
 pub(super) mod outlook;
+mod series;
 
 use std::borrow::Cow;
 
 use mail_parser::decoders::base64::base64_decode;
 use mail_parser::{Message, MimeHeaders};
 
+use self::series::{find_second_message, split_messages};
 use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
 use super::mail_syntax::{
-    find_headers, find_separators, has_mail_headers, is_envelope, split_lines,
+    find_headers, find_separators, has_mail_headers, is_envelope, is_quoting_text, split_lines,
 };
 use super::output::{Output, format_label};
 use super::plain_text::{decode_file, normalize_lines, select_legacy_lines};
@@ -41,27 +43,30 @@ pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) -> Result {
     Ok(())
 }
 
+/// Reads a file that is declared to be one message. Messages after an envelope line are quotations.
+pub(super) fn extract_message_file(bytes: &[u8], output: &mut Output) -> Result {
+    let bytes = &*normalize_lines(bytes)?;
+    if let Some((offset, _)) = find_second_message(bytes)? {
+        output.read_nested("", |output| extract_message(bytes, output));
+        let quoted = &bytes[offset..];
+        output.read_quoted(&decode_file(quoted)?, |output| extract_mbox(quoted, output));
+        return Ok(());
+    }
+    extract_message(bytes, output)
+}
+
 /// Reads a file that begins with a message. It may be a mailbox without its first envelope line.
 pub(super) fn extract_mail_file(bytes: &[u8], output: &mut Output) -> Result {
     let bytes = &*normalize_lines(bytes)?;
-    let mut separators = find_separators(bytes);
-    match separators.find(|&offset| split_lines(&bytes[offset..]).next().is_some_and(is_envelope)) {
-        Some(offset) if is_complete_message(&bytes[..offset])? => extract_mbox(bytes, output),
-        _ => extract_message(bytes, output),
+    let Some((_, is_first_multipart)) = find_second_message(bytes)? else {
+        return extract_message(bytes, output);
+    };
+    extract_mbox(bytes, output)?;
+    if !is_first_multipart {
+        // The first message may only quote the others, which are then in its encoding.
+        output.read_quoted(&decode_file(bytes)?, |output| extract_message(bytes, output));
     }
-}
-
-/// Whether `bytes` end with an empty line, outside every MIME part and attached message.
-fn is_complete_message(bytes: &[u8]) -> Result<bool> {
-    let header_offset = find_headers(bytes, 1).unwrap_or(0);
-    let (header_bytes, body) = headers::split_headers(&bytes[header_offset..]);
-    let header_text = headers::decode_headers(header_bytes, |_, _, _| {})?;
-    let message = headers::parse_headers(&header_text);
-    let boundary = message.as_ref().and_then(|message| get_parameter(message, "boundary"));
-    let is_closed = boundary.is_none_or(|boundary| {
-        memchr::memmem::find(body, format!("--{}--", boundary.trim_end()).as_bytes()).is_some()
-    });
-    Ok(is_closed && (body.ends_with(b"\n\n") || body.ends_with(b"\n\r\n")))
+    Ok(())
 }
 
 fn extract_message(bytes: &[u8], output: &mut Output) -> Result {
@@ -88,13 +93,26 @@ fn extract_message(bytes: &[u8], output: &mut Output) -> Result {
 
 /// Reads text that may be a message, and also indexes every word of its headers.
 pub(super) fn extract_text_with_headers(bytes: &[u8], output: &mut Output) -> Result {
-    let text = decode_file(&normalize_lines(bytes)?)?;
-    let text = text.trim_start().as_bytes();
+    let decoded = decode_file(&normalize_lines(bytes)?)?;
+    let text = decoded.trim_start().as_bytes();
     if !has_mail_headers(text, 1) {
         // Other lines precede the headers, so these may be a quotation.
+        let leading = &text[..find_headers(text, 1).unwrap_or(0)];
+        let is_quotation = output.is_alternative || is_quoting_text(leading);
         output.read_nested("", |output| extract_undeclared_text(bytes, output));
-        output.is_alternative = true;
-        return extract_message(bytes, output);
+        // The body of each message of a series would be a text with headers again.
+        if !output.is_guessed_message {
+            output.read_guessed(&decoded, |output| {
+                output.is_guessed_message = true;
+                output.is_quotation |= is_quotation;
+                for message in split_messages(&normalize_lines(bytes)?)? {
+                    output.read_nested("", |output| extract_message(message, output));
+                    output.is_quotation = true;
+                }
+                Ok(())
+            });
+        }
+        return Ok(());
     }
     extract_mail_file(bytes, output)?;
     output.is_alternative = true;
@@ -271,6 +289,7 @@ fn extract_content(
         (Format::Text | Format::Unsupported, "rfc822" | "global") => {
             extract_message(content, output)?
         }
+        (Format::EmailOrMbox, "rfc822" | "global") => output.parse_bytes(content, Format::Email)?,
         (format, _) if format == Format::Text || is_body_text(format, media_type, name) => {
             let mut text = output.decode_text(content, charset)?;
             output.add_other_decodings(content, &text);
@@ -281,8 +300,9 @@ fn extract_content(
             }
             let result = body::extract_plain_text(&text, output);
             if format != Format::Text {
-                output.is_alternative = true;
-                extract_detected_format(content, format, charset, output)?;
+                output.read_guessed(&text, |output| {
+                    extract_detected_format(content, format, charset, output)
+                });
             }
             result?;
         }

@@ -18,6 +18,8 @@ pub(super) struct TrackedChanges {
     /// The numbers of ranges between a `change-start` and its `change-end`.
     open_insertion_count: usize,
     open_deletion_count: usize,
+    /// The number of elements that have delimited a change so far.
+    boundary_count: u64,
 }
 
 impl TrackedChanges {
@@ -30,8 +32,11 @@ impl TrackedChanges {
             name @ ("change" | "change-start" | "change-end") => {
                 let id = get_id("change-id");
                 if let Some(deletion) = self.deletions.swap_remove(&id) {
-                    text.push_deletion(&deletion);
+                    let is_inserted =
+                        self.open_insertion_count > 0 || self.insertion_ids.contains(&id);
+                    text.push_deletion(&deletion, is_inserted);
                 }
+                self.boundary_count += 1;
                 let step = isize::from(name == "change-start") - isize::from(name == "change-end");
                 for (ids, count) in [
                     (&self.insertion_ids, &mut self.open_insertion_count),
@@ -55,6 +60,7 @@ impl TrackedChanges {
         RunStyle {
             is_inserted: style.is_inserted || self.open_insertion_count > 0,
             is_deleted: style.is_deleted || self.open_deletion_count > 0,
+            deletion_group: style.deletion_group ^ self.boundary_count,
             ..style
         }
     }
@@ -63,7 +69,7 @@ impl TrackedChanges {
     pub(super) fn flush_deletions(self, text: &mut TextBuilder) {
         for deletion in self.deletions.values() {
             text.begin_aside();
-            text.push_deletion(deletion);
+            text.push_deletion(deletion, false);
             text.end_aside();
         }
     }

@@ -80,14 +80,14 @@ fn render_earlier_versions(bytes: &[u8]) -> Result<String> {
         Ok(Parts::render_document(model.clone(), true).text
             + Parts::render_document(model, false).text.as_str())
     };
-    match revisions::reject_changes(bytes) {
-        Revisions::Absent => Ok(String::new()),
-        Revisions::Rejected(copy) => render_text(&copy, false),
-        Revisions::Unknown(None) => render_text(bytes, true),
-        Revisions::Unknown(Some(copy)) => {
-            Ok(render_text(bytes, true)? + render_text(&copy, false)?.as_str())
-        }
+    let (mut text, copies) = match revisions::reject_changes(bytes) {
+        Revisions::Rejected(copies) => (String::new(), copies),
+        Revisions::Unknown(copies) => (render_text(bytes, true)?, copies),
+    };
+    for copy in copies {
+        text += &render_text(&copy, false)?;
     }
+    Ok(text)
 }
 
 /// The library returns only inline pictures. Those of floating shapes are outside the `Data` stream.

@@ -190,6 +190,7 @@ impl Parser {
             "super" | "sub" | "up" | "dn" => self.group.style.is_script = value != 0,
             "nosupersub" => self.group.style.is_script = false,
             "revised" => self.group.style.is_inserted = value != 0,
+            "revauthdel" => self.group.style.deletion_group = value as u64,
             "deleted" => self.group.style.is_deleted = value != 0,
             _ if self.group.destination == Destination::CreationTime => {
                 self.set_time_field(name, value)

@@ -1,5 +1,8 @@
 //! The text in the XML of OpenDocument, Office Open XML and PDF forms.
 
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
 use mail_parser::decoders::base64::base64_decode;
 use quick_xml::escape::resolve_predefined_entity;
 use quick_xml::events::{BytesStart, Event};
@@ -207,7 +210,11 @@ impl XmlText {
             "noBreakHyphen" => self.text.push_run("-", scope.style),
             "footnoteReference" | "endnoteReference" => self.text.current.push_text(" "),
             "ins" | "moveTo" => scope.style.is_inserted = true,
-            "del" | "moveFrom" => scope.style.is_deleted = true,
+            "del" | "moveFrom" => {
+                scope.style.is_deleted = true;
+                scope.style.deletion_group =
+                    FixedState::default().hash_one(get_attribute(element, "author"));
+            }
             "rt" | "txbxContent" | "footnote" | "endnote" | "comment" | "hdr" | "ftr" => {
                 scope.is_aside = true
             }

@@ -1,0 +1,69 @@
+//! Finds the later messages of a file that is not declared to be a mailbox.
+
+use mail_parser::MimeHeaders;
+use memchr::memmem;
+
+use super::headers;
+use crate::extract::error::Result;
+use crate::extract::mail_syntax::{
+    find_headers, find_separators, get_header_name, has_mail_headers, is_envelope, split_lines,
+};
+
+/// Returns the offset of the first envelope line, if it follows an empty line outside every MIME
+/// part, and whether the message before it has such parts.
+pub(super) fn find_second_message(bytes: &[u8]) -> Result<Option<(usize, bool)>> {
+    let has_envelope =
+        |&offset: &usize| split_lines(&bytes[offset..]).next().is_some_and(is_envelope);
+    let Some(offset) = find_separators(bytes).find(has_envelope) else { return Ok(None) };
+    let header_offset = find_headers(&bytes[..offset], 1).unwrap_or(0);
+    let (header_bytes, body) = headers::split_headers(&bytes[header_offset..offset]);
+    let delimiter = find_closing_delimiter(header_bytes)?;
+    let is_closed =
+        delimiter.as_ref().is_none_or(|delimiter| memmem::find(body, delimiter).is_some());
+    let is_complete = is_closed && (body.ends_with(b"\n\n") || body.ends_with(b"\n\r\n"));
+    Ok(is_complete.then_some((offset, delimiter.is_some())))
+}
+
+/// Splits a digest or an export before each later block of stored headers with a sender, except
+/// inside MIME parts. The lines before the first block belong to the first message.
+pub(super) fn split_messages(bytes: &[u8]) -> Result<Vec<&[u8]>> {
+    let mut messages = Vec::new();
+    let (mut start, mut offset, mut has_message) = (0, 0, false);
+    while let Some(line) = split_lines(&bytes[offset..]).next() {
+        if get_header_name(line).is_none() {
+            offset += line.len();
+            continue;
+        }
+        let is_header =
+            |line: &&[u8]| get_header_name(line).is_some() || matches!(line[0], b' ' | b'\t');
+        let length: usize =
+            split_lines(&bytes[offset..]).take_while(is_header).map(<[u8]>::len).sum();
+        let block = &bytes[offset..offset + length];
+        let has_sender = split_lines(block)
+            .filter_map(get_header_name)
+            .any(|name| name.eq_ignore_ascii_case(b"from"));
+        if has_sender && has_mail_headers(block, usize::MAX) {
+            if std::mem::replace(&mut has_message, true) {
+                messages.push(&bytes[start..offset]);
+                start = offset;
+            }
+            if let Some(delimiter) = find_closing_delimiter(block)? {
+                let Some(distance) = memmem::find(&bytes[offset + length..], &delimiter) else {
+                    break;
+                };
+                offset += distance;
+            }
+        }
+        offset += length;
+    }
+    messages.push(&bytes[start..]);
+    Ok(messages)
+}
+
+fn find_closing_delimiter(header_bytes: &[u8]) -> Result<Option<Vec<u8>>> {
+    let header_text = headers::decode_headers(header_bytes, |_, _, _| {})?;
+    let message = headers::parse_headers(&header_text);
+    let boundary =
+        message.as_ref().and_then(|message| message.content_type()?.attribute("boundary"));
+    Ok(boundary.map(|boundary| format!("--{}--", boundary.trim_end()).into_bytes()))
+}
