@@ -10,5 +10,6 @@ A key with `--deny usc` read 100 files with `15 U. S. C. 78` after the restore o
 a get, an update or an export gets 503. Hiding such documents was rejected, because results would silently be partial.
 
 **Cost.** Those callers cannot reach outdated documents until the reindexing has. Denied `name:value` labels cost nothing.
+The first form of the fix [refused more than that needs](bug-denied-word-refuses-imports-and-texts.md).
 
 **Test.** `denied_word_refuses_access_to_a_document_that_is_not_indexed_again`.

@@ -65,6 +65,15 @@ impl Body {
         }
     }
 
+    /// Declares a [`Body::File`] to be an edited copy of a file with the `original` analysis. Its text
+    /// is then indexed as written, and not taken for one that an earlier release exported, unless the
+    /// original was still outdated.
+    pub fn mark_as_edited(&mut self, original: &StoredAnalysis) {
+        if let Self::File { content, .. } = self {
+            content.is_text_edited = !original.is_outdated();
+        }
+    }
+
     /// Returns the fields of a file other than its name and content, as the request gave them.
     pub(crate) fn encode_request_fields(&self) -> Option<Bytes> {
         if let Self::Analyzed { kind, content: _, source, analysis } = self {
@@ -95,6 +104,8 @@ pub struct Content {
     pub(crate) source: ContentSource,
     /// Set by [`Body::add_extraction`]: the result of [`Body::encode_request_fields`] before it.
     request_fields: Option<Bytes>,
+    /// Set by [`Body::mark_as_edited`].
+    pub(crate) is_text_edited: bool,
 }
 
 #[derive(Clone)]
@@ -130,7 +141,7 @@ impl From<Bytes> for Content {
 
 impl From<ContentSource> for Content {
     fn from(source: ContentSource) -> Self {
-        Self { source, request_fields: None }
+        Self { source, request_fields: None, is_text_edited: false }
     }
 }
 

@@ -71,7 +71,10 @@ impl Record {
             Body::File { name, words, content, source, extracted, .. } => {
                 parts.set_content_details(content, source)?;
                 let rebuilt = extracted.as_ref().filter(|file| {
-                    origin == Origin::Backup || !words.is_empty() && is_rebuilt_text(&file.text)
+                    origin == Origin::Backup
+                        || !words.is_empty()
+                            && !content.is_text_edited
+                            && is_rebuilt_text(&file.text)
                 });
                 let max_count = rebuilt.map_or(MAX_DOCUMENT_KEYWORDS, |_| MAX_STORED_WORDS);
                 check_count("keywords", words.len() + labels.len(), max_count)?;

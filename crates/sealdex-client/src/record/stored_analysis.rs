@@ -50,6 +50,11 @@ impl StoredAnalysis {
         codec::decode(&self.0).map_err(|_| Error::from_input("analysis", "is damaged"))
     }
 
+    /// Whether an earlier analyzer produced it. A damaged analysis is not outdated.
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.decode().is_ok_and(|(_, details)| details.analyzer_version < ANALYZER_VERSION)
+    }
+
     /// Fails unless the bytes can be part of a record. An import takes them from any writer.
     pub(super) fn validate(&self) -> Result<()> {
         let (words, details) = self.decode()?;

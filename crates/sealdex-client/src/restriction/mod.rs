@@ -229,7 +229,7 @@ impl Restriction {
     pub(crate) fn decide_access(&self, record: &Record) -> Result<bool> {
         let is_allowed = self.allows_record(record);
         if is_allowed
-            && record.is_outdated()
+            && record.may_gain_terms()
             && self.depends_on_analysis()
             && self.iter_denied().any(|query| record.may_match(query))
         {
@@ -246,7 +246,11 @@ impl Restriction {
         old: Option<&Record>,
         new: Option<&Record>,
     ) -> Result<()> {
-        self.check_records(old.into_iter().chain(new))?;
+        self.check_records(old)?;
+        // The caller supplies `new`, so an outdated analysis of it discloses nothing.
+        if let Some(new) = new.filter(|new| !self.allows_record(new)) {
+            return Err(Error::Forbidden { id: Some(new.get_id()) });
+        }
         if self.may_erase_protected_content(new)
             && let Some(old) = old.filter(|old| old.get_kind() != crate::BodyKind::Empty)
         {

@@ -83,3 +83,18 @@ async fn denied_word_refuses_access_to_a_document_that_is_not_indexed_again() {
         assert!(error.unwrap().to_string().contains("a denied word may hide"));
     }
 }
+
+#[test]
+fn denied_word_decides_on_an_outdated_text_whose_terms_are_current() {
+    let text = "Pay $5.00 under 15 U. S. C. 78, mis-\nstatement";
+    let document = Document { body: Body::Text(text.into()), ..create_document("a", "client:a") };
+    let current = crate::record::Record::encode(&document).unwrap();
+    let [second, third] = [2, 3].map(|version| current.analyze_by_version(text, version));
+    assert!(third.is_outdated());
+    assert_eq!(third.list_words(), current.list_words());
+    let [by_absent_word, by_present_word] =
+        ["privileged", "usc"].map(|word| Restriction::new(&[], &[word.into()]).unwrap());
+    assert!(by_absent_word.decide_access(&third).unwrap());
+    assert!(!by_present_word.decide_access(&third).unwrap());
+    assert!(by_absent_word.decide_access(&second).is_err());
+}

@@ -26,8 +26,8 @@ pub(super) fn encode_analysis(
     Some(BASE64_STANDARD.encode([&input_hash[..], &analysis].concat()))
 }
 
-/// Returns `body` as indexed by the `field` of its line, or unchanged if that stands for another.
-pub(super) fn apply_analysis(body: Body, field: &str) -> Result<Body, ApiError> {
+/// Returns `body` as indexed by the `field` of its line, or as edited if that stands for another.
+pub(super) fn apply_analysis(mut body: Body, field: &str) -> Result<Body, ApiError> {
     let bytes = BASE64_STANDARD.decode(field);
     let bytes = bytes.map_err(|error| ApiError::invalid_input(error).with_location("analysis"))?;
     let input_hash: InputHash = match &body {
@@ -37,10 +37,13 @@ pub(super) fn apply_analysis(body: Body, field: &str) -> Result<Body, ApiError> 
         }
         _ => return Ok(body),
     };
-    if !bytes.starts_with(&input_hash) {
+    let is_edited = !bytes.starts_with(&input_hash);
+    let start = input_hash.len().min(bytes.len());
+    let analysis = StoredAnalysis(Bytes::from(bytes).slice(start..));
+    if is_edited {
+        body.mark_as_edited(&analysis);
         return Ok(body);
     }
-    let analysis = StoredAnalysis(Bytes::from(bytes).slice(input_hash.len()..));
     let (kind, content, source) = match body {
         Body::Text(text) => (BodyKind::Text, Bytes::from(text).into(), None),
         Body::File { name, media_type, content, source, .. } => {

@@ -163,3 +163,32 @@ async fn edited_line_is_indexed_as_edited_and_damaged_analysis_is_refused() {
     damaged["analysis"] = line["analysis"].as_str().unwrap()[..60].into();
     api.import_lines([damaged]).expect_error(400, "analysis").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edited_extracted_text_in_lower_case_is_indexed_as_written() {
+    let (_system, api) = start_single_server().await;
+    api.upload_file("memo.txt", b"Falcon pays the rent", "a").expect_json().await;
+    let mut line = api.export_documents().await.remove("memo.txt").unwrap();
+    let file = &mut line["file"];
+    file["words"].as_array_mut().unwrap().retain(|word| word != "falcon");
+    let text = file["extracted"]["text"].as_str().unwrap().replace("falcon", "fee $900 room 00");
+    file["extracted"]["text"] = text.into();
+    api.import_lines([line]).expect_json().await;
+    assert_eq!(api.search_ids("fee $900 \"room 00\"").await, ["memo.txt"]);
+    assert!(api.search_ids("falcon").await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_that_denies_a_word_imports_an_export_of_an_earlier_release() {
+    let (_system, admin) = start_single_server().await;
+    admin.upload_file("memo.txt", b"Pay the rent", "a").expect_json().await;
+    let mut line = admin.export_documents().await.remove("memo.txt").unwrap();
+    line.as_object_mut().unwrap().remove("analysis");
+    line["id"] = "copy".into();
+    let create_key = async |word: &str| {
+        admin.create_key(json!({"name": word, "scope": "write", "deny": [word]})).await
+    };
+    create_key("rent").await.import_lines([line.clone()]).expect_error(403, "").await;
+    create_key("privileged").await.import_lines([line]).expect_json().await;
+    assert_eq!(admin.search_ids("rent").await.len(), 2);
+}
