@@ -1,12 +1,10 @@
-# A restore fails instead of keeping a date label that a hold selects
+# A restore failed instead of keeping a date label that a hold selects
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
 **How it shows.** A document gains `date:2002-08-31` after a backup, and a hold selects `date:2002`. The restore gets 409.
 
-**Cause.** `drives/protection.rs` collects only terms, not dates, as protected labels.
+**Cause.** `drives/protection.rs` collected only terms, not dates, as protected labels.
 
-**Fix to try.** Protect each label whose date a hold's range contains.
-
-**Test.** `test_restore_keeps_a_date_label_that_a_hold_selects` in `tests/known_bugs/test_backups.py`, marked as expected to
-fail.
+**Fix and test.** A restore keeps the date labels through which a wall or a hold matches, as part of
+[the protection of walled periods](bug-writer-relabels-out-of-walled-period.md).

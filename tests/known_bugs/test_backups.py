@@ -28,16 +28,6 @@ def test_export_of_earlier_release_imports_over_its_held_documents(cluster, dire
     check_behavior(result.returncode == 0, result.stderr)
 
 
-@known_bug("restore-refused-by-hold-on-date")
-def test_restore_keeps_a_date_label_that_a_hold_selects(cluster, directory):
-    cluster.put_document("letter", "lease")
-    cluster.run_cli("backup", directory / "all.backup")
-    cluster.run_cli("label", "letter", "--add=date:2002-08-31")
-    cluster.run_cli("hold", "create", "period", "date:2002")
-    result = cluster.try_cli("restore", directory / "all.backup")
-    check_behavior(result.returncode == 0, result.stderr)
-
-
 @known_bug("export-of-large-file-is-not-importable")
 def test_export_of_large_file_is_imported(start_cluster, directory):
     cluster = start_cluster(settings={"memory_budget_bytes": 1024 * MIB})
