@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use sealdex_protocol::catalog::ObjectLayout;
 use sealdex_protocol::command::{Command, MembershipCommand};
 use sealdex_protocol::message::{Request, ServerError};
 use sealdex_protocol::storage_message::StorageRequest;
@@ -18,10 +19,12 @@ const CONTENT_BYTES: usize = 600_000;
 /// Returns a cluster in which every server holds a fragment of the content of `file`.
 async fn start_with_file(server_count: usize) -> (InProcessCluster, Client) {
     let (servers, client) = start_cluster(server_count).await;
-    client.put_document(create_file("file", create_bytes(CONTENT_BYTES).into())).await.unwrap();
+    // A write leaves out the servers that are slow.
     wait_until(async || {
+        client.put_document(create_file("file", create_bytes(CONTENT_BYTES).into())).await.unwrap();
         client.compact().await.unwrap();
-        (0..server_count).all(|index| list_content_fragments(&servers, index).len() == 1)
+        get_content_layout(&client).holders.iter().flatten().count() == server_count
+            && (0..server_count).all(|index| list_content_fragments(&servers, index).len() == 1)
     })
     .await;
     (servers, client)
@@ -43,10 +46,14 @@ fn swap_fragments(servers: &InProcessCluster, indexes: [usize; 2]) {
 
 /// Returns the indexes of the servers with the last two fragments of the content, which are parity.
 fn find_parity_holders(client: &Client) -> [usize; 2] {
+    let holders = &get_content_layout(client).holders;
+    holders.last_chunk().unwrap().map(|id| usize::from(id.unwrap().number) - 1)
+}
+
+fn get_content_layout(client: &Client) -> Arc<ObjectLayout> {
     client.0.cluster.read_state(|state| {
         let layouts = state.objects.iter_range(..).map(|(_, layout)| layout);
-        let layout = layouts.max_by_key(|layout| layout.length).unwrap();
-        layout.holders.last_chunk().unwrap().map(|id| usize::from(id.unwrap().number) - 1)
+        layouts.max_by_key(|layout| layout.length).unwrap().clone()
     })
 }
 
