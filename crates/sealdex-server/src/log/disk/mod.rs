@@ -123,6 +123,13 @@ impl LogDirectory {
     }
 }
 
+impl Drop for LogDirectory {
+    /// Closing is not enough while a child process between its fork and its exec has the descriptor.
+    fn drop(&mut self) {
+        _ = self.lock.get_mut().unlock();
+    }
+}
+
 /// Makes the directory `path` durable and locks it.
 fn lock_directory(path: &Path) -> io::Result<File> {
     file::sync_parent(path)?;

@@ -248,3 +248,12 @@ fn fuzz_log_records() {
         _ = sealdex_protocol::codec::decode::<(u64, super::wal::WalRecord)>(input);
     });
 }
+
+#[test]
+fn directory_lock_ends_although_a_forked_process_has_its_descriptor() {
+    let path = tempfile::TempDir::new().unwrap();
+    let directory = super::LogDirectory::lock(path.path()).unwrap();
+    let _inherited = directory.lock.lock().try_clone().unwrap();
+    drop(directory);
+    assert!(super::LogDirectory::lock(path.path()).is_ok());
+}
