@@ -173,3 +173,49 @@ def test_expiry_with_two_fractions_is_refused(cluster):
     body = {"name": "portal", "scope": "read", "expires": "2999-01-01T00:00:00.5.5+02:00"}
     status = cluster.get_status_code("POST", "/v1/api-keys", body)
     check_behavior(status == 400, status)
+
+
+def create_wall_for_reader(cluster, keyword):
+    """Return the reader's key, or None if the wall is refused."""
+    api_key = cluster.create_api_key("reader")
+    body = {"deny": [keyword], "people": ["reader"]}
+    status = cluster.get_status_code("PUT", "/v1/walls/conflict", body)
+    assert status in (200, 400)
+    return api_key if status == 200 else None
+
+
+def check_memo_is_hidden(cluster, api_key):
+    status = cluster.get_status_code("GET", "/v1/documents/memo", api_key=api_key)
+    assert status in (200, 404)
+    check_behavior(status == 404, "the walled key reads the document")
+
+
+@known_bug("wall-misses-list-or-conjunction")
+@pytest.mark.parametrize(
+    ("keyword", "label"), [("m&a:6|7", "m&a:7"), ('client:acme "project falcon"', "client: acme")]
+)
+def test_wall_on_a_list_or_conjunction_hides_its_variants(cluster, keyword, label):
+    cluster.put_document("memo", "project falcon", [label])
+    if api_key := create_wall_for_reader(cluster, keyword):
+        check_memo_is_hidden(cluster, api_key)
+
+
+@known_bug("wall-misses-list-or-conjunction")
+def test_writer_cannot_remove_a_plain_label_of_a_walled_conjunction(cluster):
+    cluster.put_document("memo", "project falcon", ["secret"])
+    api_key = create_wall_for_reader(cluster, 'secret "project falcon"')
+    assert not cluster.search_ids("falcon", api_key=api_key)
+    writer_key = cluster.create_api_key("writer", "--scope=write")
+    cluster.try_cli("label", "--api-key", writer_key, "memo", "--remove=secret")
+    check_memo_is_hidden(cluster, api_key)
+
+
+@known_bug("restore-lifts-compound-wall")
+def test_restore_keeps_a_label_of_a_walled_conjunction(cluster, directory):
+    cluster.put_document("memo", "project falcon")
+    cluster.run_cli("backup", directory / "all.backup")
+    cluster.run_cli("label", "memo", "--add=client:acme")
+    api_key = create_wall_for_reader(cluster, 'client:acme "project falcon"')
+    assert not cluster.search_ids("falcon", api_key=api_key)
+    cluster.try_cli("restore", directory / "all.backup")
+    check_memo_is_hidden(cluster, api_key)

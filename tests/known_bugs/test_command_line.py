@@ -180,3 +180,10 @@ def test_argument_that_spells_a_label_with_a_space_in_its_name_finds_it(cluster)
     cluster.put_document("memo", "lease", ["matter no:1042"])
     result = cluster.try_cli("search", "matter no:1042")
     check_behavior(result.returncode != 0 or result.stdout == "memo\n", result.stderr)
+
+
+@known_bug("spaced-citation-argument-matches-text")
+def test_argument_with_a_space_and_an_unusual_label_name_matches_no_text(cluster):
+    cluster.put_document("memo", "Caption. party(s):Acme Corp")
+    output = cluster.try_cli("search", "party(s):Acme Corp").stdout
+    check_behavior("memo" not in output, output)
