@@ -25,11 +25,38 @@ pub(super) struct GatewayHeads {
 struct HeadState {
     highest: EntryId,
     first_report_time: Option<Instant>,
+    /// The last report that came from a gateway itself.
+    last_report_time: Option<Instant>,
+    has_relayed_head: bool,
     discard_time: Option<Instant>,
 }
 
 impl GatewayHeads {
+    /// Records the report of a gateway.
     pub fn record_head(&self, head: EntryId) {
+        self.state.lock().last_report_time = Some(Instant::now());
+        self.raise_head(head);
+    }
+
+    /// Returns the highest head while gateways are reporting, for a peer that they do not reach.
+    pub fn get_head_for_relay(&self) -> Option<EntryId> {
+        let state = self.state.lock();
+        state.last_report_time.filter(|time| time.elapsed() < REPORT_TIMEOUT).map(|_| state.highest)
+    }
+
+    /// Records a peer's result of [`Self::get_head_for_relay`].
+    pub fn record_relayed_head(&self, head: EntryId) {
+        self.state.lock().has_relayed_head = true;
+        self.raise_head(head);
+    }
+
+    /// Whether gateways have reported to this server's peers and never to itself.
+    pub fn is_unreached_by_gateways(&self) -> bool {
+        let state = self.state.lock();
+        state.has_relayed_head && state.last_report_time.is_none()
+    }
+
+    fn raise_head(&self, head: EntryId) {
         let mut state = self.state.lock();
         state.first_report_time.get_or_insert_with(Instant::now);
         if state.discard_time.is_none_or(|time| time.elapsed() >= DISCARD_PERIOD) {
@@ -55,10 +82,6 @@ impl GatewayHeads {
 
     pub fn get_term(&self) -> u64 {
         self.term.load(Ordering::SeqCst)
-    }
-
-    pub fn has_report(&self) -> bool {
-        self.state.lock().first_report_time.is_some()
     }
 
     /// Whether a gateway has reported, and no further report is expected.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sealdex_protocol::message::ServerError;
-use sealdex_protocol::{ServerAddress, ServerId};
+use sealdex_protocol::{EntryId, ServerAddress, ServerId};
 use sealdex_transport::{CallError, Connections};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,9 @@ use super::log_summary::LogSummary;
 use super::network::Network;
 use super::replica::Replica;
 use super::rpc::Message;
-use super::types::{LogId, NodeId, has_quorum, list_addresses, to_node_id, to_server_id};
+use super::types::{
+    LogId, NodeId, has_quorum, list_addresses, to_entry_id, to_node_id, to_server_id,
+};
 
 /// What a peer knows about the cluster and about the server that asks.
 #[derive(Serialize, Deserialize)]
@@ -29,8 +31,9 @@ pub(super) struct Report {
     leader_term: Option<u64>,
     /// The term that the reporter witnesses, or `None` if its own log is not verified.
     witness_term: Option<u64>,
-    /// Whether it can write its log, reaches a quorum, and is verified or hears a gateway.
+    /// Whether it can write its log, and reaches a quorum.
     can_campaign: bool,
+    gateway_head: Option<EntryId>,
     /// The index of the reporter's state.
     pub index: u64,
     /// The member that has the asking server's number in that state.
@@ -53,8 +56,8 @@ impl Report {
             leader_term,
             witness_term: replica.is_active().then(|| replica.get_followed_leader().0),
             can_campaign: replica.store.check_writable().is_ok()
-                && !replica.is_cut_off.load(Ordering::Relaxed)
-                && (replica.is_active() || replica.gateway_heads.has_report()),
+                && !replica.is_cut_off.load(Ordering::Relaxed),
+            gateway_head: replica.gateway_heads.get_head_for_relay(),
             index: state.index,
             member,
             is_member_running: member
@@ -212,6 +215,13 @@ impl Reports {
     /// Requires all voters of the newest configuration, or a quorum and the gateways.
     fn verify_without_leader(&self, replica: &Replica) -> Verdict {
         let newest = &replica.get_newest_configuration();
+        // A head that this log lacks may be from a gateway whose revocation that peer has missed.
+        if let Some(head) = self.iter().filter_map(|report| report.gateway_head).max()
+            && head <= to_entry_id(replica.store.get_last_log_id())
+            && !replica.is_active()
+        {
+            replica.gateway_heads.record_relayed_head(head);
+        }
         let has_answered = |node| self.has_answered(replica, node);
         match has_quorum(newest, has_answered) {
             true if newest.voter_ids().all(has_answered) => Verdict::IntactWithoutLeader,

@@ -102,17 +102,57 @@ async fn majority_elects_a_leader_although_the_longest_log_can_call_no_server() 
     cluster.check_updates().await;
 }
 
-#[tokio::test]
-async fn majority_elects_a_leader_although_the_longest_log_hears_no_gateway() {
-    let mut cluster = Cluster::start(5).await;
-    let holder = stop_with_uncommitted_entry(&mut cluster).await;
+fn drop_head_reports(cluster: &Cluster, index: usize) {
     let drop_report: Interceptor = Arc::new(|request| {
         if matches!(request, Request::ReportHead { .. }) {
             *request = Request::GetStatus;
         }
         Box::new(|_| ())
     });
-    cluster.servers.set_interceptor(holder, Some(drop_report));
+    cluster.servers.set_interceptor(index, Some(drop_report));
+}
+
+/// The leader is lost, one follower loses its last write, and the gateway has no head.
+#[tokio::test]
+async fn last_update_survives_although_its_only_holder_hears_no_gateway() {
+    let mut cluster = Cluster::start(5).await;
+    let leader = cluster.find_leader().await;
+    let [holder, rolled_back, first, second] = [1, 2, 3, 4].map(|offset| (leader + offset) % 5);
+    for index in [first, second] {
+        cluster.servers.stop_server(index).await;
+    }
+    // The leader appends its evidence within this time.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let directory = cluster.get_log_directory(rolled_back);
+    let old_files = read_files(&directory);
+    cluster.reports_head = false;
+    cluster.write_updates(1).await;
+    for index in [leader, holder, rolled_back] {
+        cluster.servers.stop_server(index).await;
+    }
+    replace_files(&directory, &old_files);
+    drop_head_reports(&cluster, holder);
+    for index in [holder, rolled_back, first, second] {
+        cluster.servers.start_server(index).await;
+    }
+    wait_until(async || {
+        for index in [rolled_back, first, second] {
+            let report = Request::ReportHead { entry: EntryId::default(), members: Vec::new() };
+            _ = cluster.call_server(index, report).await;
+        }
+        // The gateway could not use the holder as its leader.
+        let reply = cluster.try_barrier(None).await;
+        reply.is_some_and(|reply| usize::from(reply.leader.server.number) != holder + 1)
+    })
+    .await;
+    cluster.check_updates().await;
+}
+
+#[tokio::test]
+async fn majority_elects_a_leader_although_the_longest_log_hears_no_gateway() {
+    let mut cluster = Cluster::start(5).await;
+    let holder = stop_with_uncommitted_entry(&mut cluster).await;
+    drop_head_reports(&cluster, holder);
     for offset in 0..4 {
         cluster.servers.start_server((holder + offset) % 5).await;
     }

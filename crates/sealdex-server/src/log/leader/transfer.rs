@@ -73,6 +73,8 @@ pub(super) async fn run_health_checks(replica: Arc<Replica>) {
             {
                 transfer_leadership(&replica, &successor, "the log is not writable").await;
             }
+        } else if replica.gateway_heads.is_unreached_by_gateways() {
+            transfer_leadership(&replica, &successor, "no gateway reaches this server").await;
         } else if has_recent_transfer(&replica)
             || !is_slower_than(&replica, &successor.address).await
         {
