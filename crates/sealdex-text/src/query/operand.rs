@@ -8,7 +8,7 @@ use super::pattern::Pattern;
 use super::range::{KeywordRange, expand_range, has_inexact_start, has_mixed_ends, lower_dates};
 use super::text::lower_label_or_pattern;
 use super::tree::Query;
-use super::typed_label::split_typed_label;
+use super::typed_label::{QuotedNameLabel, split_typed_label};
 use crate::amount::is_amount_symbol;
 use crate::fold::{is_in_category, is_invisible, is_letter_or_digit, is_mark};
 use crate::label::{QUOTES, iter_apostrophe_spellings, list_implied_labels};
@@ -72,6 +72,16 @@ fn lower_whole_operand(source: &str, syntax: Syntax) -> Result<Operand, SyntaxPr
     }
     if let Some(required) = source.strip_prefix('+').filter(|rest| split_label(rest).is_some()) {
         return lower_operand(required, syntax);
+    }
+    if syntax == Syntax::Current
+        && let Some(label) = QuotedNameLabel::parse(source).filter(QuotedNameLabel::is_range)
+    {
+        let operand = lower_whole_operand(&label.substitute, syntax)?;
+        let query = operand.query.replace_leaves(&|leaf, _| match leaf {
+            Query::Term(term) => lower_label(&label.restore_name(term)),
+            _ => leaf.clone(),
+        });
+        return Ok(Operand { query, ..operand });
     }
     let range = if source.contains(QUOTES) { Ok(None) } else { expand_range(&keyword) };
     let range = match range {

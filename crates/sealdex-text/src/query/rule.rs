@@ -12,6 +12,7 @@ use super::parser::parse_query;
 use super::range::expand_range;
 use super::spellings::{list_meanings, list_spellings};
 use super::tree::Query;
+use super::typed_label::QuotedNameLabel;
 use crate::label::{
     QUOTES, iter_apostrophe_spellings, list_implied_labels, list_label_readings, remove_enclosures,
     split_items, split_label,
@@ -87,6 +88,20 @@ pub fn parse_required_keyword(keyword: &str) -> Result<String, RuleError> {
     if let Some(label) = remove_quotes(keyword) {
         return Ok(label);
     }
+    if let Some(quoted) = QuotedNameLabel::parse(keyword) {
+        let keyword = keyword.to_owned();
+        return match parse_required_keyword(&quoted.substitute) {
+            // A remaining quote belongs to another label, as in `"401k":1 "m&a":2`.
+            Ok(label) if !label.contains(QUOTES) => Ok(quoted.restore_name(&label)),
+            Ok(_) | Err(RuleError::SeveralKeywords { .. }) => {
+                Err(RuleError::SeveralKeywords { keyword })
+            }
+            Err(RuleError::AmbiguousKeyword { label, .. }) => {
+                Err(RuleError::AmbiguousKeyword { keyword, label: quoted.restore_name(&label) })
+            }
+            Err(_) => Err(RuleError::UnsupportedOperator { keyword }),
+        };
+    }
     let list = &remove_enclosures(keyword);
     let mut implied = list_implied_labels(keyword);
     if split_items(list).len() > 1
@@ -160,6 +175,7 @@ fn has_search_syntax(keyword: &str) -> bool {
     };
     let lexemes = split_lexemes(keyword, Syntax::Current).unwrap_or_default();
     split_label(keyword).is_some_and(is_field)
+        || QuotedNameLabel::parse(keyword).is_some_and(|label| label.is_range())
         || lexemes.iter().any(|lexeme| {
             matches!(
                 lexeme.kind,

@@ -8,10 +8,41 @@ use super::lexer::{
 use super::range::expand_range;
 use crate::fold::{is_digit, is_letter, is_letter_or_digit, is_unspaced};
 use crate::label::{QUOTES, split_label};
+use crate::normalize::normalize_keyword;
 
 /// Splits the operand `source` into the name and the value of a label.
 pub(super) fn split_typed_label(source: &str, syntax: Syntax) -> Option<(&str, &str)> {
     split_label(source).or_else(|| split_any_name(source).filter(|_| syntax == Syntax::Current))
+}
+
+/// A label whose name is in quotes, such as `"matter no":1042`. Its value is read by the rules for
+/// any other label, which are applied to `substitute`.
+pub(super) struct QuotedNameLabel<'a> {
+    name: &'a str,
+    /// The same label with [`Self::SUBSTITUTE_NAME`] as its name.
+    pub substitute: String,
+}
+
+impl<'a> QuotedNameLabel<'a> {
+    /// A name that needs no quotes and is no field.
+    const SUBSTITUTE_NAME: &'static str = "label";
+
+    pub fn parse(source: &'a str) -> Option<Self> {
+        let (name, rest) = source.strip_prefix(QUOTES)?.split_once(QUOTES)?;
+        let value = rest.strip_prefix(':').filter(|value| !value.is_empty())?;
+        let substitute = format!("{}:{value}", Self::SUBSTITUTE_NAME);
+        (!name.trim().is_empty()).then_some(Self { name, substitute })
+    }
+
+    /// Whether the value is a range, valid or not.
+    pub fn is_range(&self) -> bool {
+        !self.substitute.contains(QUOTES) && expand_range(&self.substitute) != Ok(None)
+    }
+
+    /// Returns the normalized `label`, which is a reading of `substitute`, with the original name.
+    pub fn restore_name(&self, label: &str) -> String {
+        normalize_keyword(&label.replacen(Self::SUBSTITUTE_NAME, self.name, 1)).into_owned()
+    }
 }
 
 /// Whether a word of `keyword` has a name and a value, as in `m&a:pending` or `matter no:1042`.
