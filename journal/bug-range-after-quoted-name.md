@@ -16,3 +16,6 @@ and still cover the literal label.
 **Cost.** A label with `..` in its value needs quotes around the value, as after any other name.
 
 **Tests.** The three tests of ranges in `crates/sealdex-text/tests/quoted_names.rs`.
+
+**Still open.** With a space after the colon, the query is a phrase and a range without a name, and silently matches nothing.
+`test_range_after_a_quoted_name_and_a_space_is_answered_or_refused` is marked as expected to fail.

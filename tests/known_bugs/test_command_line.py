@@ -182,6 +182,14 @@ def test_argument_that_spells_a_label_with_a_space_in_its_name_finds_it(cluster)
     check_behavior(result.returncode != 0 or result.stdout == "memo\n", result.stderr)
 
 
+@known_bug("range-after-quoted-name")
+def test_range_after_a_quoted_name_and_a_space_is_answered_or_refused(cluster):
+    cluster.put_document("memo", "lease", ["matter no:1042"])
+    assert cluster.try_cli("search", "--query", '"matter no":1040..1050').stdout == "memo\n"
+    result = cluster.try_cli("search", "--query", '"matter no": 1040..1050')
+    check_behavior(result.returncode != 0 or result.stdout == "memo\n", result.stderr)
+
+
 @known_bug("spaced-citation-argument-matches-text")
 def test_argument_with_a_space_and_an_unusual_label_name_matches_no_text(cluster):
     cluster.put_document("memo", "Caption. party(s):Acme Corp")
