@@ -190,6 +190,14 @@ def test_range_after_a_quoted_name_and_a_space_is_answered_or_refused(cluster):
     check_behavior(result.returncode != 0 or result.stdout == "memo\n", result.stderr)
 
 
+@known_bug("fullwidth-range-after-quoted-name")
+def test_fullwidth_range_after_a_quoted_name_finds_the_label(cluster):
+    cluster.put_document("memo", "lease", ["matter no:1042"])
+    assert cluster.search_ids('"matter no":1040..1050') == {"memo"}
+    document_ids = cluster.search_ids('"matter no":1040\uff0e\uff0e1050')
+    check_behavior(document_ids == {"memo"}, document_ids)
+
+
 @known_bug("spaced-citation-argument-matches-text")
 def test_argument_with_a_space_and_an_unusual_label_name_matches_no_text(cluster):
     cluster.put_document("memo", "Caption. party(s):Acme Corp")

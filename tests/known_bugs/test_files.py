@@ -1,5 +1,6 @@
 """Files whose text is indexed wrongly."""
 
+import base64
 import gzip
 import io
 import json
@@ -53,7 +54,66 @@ def build_message(headers, body=b"Signed."):
     return lambda: b"From: ann@example.com\nTo: bob@example.com\n" + headers + b"\n\n" + body
 
 
+def build_stored_message(sender, body, content_type="text/plain"):
+    return (
+        f"Received: by mx.example.com\nMessage-ID: <{sender}@example.com>\n"
+        f"From: {sender}@example.com\nTo: zed@example.com\n"
+        "Date: Mon, 5 Aug 2002 10:00:00 +0000\nSubject: note\nMIME-Version: 1.0\n"
+        f"Content-Type: {content_type}\n\n{body}\n\n"
+    ).encode()
+
+
+def build_export(body, content_type="text/plain"):
+    first_message = build_stored_message("ann", "Hello.")
+    return b"Exported mail\n" + first_message + build_stored_message("bob", body, content_type)
+
+
+def build_export_with_encrypted_part():
+    archive = bytearray(build_archive({"terms.txt": "falcon terms"}))
+    archive[6] |= 1  # The encryption flags of the local and the central header.
+    archive[archive.find(b"PK\1\2") + 8] |= 1
+    headers = "Content-Type: application/zip\nContent-Transfer-Encoding: base64"
+    body = f"--B\n{headers}\n\n{base64.encodebytes(archive).decode()}\n--B--"
+    return build_export(body, "multipart/mixed; boundary=B")
+
+
+def build_plain_message_after_html():
+    return (
+        build_stored_message("ann", "<p>Hello.</p>", "text/html")
+        + b"From bob@example.com Mon Aug  5 10:00:00 2002\n"
+        + build_stored_message("bob", "If price<cap then the falcon merger closes.")
+    )
+
+
 CASES = [
+    build_case(
+        "exported-messages-lose-sender",
+        "exported-mail.txt",
+        "from:bob@example.com",
+        FOUND,
+        lambda: build_export("Goodbye."),
+    ),
+    build_case(
+        "later-message-drops-warning",
+        "exported-archive.txt",
+        "falcon",
+        FOUND_OR_WARNING,
+        build_export_with_encrypted_part,
+    ),
+    build_case(
+        "message-after-html-loses-words",
+        "two-messages.eml",
+        "falcon",
+        FOUND,
+        build_plain_message_after_html,
+    ),
+    build_case(
+        "xml-table-read-as-html",
+        "tickets.xml",
+        "globex",
+        FOUND,
+        lambda: b'<table>\n<row customer="Globex"><![CDATA[<html><p>hi</p></html>]]></row></table>',
+    ),
     build_case(
         "doc-clause-numbers-missing",
         "long-clauses.doc",
