@@ -22,5 +22,7 @@ moves the abort to the next merge. A leaf depth that follows the budget lets gat
 smaller segments at full size, and each costs a search its tokens. Middle-sized runs of text weigh more, so they merge earlier.
 
 **What remains.** One document is never split, so its build can exceed a small budget. A rebuild keeps its run whole.
+On 12666f5, on a loaded machine, the original script still aborted the gateway once; after one restart everything was sealed and
+merged. The allocation that failed was not identified, and this remainder has no test of its own.
 
 **Tests.** `distinct_words_are_built_in_runs_that_fit_the_memory` and `runs_move_up_only_while_their_merge_fits_the_memory` in `sealdex-client`.

@@ -295,3 +295,30 @@ def test_replicas_span_zones_while_two_disks_are_full(start_cluster):
         return all(len(segment_zones) > 1 for segment_zones in zones_by_segment.values())
 
     check_behavior(wait_until(spans_zones, 20), "all replicas of a segment are in one zone")
+
+
+@known_bug("quarantined-leader-stops-service", is_race=True)
+def test_leader_is_elected_beside_two_quarantined_servers(start_cluster, directory):
+    cluster = start_cluster(5)
+    for index in range(24):
+        cluster.upload_file(f"scan-{index}.bin", b"\0" + os.urandom(100_000))
+    cluster.run_cli("compact")
+    leader = cluster.servers[cluster.get_status()["leader"] - 1]
+    lost_follower, *swapped, _ = (server for server in cluster.servers if server is not leader)
+    for server in swapped:
+        cluster.kill_process(server)
+    first, second = (Path(server["data_dir"], "files") for server in swapped)
+    first.rename(directory / "files")
+    second.rename(first)
+    (directory / "files").rename(second)
+    for server in swapped:
+        cluster.restart_process(server)
+    cluster.wait_until_ready()
+    assert wait_until(lambda: cluster.try_cli("verify").returncode == 0)
+    cluster.kill_process(leader)
+    cluster.kill_process(lost_follower)
+
+    def has_new_leader():
+        return cluster.get_status()["leader"] not in (None, leader["number"])
+
+    check_behavior(wait_until(has_new_leader, 20), "status reports no leader")
