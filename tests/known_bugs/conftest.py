@@ -11,6 +11,10 @@ from harness import REPOSITORY_DIRECTORY, BugObserved, Cluster
 def pytest_collection_modifyitems(items):
     for item in items:
         marker = item.get_closest_marker("known_bug")
+        if marker is None:
+            # The test of a fixed bug must pass at its first run.
+            item.add_marker(pytest.mark.flaky(reruns=0))
+            continue
         path = f"journal/bug-{marker.args[0]}.md"
         assert (REPOSITORY_DIRECTORY / path).exists(), f"{item.nodeid} needs {path}"
         is_strict = not marker.kwargs.get("is_race")
