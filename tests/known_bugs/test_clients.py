@@ -5,7 +5,6 @@ import itertools
 import os
 import socket
 
-import pytest
 from harness import check_behavior, known_bug
 from proxies import open_connection, start_http_proxy
 
@@ -22,14 +21,33 @@ def check_error_type():
         check_behavior(False, repr(error))
 
 
-@known_bug("python-client-raises-foreign-errors")
 def test_truncated_reply_raises_the_error_of_the_client(cluster):
     url = start_http_proxy(cluster.gateway, on_reply=lambda _, body: body[:5])
     with Client(url, cluster.api_key, retry_timeout=1) as client, check_error_type():
         client.search_documents(["lease"])
 
 
-@known_bug("export-is-readable-by-others")
+def test_truncated_reply_is_retried_on_the_next_gateway(cluster):
+    cluster.put_document("memo", "lease")
+    url = start_http_proxy(cluster.gateway, on_reply=lambda _, body: body[:5])
+    with Client(f"{url},{cluster.url}", cluster.api_key) as client:
+        assert client.search_documents(["lease"]).ids == ["memo"]
+
+
+def test_file_that_grows_during_its_upload_is_sent_again(cluster, directory, monkeypatch):
+    path = directory / "log.txt"
+    path.write_text("first second")
+    # The length is measured before the last word was appended.
+    lengths = iter([len("first")])
+    monkeypatch.setattr(
+        "httpx._multipart.peek_filelike_length", lambda _: next(lengths, path.stat().st_size)
+    )
+    with Client(cluster.url, cluster.api_key) as client:
+        client.upload_file("log", path)
+        assert next(lengths, None) is None
+        assert client.get_content("log") == b"first second"
+
+
 def test_exported_archive_is_private(cluster, directory):
     cluster.put_document("memo", "privileged")
     umask = os.umask(0o022)
@@ -42,14 +60,26 @@ def test_exported_archive_is_private(cluster, directory):
     check_behavior(mode & 0o077 == 0, oct(mode))
 
 
-@known_bug("upload-loses-file-name")
-@pytest.mark.parametrize("parameter", [b"filename*=utf-8''Vega.txt", b'filename="Vega \xfc.txt"'])
-def test_file_name_is_kept_or_refused(cluster, parameter):
+FILE_NAMES = {
+    b"filename*=utf-8''Vega%20%C3%BC.txt": "Vega \xfc.txt",
+    b"filename*=ISO-8859-1'de'Vega%20%FC.txt": "Vega \xfc.txt",
+    b"filename=\"=?utf-8?B?w7w=?=\"; filename*=utf-8''%C3%BC": "\xfc",
+    b'FileName="Vega; final.txt"': "Vega; final.txt",
+    b'filename="a; filename*=b"': "a; filename*=b",
+    b'filename="Vega \xfc.txt"': None,
+    b'filename="=?utf-8?B?w7w=?="': None,
+}
+
+
+def test_file_name_is_kept_or_refused(cluster):
     body = b'--B\r\nContent-Disposition: form-data; name="file"; %s\r\n\r\nterms\r\n--B--\r\n'
     headers = {"Content-Type": "multipart/form-data; boundary=B"}
-    status = cluster.get_status_code("PUT", "/v1/documents/a", body % parameter, headers=headers)
-    assert status in (200, 400)
-    check_behavior(status == 400 or cluster.search_ids("name:vega"), "name:vega has no match")
+    for parameter, expected in FILE_NAMES.items():
+        form = body % parameter
+        status = cluster.get_status_code("PUT", "/v1/documents/x", form, headers=headers)
+        assert status == (200 if expected else 400), parameter
+        if expected:
+            assert cluster.request_json("GET", "/v1/documents/x")["file_name"] == expected
 
 
 @known_bug("text-is-shown-as-file")
@@ -60,7 +90,6 @@ def test_stored_text_is_displayed_whole(cluster):
     check_behavior(displayed_text.strip() == text, displayed_text)
 
 
-@known_bug("text-ignores-if-match")
 def test_text_of_another_version_is_refused(cluster):
     cluster.put_document("memo", "lease")
     headers = {"If-Match": '"0"'}

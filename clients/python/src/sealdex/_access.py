@@ -83,4 +83,4 @@ class Access:
 
     def _request_json(self, method: str, *segments: str, **body: Any) -> Any:
         path = "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
-        return self._transport.send_request(method, f"/v1/{path}", **body).json()
+        return self._transport.send_request(method, f"/v1/{path}", **body)

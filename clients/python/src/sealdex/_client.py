@@ -74,7 +74,7 @@ class Client:
         if if_match is None and if_none_match is None:
             self.apply_batch([Put(document_id, list_keywords(keywords), text)])
             return
-        self._transport.send_request(
+        self._transport.send_update(
             "PUT",
             build_document_path(document_id),
             headers=encode_condition(if_match, if_none_match),
@@ -87,7 +87,7 @@ class Client:
             self.apply_batch([Delete(document_id)])
             return
         path = build_document_path(document_id)
-        self._transport.send_request("DELETE", path, headers=encode_condition(if_match))
+        self._transport.send_update("DELETE", path, headers=encode_condition(if_match))
 
     def change_labels(
         self,
@@ -98,7 +98,7 @@ class Client:
         if_match: str | None = None,
     ) -> None:
         """Add and remove labels atomically. The content stays."""
-        self._transport.send_request(
+        self._transport.send_update(
             "PATCH",
             build_document_path(document_id),
             headers=encode_condition(if_match),
@@ -119,8 +119,8 @@ class Client:
         """
         change = encode_label_change(add_keywords, remove_keywords)
         body = {"query": query, "dry_run": dry_run, **change}
-        response = self._transport.send_request("POST", "/v1/update-by-query", json=body)
-        return int(response.json()["count" if dry_run else "updated"])
+        reply = self._transport.send_request("POST", "/v1/update-by-query", json=body)
+        return int(reply["count" if dry_run else "updated"])
 
     def delete_by_query(
         self, query: str, expected_count: int | None = None, *, dry_run: bool = False
@@ -131,55 +131,56 @@ class Client:
         and return the value for `expected_count`.
         """
         body = {"query": query, "expected_count": expected_count, "dry_run": dry_run}
-        response = self._transport.send_request("POST", "/v1/delete-by-query", json=body)
-        return int(response.json()["count" if dry_run else "deleted"])
+        reply = self._transport.send_request("POST", "/v1/delete-by-query", json=body)
+        return int(reply["count" if dry_run else "deleted"])
 
     def export_by_query(self, query: str, path: str | os.PathLike[str]) -> None:
         """Write the contents of all matches and manifest.csv to the ZIP archive at `path`."""
         with tempfile.TemporaryDirectory(dir=Path(path).parent) as directory:
-            with open(Path(directory) / "export.zip", "w+b") as file:
+            with tempfile.NamedTemporaryFile(dir=directory, delete=False) as file:
                 body = {"query": query}
                 self._transport.send_request("POST", "/v1/export-by-query", json=body, output=file)
                 check_archive(file)
+                os.fsync(file.fileno())
             os.replace(file.name, path)
 
     def create_hold(self, name: str, query: str) -> Hold:
         """Place a hold. Deleting or replacing a match then raises the code "on_hold"."""
         body = {"name": name, "query": query}
-        response = self._transport.send_request("POST", "/v1/holds", json=body)
-        return decode_reply(Hold, response.json())
+        reply = self._transport.send_request("POST", "/v1/holds", json=body)
+        return decode_reply(Hold, reply)
 
     def list_holds(self) -> list[Hold]:
         """Return the holds, oldest first."""
-        response = self._transport.send_request("GET", "/v1/holds")
-        return [decode_reply(Hold, hold) for hold in response.json()["holds"]]
+        reply = self._transport.send_request("GET", "/v1/holds")
+        return [decode_reply(Hold, hold) for hold in reply["holds"]]
 
     def release_hold(self, name: str) -> None:
         """Release a hold. An unknown `name` raises the code "not_found"."""
-        self._transport.send_request("DELETE", "/v1/holds/" + quote(name, safe=""))
+        self._transport.send_update("DELETE", "/v1/holds/" + quote(name, safe=""))
 
     def create_directory_rule(
         self, directory: str, keywords: Iterable[str] = (), path_labels: str | None = None
     ) -> str:
         """Make `sealdex add` label the files under `directory`, "HOST:/path/". Return the ID."""
         body = {"directory": directory, "keywords": list_keywords(keywords)}
-        response = self._transport.send_request(
+        reply = self._transport.send_request(
             "POST", "/v1/directory-rules", json={**body, "path_labels": path_labels}
         )
-        return str(response.json()["id"])
+        return str(reply["id"])
 
     def list_directory_rules(self) -> list[dict[str, Any]]:
         """Return the directory rules, sorted by directory."""
-        return list(self._transport.send_request("GET", "/v1/directory-rules").json()["rules"])
+        return list(self._transport.send_request("GET", "/v1/directory-rules")["rules"])
 
     def remove_directory_rule(self, rule_id: str) -> None:
         """Remove a directory rule. Stored documents keep their labels."""
-        self._transport.send_request("DELETE", "/v1/directory-rules/" + quote(rule_id, safe=""))
+        self._transport.send_update("DELETE", "/v1/directory-rules/" + quote(rule_id, safe=""))
 
     def apply_batch(self, operations: Iterable[Put | Delete]) -> None:
         """Apply `operations` in order, all or nothing."""
         body = {"operations": [encode_operation(operation) for operation in operations]}
-        self._transport.send_request("POST", "/v1/batch", json=body)
+        self._transport.send_update("POST", "/v1/batch", json=body)
 
     def upload_file(
         self,
@@ -197,34 +198,34 @@ class Client:
         with open(path, "rb") as file:
             if not file.seekable():
                 raise ValueError(f"{path} is not seekable, so a retry could not read it again")
-            response = self._transport.send_request(
+            reply = self._transport.send_request(
                 "PUT",
                 build_document_path(document_id),
                 headers=encode_condition(if_match, if_none_match),
                 data={"keyword": list_keywords(keywords), **exact_name},
                 files={"file": (name, file)},
             )
-        return decode_reply(Upload, response.json())
+        return decode_reply(Upload, reply)
 
     def get_document(self, document_id: str) -> Document | None:
         """Return a document's keywords and metadata, or None if it does not exist."""
         try:
-            response = self._transport.send_request("GET", build_document_path(document_id))
+            reply = self._transport.send_request("GET", build_document_path(document_id))
         except SealdexError as error:
             if error.code == "not_found":
                 return None
             raise
-        return decode_reply(Document, response.json())
+        return decode_reply(Document, reply)
 
     def get_content(self, document_id: str) -> bytes:
         """Return the stored bytes. An unknown `document_id` raises the code "not_found"."""
         path = build_document_path(document_id, "/content")
-        return self._transport.send_request("GET", path).content
+        return bytes(self._transport.send_request("GET", path, is_json=False))
 
     def get_text(self, document_id: str) -> str:
         """Return up to 4 MiB of the readable text of a document in any indexed format."""
         path = build_document_path(document_id, "/text")
-        return "".join(self._transport.send_request("POST", path, json={}).json()["text"])
+        return "".join(self._transport.send_request("POST", path, json={})["text"])
 
     def search_documents(
         self,
@@ -251,22 +252,22 @@ class Client:
             keywords, any_of, exclude, query, limit, cursor, count, sort, explain, allow_outdated
         )
         body = encode_search(search)
-        response = self._transport.send_request("POST", "/v1/search", json=body)
-        return decode_reply(SearchResult, response.json())
+        reply = self._transport.send_request("POST", "/v1/search", json=body)
+        return decode_reply(SearchResult, reply)
 
     def search_many(self, searches: Iterable[Search]) -> list[SearchResult]:
         """Run up to 256 `searches` in one request, and return their results in order."""
         body = {"searches": [encode_search(search) for search in searches]}
-        response = self._transport.send_request("POST", "/v1/multi-search", json=body)
-        return [decode_reply(SearchResult, result) for result in response.json()["results"]]
+        reply = self._transport.send_request("POST", "/v1/multi-search", json=body)
+        return [decode_reply(SearchResult, result) for result in reply["results"]]
 
     def get_status(self) -> dict[str, Any]:
         """Return the state of the cluster and of each server."""
-        return dict(self._transport.send_request("GET", "/v1/status").json())
+        return dict(self._transport.send_request("GET", "/v1/status"))
 
     def start_key_rotation(self) -> dict[str, Any]:
         """Switch the cluster to the next master key, and return `master_key` of the status."""
-        return dict(self._transport.send_request("POST", "/v1/key-rotation").json())
+        return dict(self._transport.send_request("POST", "/v1/key-rotation"))
 
 
 def list_keywords(keywords: Iterable[str]) -> list[str]:

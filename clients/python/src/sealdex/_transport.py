@@ -8,6 +8,7 @@ import time
 import uuid
 from typing import IO, Any
 
+import h11
 import httpx
 
 from sealdex._types import SealdexError
@@ -51,6 +52,10 @@ class Transport:
             self._http_by_process.setdefault(process_id, self._create_http())
         return self._http_by_process[process_id]
 
+    def send_update(self, method: str, path: str, **options: Any) -> None:
+        """Like `send_request`, for an update that the status alone confirms."""
+        self.send_request(method, path, is_json=False, **options)
+
     def send_request(
         self,
         method: str,
@@ -58,11 +63,13 @@ class Transport:
         *,
         headers: dict[str, str] | None = None,
         output: IO[bytes] | None = None,
+        is_json: bool = True,
         **body: Any,
-    ) -> httpx.Response:
-        """Return a successful response, or raise SealdexError. `body` is passed to httpx.
+    ) -> Any:
+        """Return a successful response's body, or raise SealdexError. `body` is passed to httpx.
 
-        With `output`, the response's body replaces the content of that file.
+        With `output`, the response's body replaces the content of that file. Otherwise it is
+        parsed if `is_json`, and invalid JSON counts as cut short, as an HTTP/1.0 proxy leaves it.
         """
         headers = {"Idempotency-Key": uuid.uuid4().hex, **(headers or {})}
         http = self._get_http()
@@ -74,15 +81,19 @@ class Transport:
             url = self._urls[index]
             try:
                 with http.stream(method, url + path, headers=headers, **body) as response:
-                    read_body(response, output)
+                    reply = read_body(response, output, is_json)
             except (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout) as cause:
                 error = SealdexError("unavailable", f"cannot connect to {url}: {cause}")
-            except httpx.TransportError as cause:
+            except h11.LocalProtocolError as cause:
+                # An upload's length differs from its Content-Length.
+                message = f"the file changed while it was sent to {url}: {cause}"
+                error = SealdexError("outcome_unknown", message)
+            except httpx.RequestError as cause:
                 error = SealdexError("outcome_unknown", f"no complete reply from {url}: {cause}")
             else:
                 if response.is_success:
                     self._preferred_index = index
-                    return response
+                    return reply
                 error = parse_error(response)
             if error.status not in RETRYABLE_STATUSES:
                 if is_update(method, path) and any(map(is_outcome_unknown, errors)):
@@ -110,13 +121,17 @@ def is_outcome_unknown(error: SealdexError) -> bool:
     return error.code == "outcome_unknown"
 
 
-def read_body(response: httpx.Response, output: IO[bytes] | None) -> None:
-    if output is None or not response.is_success:
-        response.read()
-        return
-    output.seek(0)
-    output.truncate()
-    output.writelines(response.iter_bytes())
+def read_body(response: httpx.Response, output: IO[bytes] | None, is_json: bool) -> Any:
+    if output is not None and response.is_success:
+        output.seek(0)
+        output.truncate()
+        output.writelines(response.iter_bytes())
+        return None
+    content = response.read()
+    try:
+        return response.json() if is_json and response.is_success else content
+    except ValueError as cause:
+        raise httpx.DecodingError(f"the body is not valid JSON: {cause}") from cause
 
 
 def parse_error(response: httpx.Response) -> SealdexError:

@@ -32,4 +32,5 @@ pub(crate) mod table;
 pub(crate) mod text;
 pub(crate) mod updates;
 mod upload;
+mod upload_name;
 pub(crate) mod web;

@@ -7,12 +7,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use axum::extract::Request;
-use sealdex_client::{BodyKind, StoredDocument};
+use sealdex_client::{BodyKind, Condition, StoredDocument};
 use sealdex_text::query::{Query, find_matches, parse_query};
 use sealdex_text::{ExtractOptions, PART_SEPARATOR};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::conditions::{check_read_condition, read_condition};
 use super::documents::find_permitted_document;
 use super::extraction::{estimate_parser_memory, extract_spooled_file, spool_content};
 use super::query_parsing::QueryParser;
@@ -58,7 +59,7 @@ struct TextResponse {
 }
 
 /// Get a document's readable text, with the matches of a query
-#[utoipa::path(post, path = "/v1/documents/{id}/text", params(("id" = String, Path)),
+#[utoipa::path(post, path = "/v1/documents/{id}/text", params(("id" = String, Path), ("If-Match" = Option<String>, Header)),
     request_body = TextRequest,
     responses((status = 200, description = "The text", body = TextResponse)))]
 pub(crate) async fn get_text(context: &mut RequestContext, mut request: Request) -> HandlerResult {
@@ -73,7 +74,10 @@ pub(crate) async fn get_text(context: &mut RequestContext, mut request: Request)
     let query = QueryParser::new(context)
         .parse_and_charge(context, text_bytes, parse, |query| Some(query))
         .await?;
+    // `If-None-Match` cannot apply, because the reply also depends on the request's body.
+    let condition = Condition { if_none_match: None, ..read_condition(request.headers())? };
     let document = find_permitted_document(context, request).await?;
+    check_read_condition(&condition, &document)?;
 
     // Like an upload, this spools a file and runs a parser.
     context.get_permit().reclassify_read(RequestClass::Upload).await?;

@@ -16,6 +16,7 @@ use tokio_util::io::ReaderStream;
 use utoipa::ToSchema;
 
 use super::extraction::{estimate_parser_memory, extract_spooled_file};
+use super::upload_name::read_file_name;
 use crate::admission::RequestClass;
 use crate::context::{GatewayState, RequestContext};
 use crate::error::ApiError;
@@ -25,8 +26,6 @@ use crate::limits::{
 use crate::request::read_chunk;
 
 const SPOOL_BUFFER_BYTES: usize = 1 << 20;
-/// How browsers, curl and httpx write these characters in a form's file name.
-const FILE_NAME_ESCAPES: [(char, &str); 3] = [('"', "%22"), ('\r', "%0D"), ('\n', "%0A")];
 
 #[derive(ToSchema)]
 pub(super) struct UploadForm {
@@ -43,7 +42,8 @@ pub(super) struct UploadForm {
 }
 
 struct SpooledFile {
-    name: String,
+    /// An error matters only if the form has no `file_name`.
+    name: Result<String, ApiError>,
     spool: NamedTempFile,
     length: usize,
 }
@@ -83,9 +83,9 @@ pub(super) async fn receive_upload(
     context.synchronize_caller().await?;
     let state = &context.state;
     let account = permit.get_memory_account();
-    let UploadForm { mut file, keywords, source, file_name } =
-        read_form(state, account.try_reserve(0)?, body, boundary).await?;
-    file.name = file_name.unwrap_or_else(|| decode_file_name(&file.name, id));
+    let UploadForm { file, keywords, source, file_name } =
+        read_form(state, id, account.try_reserve(0)?, body, boundary).await?;
+    let name = file_name.map_or(file.name, Ok)?;
     let keyword_bytes: usize = keywords.iter().map(|keyword| keyword.len() + 8).sum();
     // The text is taken to be as long as the file until it is known.
     let estimate_memory = |text_bytes| {
@@ -106,13 +106,7 @@ pub(super) async fn receive_upload(
     let reader = tokio::fs::File::open(path).await.map_err(ApiError::from_spool_error)?;
     let options = state.extract_options.clone();
     let (extraction, content) = tokio::join!(
-        extract_spooled_file(
-            &permit.user,
-            RequestClass::Extraction,
-            path,
-            file.name.clone(),
-            options
-        ),
+        extract_spooled_file(&permit.user, RequestClass::Extraction, path, name.clone(), options),
         state.client.upload_content(ReaderStream::with_capacity(reader, SPOOL_BUFFER_BYTES)),
     );
     let mut extraction = extraction?;
@@ -137,7 +131,7 @@ pub(super) async fn receive_upload(
     };
     let (extracted, word_count, warning) = permit.user.run_blocking(count_words).await?;
     let mut body = Body::File {
-        name: file.name,
+        name,
         media_type: String::new(),
         words: Vec::new(),
         content: content?,
@@ -148,32 +142,9 @@ pub(super) async fn receive_upload(
     Ok(Upload { keywords, body, word_count, warning, reservation })
 }
 
-/// Clients do not escape `%`, so the end of the document's `id` decides if it spells the same name.
-/// Otherwise only `%22` is decoded, unless `name` has another escape, as one from a URL does.
-fn decode_file_name<'a>(name: &'a str, id: &str) -> String {
-    // Returns the rest of `text`, if it ends with `character` as a client writes it.
-    let strip_character = |text: &'a str, character: char| match FILE_NAME_ESCAPES
-        .iter()
-        .find(|(escaped, _)| *escaped == character)
-    {
-        Some((_, escape)) => text.strip_suffix(escape),
-        None => text.strip_suffix(character),
-    };
-    let mut rest = name;
-    for (index, character) in id.char_indices().rev() {
-        match strip_character(rest, character) {
-            Some("") => return id[index..].to_owned(),
-            Some(shorter) => rest = shorter,
-            None => break,
-        }
-    }
-    let decoded = name.replace("%22", "\"");
-    let is_escape = |bytes: &[u8]| bytes[0] == b'%' && bytes[1..].iter().all(u8::is_ascii_hexdigit);
-    if decoded.as_bytes().windows(3).any(is_escape) { name.to_owned() } else { decoded }
-}
-
 async fn read_form(
     state: &GatewayState,
+    id: &str,
     reservation: MemoryReservation,
     body: axum::body::Body,
     boundary: String,
@@ -208,7 +179,7 @@ async fn read_form(
         tokio::task::coop::consume_budget().await;
         match field.name().unwrap_or_default() {
             "file" if file.is_none() => {
-                file = Some(spool_file(state, field, &unspooled_bytes).await?);
+                file = Some(spool_file(state, id, field, &unspooled_bytes).await?);
             }
             "keyword" => keywords.push(read_text_field(field, "keyword").await?),
             "source" if source.is_none() => source = Some(read_text_field(field, "source").await?),
@@ -234,10 +205,11 @@ async fn read_text_field(field: Field<'_>, name: &str) -> Result<String, ApiErro
 
 async fn spool_file(
     state: &GatewayState,
+    id: &str,
     mut field: Field<'_>,
     unspooled_bytes: &AtomicUsize,
 ) -> Result<SpooledFile, ApiError> {
-    let name = field.file_name().unwrap_or_default().to_owned();
+    let name = read_file_name(&field, id);
     let spool =
         NamedTempFile::new_in(&state.spool_directory).map_err(ApiError::from_spool_error)?;
     let file = spool.as_file().try_clone().map_err(ApiError::from_spool_error)?;
