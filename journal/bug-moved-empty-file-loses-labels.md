@@ -1,11 +1,15 @@
 # A moved empty file loses its labels
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** `add --sync --delete` stores it without labels, and deletes its old document.
+**How it showed.** `add --sync --delete` stores it without labels, and deletes its old document.
 
 **Cause.** Empty files are all equal, so they are left out of the detection of moves.
 
-**Fix to try.** Pair a vanished empty file with a new one if each is the only one, and otherwise refuse the delete.
+**Fix.** An empty file continues an outdated empty document if it has the recorded modification time of its file, or its name.
+From there it is treated like any moved file.
 
-**Test.** `test_moved_empty_file_keeps_its_labels` in `tests/known_bugs/test_command_line.py`, marked as expected to fail.
+**Other options.** Pairing the only vanished with the only new empty file gives one client's labels to another's placeholder, and
+refusing every other delete would stop most nightly runs.
+
+**Test.** `moved_empty_files_keep_their_own_labels` in `crates/sealdex/tests/cli/sync_evidence.rs`.

@@ -1,12 +1,11 @@
 # The command line hangs if a gateway stalls within an error reply
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** It never tries the next gateway.
+**How it showed.** It never tries the next gateway.
 
 **Cause.** `client/gateway.rs` reads an error's body without the health probe.
 
-**Fix to try.** Read it inside `wait_for_reply`.
+**Fix.** It is read inside `wait_for_reply`.
 
-**Test.** `test_gateway_that_stalls_within_an_error_reply_is_abandoned` in `tests/known_bugs/test_command_line.py`, marked as
-expected to fail.
+**Test.** `test_gateway_that_stalls_within_an_error_reply_is_abandoned` in `tests/known_bugs/test_command_line.py`.

@@ -1,13 +1,17 @@
 # A terminated export leaves plaintext in a hidden file
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** After SIGTERM or SIGHUP, a `.tmp` file with the decrypted documents stays in the output directory, with mode
+**How it showed.** After SIGTERM or SIGHUP, a `.tmp` file with the decrypted documents stays in the output directory, with mode
 0600.
 
 **Cause.** `client/download.rs` handles only Ctrl-C.
 
-**Fix to try.** Handle those signals alike.
+**Fix.** It handles both signals, and installs the handlers before it creates the file. SIGKILL or a power loss still leaves the
+file.
 
-**Test.** `test_terminated_export_leaves_no_file` in `tests/known_bugs/test_backups.py`, marked as expected to fail, not
-strictly, since timing decides.
+**Other options.** An unconditional handler of SIGHUP would end a backup that runs under `nohup`, so it is installed only if
+`/proc` shows that the signal is not ignored.
+
+**Test.** `test_terminated_export_leaves_no_file` and `test_export_under_nohup_survives_a_hangup` in
+`tests/known_bugs/test_backups.py`.

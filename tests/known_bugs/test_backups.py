@@ -3,7 +3,9 @@
 import json
 import os
 import signal
+import subprocess
 
+import pytest
 from harness import (
     BINARY,
     MIB,
@@ -15,6 +17,7 @@ from harness import (
     wait_until,
     write_file,
 )
+from proxies import start_http_proxy
 
 
 @known_bug("old-export-refused-by-hold-on-words")
@@ -49,28 +52,53 @@ def test_backup_with_damaged_frame_length_gets_400(start_cluster):
     check_behavior(status == 400, status)
 
 
-@known_bug("terminated-export-leaves-plaintext", is_race=True)
-def test_terminated_export_leaves_no_file(cluster, directory):
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+def test_terminated_export_leaves_no_file(cluster, directory, number):
     cluster.import_documents({"id": str(i), "text": "secret " * 10_000} for i in range(400))
     (output_directory := directory / "output").mkdir()
     command = [BINARY, "export", output_directory / "all.jsonl"]
     process = cluster.spawn_child(command, env=os.environ | cluster.build_variables())
     while process.poll() is None and not os.listdir(output_directory):
         pass
-    process.send_signal(signal.SIGTERM)
-    check_behavior(process.wait() == 0 or not os.listdir(output_directory), "a file remains")
+    process.send_signal(number)
+    process.wait()
+    assert os.listdir(output_directory) in ([], ["all.jsonl"])
 
 
-@known_bug("add-fails-during-index-rebuild")
-def test_add_works_during_the_index_rebuild(start_cluster, directory):
+def test_export_under_nohup_survives_a_hangup(cluster, directory):
+    cluster.put_document("memo", "lease")
+
+    def send_hangup(*_):
+        wait_until(lambda: processes)
+        processes[0].send_signal(signal.SIGHUP)
+
+    processes = []
+    variables = cluster.build_variables(start_http_proxy(cluster.gateway, send_hangup))
+    command = ["nohup", BINARY, "export", directory / "all.jsonl"]
+    processes.append(cluster.spawn_child(command, env=os.environ | variables, cwd=directory))
+    assert processes[0].wait() == 0
+
+
+def test_add_waits_for_the_index_rebuild(start_cluster, directory):
     unpack_fixture("fab3d6f", directory)
     # This only keeps the rebuild pending.
     update_gateway_settings(directory / "cluster/gateway-1", {"indexer": {"enabled": False}})
     cluster = start_cluster()
     cluster.put_document("note", "rent")
     write_file(directory / "drive/lease.txt", "lease")
-    result = cluster.try_cli("add", directory / "drive", "--retry-seconds=2")
-    check_behavior(result.returncode == 0, result.stderr)
+    command = [BINARY, "add", directory / "drive", "--retry-seconds=2"]
+    variables = os.environ | cluster.build_variables()
+    process = cluster.spawn_child(command, env=variables, stderr=subprocess.PIPE)
+    assert b"waiting: " in process.stderr.readline()
+    with pytest.raises(subprocess.TimeoutExpired):
+        process.wait(timeout=5)
+    process.send_signal(signal.SIGSTOP)
+    update_gateway_settings(directory / "cluster/gateway-1", {"indexer": {"enabled": True}})
+    cluster.restart_process(cluster.gateway)
+    cluster.wait_until_ready()
+    process.send_signal(signal.SIGCONT)
+    assert process.wait() == 0, process.stderr.read()
+    assert cluster.get_labels(directory / "drive/lease.txt") == []
 
 
 @known_bug("second-release-opens-migrated-data")

@@ -15,7 +15,6 @@ def drive(directory):
     return directory / "drive"
 
 
-@known_bug("interrupted-add-revives-deleted")
 def test_sync_keeps_a_document_deleted_after_an_interrupted_add(cluster, drive):
     path = write_file(drive / "a.txt", "harbor lease")
 
@@ -33,7 +32,6 @@ def test_sync_keeps_a_document_deleted_after_an_interrupted_add(cluster, drive):
     check_behavior(cluster.get_labels(path) is None, "the deleted document exists")
 
 
-@known_bug("rename-revives-deleted-documents")
 def test_sync_keeps_a_document_deleted_after_its_directory_is_renamed(cluster, drive):
     path = write_file(drive / "matters/a.txt", "expired record")
     cluster.run_cli("add", drive)
@@ -43,7 +41,6 @@ def test_sync_keeps_a_document_deleted_after_its_directory_is_renamed(cluster, d
     check_behavior(not cluster.search_ids("expired"), "the deleted document exists")
 
 
-@known_bug("walled-file-leaves-no-evidence")
 def test_walled_file_that_is_moved_edited_and_renamed_stays_hidden(cluster, drive, directory):
     walled_key = cluster.create_api_key("associate")
     cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
@@ -54,7 +51,6 @@ def test_walled_file_that_is_moved_edited_and_renamed_stays_hidden(cluster, driv
     check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
 
 
-@known_bug("restricted-writer-stores-moved-walled-file")
 def test_restricted_writer_stores_no_moved_and_edited_walled_file(cluster, drive, directory):
     walled_key = cluster.run_cli("api-key", "create", "associate", "--scope=write").strip()
     cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
@@ -65,7 +61,48 @@ def test_restricted_writer_stores_no_moved_and_edited_walled_file(cluster, drive
     check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
 
 
-@known_bug("moved-empty-file-loses-labels")
+@known_bug("interrupted-add-is-resumed-with-another-key")
+def test_another_key_keeps_a_document_deleted_after_an_interrupted_add(cluster, drive):
+    other_key = cluster.run_cli("api-key", "create", "nightly", "--scope=write").strip()
+    path = write_file(drive / "a.txt", "harbor lease")
+
+    def kill_gateway(method, request_path):
+        if method == "PUT" and "readme" in request_path:
+            cluster.kill_process(cluster.gateway)
+
+    url = start_http_proxy(cluster.gateway, kill_gateway)
+    assert cluster.try_cli("add", drive, "--jobs=1", "--retry-seconds=0", url=url).returncode
+    cluster.restart_process(cluster.gateway)
+    cluster.wait_until_ready()
+    cluster.run_cli("delete", path)
+    cluster.run_cli("add", drive, "--sync", f"--api-key={other_key}")
+    check_behavior(cluster.get_labels(path) is None, "the deleted document exists")
+
+
+@known_bug("rewritten-walled-file-leaves-no-evidence")
+def test_walled_file_that_is_saved_as_a_new_file_elsewhere_stays_hidden(cluster, drive, directory):
+    walled_key = cluster.create_api_key("associate")
+    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
+    path = write_file(directory / "acme/settlement.txt", "secret terms")
+    cluster.run_cli("add", path.parent, "--keyword=client:acme")
+    write_file(drive / "final.txt", "secret terms, signed")
+    path.unlink()
+    cluster.try_cli("add", drive)
+    check_behavior(not cluster.search_ids("secret", api_key=walled_key), "the wall is passed")
+
+
+@known_bug("writer-tests-added-files")
+def test_writer_behind_a_wall_cannot_test_the_content_of_a_walled_file(cluster, directory):
+    walled_key = cluster.run_cli("api-key", "create", "associate", "--scope=write").strip()
+    cluster.run_cli("wall", "set", "conflict", "--deny=client:acme", "--person=associate")
+    path = write_file(directory / "acme/offer.txt", "we offer 7")
+    cluster.run_cli("add", path.parent, "--keyword=client:acme")
+    guesses = [write_file(directory / f"own/{price}", f"we offer {price}") for price in (6, 7)]
+    options = ["--dry-run", f"--api-key={walled_key}"]
+    exit_codes = [cluster.try_cli("add", guess, *options).returncode for guess in guesses]
+    check_behavior(exit_codes[0] == exit_codes[1], exit_codes)
+
+
 def test_moved_empty_file_keeps_its_labels(cluster, drive):
     path = write_file(drive / "old.txt", "")
     cluster.run_cli("add", drive)
@@ -75,7 +112,6 @@ def test_moved_empty_file_keeps_its_labels(cluster, drive):
     check_behavior(cluster.get_labels(path) == ["matter:1"], cluster.get_labels(path))
 
 
-@known_bug("full-spool-stops-add")
 def test_file_that_exceeds_the_spool_stops_no_other_file(cluster, drive):
     cluster.limit_file_size(cluster.gateway, 8 * MIB)
     write_file(drive / "deposition.bin", os.urandom(8 * MIB + 100_000))
@@ -85,22 +121,27 @@ def test_file_that_exceeds_the_spool_stops_no_other_file(cluster, drive):
     check_behavior(len(cluster.search_ids("closing")) == 20, result.stderr)
 
 
-@known_bug("full-output-disk-panics")
 def test_full_disk_of_the_output_causes_no_panic(cluster, drive):
     with open("/dev/full", "wb") as output:
         result = cluster.try_cli("add", drive, stdout=output, stderr=output)
-    check_behavior(result.returncode in (0, 1), result.returncode)
+    assert result.returncode == 1
+    assert len(cluster.search_ids("readme")) == 1
+    cluster.put_document("memo", "lease")
+    with open("/dev/full", "wb") as output:
+        result = cluster.try_cli("label", drive / "readme.txt", "memo", "--add=x", stdout=output)
+    assert result.returncode == 1
+    assert len(cluster.search_ids("x")) == 2
 
 
 INVALID_TABLES = {
     "other-separator": "id,client\na,acme\nb;beta\n",
+    "one-cell": 'id,client\na,acme\n"b,beta",\n',
     "unclosed-quotes": 'id,client\na,"acme\nb,"beta\n',
     "second-header": "id,client,matter\na,acme,\nid,matter,client\nb,,beta\n",
     "long-id": "id,client\na,acme\n" + "x" * 1100 + ",delta\n" + "a,acme\n" * 200 + "b,beta\n",
 }
 
 
-@known_bug("label-table-applies-invalid-rows")
 @pytest.mark.parametrize("name", INVALID_TABLES)
 def test_invalid_label_table_changes_nothing(cluster, directory, name):
     cluster.import_documents({"id": document_id} for document_id in "ab")
@@ -111,7 +152,6 @@ def test_invalid_label_table_changes_nothing(cluster, directory, name):
     check_behavior(is_refused or labels == [["client:acme"], ["client:beta"]], labels)
 
 
-@known_bug("label-table-names-wrong-row")
 def test_row_number_counts_empty_lines(cluster, directory):
     path = write_file(directory / "labels.csv", "id,client\n\n\n\n,acme\n")
     message = cluster.try_cli("label", "--csv", path).stderr
@@ -119,7 +159,6 @@ def test_row_number_counts_empty_lines(cluster, directory):
     check_behavior("row 5" in message, message)
 
 
-@known_bug("partial-delete-omits-count")
 def test_delete_that_stops_at_a_hold_reports_its_count(cluster):
     ids = [f"case-{index}" for index in range(10_000)]
     cluster.import_documents({"id": document_id, "keywords": ["case"]} for document_id in ids)
@@ -130,21 +169,29 @@ def test_delete_that_stops_at_a_hold_reports_its_count(cluster):
     check_behavior(cluster.search_ids("case") or "10000" in output, output)
 
 
-@known_bug("hold-count-omits-unread-files")
 def test_new_hold_counts_the_unread_files_that_it_covers(cluster):
     cluster.upload_file("evidence", b"Rar!\x1a\x07\x00" + bytes(100))
     output = cluster.run_cli("hold", "create", "words", "vega")
     assert cluster.try_cli("delete", "evidence").returncode == 1
-    check_behavior("covers 0 documents" not in output, output)
+    assert "covers 1 document now" in output
 
 
-@known_bug("output-replaces-appended-file")
 def test_output_to_a_descriptor_appends(cluster, directory):
     cluster.put_document("memo", "second")
     path = write_file(directory / "all.txt", "first ")
     with path.open("a") as output:
         cluster.try_cli("get", "memo", "-o", "/dev/fd/1", stdout=output)
-    check_behavior(path.read_text().startswith("first "), path.read_text())
+        cluster.try_cli("get", "memo", "-o", "/dev/stderr", stderr=output)
+    assert path.read_text() == "first secondsecond"
+
+
+def test_exported_directory_is_private(cluster, directory):
+    cluster.put_document("memo", "privileged")
+    (directory / "shared").mkdir()
+    (directory / "shared").chmod(0o750)
+    for name, mode in [("new", 0o700), ("shared", 0o750)]:
+        cluster.run_cli("export", "--query=privileged", directory / name)
+        assert (directory / name).stat().st_mode & 0o777 == mode
 
 
 @known_bug("argument-with-and-is-not-grouped")
@@ -156,7 +203,6 @@ def test_argument_with_and_is_one_operand(cluster):
     check_behavior(result.returncode != 0 or is_grouped, result.stdout)
 
 
-@known_bug("stalled-error-reply-hangs-cli")
 def test_gateway_that_stalls_within_an_error_reply_is_abandoned(cluster):
     connections = []
 

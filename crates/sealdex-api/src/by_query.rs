@@ -71,6 +71,9 @@ pub struct HoldBody {
     pub name: String,
     /// The hold covers each document that matches, now or later.
     pub query: String,
+    /// Whether the reply has `covered_count`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub count: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -83,6 +86,9 @@ pub struct HoldResponse {
     /// The query meant something else in the release that stored it. The hold covers both meanings.
     #[serde(default)]
     pub has_two_meanings: bool,
+    /// How many documents a new hold covers now, if that was requested and searches succeed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub covered_count: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -31,7 +31,11 @@ pub fn run_main(
     match run_on_runtime(worker_threads, priority, log_file, main) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            // `eprintln!` would panic on a full disk.
+            let _ = std::io::Write::write_fmt(
+                &mut anstream::stderr(),
+                format_args!("error: {error:#}\n"),
+            );
             ExitCode::FAILURE
         }
     }

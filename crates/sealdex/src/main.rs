@@ -2,9 +2,8 @@
 
 #![forbid(unsafe_code)]
 
-// Unlike the standard macros, these do not panic on a closed pipe.
-#[macro_use(eprintln, println)]
-extern crate anstream;
+#[macro_use]
+mod printing;
 
 mod client;
 mod demo;
@@ -74,7 +73,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    match Command::parse() {
+    let exit_code = run_command(Command::parse());
+    if printing::has_lost_output() { ExitCode::FAILURE } else { exit_code }
+}
+
+fn run_command(command: Command) -> ExitCode {
+    match command {
         Command::Server(arguments) => {
             arguments.run_service(MAX_SERVER_THREADS, run_server_from_bundle)
         }

@@ -32,6 +32,13 @@ impl SettingsSnapshot {
     }
 }
 
+impl Hold {
+    /// Returns the query of the documents that this hold covers, which are more than its matches.
+    pub fn build_covering_query(&self) -> Result<sealdex_text::query::Query> {
+        Ok(HoldTable::from_holds(std::slice::from_ref(self), 0)?.union)
+    }
+}
+
 impl Client {
     /// Returns the holds, oldest first.
     pub async fn list_holds(&self) -> Result<Vec<Hold>> {

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use axum::extract::Request;
 use sealdex_api::{HoldBody, HoldListResponse, HoldResponse};
-use sealdex_client::Hold;
+use sealdex_client::{Hold, SearchRequest};
 use sealdex_text::query::Syntax;
 
 use crate::context::RequestContext;
@@ -31,7 +31,19 @@ pub(crate) async fn create_hold(context: &mut RequestContext, request: Request) 
         let message = format!("the hold {:?} exists, with the query {:?}", hold.name, hold.query);
         return Err(ApiError::new(ErrorCode::AlreadyExists, message));
     }
-    Ok(respond_with_json(&describe_hold(hold)))
+    // The hold is placed, so a failed search must not fail the request.
+    let covered_count = if body.count { count_covered(context, &hold).await.ok() } else { None };
+    Ok(respond_with_json(&HoldResponse { covered_count, ..describe_hold(hold) }))
+}
+
+async fn count_covered(context: &RequestContext, hold: &Hold) -> sealdex_client::Result<u64> {
+    let request = SearchRequest {
+        query: Some(hold.build_covering_query()?),
+        restriction: context.caller.restriction.clone(),
+        limit: Some(0),
+        ..SearchRequest::default()
+    };
+    Ok(context.state.client.search(request).await?.count() as u64)
 }
 
 /// List the holds
@@ -61,5 +73,5 @@ pub(crate) async fn release_hold(
 fn describe_hold(hold: Hold) -> HoldResponse {
     let has_two_meanings = hold.has_two_meanings();
     let Hold { name, query, created_by, created_at, .. } = hold;
-    HoldResponse { name, query, created_by, created_at, has_two_meanings }
+    HoldResponse { name, query, created_by, created_at, has_two_meanings, covered_count: None }
 }

@@ -2,16 +2,19 @@
 
 use std::fs;
 use std::io::{BufReader, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use sealdex_api::{ExportByQueryBody, MANIFEST_FILE_NAME};
 use serde_json::json;
+use walkdir::WalkDir;
 use zip::ZipArchive;
 
 use super::GatewayClient;
 use super::download::{
-    Download, EndMarker, RequestBody, cancel_on_interrupt, download_chunks, write_download,
+    Download, EndMarker, RequestBody, cancel_on_interrupt, download_chunks, synchronize_path,
+    write_download,
 };
 use super::output::{format_count, start_progress};
 
@@ -37,9 +40,8 @@ pub(super) async fn export_matches(
     );
     let context = || format!("cannot write {name}");
     let target = fs::canonicalize(destination).or_else(|_| std::path::absolute(destination))?;
-    let directory =
-        tempfile::tempdir_in(target.parent().with_context(context)?).with_context(context)?;
-    let mut file = tempfile::tempfile_in(&directory).with_context(context)?;
+    let parent = target.parent().with_context(context)?;
+    let mut file = tempfile::tempfile_in(parent).with_context(context)?;
     let progress = start_progress(None);
     let write_chunk = |chunk: bytes::Bytes| {
         progress.wrap_write(&mut file).write_all(&chunk).with_context(context)
@@ -47,8 +49,18 @@ pub(super) async fn export_matches(
     cancel_on_interrupt(download_chunks(&download, write_chunk)).await?;
     let mut archive =
         ZipArchive::new(BufReader::new(file)).context("the download is incomplete")?;
+    let mut builder = tempfile::Builder::new();
+    builder.permissions(fs::Permissions::from_mode(0o700));
+    let directory = builder.tempdir_in(parent).with_context(context)?;
     archive.extract(&directory).with_context(context)?;
+    if let Ok(metadata) = fs::metadata(&target) {
+        fs::set_permissions(&directory, metadata.permissions()).with_context(context)?;
+    }
+    for entry in WalkDir::new(&directory) {
+        synchronize_path(entry.with_context(context)?.path()).with_context(context)?;
+    }
     fs::rename(&directory, &target).with_context(context)?;
+    synchronize_path(parent).with_context(context)?;
     progress.finish_and_clear();
     let files = format_count(archive.len() as u64 - 1, "file");
     eprintln!("Wrote {files} and {MANIFEST_FILE_NAME} to {name} in {:.1?}.", progress.elapsed());

@@ -87,18 +87,27 @@ pub(super) async fn delete_documents(arguments: DeleteArguments) -> Result<()> {
     ids.sort_unstable();
     ids.dedup();
     let mut deleted_count = Some(0);
-    for ids in ids.chunks(MAX_BATCH_OPERATIONS) {
+    let given = format_count(ids.len() as u64, "document");
+    for (index, ids) in ids.chunks(MAX_BATCH_OPERATIONS).enumerate() {
         let operations = ids.iter().cloned().map(BatchOperation::new_delete).collect();
         let body = BatchBody { operations, report_missing: true };
-        let BatchResponse { missing, .. } =
-            gateway.send_json(Method::POST, "/v1/batch", &body).await?;
+        let mut result = gateway.send_json(Method::POST, "/v1/batch", &body).await;
+        if index > 0 {
+            result = result.with_context(|| {
+                let count = deleted_count.map_or_else(
+                    || format!("up to {}", HumanCount((index * MAX_BATCH_OPERATIONS) as u64)),
+                    |count| HumanCount(count as u64).to_string(),
+                );
+                format!("stopped after deleting {count} of {given}")
+            });
+        }
+        let BatchResponse { missing, .. } = result?;
         for id in missing.iter().flatten() {
             eprintln!("warning: {}: no document has this ID", escape_text(id));
         }
         deleted_count =
             deleted_count.zip(missing).map(|(count, missing)| count + ids.len() - missing.len());
     }
-    let given = format_count(ids.len() as u64, "document");
     write_output(match deleted_count {
         Some(count) => format!("Deleted {} of {given}.\n", HumanCount(count as u64)),
         None => format!("Deleted up to {given}; the reply with their number was lost.\n"),

@@ -12,12 +12,16 @@ use reqwest::{Body, Method, RequestBuilder};
 use sealdex_api::{BACKUP_TRAILER_BYTES, decode_backup_trailer};
 use tempfile::NamedTempFile;
 use tokio::io::AsyncSeekExt;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::io::ReaderStream;
 
 use super::GatewayClient;
 use super::output::{OutputClosed, start_progress, write_output};
 
 pub(super) const READ_BUFFER_BYTES: usize = 1 << 20;
+/// The kernel's limit for one path.
+pub(super) const MAX_LINK_DEPTH: usize = 40;
+const STANDARD_OUTPUT_DESCRIPTOR: u32 = 1;
 /// The record that ends a ZIP archive without a comment.
 const ZIP_END_BYTES: usize = 22;
 const ZIP_END_SIGNATURE: &[u8] = b"PK\x05\x06";
@@ -81,7 +85,8 @@ impl<'a> Download<'a> {
 
 /// A file is replaced only by a complete download.
 pub(super) async fn write_download(download: &Download<'_>, destination: &Path) -> Result<()> {
-    if destination == "-" {
+    let descriptor = find_descriptor(destination);
+    if destination == "-" || descriptor == Some(STANDARD_OUTPUT_DESCRIPTOR) {
         return match download_chunks(download, write_output).await {
             // Only a document's content may be cut short on purpose, as by `head`.
             Err(error)
@@ -94,28 +99,48 @@ pub(super) async fn write_download(download: &Download<'_>, destination: &Path) 
         };
     }
     let context = || format!("cannot write {}", destination.display());
-    if fs::metadata(destination).is_ok_and(|metadata| !metadata.is_file()) {
-        // A rename would replace the device or pipe itself.
-        let mut file = File::create(destination).with_context(context)?;
+    if descriptor.is_some() || fs::metadata(destination).is_ok_and(|metadata| !metadata.is_file()) {
+        // A rename would replace the device, the pipe or the file that the shell has opened.
+        let mut file = File::options().append(true).open(destination).with_context(context)?;
         return download_chunks(download, |chunk| file.write_all(&chunk).with_context(context))
             .await;
     }
     let target = fs::canonicalize(destination).or_else(|_| std::path::absolute(destination))?;
     let directory = target.parent().with_context(context)?;
-    let mut file = NamedTempFile::new_in(directory).with_context(context)?;
     let progress = start_progress(None);
-    let download = download_chunks(download, |chunk| {
-        progress.inc(chunk.len() as u64);
-        file.write_all(&chunk).with_context(context)
-    });
-    cancel_on_interrupt(download).await?;
-    file.as_file().sync_all().with_context(context)?;
-    file.persist(&target).with_context(context)?;
-    File::open(directory).and_then(|directory| directory.sync_all()).with_context(context)?;
+    let write_file = async {
+        let mut file = NamedTempFile::new_in(directory).with_context(context)?;
+        download_chunks(download, |chunk| {
+            progress.inc(chunk.len() as u64);
+            file.write_all(&chunk).with_context(context)
+        })
+        .await?;
+        file.as_file().sync_all().with_context(context)?;
+        file.persist(&target).map(drop).with_context(context)
+    };
+    cancel_on_interrupt(write_file).await?;
+    synchronize_path(directory).with_context(context)?;
     progress.finish_and_clear();
     let (size, elapsed) = (HumanBytes(progress.position()), progress.elapsed());
     eprintln!("Wrote {size} to {} in {elapsed:.1?}.", destination.display());
     Ok(())
+}
+
+/// Returns the number of the open file that `path` names, as `/dev/fd/3` or `/dev/stdout` does.
+fn find_descriptor(path: &Path) -> Option<u32> {
+    let follow_link = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    let directory = fs::canonicalize("/dev/fd").ok()?;
+    let link = std::iter::successors(std::path::absolute(path).ok(), follow_link)
+        .take(MAX_LINK_DEPTH)
+        .find(|link| {
+            link.parent().and_then(|parent| parent.canonicalize().ok()).as_ref() == Some(&directory)
+        })?;
+    link.file_name()?.to_str()?.parse().ok()
+}
+
+/// Makes the content of a file, or the entries of a directory, durable.
+pub(super) fn synchronize_path(path: &Path) -> std::io::Result<()> {
+    File::open(path)?.sync_all()
 }
 
 pub(super) async fn download_chunks(
@@ -178,10 +203,24 @@ fn is_zip_end(trailer: &[u8; ZIP_TRAILER_BYTES], length: u64) -> bool {
                 && zip64_offset == Some((&locator[8..]).get_u64_le()))
 }
 
-/// Turns Ctrl-C into an error, so that the caller can clean up and say how to resume.
+/// Turns Ctrl-C, SIGTERM and SIGHUP into an error, so that the caller can clean up and say how to
+/// resume. The handlers are installed before `task` starts.
 pub(super) async fn cancel_on_interrupt(task: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut kinds = vec![SignalKind::interrupt(), SignalKind::terminate()];
+    kinds.extend(is_hangup_fatal().then(SignalKind::hangup));
+    let mut signals = kinds.into_iter().map(signal).collect::<Result<Vec<_>, _>>()?;
+    let arrivals = signals.iter_mut().map(|signal| Box::pin(signal.recv()));
     tokio::select! {
         result = task => result,
-        Ok(()) = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+        _ = futures::future::select_all(arrivals) => anyhow::bail!("interrupted"),
     }
+}
+
+/// A handler of SIGHUP would undo `nohup`, which ignores that signal.
+fn is_hangup_fatal() -> bool {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    let bit = 1 << (SignalKind::hangup().as_raw_value() - 1);
+    mask.and_then(|mask| u128::from_str_radix(mask.trim(), 16).ok())
+        .is_some_and(|mask| mask & bit == 0)
 }

@@ -55,6 +55,22 @@ impl RequestError {
         }
     }
 
+    /// Whether a search needs the index or the documents that a gateway is rebuilding.
+    pub(super) fn is_upgrade_pending(&self) -> bool {
+        ["being rebuilt after an upgrade", "being indexed again"]
+            .iter()
+            .any(|cause| self.is_unavailable_with(cause))
+    }
+
+    /// Whether the gateway could not write an upload to its own disk.
+    pub(super) fn is_spool_failure(&self) -> bool {
+        self.is_unavailable_with("cannot spool the file")
+    }
+
+    fn is_unavailable_with(&self, cause: &str) -> bool {
+        matches!(self, Self::Rejected { code: Some(ErrorCode::Unavailable), message, .. } if message.contains(cause))
+    }
+
     /// Whether an update that failed with this error may still apply.
     pub(super) fn is_outcome_unknown(&self) -> bool {
         match self {

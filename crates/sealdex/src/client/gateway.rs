@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Client, Method, RequestBuilder, Response};
-use sealdex_api::{DocumentResponse, ErrorCode};
+use sealdex_api::{DocumentResponse, ErrorCode, hash_text};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -39,8 +39,12 @@ pub struct GatewayClient {
     urls: Vec<String>,
     /// For each partition of the work, the index of the URL that currently serves it.
     routes: Vec<AtomicUsize>,
+    api_key_hash: u64,
     has_connected: AtomicBool,
     retry_timeout: Option<Duration>,
+    /// Whether the retry timeout is suspended while the index is rebuilt after an upgrade.
+    waits_for_upgrade: bool,
+    has_reported_upgrade: AtomicBool,
 }
 
 impl GatewayClient {
@@ -71,8 +75,11 @@ impl GatewayClient {
             http: builder.build()?,
             urls: settings.urls.clone(),
             routes: (0..settings.urls.len()).map(AtomicUsize::new).collect(),
+            api_key_hash: hash_text(&format!("API key {}", settings.api_key)),
             has_connected: AtomicBool::new(false),
             retry_timeout: None,
+            waits_for_upgrade: false,
+            has_reported_upgrade: AtomicBool::new(false),
         })
     }
 
@@ -80,9 +87,18 @@ impl GatewayClient {
         Self { retry_timeout, ..self }
     }
 
+    pub(super) fn with_upgrade_wait(self) -> Self {
+        Self { waits_for_upgrade: true, ..self }
+    }
+
     /// A gateway serves plain HTTP only on its own machine.
     pub(super) fn may_be_remote(&self) -> bool {
         self.urls.iter().any(|url| !url.starts_with("http:"))
+    }
+
+    /// Identifies the caller without revealing its key.
+    pub(super) fn get_api_key_hash(&self) -> u64 {
+        self.api_key_hash
     }
 
     pub(super) fn gateway_count(&self) -> usize {
@@ -143,19 +159,35 @@ impl GatewayClient {
         attach_body: impl Fn(RequestBuilder) -> RequestBuilder,
         read_reply: impl Fn(Response) -> F,
     ) -> Result<T, RequestError> {
-        let idempotency_key = format!("{:032x}", rand::random::<u128>());
+        let key = format!("{:032x}", rand::random::<u128>());
+        self.send_keyed_request(&key, partition, method, path, attach_body, read_reply).await
+    }
+
+    /// Like [`Self::send_request`], with an `idempotency_key` that a later command can repeat.
+    pub(super) async fn send_keyed_request<T, F: Future<Output = reqwest::Result<T>>>(
+        &self,
+        idempotency_key: &str,
+        partition: usize,
+        method: Method,
+        path: &str,
+        attach_body: impl Fn(RequestBuilder) -> RequestBuilder,
+        read_reply: impl Fn(Response) -> F,
+    ) -> Result<T, RequestError> {
         let route = &self.routes[partition % self.urls.len()];
         let mut retries = RetryState::default();
         loop {
             let index = route.load(Relaxed);
             let url = &self.urls[index];
             let request = self.http.request(method.clone(), format!("{url}{path}"));
-            let request = attach_body(request.header("Idempotency-Key", &idempotency_key));
+            let request = attach_body(request.header("Idempotency-Key", idempotency_key));
             let result = match self.wait_for_reply(url, request.send()).await {
                 Ok(response) if response.status().is_success() => {
                     self.wait_for_reply(url, read_reply(response)).await
                 }
-                Ok(response) => Err(RequestError::from_response(response).await),
+                Ok(response) => {
+                    let read_error = async { Ok(RequestError::from_response(response).await) };
+                    self.wait_for_reply(url, read_error).await.and_then(Err)
+                }
                 Err(error) => Err(error),
             };
             if !matches!(result, Err(RequestError::Unreachable { .. })) {
@@ -189,6 +221,14 @@ impl GatewayClient {
         retries: &mut RetryState,
         error: RequestError,
     ) -> Result<(), RequestError> {
+        if self.waits_for_upgrade && error.is_upgrade_pending() {
+            if !self.has_reported_upgrade.swap(true, Relaxed) {
+                eprintln!("waiting: {error}");
+            }
+            *retries = RetryState { error: retries.error.take(), ..RetryState::default() };
+            tokio::time::sleep(MAX_BACKOFF).await;
+            return Ok(());
+        }
         // After an attempt with an unknown outcome, "nothing was applied" would be false.
         let error = retries.error.take().filter(RequestError::is_outcome_unknown).unwrap_or(error);
         let elapsed = retries.first_failure.get_or_insert_with(Instant::now).elapsed();

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use reqwest::Method;
-use sealdex_api::{HoldBody, HoldListResponse, HoldResponse, ReplySummary, SearchBody};
-use serde_json::{Value, json};
+use sealdex_api::{HoldBody, HoldListResponse, HoldResponse};
+use serde_json::json;
 
 use super::ConnectionArguments;
 use super::by_query::check_query_option;
@@ -40,17 +40,12 @@ pub(super) async fn run_hold_command(arguments: HoldArguments) -> Result<()> {
     let (reply, text) = match arguments.command {
         HoldCommand::Create { name, query } => {
             check_query_option(&query)?;
-            let body = HoldBody { name, query };
-            let reply: Value = gateway.send_json(Method::POST, "/v1/holds", &body).await?;
-            let search =
-                SearchBody { query: Some(body.query), limit: Some(0), ..SearchBody::default() };
-            let coverage = match gateway.send_json(Method::POST, "/v1/search", &search).await {
-                Ok(ReplySummary { count: Some(count), .. }) => {
-                    format!(" It covers {} now.", format_count(count, "document"))
-                }
-                _ => String::new(),
-            };
-            (reply, format!("Placed the hold {:?}.{coverage}\n", body.name))
+            let body = HoldBody { name, query, count: !arguments.json };
+            let hold: HoldResponse = gateway.send_json(Method::POST, "/v1/holds", &body).await?;
+            let coverage = hold.covered_count.map_or(String::new(), |count| {
+                format!(" It covers {} now.", format_count(count, "document"))
+            });
+            (json!(hold), format!("Placed the hold {:?}.{coverage}\n", body.name))
         }
         HoldCommand::List => {
             let list: HoldListResponse = gateway.get_json("/v1/holds").await?;

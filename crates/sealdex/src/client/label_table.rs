@@ -5,6 +5,7 @@ use std::io::Read;
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use sealdex_protocol::limits::MAX_ID_BYTES;
 use sealdex_text::{DocumentDate, normalize_keyword};
 
 use super::add::parse_keyword;
@@ -13,14 +14,18 @@ use super::add::parse_keyword;
 const ID_COLUMNS: [&str; 4] = ["id", "document_id", "path", "file"];
 /// The cells of these columns are whole labels.
 const LABEL_COLUMNS: [&str; 4] = ["keyword", "keywords", "label", "labels"];
+const DELIMITERS: &[u8] = b",;\t|";
 
 #[derive(Debug)]
 pub(super) struct LabelRow {
+    /// As a spreadsheet shows it.
+    pub number: usize,
     pub id: String,
     pub labels: Vec<String>,
 }
 
-/// Returns the rows that have labels. Any invalid row is an error.
+/// Returns the rows that have labels, and those whose ID has a delimiter, because that may be a row
+/// in one cell. Any invalid row is an error.
 pub(super) fn read_label_table(input: impl Read) -> Result<Vec<LabelRow>> {
     let mut text = String::new();
     let mut decoder =
@@ -32,17 +37,49 @@ pub(super) fn read_label_table(input: impl Read) -> Result<Vec<LabelRow>> {
         "no row names the column `id` and another one\n\
          hint: start with a header such as `id,client,matter`",
     )?;
-    // The parser accepts an open quote, whose cell then includes this further row.
-    let last_record = iter_records(&format!("{text}\nend"), delimiter).enumerate().last();
-    if let Some((index, record)) = last_record {
-        ensure!(record == ["end"][..], "row {} has a quote that is not closed", index + 1);
-    }
-    let mut rows = Vec::new();
-    for (index, record) in iter_records(&text, delimiter).enumerate().skip(header_index + 1) {
-        let row = parse_row(&record, &columns, id_index);
-        rows.extend(row.with_context(|| format!("row {}", index + 1))?);
+    let records = Vec::from_iter(iter_records(&text, delimiter));
+    let get_offset = |index: usize| {
+        let position = records.get(index).and_then(StringRecord::position);
+        position.map_or(text.len(), |position| position.byte() as usize)
+    };
+    let (mut rows, mut number) = (Vec::new(), 0);
+    for (index, record) in records.iter().enumerate() {
+        // The parser skips empty lines, which a spreadsheet shows as rows.
+        let (start, end) = (get_offset(index), get_offset(index + 1));
+        let source = text[start..end].trim_start_matches(['\r', '\n']);
+        let line_ends = &text[start.saturating_sub(1)..end - source.len()];
+        number += line_ends.replace("\r\n", "\n").len() + usize::from(start == 0);
+        if index >= header_index {
+            check_quotes(source, delimiter).with_context(|| format!("row {number}"))?;
+        }
+        // Concatenated tables repeat their header.
+        if index > header_index && list_column_names(record) != columns {
+            let row = parse_row(record, &columns, id_index, delimiter, number);
+            rows.extend(row.with_context(|| format!("row {number}"))?);
+        }
     }
     Ok(rows)
+}
+
+/// The parser accepts a quote that is not closed, whose cell then includes the following rows, up to
+/// the opening quote of another cell.
+fn check_quotes(source: &str, delimiter: u8) -> Result<()> {
+    let ends_cell = |character| [char::from(delimiter), '\r', '\n'].contains(&character);
+    let mut rest = source;
+    while !rest.is_empty() {
+        let is_quoted = rest.starts_with('"');
+        // A doubled quote continues the cell.
+        while let Some(quoted) = rest.strip_prefix('"') {
+            rest = quoted.split_once('"').context("it has a quote that is not closed")?.1;
+        }
+        let (unquoted, next) = rest.split_once(ends_cell).unwrap_or((rest, ""));
+        ensure!(
+            !is_quoted || unquoted.trim().is_empty(),
+            "it has a quote that is not closed before {unquoted:?}; write a quote inside a cell twice"
+        );
+        rest = next;
+    }
+    Ok(())
 }
 
 fn iter_records(text: &str, delimiter: u8) -> impl Iterator<Item = StringRecord> {
@@ -53,13 +90,15 @@ fn iter_records(text: &str, delimiter: u8) -> impl Iterator<Item = StringRecord>
 }
 
 fn list_column_names(record: &StringRecord) -> Vec<String> {
-    let join_words = |cell| Vec::from_iter(normalize_keyword(cell).split_whitespace()).join("_");
+    let join_words = |cell| {
+        Vec::from_iter(normalize_keyword(cell).trim_end_matches(':').split_whitespace()).join("_")
+    };
     record.iter().map(join_words).collect()
 }
 
 /// Returns the delimiter, the indexes of the header and of its ID column, and the column names.
 fn find_header(text: &str) -> Option<(u8, usize, usize, Vec<String>)> {
-    let headers = b",;\t|".iter().filter_map(|&delimiter| {
+    let headers = DELIMITERS.iter().filter_map(|&delimiter| {
         iter_records(text, delimiter).enumerate().find_map(|(header_index, record)| {
             let columns = list_column_names(&record);
             let id_index = ID_COLUMNS
@@ -76,24 +115,40 @@ fn parse_row(
     record: &StringRecord,
     columns: &[String],
     id_index: usize,
+    delimiter: u8,
+    number: usize,
 ) -> Result<Option<LabelRow>> {
-    // Concatenated tables repeat their header.
-    if list_column_names(record) == columns {
-        return Ok(None);
-    }
+    ensure!(
+        !is_header(record, columns, id_index),
+        "it is a header that differs from the first, {:?}; give the table one header",
+        columns.join(",")
+    );
     let mut labels = Vec::new();
     for (index, cell) in record.iter().enumerate().filter(|&(index, _)| index != id_index) {
         for value in cell.split(['\r', '\n']).map(str::trim).filter(|value| !value.is_empty()) {
-            let label = build_label(columns.get(index).map_or("", String::as_str), value);
+            let label =
+                build_label(columns.get(index).map_or("", String::as_str), value, delimiter);
             labels.push(label.with_context(|| format!("{value:?} in column {}", index + 1))?);
         }
     }
     let id = record.get(id_index).unwrap_or_default();
     ensure!(!id.is_empty() || labels.is_empty(), "it has labels, but no ID");
-    Ok((!labels.is_empty()).then(|| LabelRow { id: id.to_owned(), labels }))
+    let is_used = !labels.is_empty() || id.bytes().any(|byte| DELIMITERS.contains(&byte));
+    ensure!(id.len() <= MAX_ID_BYTES, "its ID exceeds the limit of {MAX_ID_BYTES} bytes");
+    Ok(is_used.then(|| LabelRow { number, id: id.to_owned(), labels }))
 }
 
-fn build_label(column: &str, value: &str) -> Result<String> {
+/// Whether `record` has a name of the ID column as its ID, or beside the name of another column.
+fn is_header(record: &StringRecord, columns: &[String], id_index: usize) -> bool {
+    let names = list_column_names(record);
+    let is_id_name = |name: &String| ID_COLUMNS.contains(&&**name);
+    names.get(id_index).is_some_and(|name| {
+        is_id_name(name)
+            || !name.is_empty() && columns.contains(name) && names.iter().any(is_id_name)
+    })
+}
+
+fn build_label(column: &str, value: &str, delimiter: u8) -> Result<String> {
     ensure!(
         !column.is_empty(),
         "the header has no name for it; put a value with a separator in quotes"
@@ -101,7 +156,7 @@ fn build_label(column: &str, value: &str) -> Result<String> {
     ensure!(!value.contains(char::is_control), "it has a control character");
     let label = match LABEL_COLUMNS.contains(&column) {
         true => parse_keyword(value)?,
-        false if is_converted_value(value) => bail!(
+        false if is_converted_value(value, delimiter) => bail!(
             "a spreadsheet seems to have converted it; format the column as text, or write the \
              whole label in a column `labels`"
         ),
@@ -114,10 +169,25 @@ fn build_label(column: &str, value: &str) -> Result<String> {
     Ok(label)
 }
 
-/// Whether `value` is like `1.042E+03`, `1042.0`, `1,042` or `#N/A`, which a wall on `1042` misses.
-fn is_converted_value(value: &str) -> bool {
+/// Whether `value` is like `1.042E+03`, `1042.0`, `1,042`, `="1042"` or `#N/A`, which a wall on `1042`
+/// misses. Only the locales that save `;` as the `delimiter` write `1.042` or `1 042` for it.
+fn is_converted_value(value: &str, delimiter: u8) -> bool {
+    let is_group_separator = |character| {
+        "'’\u{a0}\u{202f}".contains(character) || delimiter == b';' && ". ".contains(character)
+    };
+    let is_grouped = value.contains(is_group_separator)
+        && !value.starts_with('0')
+        && value.split(is_group_separator).enumerate().all(|(index, group)| {
+            (group.len() == 3 || index == 0 && (1..3).contains(&group.len()))
+                && group.bytes().all(|byte| byte.is_ascii_digit())
+        });
+    let has_zero_fraction = value.ends_with(".0") || value.ends_with(".00");
+    let has_negative_exponent = value.contains('.') && value.contains("E-");
     let is_number = value.replace(',', "").parse::<f64>().is_ok() && !value.starts_with('+');
-    (is_number && (value.contains(['+', ',']) || value.ends_with(".0")))
+    (is_number && (value.contains(['+', ',']) || has_zero_fraction || has_negative_exponent))
+        || is_grouped
+        || value.starts_with("=\"")
+        || value.starts_with("##") && value.bytes().all(|byte| byte == b'#')
         || (value.starts_with('#') && (value.ends_with(['!', '?']) || value == "#N/A"))
 }
 
@@ -140,6 +210,14 @@ mod tests {
     }
 
     #[test]
+    fn unusual_valid_cells_are_kept() {
+        let table = "ID,Client:,matter,note\na,\"the \"\"A\"\" team\" ,123.001\nb,5\" disk,,file\n";
+        let rows = read_label_table(table.as_bytes()).unwrap();
+        assert_eq!(rows[0].labels, ["client:the \"a\" team", "matter:123.001"]);
+        assert_eq!(rows[1].labels, ["client:5\" disk", "note:file"]);
+    }
+
+    #[test]
     fn ambiguous_table_is_refused_with_its_cause() {
         for (table, expected) in [
             (&b"a.pdf,acme"[..], "column `id`"),
@@ -149,6 +227,22 @@ mod tests {
             (b"id,client\n,acme", "no ID"),
             (b"id,client\na.pdf,\"acme\nb.pdf,beta\n", "not closed"),
             (b"id,client\na.pdf,Zo\xeb", "CSV UTF-8"),
+            (
+                b"id,client\na,\"acme\nb,beta\nc,\"gamma\n",
+                "row 2: it has a quote that is not closed",
+            ),
+            (b"id,client,matter\na,acme,\nid,matter,client", "row 3: it is a header"),
+            (b"id,client\na,acme\nclient,id", "row 3: it is a header"),
+            (b"File,Matters of 2019\nid,client\na,acme", "row 2: it is a header"),
+            (b"\n\nid,client\n\n\n,acme", "row 6"),
+            (b"id,labels\r\n\r\na,\"x\r\ny\"\r\n\r\n\r\n,acme\r\n", "row 6"),
+            (b"id,client\r\ra,acme\r,acme", "row 4"),
+            (b"id,matter\na,1042.00", "as text"),
+            (b"id,matter\na,1.042E-03", "as text"),
+            (b"id,matter\na,####", "as text"),
+            (b"id,matter\na,=\"0042\"", "as text"),
+            (b"id;matter\na;1.042", "as text"),
+            (b"id;matter\na;1 042", "as text"),
         ] {
             let message = format!("{:#}", read_label_table(table).unwrap_err());
             assert!(message.contains(expected), "{message}");

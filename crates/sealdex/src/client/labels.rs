@@ -92,6 +92,16 @@ async fn add_table_labels(gateway: &GatewayClient, path: &Path) -> Result<()> {
         false => read_label_table(std::fs::File::open(path)?),
     };
     let rows = read_rows().with_context(|| format!("cannot read {}", path.display()))?;
+    let (unlabeled_rows, rows): (Vec<_>, Vec<_>) =
+        rows.into_iter().partition(|row| row.labels.is_empty());
+    for LabelRow { number, id, .. } in unlabeled_rows {
+        ensure!(
+            gateway.find_document(0, &id).await?.is_some(),
+            "cannot read {}: row {number}: {id:?} is one cell, and no document has that ID\n\
+             hint: separate the cells of each row like those of the header, or remove the row",
+            path.display()
+        );
+    }
     let add_labels = async |row: &LabelRow| {
         let body = PatchBody { add_keywords: Some(row.labels.clone()), remove_keywords: None };
         let path = build_document_path(&row.id, "")?;

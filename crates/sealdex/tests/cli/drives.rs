@@ -215,9 +215,8 @@ fn walled_file_stays_walled_when_it_is_linked_copied_or_moved_after_its_deletion
     cluster.run_command("add --sync d").assert_failure(&["failed: d/copy", "identical file"]);
     run_commands(&cluster, &["delete d/acme/a"]);
     fs::rename(cluster.get_path("d/acme"), cluster.get_path("d/closed")).unwrap();
-    cluster
-        .run_command("add --sync d")
-        .assert_failure(&["failed: d/closed/a", "vanished directory"]);
+    cluster.run_command("add --sync d").assert_failure(&["skipped: d/closed/a"]);
+    cluster.run_command("add d").assert_failure(&["failed: d/closed/a", "vanished directory"]);
     assert_eq!(cluster.search_ids("lease -client:acme"), ["d/beta/b", "d/beta/form", "o/c"]);
 }
 
@@ -241,8 +240,9 @@ fn file_of_a_deleted_or_hidden_document_needs_the_labels_that_no_rule_gives() {
     fs::rename(cluster.get_path("d/moved"), cluster.get_path("d/renamed")).unwrap();
     cluster.write_file("d/edited", "amended lease");
     cluster.write_file("d/late", "extended lease");
-    let expected = ["failed: d/renamed", "failed: d/edited", "failed: d/late", "--keyword"];
+    let expected = ["skipped: d/renamed", "failed: d/edited", "failed: d/late", "--keyword"];
     cluster.run_command("add --sync d").assert_failure(&expected);
+    cluster.run_command("add d").assert_failure(&["failed: d/renamed", "--keyword"]);
     cluster.write_file("d/copy", "lease d/hidden");
     let output = cluster.run_command(&format!("add d/copy {writer}"));
     output.assert_failure(&["failed: d/copy", "--keyword"]);
@@ -273,8 +273,9 @@ fn moved_file_of_a_deleted_document_is_refused_under_a_later_wall() {
         fs::remove_file(cluster.get_path(path)).unwrap();
     }
     cluster.run_command("add e").assert_failure(&["failed: e/renamed", "failed: e/edited"]);
-    let expected = ["failed: d/b/renamed", "failed: d/b/late2", "--keyword"];
+    let expected = ["skipped: d/b/renamed", "failed: d/b/late2", "--keyword"];
     cluster.run_command("add --sync d").assert_failure(&expected);
+    cluster.run_command("add d").assert_failure(&["failed: d/b/renamed", "--keyword"]);
     run_commands(&cluster, &["add e/renamed d/b/renamed d/b/late2 -k client:acme"]);
     write_files(&cluster, &["d/b/edited"]);
     cluster.run_command("add --sync d -k year:2020").assert_failure(&["d/b/edited", "file name"]);

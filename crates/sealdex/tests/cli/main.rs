@@ -20,5 +20,6 @@ mod records;
 mod request_proxy;
 mod retries;
 mod sync_deletions;
+mod sync_evidence;
 mod sync_model;
 mod sync_walls;

@@ -35,6 +35,10 @@ struct File {
     /// Since the last complete synchronization. A file that is both is a new file to `add`.
     is_edited: bool,
     is_moved: bool,
+    /// At any time.
+    has_moved: bool,
+    /// Whether a user has deleted its document, so that it must not get another while it is unedited.
+    is_deleted: bool,
 }
 
 struct Model {
@@ -50,7 +54,6 @@ struct Model {
     public_contents: BTreeSet<String>,
     /// The paths and contents of the documents that a user deleted.
     deleted_documents: BTreeSet<(String, String)>,
-    is_interrupted: bool,
     /// Whether each of these IDs, whose files are not in `files`, must have a document.
     expected_ids: BTreeMap<String, bool>,
 }
@@ -67,7 +70,6 @@ impl Model {
             walled_contents: BTreeSet::new(),
             public_contents: BTreeSet::new(),
             deleted_documents: BTreeSet::new(),
-            is_interrupted: false,
             expected_ids: BTreeMap::new(),
         };
         // These never change, so that no directory loses all its files.
@@ -130,7 +132,9 @@ impl Model {
         file.expected_labels.retain(|label, &mut is_present| {
             is_present || labels.is_none_or(|labels| !labels.contains(label))
         });
-        self.files.insert(path, File { is_moved: true, ..file });
+        // At the path of a document, it is an edit of that document.
+        file.is_deleted &= labels.is_none();
+        self.files.insert(path, File { is_moved: true, has_moved: true, ..file });
     }
 
     fn change_files(&mut self) {
@@ -146,7 +150,7 @@ impl Model {
                     file.expected_labels.clear();
                 }
                 let content = self.generate_word("body");
-                self.write_file(path, File { content, is_edited: true, ..file });
+                self.write_file(path, File { content, is_edited: true, is_deleted: false, ..file });
             }
             4 => self.remove_file(&path),
             _ if path == other_path => {}
@@ -196,8 +200,8 @@ impl Model {
         let old_label = document.labels.iter().filter(|label| label.starts_with("tag:"));
         let command =
             match (self.generator.random_range(0..8), old_label.choose(&mut self.generator)) {
-                // An interrupted command has not recorded which files it has stored.
-                (0, _) if !self.is_interrupted && !file.is_moved => {
+                (0, _) if !file.is_moved => {
+                    file.is_deleted = true;
                     file.expected_labels.clear();
                     self.deleted_documents.insert((id.clone(), file.content.clone()));
                     format!("delete {id}")
@@ -246,7 +250,6 @@ impl Model {
             update_count < update_limit
         });
         println!("{arguments}, {update_count} updates:\n{}", output.stderr);
-        self.is_interrupted = update_count >= update_limit;
         self.read_documents();
         let walled_files = self.files.iter().filter(|(path, _)| path.starts_with("d/acme/"));
         let mut walled = BTreeSet::from_iter(walled_files.map(|(_, file)| file.content.clone()));
@@ -295,10 +298,14 @@ impl Model {
             (file.is_edited, file.is_moved) = (false, false);
             let Some(document) = self.documents.get(path) else {
                 let version = (path.clone(), file.content.clone());
-                assert!(self.deleted_documents.contains(&version), "{path} has no document");
+                let was_deleted = self.deleted_documents.contains(&version)
+                    || file.has_moved
+                        && self.deleted_documents.iter().any(|(_, old)| *old == file.content);
+                assert!(was_deleted, "{path} has no document");
                 file.expected_labels.clear();
                 continue;
             };
+            assert!(!file.is_deleted, "the deleted document of {path} has returned");
             assert_eq!(document.content, file.content, "{path}");
             for (label, &is_present) in &file.expected_labels {
                 assert_eq!(document.labels.contains(label), is_present, "{label} of {path}");

@@ -85,8 +85,9 @@ fn file_that_moves_to_another_client_is_refused() {
         move_path(&cluster, &format!("d/acme/{old}"), &format!("d/beta/{new}"));
     }
     cluster.write_file("d/acme/reused", "second draft");
-    let expected = ["failed: d/beta/a", "failed: d/beta/b", "failed: d/beta/c"];
+    let expected = ["failed: d/beta/a", "failed: d/beta/b", "skipped: d/beta/c"];
     cluster.run_command("add d --sync").assert_failure(&expected);
+    cluster.run_command("add d").assert_failure(&["failed: d/beta/c"]);
     assert!(cluster.search_ids("acme -client:acme").is_empty());
 }
 

@@ -66,7 +66,7 @@ pub(super) fn hash_source(source: &str) -> u32 {
     hash_text(source) as u32
 }
 
-fn hash_labels(labels: &[String]) -> HashSet<u64> {
+pub(super) fn hash_labels(labels: &[String]) -> HashSet<u64> {
     labels
         .iter()
         .flat_map(|label| list_deniable_labels(label))
@@ -171,7 +171,7 @@ impl FileHistory {
 
 /// The hashes of labels that an earlier command saw.
 #[derive(Clone, Default)]
-pub(super) struct RecordedLabels(HashSet<u64>);
+pub(super) struct RecordedLabels(pub HashSet<u64>);
 
 impl RecordedLabels {
     pub fn retain_common(&mut self, other: &Self) {
@@ -187,6 +187,21 @@ impl RecordedLabels {
         let current = hash_labels(labels);
         let is_replaced = |old: &u64| current.difference(&self.0).any(|new| new >> 48 == old >> 48);
         !self.0.difference(&current).all(is_replaced)
+    }
+}
+
+/// Fingerprints to insert into the cluster's set, and others to remove from it.
+#[derive(Default)]
+pub(super) struct FileChanges {
+    pub inserted: FileSet,
+    pub removed: FileSet,
+}
+
+impl FileChanges {
+    /// Inserts first, so that an interruption loses no evidence.
+    pub async fn apply_to_cluster(self, gateway: &GatewayClient) -> Result<()> {
+        self.inserted.insert_into_cluster(gateway).await?;
+        self.removed.remove_from_cluster(gateway).await
     }
 }
 

@@ -52,16 +52,17 @@ pub(super) async fn store_rules(
     Ok(())
 }
 
-/// Returns the rules of the missing directories under the input's, if the caller may list rules.
+/// Returns the rules of the missing directories under the input's, or `None` if the caller has
+/// a restriction and so may not list rules.
 pub(super) async fn list_vanished_rules(
     gateway: &GatewayClient,
     input: &Input,
-) -> Result<Vec<DirectoryRule>> {
+) -> Result<Option<Vec<DirectoryRule>>> {
     if input.directories.is_empty() {
-        return Ok(Vec::new());
+        return Ok(Some(Vec::new()));
     }
     let mut rules = match gateway.get_json::<DirectoryRuleList>("/v1/directory-rules").await {
-        Err(error) if has_error_code(&error, ErrorCode::Forbidden) => Vec::new(),
+        Err(error) if has_error_code(&error, ErrorCode::Forbidden) => return Ok(None),
         result => result?.rules,
     };
     rules.retain(|rule| {
@@ -71,7 +72,7 @@ pub(super) async fn list_vanished_rules(
                 .is_some_and(|path| !root.path.join(path).exists())
         })
     });
-    Ok(rules)
+    Ok(Some(rules))
 }
 
 /// Call this before the first upload, which would change what the stored files have in common.

@@ -10,7 +10,9 @@ use super::added_files::{
     FileHistory, FileSet, build_host_name_identity, build_shared_identity, get_file_name,
     hash_source, list_name_identities,
 };
+use super::common_labels::CommonLabels;
 use super::directory_rules::{LabelsByDirectory, find_directory_labels, list_vanished_rules};
+use super::file_states::build_inode_identity;
 use super::input::{Input, InputFile};
 use super::labeler::{find_protected_hashes, find_protected_labels, query_labels};
 use super::options::AddOptions;
@@ -25,6 +27,9 @@ const MAX_CONCURRENT_NAMES: usize = 4;
 pub(super) struct Evidence<'a> {
     pub directories: LabelsByDirectory<'a>,
     pub vanished_rules: Vec<DirectoryRule>,
+    /// Whether documents of the given directories may be hidden from the caller.
+    pub is_restricted: bool,
+    pub common_labels: CommonLabels,
     /// The versions and the origins that earlier commands recorded.
     pub history: FileHistory,
     /// The recorded labels that a wall denies or a hold selects now.
@@ -49,6 +54,9 @@ impl<'a> Evidence<'a> {
         let (history, mut label_history) = find_file_history(gateway, input, changed_files).await?;
         let directories = find_directory_labels(gateway, input, stored_files, options).await?;
         let vanished_rules = list_vanished_rules(gateway, input).await?;
+        let is_restricted = vanished_rules.is_none();
+        let vanished_rules = vanished_rules.unwrap_or_default();
+        let common_labels = CommonLabels::fetch(gateway, input).await?;
         let has_protected_labels = query_labels(gateway, &[]).await?.has_protected_labels;
         label_history
             .retain_values(&find_protected_hashes(gateway, label_history.list_values()).await?);
@@ -58,7 +66,9 @@ impl<'a> Evidence<'a> {
         let unlisted = history.select_origins(|origin| !listed.contains(&origin.source));
         let needs_search = |file: &&&InputFile| {
             let host_name = build_host_name_identity(&file.source);
-            unlisted.contains_identity(&file.sha256)
+            let inode = file.inode_hash.map(build_inode_identity);
+            file.get_content_identity().is_some_and(|sha256| unlisted.contains_identity(sha256))
+                || inode.is_some_and(|inode| unlisted.contains_identity(&inode))
                 || unlisted.contains_identity(&host_name) && label_history.has_labels(&host_name)
         };
         let files = changed_files.iter().filter(|_| has_protected_labels).filter(needs_search);
@@ -75,6 +85,8 @@ impl<'a> Evidence<'a> {
         Ok(Self {
             directories,
             vanished_rules,
+            is_restricted,
+            common_labels,
             history,
             label_history,
             outside_documents,
@@ -101,6 +113,7 @@ async fn find_file_history(
             labels.add_label(source, "");
         }
         let names = file.iter_sources().flat_map(|source| list_name_identities(&roots, source));
+        let names = names.chain(file.inode_hash.map(build_inode_identity));
         for identity in names.chain([file.sha256.clone(), build_host_name_identity(&file.source)]) {
             candidates.add_origin(&identity, 0);
             labels.add_label(&identity, "");

@@ -5,11 +5,12 @@ use std::fs::Metadata;
 use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use futures::StreamExt;
-use sealdex_api::{get_source_directory, iter_source_directories};
+use sealdex_api::{get_source_directory, hash_text, iter_source_directories};
 use sealdex_protocol::limits::MAX_CONTENT_BYTES;
 use walkdir::WalkDir;
 
@@ -30,6 +31,11 @@ pub(super) struct InputFile {
     target_directories: Vec<String>,
     /// Changes if the file is written or renamed.
     pub change_stamp: (u64, u64, i64, i64),
+    /// A hash of the modification time, which a move keeps, also between file systems.
+    pub time_hash: u32,
+    /// A hash of the host, the inode number and the birth time, which a rename and an edit in place
+    /// keep. `None` without a birth time, because inode numbers are reused.
+    pub inode_hash: Option<u64>,
     pub length: u64,
     /// Every check applies to these bytes, and an upload of any others fails.
     pub sha256: String,
@@ -208,6 +214,16 @@ impl Input {
     pub fn list_scanned_sources(&self) -> HashSet<&str> {
         self.scanned_directories.iter().map(|directory| &*directory.source).collect()
     }
+
+    /// Returns [`Self::list_scanned_sources`], and each directory under those that has a file.
+    pub fn list_scanned_tree(&self) -> HashSet<&str> {
+        let roots = self.list_scanned_sources();
+        let sources = self.files.iter().flat_map(InputFile::iter_sources);
+        let mut tree: HashSet<_> = sources.flat_map(iter_source_directories).collect();
+        tree.retain(|path| iter_source_directories(path).any(|parent| roots.contains(parent)));
+        tree.extend(roots);
+        tree
+    }
 }
 
 fn describe_file(
@@ -221,7 +237,13 @@ fn describe_file(
     let aliases = parents.iter().map(|parent| format_directory_source(parent) + &name);
     let targets = entry.path_is_symlink().then(|| resolver.list_spellings(entry.path()));
     let target_parents = targets.iter().flatten().filter_map(|target| target.parent());
+    let host = source.split('/').next().unwrap_or_default();
+    let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let birth_time = birth_time.filter(|time| !time.is_zero());
     InputFile {
+        time_hash: hash_text(&format!("{} {}", metadata.mtime(), metadata.mtime_nsec())) as u32,
+        inode_hash: birth_time
+            .map(|time| hash_text(&format!("{host} {} {}", metadata.ino(), time.as_nanos()))),
         aliases: aliases.filter(|alias| *alias != source).collect(),
         target_directories: target_parents.map(format_directory_source).collect(),
         source,

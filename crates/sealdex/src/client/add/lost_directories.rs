@@ -1,7 +1,8 @@
 //! Recognizes a directory that has lost all its files, as a lost mount has.
 //!
 //! A file that is stored while its directory is in that state gets a marker, and does not count as
-//! one of the directory's files until a synchronization has ended that state.
+//! one of the directory's files until a synchronization has ended that state. A command can miss
+//! that state, so only a file that was listed together with the directory counts in full.
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
@@ -14,6 +15,7 @@ use sealdex_api::{
 
 use super::added_files::{FileHistory, FileSet};
 use super::input::{Input, InputFile, hash_file};
+use super::listings::Listings;
 use super::sources::{find_local_path, is_file_missing};
 use super::stored::{MAX_CONCURRENT_REQUESTS, StoredFile, StoredFiles, search_ids};
 use crate::client::GatewayClient;
@@ -49,25 +51,47 @@ struct FileCounts {
     vanished: usize,
     edited: usize,
     unchanged: usize,
+    /// Unchanged files that no listing of this directory has included.
+    unlisted: usize,
+    /// Without such a file, the directory was never listed, as under an earlier release.
+    has_listed_vanished_file: bool,
 }
 
 impl FileCounts {
     /// A few edited files do not count, because an empty mount point can have its own `.DS_Store`.
     fn is_lost(&self) -> bool {
-        self.unchanged == 0 && self.vanished > self.edited
+        self.unchanged == 0
+            && self.vanished > self.edited + self.unlisted
+            && (self.unlisted == 0 || self.has_listed_vanished_file)
     }
 }
 
 pub(super) struct LostDirectories {
     markers: FileHistory,
+    listings: Listings,
 }
 
 impl LostDirectories {
-    pub async fn new(gateway: &GatewayClient, stored_files: &StoredFiles<'_>) -> Result<Self> {
+    pub async fn new(
+        gateway: &GatewayClient,
+        stored_files: &StoredFiles<'_>,
+        is_restricted: bool,
+    ) -> Result<Self> {
         let has_vanished_files = stored_files.values().any(|stored| stored.has_vanished);
         let keys =
             stored_files.keys().filter(|_| has_vanished_files).map(|id| build_marker_key(id));
-        Ok(Self { markers: FileSet::from_keys(keys).find_in_cluster(gateway).await? })
+        let markers = FileSet::from_keys(keys).find_in_cluster(gateway).await?;
+        Ok(Self { markers, listings: Listings::fetch(gateway, stored_files, is_restricted).await? })
+    }
+
+    pub async fn record_listing(
+        &self,
+        gateway: &GatewayClient,
+        input: &Input,
+        stored_files: &StoredFiles<'_>,
+    ) -> Result<()> {
+        let lost = self.list_directories(stored_files, |stored| stored.has_vanished);
+        self.listings.record_files(gateway, input, stored_files, &lost).await
     }
 
     /// Returns the directories under the input's that have lost all their files.
@@ -87,12 +111,16 @@ impl LostDirectories {
             let parents = iter_source_directories(&stored.input_source)
                 .take_while(|parent| parent.starts_with(&directory.root_source))
                 .take(marker.filter(|_| !has_vanished).map_or(usize::MAX, |index| index as usize));
-            for parent in parents {
+            let listed_count = self.listings.count_directories(&stored.document);
+            for (index, parent) in parents.enumerate() {
+                let is_listed = index < listed_count;
                 let counts = counts.entry(parent).or_default();
+                counts.has_listed_vanished_file |= has_vanished && is_listed;
                 match (has_vanished, stored.input_file.is_some() && stored.is_outdated()) {
                     (true, _) => counts.vanished += 1,
                     (false, true) => counts.edited += 1,
-                    (false, false) => counts.unchanged += 1,
+                    (false, false) if is_listed => counts.unchanged += 1,
+                    (false, false) => counts.unlisted += 1,
                 }
             }
         }

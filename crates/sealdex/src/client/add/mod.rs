@@ -1,13 +1,17 @@
 //! `sealdex add`: uploads files in parallel, and reports each one that is not fully searchable.
 
 mod added_files;
+mod common_labels;
 mod directory_rules;
 mod evidence;
+mod file_states;
 mod input;
 mod label_patch;
 mod labeler;
+mod listings;
 mod lost_directories;
 mod move_links;
+mod moved_deletions;
 mod moves;
 mod options;
 mod planner;
@@ -23,15 +27,18 @@ mod vanished;
 
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use reqwest::Method;
 use sealdex_api::{DocumentResponse, ErrorCode};
 use sealdex_protocol::limits::MAX_ID_BYTES;
+use tokio::time::timeout;
 
 use self::directory_rules::store_rules;
 use self::evidence::Evidence;
+use self::file_states::FileStates;
 use self::input::{Input, read_files};
 use self::lost_directories::{LostDirectories, encode_markers};
 use self::move_links::{copy_label_changes, remove_links};
@@ -49,6 +56,10 @@ use self::vanished::VanishedFiles;
 use super::error::{RequestError, has_error_code};
 use super::{ConnectionArguments, GatewayClient};
 
+/// A gateway that cannot spool a file of this size can spool hardly any.
+const SMALL_FILE_BYTES: u64 = 64 << 10;
+const FINAL_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
+
 #[derive(clap::Args)]
 pub struct AddArguments {
     /// Files, and directories to add recursively. A file's ID is its path as given
@@ -64,7 +75,8 @@ pub struct AddArguments {
 }
 
 pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
-    let gateway = &arguments.connection.connect()?;
+    // Without the listing of its directories, a moved file would lose its labels.
+    let gateway = &arguments.connection.connect()?.with_upgrade_wait();
     let options = &arguments.options;
     ensure!(
         options.path_labels.is_none() || !arguments.paths.iter().any(|path| path.is_file()),
@@ -79,13 +91,15 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
     let stored_files = &stored_files;
     let changed_files = input.files.iter().filter(|file| is_file_changed(file, stored_files));
     let changed_files = &Vec::from_iter(changed_files);
-    let moves = Moves::new(changed_files, stored_files);
+    let states = &FileStates::fetch(gateway, input, stored_files).await?;
+    let moves = Moves::new(changed_files, stored_files, states);
     let evidence = Evidence::fetch(gateway, options, input, stored_files, changed_files).await?;
-    let plan = Plan::new(options, input, stored_files, &moves, linked_ids, &evidence);
-    let lost_directories = &LostDirectories::new(gateway, stored_files).await?;
+    let plan = Plan::new(options, input, stored_files, &moves, linked_ids, states, &evidence);
+    let lost_directories =
+        &LostDirectories::new(gateway, stored_files, evidence.is_restricted).await?;
 
     store_rules(gateway, input, options).await?;
-    let mut recorder = Recorder::new(input, &evidence.history);
+    let mut recorder = Recorder::new(input, &evidence, states);
     let mut markers = Vec::new();
     if !options.dry_run {
         let plans = plan.files.iter().filter(|plan| plan.may_store_content());
@@ -100,10 +114,16 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
         );
         result.await.context("cannot record the files to add")?;
     }
-    let Uploads { stored_ids, skipped_ids } =
-        &upload_files(gateway, &arguments, &plan, &mut recorder, report).await?;
+    let uploads = upload_files(gateway, &arguments, &plan, &mut recorder, report).await;
+    if uploads.is_err() && !options.dry_run {
+        // If this fails too, the next command has the nonces of the uploads.
+        let _ = timeout(FINAL_CHECKPOINT_TIMEOUT, recorder.record_checkpoint(gateway)).await;
+    }
+    let Uploads { stored_ids, skipped_ids } = &uploads?;
     if !options.dry_run {
         recorder.record_files(gateway).await.context("cannot record the added files")?;
+        let result = lost_directories.record_listing(gateway, input, stored_files).await;
+        result.context("cannot record the listed files")?;
         let replaced = plan.files.iter().filter(|plan| {
             plan.is_changed
                 && (plan.has_successors || plan.has_links)
@@ -118,6 +138,7 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
         paths,
         input,
         stored_files,
+        states,
         lost_directories,
         stored_ids,
         skipped_ids,
@@ -166,7 +187,7 @@ async fn upload_files<'a>(
     gateway: &GatewayClient,
     arguments: &AddArguments,
     plan: &'a Plan<'a>,
-    recorder: &mut Recorder<'_>,
+    recorder: &mut Recorder<'a>,
     report: &mut Report,
 ) -> Result<Uploads<'a>> {
     let options = &arguments.options;
@@ -182,7 +203,7 @@ async fn upload_files<'a>(
             }
         }
         let earlier_failures = failed_moves.clone();
-        let add_file = async |partition, plan: &FilePlan<'_>| {
+        let add_file = async |partition, plan: &FilePlan<'a>| {
             if let Some(id) = get_awaited_content(plan).and_then(|hash| earlier_failures.get(hash))
             {
                 bail!("its former content has moved to {id:?}, which could not be added");
@@ -202,10 +223,15 @@ async fn upload_files<'a>(
                         Outcome::PreviouslyDeleted => _ = uploads.skipped_ids.insert(&file.id),
                         _ => {}
                     }
-                    recorder.add_file(file_plan, source.as_deref());
+                    let has_document = !matches!(outcome, Outcome::PreviouslyDeleted);
+                    recorder.add_file(file_plan, source.as_deref(), has_document);
                     report.record_outcome(&file.path, outcome);
+                    if !options.dry_run && recorder.is_checkpoint_due() {
+                        let result = recorder.record_checkpoint(gateway).await;
+                        result.context("cannot record the added files")?;
+                    }
                 }
-                Err(error) if affects_all_files(gateway, &error).await => {
+                Err(error) if affects_all_files(gateway, &error, file.length).await => {
                     let (count, total) = (report.counts.added, plan.files.len());
                     return Err(error.context(format!("stopped after {count} of {total} files")));
                 }
@@ -221,10 +247,12 @@ async fn upload_files<'a>(
     Ok(uploads)
 }
 
-/// Whether `error` comes from the API key or the cluster, and not from one file.
-async fn affects_all_files(gateway: &GatewayClient, error: &anyhow::Error) -> bool {
+/// Whether `error` comes from the API key or the cluster, and not from one file of `length` bytes.
+async fn affects_all_files(gateway: &GatewayClient, error: &anyhow::Error, length: u64) -> bool {
+    let exceeds_spool = length > SMALL_FILE_BYTES
+        && error.downcast_ref().is_some_and(RequestError::is_spool_failure);
     has_error_code(error, ErrorCode::Unauthorized)
-        || has_error_code(error, ErrorCode::Unavailable)
+        || has_error_code(error, ErrorCode::Unavailable) && !exceeds_spool
         || error.downcast_ref().is_some_and(RequestError::is_retryable)
             && gateway.request_json(Method::GET, "/health", None).await.is_err()
 }

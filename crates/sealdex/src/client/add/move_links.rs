@@ -39,7 +39,7 @@ fn get_target_hash(value: u64) -> u32 {
 }
 
 fn build_document_key(stored: &StoredFile) -> Option<u64> {
-    Some(build_link_key(hash_source(&stored.document.id), stored.get_content_identity()?))
+    Some(build_link_key(hash_source(&stored.document.id), stored.document.sha256.as_ref()?))
 }
 
 /// Stores `links` in place of earlier ones between the same documents.
@@ -73,7 +73,7 @@ pub(super) async fn remove_links(
     let mut removed = FileSet::default();
     let mut reverse_links = HashSet::new();
     for stored in documents {
-        let Some((key, sha256)) = build_document_key(stored).zip(stored.get_content_identity())
+        let Some((key, sha256)) = build_document_key(stored).zip(stored.document.sha256.as_ref())
         else {
             continue;
         };
@@ -112,7 +112,7 @@ pub(super) async fn copy_label_changes(
     let mut obsolete_links = FileSet::default();
     let has_file = |stored: &StoredFile| stored.input_file.is_some() && !stored.is_outdated();
     for stored in stored_files.values() {
-        let Some((key, sha256)) = build_document_key(stored).zip(stored.get_content_identity())
+        let Some((key, sha256)) = build_document_key(stored).zip(stored.document.sha256.as_ref())
         else {
             continue;
         };
@@ -184,7 +184,7 @@ async fn copy_changes(
 ) -> Result<bool> {
     let (from, to) = (&stored_files[from_id], &stored_files[to_id].document);
     let (key, sha256) =
-        build_document_key(from).zip(from.get_content_identity()).context("it has no content")?;
+        build_document_key(from).zip(from.document.sha256.as_ref()).context("it has no content")?;
     let is_known = |label: &str| links.has_value(key, build_link_value(to_id, label));
     let from_labels = &from.document.keywords;
     let is_removed = |label: &&String| is_known(label) && !from_labels.contains(label);

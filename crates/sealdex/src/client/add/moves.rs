@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use super::file_states::FileStates;
 use super::input::InputFile;
 use super::stored::{StoredFile, StoredFiles};
 
@@ -18,18 +19,33 @@ pub(super) struct Moves<'a> {
 impl<'a> Moves<'a> {
     /// Among documents with equal bytes, a file gets those with the longest common end of the path,
     /// and then with the longest common start.
-    pub fn new(changed_files: &[&'a InputFile], stored_files: &'a StoredFiles<'a>) -> Self {
+    ///
+    /// All empty files are equal, so one must also keep its modification time or its name.
+    pub fn new(
+        changed_files: &[&'a InputFile],
+        stored_files: &'a StoredFiles<'a>,
+        states: &FileStates,
+    ) -> Self {
         let mut by_suffix = HashMap::<_, Documents>::new();
         for stored in stored_files.values().filter(|stored| stored.is_outdated()) {
-            let Some(sha256) = stored.get_content_identity() else { continue };
+            let Some(sha256) = stored.document.sha256.as_deref() else { continue };
+            let is_empty = stored.get_content_identity().is_none();
+            let times = if is_empty { states.get_document_times(&stored.document) } else { &[] };
             for suffix in iter_suffixes(&stored.input_source) {
-                by_suffix.entry((sha256, suffix)).or_default().push(stored);
+                let any_time = (!is_empty || !suffix.is_empty()).then_some(None);
+                for time_hash in times.iter().copied().map(Some).chain(any_time) {
+                    by_suffix.entry((sha256, time_hash, suffix)).or_default().push(stored);
+                }
             }
         }
         let mut moves = Self::default();
         for file in changed_files {
-            let mut suffixes = iter_suffixes(&file.source);
-            let Some(candidates) = suffixes.find_map(|end| by_suffix.get(&(&*file.sha256, end)))
+            let find_candidates = |time_hash| {
+                let mut suffixes = iter_suffixes(&file.source);
+                suffixes.find_map(|end| by_suffix.get(&(&*file.sha256, time_hash, end)))
+            };
+            let Some(candidates) =
+                [Some(file.time_hash), None].into_iter().find_map(find_candidates)
             else {
                 continue;
             };

@@ -6,9 +6,11 @@ use anyhow::Result;
 
 use super::added_files::{FileHistory, build_shared_identity};
 use super::evidence::Evidence;
+use super::file_states::FileStates;
 use super::input::{Input, InputFile};
 use super::labeler::{LabelChoice, choose_labels};
 use super::move_links::LinkedIds;
+use super::moved_deletions::find_moved_deletions;
 use super::moves::Moves;
 use super::options::AddOptions;
 use super::protection::{EqualFile, LabelChecker};
@@ -27,6 +29,12 @@ pub(super) struct FilePlan<'a> {
     pub is_changed: bool,
     /// Whether `--sync` leaves its deleted document deleted.
     pub is_skipped: bool,
+    /// Whether that document was deleted at another path.
+    pub has_moved_since_deletion: bool,
+    /// Determines the `Idempotency-Key` of its upload.
+    pub nonce: u64,
+    /// Whether `nonce` is that of an interrupted command, which may have stored the file.
+    pub is_resumed: bool,
     /// The error if the labels of its directory are outside the caller's access.
     pub choice: Result<LabelChoice, String>,
     /// The labels that `choice` gives with `stored`.
@@ -52,6 +60,7 @@ impl<'a> Plan<'a> {
         stored_files: &'a StoredFiles<'a>,
         moves: &'a Moves<'a>,
         linked_ids: &LinkedIds,
+        states: &FileStates,
         evidence: &Evidence,
     ) -> Self {
         let mut documents_by_source = HashMap::<_, Vec<_>>::new();
@@ -59,6 +68,9 @@ impl<'a> Plan<'a> {
             documents_by_source.entry(stored.get_source()).or_default().push(stored);
         }
         let checker = LabelChecker::new(options, input, stored_files, moves, evidence);
+        let moved_deletions =
+            find_moved_deletions(input, stored_files, moves, states, &evidence.history);
+        let new_nonce = rand::random();
         let mut files = Vec::new();
         // For each SHA-256 of a changed file, what the files with it need.
         let mut equal_files = HashMap::<_, HashSet<EqualFile>>::new();
@@ -86,6 +98,13 @@ impl<'a> Plan<'a> {
             if let Some(equal_files) = equal_files.get_mut(&*file.sha256) {
                 equal_files.insert(EqualFile::new(file, &labels, refusal.is_some()));
             }
+            let may_be_deleted = options.sync && stored.is_none();
+            let was_added = may_be_deleted && was_added_before(file, &other_ids, &evidence.history);
+            let has_moved_since_deletion = may_be_deleted
+                && !was_added
+                && other_ids.is_empty()
+                && moved_deletions.contains(&*file.id);
+            let resumed_nonce = states.find_nonce(&file.id).filter(|_| may_be_deleted);
             files.push(FilePlan {
                 file,
                 stored,
@@ -93,9 +112,10 @@ impl<'a> Plan<'a> {
                 has_successors: stored.is_some_and(|stored| moves.is_paired(stored)),
                 has_links: linked_ids.contains_key(&file.id),
                 is_changed: is_file_changed(file, stored_files),
-                is_skipped: options.sync
-                    && stored.is_none()
-                    && was_added_before(file, &other_ids, &evidence.history),
+                is_skipped: was_added || has_moved_since_deletion,
+                has_moved_since_deletion,
+                nonce: resumed_nonce.unwrap_or(new_nonce),
+                is_resumed: resumed_nonce.is_some(),
                 choice,
                 labels,
                 refusal,

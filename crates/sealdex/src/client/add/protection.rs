@@ -13,17 +13,20 @@ use super::added_files::{
     list_name_identities,
 };
 use super::evidence::Evidence;
+use super::file_states::build_inode_identity;
 use super::input::{Input, InputFile};
 use super::moves::{Moves, count_common_suffix};
 use super::options::AddOptions;
 use super::sources::is_source_missing;
-use super::stored::{StoredFile, StoredFiles};
+use super::stored::{StoredFile, StoredFiles, is_file_changed};
 
 /// The error is the reason for the refusal.
 type CheckResult = Result<(), String>;
 
 const FORMER_DOCUMENT_UNKNOWN: &str =
     "its former document is deleted or hidden, and may have had a walled or held label";
+const DIRECTORY_LABEL_MISSING: &str =
+    "it would lack a walled or held label that all former documents of its nearest directory had";
 const RECORDED_LABEL_MISSING: &str =
     "it would lack a walled or held label that a document with its path or its bytes had";
 
@@ -98,8 +101,8 @@ pub(super) struct LabelChecker<'a> {
     stored_files: &'a StoredFiles<'a>,
     /// The sources of the directories that are being added, in each spelling.
     roots: HashSet<&'a str>,
-    /// The [`hash_source`] of each spelling of the sources of `stored_files`.
-    listed_sources: HashSet<u32>,
+    /// `stored_files`, by the [`hash_source`] of each spelling of their sources.
+    listed_sources: HashMap<u32, &'a StoredFile<'a>>,
     /// For each SHA-256, one ID for each state and set of labels.
     documents_by_content: HashMap<&'a str, BTreeMap<(ContentState, &'a [String]), &'a str>>,
     /// For each directory, the labels of all stored files directly in it.
@@ -107,6 +110,8 @@ pub(super) struct LabelChecker<'a> {
     /// The vanished files that have each protected label, by the prefix of the sources that they
     /// apply to. It is empty, unless they only came from the target of a link.
     vanished_files: HashMap<(&'a String, &'a str), VanishedFiles<'a>>,
+    /// The result of [`Self::list_outside_origins`] for each changed file, by its ID.
+    outside_origins: HashMap<&'a str, Vec<&'a DocumentResponse>>,
     /// The SHA-256 of each file of this command.
     input_contents: HashSet<&'a str>,
     /// The names of the files in `roots` that have vanished and have no listed document.
@@ -161,8 +166,7 @@ impl<'a> LabelChecker<'a> {
         }
         let roots = input.list_scanned_sources();
         let sources = input.files.iter().flat_map(InputFile::iter_sources);
-        let mut scanned: HashSet<_> = sources.clone().flat_map(iter_source_directories).collect();
-        scanned.retain(|path| iter_source_directories(path).any(|parent| roots.contains(parent)));
+        let scanned = input.list_scanned_tree();
         for file in &input.files {
             let Some(source) = file.iter_sources().find(|source| history.has_source(source)) else {
                 continue;
@@ -175,15 +179,18 @@ impl<'a> LabelChecker<'a> {
                 common.iter_mut().for_each(|common| common.retain_common(&recorded));
             }
         }
-        let scanned: HashSet<_> = scanned.union(&roots).copied().map(hash_source).collect();
+        let scanned: HashSet<_> = scanned.into_iter().map(hash_source).collect();
         let existing: HashSet<_> = sources.map(hash_source).collect();
-        let listed = stored_files.values().flat_map(StoredFile::iter_sources);
-        let listed_sources: HashSet<_> = listed.map(hash_source).collect();
-        let is_listed = |origin: &Origin| listed_sources.contains(&origin.source);
+        let listed_sources: HashMap<_, _> = stored_files
+            .values()
+            .flat_map(|file| file.iter_sources().map(move |source| (hash_source(source), file)))
+            .collect();
+        let is_listed = |origin: &Origin| listed_sources.contains_key(&origin.source);
         let is_unknown =
             |origin: &Origin| !is_listed(origin) && !outside_documents.contains_key(&origin.source);
         let is_absent = |origin: &Origin| !existing.contains(&origin.source);
-        Self {
+        let mut checker = Self {
+            outside_origins: HashMap::new(),
             vanished_names: history.select_origins(|origin| {
                 scanned.contains(&origin.directory) && !is_listed(&origin) && is_absent(&origin)
             }),
@@ -205,7 +212,13 @@ impl<'a> LabelChecker<'a> {
             sibling_labels,
             vanished_files,
             directory_history,
+        };
+        let files = input.files.iter().filter(|_| !outside_documents.is_empty());
+        for file in files.filter(|file| is_file_changed(file, stored_files)) {
+            let origins = checker.list_outside_origins(file);
+            checker.outside_origins.insert(&file.id, origins);
         }
+        checker
     }
 
     fn is_enabled(&self) -> bool {
@@ -235,11 +248,68 @@ impl<'a> LabelChecker<'a> {
             }
         }
         match stored {
-            None => self.check_vanished_files(file, labels).and(self.check_history(file, labels)),
-            Some(stored) if self.options.replace && !file.has_source(stored.get_source()) => {
-                self.check_vanished_files(file, labels)
+            None => {
+                self.check_vanished_files(file, labels)?;
+                self.check_history(file, labels)?;
+                self.check_common_labels(file, labels)?;
             }
-            Some(_) => Ok(()),
+            Some(stored) if self.options.replace && !file.has_source(stored.get_source()) => {
+                self.check_vanished_files(file, labels)?;
+            }
+            Some(_) => {}
+        }
+        match is_file_changed(file, self.stored_files) {
+            true => self.check_inode(file, labels),
+            false => Ok(()),
+        }
+    }
+
+    /// Applies the nearest recorded directory of `file`, unless a nearer one has listed documents.
+    fn check_common_labels(&self, file: &InputFile, labels: &[String]) -> CheckResult {
+        let has_no_document =
+            |directory: &&str| !matches!(self.directory_history.get(directory), Some(None));
+        let common = iter_source_directories(&file.source)
+            .take_while(has_no_document)
+            .find_map(|directory| self.evidence.common_labels.find_protected_labels(directory));
+        match common.is_some_and(|common| common.has_missing_label(labels)) {
+            true => refuse_with_cause(DIRECTORY_LABEL_MISSING),
+            false => Ok(()),
+        }
+    }
+
+    /// The inode identifies a file that was both moved and edited. Nobody can guess its hash without
+    /// the file, so this also applies to a caller from whom the former document is hidden.
+    fn check_inode(&self, file: &InputFile, labels: &[String]) -> CheckResult {
+        let Evidence { history, label_history, .. } = self.evidence;
+        let Some(inode) = file.inode_hash.map(build_inode_identity) else { return Ok(()) };
+        let origins = HashSet::<_>::from_iter(history.iter_origins(&inode).map(|old| old.source));
+        // Otherwise its path or its bytes lead to its former document.
+        if !self.moves.get_former_documents(file).is_empty()
+            || file.iter_sources().any(|source| origins.contains(&hash_source(source)))
+            || !origins.is_empty()
+                && file.get_content_identity().is_some_and(|sha256| {
+                    history.iter_origins(sha256).any(|old| origins.contains(&old.source))
+                })
+        {
+            return Ok(());
+        }
+        let listed = origins.iter().filter_map(|source| self.listed_sources.get(source));
+        let listed = listed.map(|stored| &stored.document);
+        let documents = Vec::from_iter(listed.chain(self.iter_outside_documents(&inode)));
+        for DocumentResponse { id, keywords, .. } in &documents {
+            self.require_labels(keywords, labels, &format!("it had as {id:?}"))?;
+        }
+        if !documents.is_empty() {
+            Ok(())
+        } else if !label_history.get_labels(&inode).is_subset(labels) {
+            refuse_with_cause("it would lack a walled or held label that it had at another path")
+        } else if !origins.is_empty() && self.is_unprotected(labels) {
+            refuse_with_cause(
+                "it was added at another path, whose document is deleted, hidden or outside the \
+                 given directories, and may have had a walled or held label",
+            )
+        } else {
+            Ok(())
         }
     }
 
@@ -290,7 +360,7 @@ impl<'a> LabelChecker<'a> {
         let host_name = build_host_name_identity(&file.source);
         // The bytes of a moved file tell which document was its own.
         if self.moves.get_former_documents(file).is_empty()
-            && self.list_outside_origins(file).is_empty()
+            && self.get_outside_origins(file).is_empty()
         {
             for document in self.iter_outside_documents(&host_name) {
                 let has_moved = document
@@ -307,7 +377,7 @@ impl<'a> LabelChecker<'a> {
         let former_documents = iter_source_directories(&file.source)
             .find_map(|parent| self.directory_history.get(parent))
             .and_then(Option::as_ref);
-        let is_listed = |source| self.listed_sources.contains(&hash_source(source));
+        let is_listed = |source| self.listed_sources.contains_key(&hash_source(source));
         let mut sources = file.iter_sources();
         let was_added = sources.clone().any(|source| history.has_source(source));
         refuse_with_cause(
@@ -319,7 +389,7 @@ impl<'a> LabelChecker<'a> {
             } else if names.iter().any(|name| label_history.has_missing_label_name(name, labels)) {
                 "it would lack a walled or held label that a vanished file with its file name had"
             } else if former_documents.is_some_and(|common| common.has_missing_label(labels)) {
-                "it would lack a walled or held label that all former documents of its nearest directory had"
+                DIRECTORY_LABEL_MISSING
             } else if !self.is_unprotected(labels) {
                 return Ok(());
             } else if was_added && !sources.any(is_listed) || labels.is_empty() && has_vanished_name
@@ -368,7 +438,7 @@ impl<'a> LabelChecker<'a> {
                 ContentState::Unpaired => self.require_labels(keywords, &present, &evidence)?,
             }
         }
-        let origins = self.list_outside_origins(file);
+        let origins = self.get_outside_origins(file);
         for document in self.iter_outside_documents(sha256) {
             let evidence = format!("the identical file {:?} has", document.id);
             if document.source.as_deref().is_some_and(is_source_missing) {
@@ -414,6 +484,10 @@ impl<'a> LabelChecker<'a> {
             );
         }
         Ok(())
+    }
+
+    fn get_outside_origins(&self, file: &InputFile) -> &[&'a DocumentResponse] {
+        self.outside_origins.get(&*file.id).map_or(&[], Vec::as_slice)
     }
 
     /// Returns the documents outside the given directories that `file` has moved from: among those

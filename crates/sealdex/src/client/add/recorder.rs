@@ -1,27 +1,33 @@
 //! Writes the fingerprints that outlast a document. Each is stored before the update that would
-//! destroy its evidence, except that a version is recorded only once it has a document.
+//! destroy its evidence, except that a version is recorded only once it has a document. Until
+//! then, the nonce of its upload is recorded.
 
 use std::collections::HashSet;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use sealdex_api::{DocumentResponse, get_source_directory, iter_source_directories};
 
 use super::added_files::{
-    FileHistory, FileSet, build_host_name_identity, build_name_identity, build_shared_identity,
+    FileChanges, FileSet, build_host_name_identity, build_name_identity, build_shared_identity,
 };
+use super::evidence::Evidence;
+use super::file_states::{FileStates, build_inode_identity};
 use super::input::{Input, InputFile};
 use super::move_links::{LinkedIds, MoveLink, store_links};
 use super::planner::{FilePlan, Plan};
-use super::stored::{StoredFile, StoredFiles};
+use super::stored::{StoredFile, StoredFiles, get_content_identity};
 use crate::client::GatewayClient;
 
 /// Bounds the links among many equal files that cannot be told apart.
 const MAX_LINKS_PER_FILE: usize = 16;
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+/// The uploads between two checkpoints take at least this many times as long as the first did.
+const CHECKPOINT_INTERVAL_FACTOR: u32 = 20;
 
 /// Adds the labels of `document`, by its bytes and by its source.
 pub(super) fn add_document_labels(fingerprints: &mut FileSet, document: &DocumentResponse) {
-    let content = document.sha256.as_deref().filter(|_| document.content_length > 0);
-    for identity in content.into_iter().chain(document.source.as_deref()) {
+    for identity in get_content_identity(document).into_iter().chain(document.source.as_deref()) {
         fingerprints.add_labels(identity, &document.keywords);
     }
 }
@@ -37,31 +43,60 @@ fn add_host_name(fingerprints: &mut FileSet, directory: &str, source: &str, labe
 
 pub(super) struct Recorder<'a> {
     roots: HashSet<&'a str>,
-    versions: &'a FileHistory,
-    inserted: FileSet,
-    removed: FileSet,
+    input: &'a Input,
+    evidence: &'a Evidence<'a>,
+    states: &'a FileStates,
+    changes: FileChanges,
+    /// Applied after `changes`, whose versions take the place of these nonces.
+    nonce_changes: FileChanges,
+    /// The files that have documents, with their labels.
+    stored_files: Vec<(&'a InputFile, &'a [String])>,
+    checkpoint_time: Instant,
 }
 
 impl<'a> Recorder<'a> {
-    pub fn new(input: &'a Input, versions: &'a FileHistory) -> Self {
+    pub fn new(input: &'a Input, evidence: &'a Evidence<'a>, states: &'a FileStates) -> Self {
         let roots = input.directories.iter().map(|root| &*root.source).collect();
-        Self { roots, versions, inserted: FileSet::default(), removed: FileSet::default() }
+        Self {
+            roots,
+            input,
+            evidence,
+            states,
+            changes: FileChanges::default(),
+            nonce_changes: FileChanges::default(),
+            stored_files: Vec::new(),
+            checkpoint_time: Instant::now() + MIN_CHECKPOINT_INTERVAL,
+        }
     }
 
-    /// Stores `fingerprints`, the labels that the uploads give and replace, and the moves.
+    /// Stores `fingerprints`, the labels that the uploads give and replace, their nonces, and the moves.
     pub async fn record_plan(
         &self,
         gateway: &GatewayClient,
         plan: &Plan<'_>,
         stored_files: &StoredFiles<'_>,
         linked_ids: &LinkedIds,
-        mut fingerprints: FileSet,
+        fingerprints: FileSet,
     ) -> Result<()> {
+        let mut changes = FileChanges { inserted: fingerprints, ..FileChanges::default() };
+        for file_plan @ FilePlan { file, stored, .. } in &plan.files {
+            // An equal file takes over the document of a missing source.
+            let is_taken_over = |stored: &StoredFile| {
+                !file_plan.is_changed && !file.has_source(stored.get_source())
+            };
+            if let Some(stored) = stored
+                && (file_plan.may_store_content() || is_taken_over(stored))
+            {
+                let inode_hash = file.inode_hash.filter(|_| file.has_source(stored.get_source()));
+                self.states.retire_document(&mut changes, &stored.document, inode_hash);
+            }
+        }
         let mut links = Vec::new();
         for file_plan in plan.files.iter().filter(|file_plan| file_plan.may_store_content()) {
             let FilePlan { file, stored, labels, former_documents, .. } = file_plan;
-            self.add_labels(&mut fingerprints, file_plan);
-            stored.inspect(|stored| add_document_labels(&mut fingerprints, &stored.document));
+            self.add_labels(&mut changes.inserted, file_plan);
+            self.states.replace_nonce(&mut changes, &file.id, Some(file_plan.nonce));
+            stored.inspect(|stored| add_document_labels(&mut changes.inserted, &stored.document));
             let former_ids = former_documents.iter().map(|former| &former.document.id);
             let earlier_ids = former_ids.clone().filter_map(|id| linked_ids.get(id)).flatten();
             let documents = former_ids.chain(earlier_ids).map(|id| &stored_files[id]);
@@ -72,7 +107,7 @@ impl<'a> Recorder<'a> {
                 links.push(MoveLink { from_id: new_id, to_id: old_id, sha256, labels });
             }
         }
-        fingerprints.insert_into_cluster(gateway).await?;
+        changes.apply_to_cluster(gateway).await?;
         store_links(gateway, &links).await
     }
 
@@ -81,7 +116,9 @@ impl<'a> Recorder<'a> {
         let FilePlan { file, stored, labels, .. } = plan;
         let directory = self.get_root(file);
         let name = build_name_identity(directory, &file.source);
-        let identities = file.iter_sources().chain(file.get_content_identity()).chain([&*name]);
+        let inode = file.inode_hash.map(build_inode_identity);
+        let identities = file.iter_sources().chain(file.get_content_identity());
+        let identities = identities.chain([&*name]).chain(inode.as_deref());
         identities.for_each(|identity| fingerprints.add_labels(identity, labels));
         // A search by name recognizes this origin only in the spelling that its document has.
         let source = stored.map(StoredFile::get_source).filter(|source| file.has_source(source));
@@ -93,31 +130,58 @@ impl<'a> Recorder<'a> {
         root.unwrap_or_else(|| get_source_directory(&file.source))
     }
 
-    /// Notes a file that has not failed. `source` is that of its document, if it has one.
-    pub fn add_file(&mut self, plan: &FilePlan, source: Option<&str>) {
+    /// Notes a file that has not failed. `source` is that of its document, unless that is deleted
+    /// and its version needs no recording.
+    pub fn add_file(&mut self, plan: &'a FilePlan, source: Option<&str>, has_document: bool) {
         let file = plan.file;
-        let mut inserted = std::mem::take(&mut self.inserted);
-        self.add_labels(&mut inserted, plan);
-        inserted.add_origins(self.get_root(file), &file.source, file.get_content_identity());
-        self.inserted = inserted;
+        let mut changes = std::mem::take(&mut self.changes);
+        self.add_labels(&mut changes.inserted, plan);
+        changes.inserted.add_origins(self.get_root(file), &file.source, Some(&file.sha256));
+        let own_source = source.or(Some(&file.source)).filter(|source| file.has_source(source));
+        // The document of a moved file may only be hidden from this caller.
+        if let Some(source) = own_source.filter(|_| !plan.has_moved_since_deletion) {
+            self.states.add_file(&mut changes, file, source, &plan.labels);
+        }
+        self.changes = changes;
+        let nonce = plan.may_store_content().then_some(plan.nonce);
+        self.states.remove_nonces(&mut self.nonce_changes, &file.id, nonce);
+        self.stored_files.extend(has_document.then_some((file, &*plan.labels)));
         let Some(source) = source else { return };
+        let FileChanges { inserted, removed } = &mut self.changes;
         // A later command can give the source a second ID without seeing this document.
-        self.inserted.add_file(&build_shared_identity(&file.id), &file.sha256);
+        inserted.add_file(&build_shared_identity(&file.id), &file.sha256);
         if !file.has_source(source) {
             // The other source's synchronization can delete the document, which is no decision
             // about this file.
-            self.removed.add_file(&file.source, &file.sha256);
+            removed.add_file(&file.source, &file.sha256);
             return;
         }
-        self.inserted.add_file(source, &file.sha256);
+        inserted.add_file(source, &file.sha256);
         for identity in file.iter_sources().chain([&*build_shared_identity(&file.id)]) {
-            self.removed.add_versions(identity, self.versions, Some(&file.sha256));
+            removed.add_versions(identity, &self.evidence.history, Some(&file.sha256));
         }
     }
 
-    pub async fn record_files(self, gateway: &GatewayClient) -> Result<()> {
-        self.removed.remove_from_cluster(gateway).await?;
-        self.inserted.insert_into_cluster(gateway).await
+    pub fn is_checkpoint_due(&self) -> bool {
+        Instant::now() >= self.checkpoint_time
+    }
+
+    /// Stores what [`Self::add_file`] has noted since the last call.
+    pub async fn record_checkpoint(&mut self, gateway: &GatewayClient) -> Result<()> {
+        let start_time = Instant::now();
+        let FileChanges { inserted, removed } = std::mem::take(&mut self.changes);
+        let nonce_changes = std::mem::take(&mut self.nonce_changes);
+        removed.remove_from_cluster(gateway).await?;
+        inserted.insert_into_cluster(gateway).await?;
+        nonce_changes.apply_to_cluster(gateway).await?;
+        let interval = start_time.elapsed() * CHECKPOINT_INTERVAL_FACTOR;
+        self.checkpoint_time = Instant::now() + interval.max(MIN_CHECKPOINT_INTERVAL);
+        Ok(())
+    }
+
+    pub async fn record_files(mut self, gateway: &GatewayClient) -> Result<()> {
+        self.evidence.common_labels.add_files(&mut self.changes, self.input, &self.stored_files);
+        self.record_checkpoint(gateway).await
     }
 }
 
@@ -127,18 +191,24 @@ pub(super) async fn record_deletions(
     gateway: &GatewayClient,
     documents: &[&StoredFile<'_>],
     stored_contents: &HashSet<&str>,
+    states: &FileStates,
 ) -> Result<()> {
-    let (mut inserted, mut removed) = (FileSet::default(), FileSet::default());
+    let mut changes = FileChanges::default();
+    for StoredFile { document, .. } in documents {
+        states.retire_document(&mut changes, document, None);
+        states.remove_nonces(&mut changes, &document.id, None);
+    }
+    let FileChanges { inserted, removed } = &mut changes;
     let mut identities = HashSet::new();
     for file in documents {
         let DocumentResponse { id, sha256, keywords, .. } = &file.document;
         let root = file.directory.map_or("", |directory| &directory.root_source);
-        add_document_labels(&mut inserted, &file.document);
+        add_document_labels(inserted, &file.document);
         // Its file may have been edited and moved out of the given directories.
         let has_moved =
             file.get_content_identity().is_some_and(|hash| stored_contents.contains(hash));
         if !has_moved {
-            add_host_name(&mut inserted, root, &file.input_source, keywords);
+            add_host_name(inserted, root, &file.input_source, keywords);
         }
         for source in [file.get_source(), &file.input_source] {
             // It was added with any of its directories, or by itself.
@@ -156,6 +226,5 @@ pub(super) async fn record_deletions(
     identities.iter().for_each(|identity| candidates.add_file(identity, ""));
     let versions = candidates.find_in_cluster(gateway).await?;
     identities.iter().for_each(|identity| removed.add_versions(identity, &versions, None));
-    inserted.insert_into_cluster(gateway).await?;
-    removed.remove_from_cluster(gateway).await
+    changes.apply_to_cluster(gateway).await
 }

@@ -14,7 +14,7 @@ pub(super) struct Stage<'a> {
 
 /// Returns the bytes that must be stored elsewhere before the document of `plan` is replaced.
 pub(super) fn get_awaited_content<'a>(plan: &FilePlan<'a>) -> Option<&'a str> {
-    plan.stored.filter(|_| plan.has_successors && plan.is_changed)?.get_content_identity()
+    plan.stored.filter(|_| plan.has_successors && plan.is_changed)?.document.sha256.as_deref()
 }
 
 pub(super) fn build_stages<'a>(plans: &'a [FilePlan<'a>]) -> Vec<Stage<'a>> {

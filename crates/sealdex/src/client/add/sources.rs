@@ -6,8 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
-/// The kernel's limit for one path.
-const MAX_LINK_DEPTH: usize = 40;
+use crate::client::download::MAX_LINK_DEPTH;
 
 /// Returns `HOST:/absolute/path/`.
 pub(in crate::client) fn build_directory_source(directory: &Path) -> Result<String> {

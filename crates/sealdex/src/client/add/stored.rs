@@ -44,9 +44,8 @@ impl StoredFile<'_> {
         [self.get_source(), &self.input_source].into_iter().chain(aliases)
     }
 
-    /// Like [`InputFile::get_content_identity`].
     pub fn get_content_identity(&self) -> Option<&str> {
-        self.document.sha256.as_deref().filter(|_| self.document.content_length > 0)
+        get_content_identity(&self.document)
     }
 
     /// Whether the document's own file no longer has its bytes.
@@ -63,6 +62,11 @@ impl StoredFile<'_> {
             relative_path.is_some_and(|path| is_file_missing(&directory.path.join(path)))
         })
     }
+}
+
+/// Like [`InputFile::get_content_identity`].
+pub(super) fn get_content_identity(document: &DocumentResponse) -> Option<&str> {
+    document.sha256.as_deref().filter(|_| document.content_length > 0)
 }
 
 /// Whether no document with the ID of `file` has its bytes.

@@ -4,9 +4,9 @@ use anyhow::{Result, anyhow, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use reqwest::header::{IF_MATCH, IF_NONE_MATCH};
 use reqwest::{Method, Response};
-use sealdex_api::{DocumentResponse, ErrorCode, UpdateResponse};
+use sealdex_api::{DocumentResponse, ErrorCode, UpdateResponse, hash_text};
 
-use super::added_files::FileSet;
+use super::added_files::FileChanges;
 use super::label_patch::send_label_patch;
 use super::labeler::find_protected_labels;
 use super::options::AddOptions;
@@ -32,7 +32,7 @@ pub(super) struct FileUpload<'a> {
     pub options: &'a AddOptions,
 }
 
-/// What happened to a file, and the source of its document if it has one.
+/// What happened to a file, and the source of its document unless that is known to be deleted.
 type UploadResult = Result<(Outcome, Option<String>)>;
 
 impl FileUpload<'_> {
@@ -81,7 +81,17 @@ impl FileUpload<'_> {
                 return Ok((Outcome::PreviouslyDeleted, None));
             }
             check_refusal()?;
-            return self.put_file(&plan.labels, &file.source, None).await;
+            let result = self.put_file(&plan.labels, &file.source, None).await;
+            // The put changes nothing if the interrupted command has applied it.
+            let is_reused = |error| has_error_code(error, ErrorCode::IdempotencyKeyReused);
+            if plan.is_resumed
+                && !options.dry_run
+                && result.as_ref().err().is_none_or(is_reused)
+                && self.gateway.find_document(self.partition, &file.id).await?.is_none()
+            {
+                return Ok((Outcome::PreviouslyDeleted, Some(file.source.clone())));
+            }
+            return result;
         };
         let labels = choice.list_labels(file, Some(stored));
         let own_source = stored.source.as_deref().filter(|source| file.has_source(source));
@@ -144,19 +154,18 @@ impl FileUpload<'_> {
             "its former content has moved to another path, which lacks a change of its labels; \
              run the command again"
         );
-        let (mut inserted, mut removed) = (FileSet::default(), FileSet::default());
+        let mut changes = FileChanges::default();
         if !is_equal && listed.is_none_or(|listed| listed.etag != stored.etag) {
-            add_document_labels(&mut inserted, stored);
+            add_document_labels(&mut changes.inserted, stored);
         }
         // Otherwise the other source's file would count as deleted on purpose if it returns.
         if let Some((source, sha256)) = stored.source.as_ref().zip(stored.sha256.as_ref())
             && !is_same_source
         {
-            removed.add_file(source, sha256);
+            changes.removed.add_file(source, sha256);
         }
         if !self.options.dry_run {
-            inserted.insert_into_cluster(self.gateway).await?;
-            removed.remove_from_cluster(self.gateway).await?;
+            changes.apply_to_cluster(self.gateway).await?;
         }
         Ok(())
     }
@@ -204,7 +213,10 @@ impl FileUpload<'_> {
             }
         };
         let path = build_document_path(&file.id, "")?;
-        let request = self.gateway.send_request(
+        let version_hash = hash_text(&format!("{} {}", file.sha256, file.id));
+        let idempotency_key = format!("{:016x}{version_hash:016x}", self.plan.nonce);
+        let request = self.gateway.send_keyed_request(
+            &idempotency_key,
             self.partition,
             Method::PUT,
             &path,

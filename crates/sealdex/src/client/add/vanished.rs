@@ -9,6 +9,7 @@ use reqwest::header::IF_MATCH;
 use reqwest::{Method, RequestBuilder, Response};
 use sealdex_api::DocumentResponse;
 
+use super::file_states::FileStates;
 use super::input::{Input, InputFile, read_files};
 use super::lost_directories::LostDirectories;
 use super::move_links::{MoveLink, remove_links, store_links};
@@ -26,6 +27,7 @@ pub(super) struct VanishedFiles<'a> {
     pub paths: &'a [PathBuf],
     pub input: &'a Input,
     pub stored_files: &'a StoredFiles<'a>,
+    pub states: &'a FileStates,
     pub lost_directories: &'a LostDirectories,
     /// The IDs that this command has stored.
     pub stored_ids: &'a HashSet<&'a str>,
@@ -66,7 +68,7 @@ impl<'a> VanishedFiles<'a> {
         let stored_contents = self.list_stored_contents();
         self.retain_replaceable(&mut vanished, &stored_contents, report).await?;
         if !options.dry_run {
-            record_deletions(gateway, &vanished, &stored_contents).await?;
+            record_deletions(gateway, &vanished, &stored_contents, self.states).await?;
         }
         let mut results = futures::stream::iter(vanished)
             .map(async |file| match options.dry_run {
@@ -120,7 +122,7 @@ impl<'a> VanishedFiles<'a> {
         });
         let ids_by_content: HashMap<_, _> = vanished
             .iter()
-            .filter_map(|file| Some((file.get_content_identity()?, &file.document.id)))
+            .filter_map(|file| Some((file.document.sha256.as_deref()?, &file.document.id)))
             .collect();
         for file in read_files(files, report).await? {
             if let Some(id) = ids_by_content.get(&*file.sha256)

@@ -1,0 +1,76 @@
+//! Finds the files that have moved since a user deleted their documents.
+//!
+//! A move keeps a file's bytes and its modification time. Equal bytes alone may be a new file, such
+//! as the same form in a later matter, which must be stored.
+
+use std::collections::{HashMap, HashSet};
+
+use super::added_files::{FileHistory, hash_source};
+use super::file_states::FileStates;
+use super::input::{Input, InputFile};
+use super::moves::{Moves, count_common_suffix};
+use super::stored::{StoredFile, StoredFiles};
+
+/// Returns the IDs of those files of `input` that have no document for that reason.
+pub(super) fn find_moved_deletions<'a>(
+    input: &'a Input,
+    stored_files: &StoredFiles<'_>,
+    moves: &Moves<'_>,
+    states: &FileStates,
+    history: &FileHistory,
+) -> HashSet<&'a str> {
+    let new_files = input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
+    let deleted_versions = list_deleted_versions(input, stored_files, states, history);
+    let is_deleted = |file: &&InputFile| deleted_versions.contains(&(&file.sha256, file.time_hash));
+
+    // An equal file with a document can move at the same time. It is the one with the most similar path.
+    let count_similarity = |file: &InputFile, former: &StoredFile| {
+        let times = states.get_document_times(&former.document);
+        let has_same_time = times.is_empty() || times.contains(&file.time_hash);
+        has_same_time.then(|| count_common_suffix(&former.input_source, &file.source))
+    };
+    let mut max_similarities = HashMap::<&str, _>::new();
+    for file in input.files.iter().filter(is_deleted) {
+        for former in moves.get_former_documents(file) {
+            let maximum = max_similarities.entry(&former.document.id).or_default();
+            *maximum = count_similarity(file, former).max(*maximum);
+        }
+    }
+    let is_successor = |file: &InputFile| {
+        moves.get_former_documents(file).iter().any(|former| {
+            let similarity = count_similarity(file, former);
+            similarity.is_some() && similarity == max_similarities[&*former.document.id]
+        })
+    };
+    new_files.filter(is_deleted).filter(|file| !is_successor(file)).map(|file| &*file.id).collect()
+}
+
+/// Returns the SHA-256 and the modification time of each recorded file of the given directories
+/// that has neither its path nor its document any more, if a new file has its bytes.
+fn list_deleted_versions<'a>(
+    input: &'a Input,
+    stored_files: &StoredFiles<'_>,
+    states: &FileStates,
+    history: &FileHistory,
+) -> HashSet<(&'a String, u32)> {
+    let mut existing = HashSet::new();
+    for file in &input.files {
+        existing.extend(file.iter_sources().map(|source| (&file.sha256, hash_source(source))));
+    }
+    for stored in stored_files.values() {
+        let source_hash = hash_source(stored.get_source());
+        existing.extend(stored.document.sha256.as_ref().map(|sha256| (sha256, source_hash)));
+    }
+    let scanned: HashSet<_> = input.list_scanned_tree().into_iter().map(hash_source).collect();
+    let new_files = input.files.iter().filter(|file| !stored_files.contains_key(&file.id));
+    let mut versions = HashSet::new();
+    for sha256 in HashSet::<_>::from_iter(new_files.map(|file| &file.sha256)) {
+        for origin in history.iter_origins(sha256) {
+            if scanned.contains(&origin.directory) && !existing.contains(&(sha256, origin.source)) {
+                let times = states.get_times(sha256, origin.source);
+                versions.extend(times.iter().map(|&time_hash| (sha256, time_hash)));
+            }
+        }
+    }
+    versions
+}

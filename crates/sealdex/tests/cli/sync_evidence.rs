@@ -1,0 +1,164 @@
+//! What `add` knows about a file whose path, document or command is gone.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use crate::drives::{create_writer, move_path, run_commands, start_with_files, write_files};
+use crate::harness::Cluster;
+use crate::request_proxy::run_through_proxy;
+
+const SET_WALL: &str = "wall set w --deny client:acme --person ann";
+
+/// Loses every request after the first upload, so that the command cannot record it.
+fn interrupt_after_first_upload(cluster: &Cluster, arguments: &str) {
+    let mut has_uploaded = false;
+    let output = run_through_proxy(cluster, &format!("{arguments} --jobs 1"), |request| {
+        let is_forwarded = !has_uploaded;
+        has_uploaded |= request.starts_with("PUT");
+        is_forwarded
+    });
+    output.assert_failure(&["stopped after 1 of"]);
+}
+
+fn set_modification_time(cluster: &Cluster, path: &str, seconds: u64) {
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+    fs::File::open(cluster.get_path(path)).unwrap().set_modified(time).unwrap();
+}
+
+#[test]
+fn document_of_an_interrupted_command_stays_deleted() {
+    // A new label makes the repeated upload a different request.
+    for options in ["", "-k year:2020"] {
+        let cluster = start_with_files(&["d/a", "d/b"]);
+        interrupt_after_first_upload(&cluster, "add d");
+        run_commands(&cluster, &["delete d/a"]);
+        for _ in 0..2 {
+            let output = cluster.run_command(&format!("add d --sync --delete {options}"));
+            assert!(
+                output.succeeded && output.stderr.contains("skipped: d/a"),
+                "{}",
+                output.stderr
+            );
+            assert_eq!(cluster.search_ids("lease"), ["d/b"]);
+        }
+        run_commands(&cluster, &["add d"]);
+        assert_eq!(cluster.search_ids("lease"), ["d/a", "d/b"]);
+    }
+}
+
+#[test]
+fn file_of_an_interrupted_command_is_stored_when_it_returns() {
+    let cluster = start_with_files(&["d/a", "d/b"]);
+    interrupt_after_first_upload(&cluster, "add d");
+    move_path(&cluster, "d/a", "outside");
+    run_commands(&cluster, &["add d --sync --delete --expected-count 1"]);
+    move_path(&cluster, "outside", "d/a");
+    run_commands(&cluster, &["add d --sync --delete"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/a", "d/b"]);
+}
+
+#[test]
+fn moved_file_stays_deleted_but_equal_files_are_stored() {
+    let cluster = start_with_files(&["d/fixed"]);
+    for path in ["d/open/acme/form", "d/open/beta/form"] {
+        cluster.write_file(path, "terms");
+        set_modification_time(&cluster, path, 1);
+    }
+    run_commands(&cluster, &["add d", "delete d/open/acme/form"]);
+    move_path(&cluster, "d/open", "d/closed");
+    run_commands(&cluster, &["add d --sync --delete --expected-count 1", "add d --sync --delete"]);
+    assert_eq!(cluster.search_ids("terms"), ["d/closed/beta/form"]);
+
+    cluster.write_file("d/open/gamma/form", "terms");
+    run_commands(&cluster, &["add d --sync --delete"]);
+    assert_eq!(cluster.search_ids("terms"), ["d/closed/beta/form", "d/open/gamma/form"]);
+}
+
+#[test]
+fn earlier_version_that_nobody_deleted_is_stored_at_another_path() {
+    let cluster = start_with_files(&["d/fixed", "d/edited", "d/vanished"]);
+    run_commands(&cluster, &["add d"]);
+    move_path(&cluster, "d/edited", "backup/first");
+    move_path(&cluster, "d/vanished", "backup/second");
+    cluster.write_file("d/edited", "amended");
+    run_commands(&cluster, &["add d --sync --delete"]);
+    move_path(&cluster, "backup", "d/restored");
+    run_commands(&cluster, &["add d --sync --delete"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/fixed", "d/restored/first", "d/restored/second"]);
+}
+
+#[test]
+fn moved_empty_files_keep_their_own_labels() {
+    let cluster = start_with_files(&["d/fixed"]);
+    for (index, path) in ["d/a", "d/b", "d/removed"].into_iter().enumerate() {
+        cluster.write_file(path, "");
+        set_modification_time(&cluster, path, index as u64);
+        run_commands(&cluster, &["add d", &format!("label {path} --add matter:{index}")]);
+    }
+    move_path(&cluster, "d/a", "d/x");
+    move_path(&cluster, "d/b", "d/y");
+    fs::remove_file(cluster.get_path("d/removed")).unwrap();
+    cluster.write_file("d/new", "");
+    run_commands(&cluster, &["add d --sync", "label d/a --add late", "add d --sync --delete"]);
+    assert_eq!(cluster.search_ids("matter:0 late"), ["d/x"]);
+    assert_eq!(cluster.search_ids("matter:1"), ["d/y"]);
+    assert!(cluster.search_ids("matter:2").is_empty());
+}
+
+#[test]
+fn file_that_is_moved_edited_and_renamed_needs_its_walled_label() {
+    let cluster =
+        start_with_files(&["a/fixed", "a/kept", "a/late", "a/synced", "a/open", "b/fixed"]);
+    let writer = create_writer(&cluster, "ann");
+    run_commands(&cluster, &[SET_WALL, "add a b", "add a/kept -k client:acme"]);
+    run_commands(&cluster, &["label a/late a/synced --add client:acme"]);
+    let move_and_edit = |name: &str| {
+        move_path(&cluster, &format!("a/{name}"), &format!("b/{name}2"));
+        cluster.write_file(&format!("b/{name}2"), format!("signed {name}"));
+    };
+    ["kept", "late", "synced", "open"].into_iter().for_each(move_and_edit);
+    let expected = ["failed: b/kept2", "failed: b/late2", "failed: b/synced2"];
+    for options in ["", &writer] {
+        cluster.run_command(&format!("add b --sync {options}")).assert_failure(&expected);
+    }
+    run_commands(&cluster, &["add a --sync --delete"]);
+    cluster.run_command("add b --sync").assert_failure(&expected);
+    assert_eq!(cluster.search_ids("signed"), ["b/open2"]);
+}
+
+#[test]
+fn directory_needs_its_walled_label_without_files_and_through_a_link_target() {
+    let cluster = start_with_files(&["d/beta/a", "e/fixed", "e/gone/b", "v/acme/c"]);
+    symlink("../v/acme", cluster.get_path("d/acme")).unwrap();
+    run_commands(&cluster, &[SET_WALL, "add d --path-labels {client}", "add e"]);
+    run_commands(&cluster, &["label e/gone/b --add client:acme", "add e --sync"]);
+    fs::remove_file(cluster.get_path("e/gone/b")).unwrap();
+    run_commands(&cluster, &["add e --sync --delete --expected-count 1"]);
+    write_files(&cluster, &["d/beta/new", "e/gone/new", "v/acme/2027/new"]);
+    cluster.run_command("add v/acme/2027/new").assert_failure(&["failed: v/acme/2027/new"]);
+    cluster.run_command("add d e --sync").assert_failure(&["failed: e/gone/new"]);
+    assert_eq!(cluster.search_ids("new -client:acme"), ["d/beta/new"]);
+}
+
+#[test]
+fn file_of_a_command_that_cannot_see_the_lost_mount_does_not_end_the_refusal() {
+    let shared = ["d/share/a", "d/share/b", "d/share/c", "d/share/reports/docket"];
+    for is_restricted in [false, true] {
+        let cluster = start_with_files(&["d/other/memo"]);
+        write_files(&cluster, &shared);
+        let scanner = create_writer(&cluster, "scanner --require source:scanner");
+        run_commands(&cluster, &["add d --sync --delete"]);
+        move_path(&cluster, "d/share", "unmounted");
+        if is_restricted {
+            cluster.write_file("d/share/scan", "scan");
+            run_commands(&cluster, &[&format!("add d/share -k source:scanner {scanner}")]);
+        } else {
+            cluster.write_file("d/share/reports/docket", "next lease");
+            run_commands(&cluster, &["add d/share/reports --sync"]);
+        }
+        for _ in 0..2 {
+            cluster.run_command("add d --sync --delete").assert_failure(&["has lost all"]);
+        }
+        assert_eq!(cluster.search_ids("lease").len(), shared.len() + 1);
+    }
+}
