@@ -1,4 +1,4 @@
-//! Keeps a restore from replacing the analysis of a held document with an earlier one, which lacks
+//! Keeps an import or a restore from replacing the analysis of a held document with an earlier one, which lacks
 //! terms that the hold selects.
 
 use std::sync::Arc;
@@ -10,11 +10,11 @@ use super::MAX_CONCURRENT_READS;
 use crate::Result;
 use crate::cluster::{Cluster, run_concurrently};
 use crate::record::Record;
-use crate::snapshot::{CatalogView, HashedRecord, find_ordinals};
+use crate::snapshot::{CatalogView, HashedRecord, find_replaced_versions};
 
 impl HoldTable {
     /// Returns the outdated `new` with the analysis of `old`, if only that lets it replace `old`.
-    pub(super) fn merge_held_analysis(&self, old: &Record, new: &Record) -> Option<Record> {
+    pub fn merge_held_analysis(&self, old: &Record, new: &Record) -> Option<Record> {
         if !new.is_outdated()
             || new.hash_content() != old.hash_content()
             || self.check_replacement(old, Some(new)).is_ok()
@@ -33,26 +33,21 @@ impl HoldTable {
         catalog: &CatalogView,
         records: &mut [HashedRecord],
     ) -> Result<()> {
-        let mut indexes = Vec::from_iter(0..records.len());
-        indexes.retain(|&index| !self.is_empty() && records[index].record.is_outdated());
-        let hashes = Arc::new(Vec::from_iter(indexes.iter().map(|&index| records[index].hash)));
+        let is_outdated = |new: &&HashedRecord| !self.is_empty() && new.record.is_outdated();
+        let hashes = Vec::from_iter(records.iter().filter(is_outdated).map(|new| new.hash));
         let runs = Vec::from_iter(&catalog.runs);
-        for (run, versions) in runs.iter().zip(find_ordinals(cluster, &runs, &hashes).await?) {
-            let mut merges = Vec::new();
-            for (hash, ordinal) in versions {
-                let index = indexes[hashes.binary_search(&hash).expect("it is one of the hashes")];
-                let new = &records[index].record;
-                if !run.deleted.contains(ordinal as usize) {
-                    merges.push(async move {
-                        let old = run.read_record(cluster, ordinal, Lane::Bulk).await?;
-                        Ok(self.merge_held_analysis(&old, new).map(|merged| (index, merged)))
-                    });
-                }
-            }
-            let results = run_concurrently(MAX_CONCURRENT_READS, merges).await?;
-            for (index, merged) in results.into_iter().flatten() {
-                records[index].record = merged;
-            }
+        let mut merges = Vec::new();
+        for (index, run, ordinal) in find_replaced_versions(cluster, &runs, records, hashes).await?
+        {
+            let new = &records[index].record;
+            merges.push(async move {
+                let old = run.read_record(cluster, ordinal, Lane::Bulk).await?;
+                Ok(self.merge_held_analysis(&old, new).map(|merged| (index, merged)))
+            });
+        }
+        let results = run_concurrently(MAX_CONCURRENT_READS, merges).await?;
+        for (index, merged) in results.into_iter().flatten() {
+            records[index].record = merged;
         }
         Ok(())
     }

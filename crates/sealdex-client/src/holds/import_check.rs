@@ -14,7 +14,7 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use super::MAX_CONCURRENT_READS;
 use super::coverage::CoverageCache;
 use super::exemptions::HoldExemption;
-use super::table::{HoldCache, HoldTable};
+use super::table::HoldTable;
 use crate::error::{Error, Result};
 use crate::record::Record;
 use crate::snapshot::{CatalogView, HashedRecord, Snapshots};
@@ -22,34 +22,27 @@ use crate::snapshot::{CatalogView, HashedRecord, Snapshots};
 /// Remembers its work, because a publication repeats the check whenever another one comes first.
 #[derive(Default)]
 pub(crate) struct ImportHoldCheck {
-    holds: HoldCache,
     /// Each run that passed, with the version of the holds.
     checked_runs: HashSet<(RunId, u64)>,
 }
 
 impl ImportHoldCheck {
     /// Fails if a hold forbids replacing `deletions` with the ascending `records`. Otherwise returns
-    /// the version of the holds under which they may be published. `exemptions` is `None` unless
-    /// they are restored.
+    /// the version of the holds under which they may be published.
     pub async fn check_replacements(
         &mut self,
         snapshots: &Arc<Snapshots>,
-        coverage: &CoverageCache,
+        (holds, coverage): (&Arc<HoldTable>, &CoverageCache),
         catalog: &Arc<CatalogView>,
         deletions: &[(RunId, Vec<u32>)],
         records: &[HashedRecord],
-        exemptions: Option<&[HoldExemption]>,
+        exemptions: &[HoldExemption],
     ) -> Result<SettingVersion> {
         let cluster = &snapshots.cluster;
-        let holds = &self.holds.load_table(cluster)?;
         if holds.is_empty() {
             return Ok(holds.get_required_setting());
         }
-        let binding = &BindingHolds {
-            all: holds,
-            exemptions: exemptions.unwrap_or_default(),
-            subsets: Mutex::default(),
-        };
+        let binding = &BindingHolds { all: holds, exemptions, subsets: Mutex::default() };
         for (run_id, ordinals) in deletions {
             if self.checked_runs.contains(&(*run_id, holds.version)) {
                 continue;
@@ -62,11 +55,10 @@ impl ImportHoldCheck {
                 let new = index.ok().map(|index| &records[index].record);
                 let result = binding.select_holds(&old)?.check_replacement(&old, new);
                 if result.is_err()
-                    && exemptions.is_some()
                     && new.is_some_and(|new| holds.merge_held_analysis(&old, new).is_some())
                 {
                     // The next build of the part keeps the analysis.
-                    let reason = "a document's holds or analysis changed during its restore".into();
+                    let reason = "a document's holds or analysis changed during its import".into();
                     return Err(Error::Unavailable { reason });
                 }
                 result

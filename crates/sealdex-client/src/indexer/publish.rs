@@ -20,6 +20,7 @@ use crate::cluster::{
     ObjectWriter, POLL_INTERVAL, Payload, SessionGuard, retry_operation, run_blocking,
 };
 use crate::holds::ImportHoldCheck;
+use crate::record::Record;
 use crate::snapshot::{CatalogView, DeletionDelta, HashedRecord, RunView, SPARSE_ENTRY_BITS};
 use crate::snapshot::{encode_run_identity, find_ordinals};
 
@@ -77,8 +78,14 @@ impl Indexer {
         let imported_records = &pending.list_imported_records();
         loop {
             let catalog = self.load_latest_catalog().await?;
-
-            let deletions = match &pending.replaces {
+            let holds = pending.fence.as_ref().map(|fence| fence.load_holds()).transpose()?;
+            let import = pending.fence.as_ref().zip(holds.as_ref());
+            let mut omitted = Vec::new();
+            if let Some((fence, holds)) = import {
+                let records = imported_records.iter().map(get_hash_and_record);
+                omitted = fence.list_deleted(records, holds).await?;
+            }
+            let mut deletions = match &pending.replaces {
                 Replaced::Runs(inputs) => translate_deletions(&catalog, inputs, &pending.runs),
                 Replaced::Documents(hashes) => {
                     let mut runs = Vec::from_iter(&catalog.runs);
@@ -93,8 +100,10 @@ impl Indexer {
                     superseded.extend(runs.iter().map(|run| run.run.id).zip(ordinals?));
                     Vec::from_iter(catalog.runs.iter().map(|run| {
                         let versions: &Vec<_> = &superseded[&run.run.id];
-                        let mut ordinals =
-                            Vec::from_iter(versions.iter().map(|&(_, ordinal)| ordinal));
+                        let replaced = versions
+                            .iter()
+                            .filter(|(hash, _)| omitted.binary_search(hash).is_err());
+                        let mut ordinals = Vec::from_iter(replaced.map(|&(_, ordinal)| ordinal));
                         ordinals.retain(|&ordinal| !run.deleted.contains(ordinal as usize));
                         (run.run.id, ordinals)
                     }))
@@ -104,19 +113,20 @@ impl Indexer {
                 keeper.check_labels(&catalog, imported_records).await?;
             }
             let mut required_setting = None;
-            if let Some(fence) = &pending.fence {
+            if let Some((fence, holds)) = import {
                 if deletions.iter().any(|(_, ordinals)| !ordinals.is_empty()) {
                     fence.check_content(imported_records).await?;
                 }
                 let check = hold_check.check_replacements(
                     &self.snapshots,
-                    &self.hold_coverage,
+                    (holds, &self.hold_coverage),
                     &catalog,
                     &deletions,
                     imported_records,
                     fence.list_hold_exemptions(),
                 );
                 required_setting = Some(check.await?);
+                deletions.extend(find_built_ordinals(&pending.runs, &omitted));
             }
             let publication = self.create_publication(&pending, &catalog, deletions).await?;
             if pending.fence.is_some()
@@ -254,6 +264,15 @@ fn translate_deletions(
             );
         }
     }
+    find_built_ordinals(outputs, &hashes)
+}
+
+fn get_hash_and_record(hashed: &HashedRecord) -> (DocumentHash, &Record) {
+    (hashed.hash, &hashed.record)
+}
+
+/// Returns for each of `outputs` the ordinals of those `hashes` that it has.
+fn find_built_ordinals(outputs: &[BuiltRun], hashes: &[DocumentHash]) -> Vec<(RunId, Vec<u32>)> {
     let lists = outputs.iter().map(|output| {
         let ordinals = hashes
             .iter()

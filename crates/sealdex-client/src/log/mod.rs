@@ -24,6 +24,7 @@ mod registration;
 mod sessions;
 mod survey;
 mod sync;
+mod update_feed;
 pub(crate) mod verified_sync;
 
 use std::sync::Arc;
@@ -37,10 +38,12 @@ use sealdex_protocol::chain::LogState;
 use sealdex_protocol::{ServerAddress, ServerId};
 pub(crate) use sessions::SessionGuard;
 use tokio::sync::Notify;
+pub(crate) use update_feed::Backlog;
 
 pub(crate) struct Log {
     /// A replica of the servers' state machine. It has no members until the first sync.
     pub replica: RwLock<LogState>,
+    pub update_feed: update_feed::UpdateFeed,
     /// The number of members in `replica`, which every search reads without that lock.
     pub member_count: AtomicU32,
     /// Whether a leader has sent a state without a checkpoint, although the cluster has one.
@@ -76,6 +79,7 @@ impl Log {
             stored_members,
             deposit_author: rand::random(),
             replica: RwLock::default(),
+            update_feed: Default::default(),
             member_count: AtomicU32::new(0),
             has_refused_adoption: AtomicBool::new(false),
             first_download: Default::default(),

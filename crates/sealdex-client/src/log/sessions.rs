@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use sealdex_protocol::SessionId;
 use sealdex_protocol::command::{Command, Rejection, Task, Upload};
-use sealdex_protocol::limits::SESSION_RENEWAL_INTERVAL;
+use sealdex_protocol::limits::{SESSION_RENEWAL_INTERVAL, SESSION_TIMEOUT};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
@@ -15,7 +16,17 @@ use crate::{Error, Result};
 /// An open session, which is renewed until it is dropped and is then closed.
 pub(crate) struct SessionGuard {
     pub id: SessionId,
+    /// The last renewal that followed its predecessor within [`SESSION_TIMEOUT`].
+    renewal_time: Arc<Mutex<Instant>>,
     _close_on_drop: oneshot::Sender<()>,
+}
+
+impl SessionGuard {
+    /// Whether no renewal succeeded for [`SESSION_TIMEOUT`], at any time. The session may still be
+    /// open, because each new leader restarts its timeout.
+    pub fn has_lapsed(&self) -> bool {
+        self.renewal_time.lock().elapsed() > SESSION_TIMEOUT
+    }
 }
 
 impl Cluster {
@@ -33,17 +44,23 @@ impl Cluster {
             index => SessionId(index??),
         };
         let (sender, mut dropped) = oneshot::channel();
+        let renewal_time = Arc::new(Mutex::new(Instant::now()));
+        let guard = SessionGuard { id, renewal_time: renewal_time.clone(), _close_on_drop: sender };
         let cluster = self.clone();
         self.spawn_task(async move {
             while timeout(SESSION_RENEWAL_INTERVAL, &mut dropped).await.is_err() {
                 // If the session expires, its owner's commit is rejected.
-                _ = cluster.propose_command(Maintenance::RenewSession(id)).await;
+                let result = cluster.propose_command(Maintenance::RenewSession(id)).await;
+                let mut renewal_time = renewal_time.lock();
+                if matches!(result, Ok(Ok(_))) && renewal_time.elapsed() <= SESSION_TIMEOUT {
+                    *renewal_time = Instant::now();
+                }
             }
             if !cluster.read_state(|state| state.is_session_closed(id)) {
                 _ = cluster.propose_command(Maintenance::CloseSession(id)).await;
             }
         });
-        Ok(Some(SessionGuard { id, _close_on_drop: sender }))
+        Ok(Some(guard))
     }
 
     /// If `command` is an update with an object that is not durable, closes that object's session,

@@ -147,7 +147,13 @@ impl Cluster {
             log.peers.update_heads(state, |heads| heads.remove_included(state));
             log.barriers.record_index(state.index);
         };
-        sync.apply_to_replica(&log.replica, || log.head_file.get_head(), record_state)
+        let observe_state = |state: &LogState| log.update_feed.observe_state(state);
+        sync.apply_to_replica(
+            &log.replica,
+            || log.head_file.get_head(),
+            observe_state,
+            record_state,
+        )
     }
 
     async fn verify_reply(

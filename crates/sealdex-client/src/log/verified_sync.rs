@@ -157,11 +157,13 @@ impl VerifiedSync {
     }
 
     /// Applies the reply, whose head a quorum has confirmed, to the `replica` of a client that has seen
-    /// `own_head`. Calls `record_state` before any reader sees the result.
+    /// `own_head`. Calls `observe_state` after each change of `replica`, and `record_state` before any
+    /// reader sees the result.
     pub fn apply_to_replica(
         &mut self,
         replica: &RwLock<LogState>,
         own_head: impl FnOnce() -> GatewayHead,
+        observe_state: impl Fn(&LogState),
         record_state: impl FnOnce(&LogState),
     ) -> Result<(), Refusal> {
         let base = self.take_base(&replica.read());
@@ -178,10 +180,11 @@ impl VerifiedSync {
                     return Err(Refusal::Diverged);
                 }
                 std::mem::swap(&mut *state, newer);
+                observe_state(&state);
                 result.clone()
             }
             _ if state.get_adoption().is_some() && self.is_on_chain(&state) => {
-                self.apply_commands(&mut state)
+                self.apply_and_observe(&mut state, observe_state)
             }
             _ => return Err(Refusal::Diverged),
         };
@@ -197,6 +200,14 @@ impl VerifiedSync {
     /// Applies the commands that `state` lacks, up to the first invalid one. `state` must contain
     /// the start of the reply's chain, and not have left that chain.
     pub fn apply_commands(&self, state: &mut LogState) -> Result<(), Violation> {
+        self.apply_and_observe(state, |_| {})
+    }
+
+    fn apply_and_observe(
+        &self,
+        state: &mut LogState,
+        observe_state: impl Fn(&LogState),
+    ) -> Result<(), Violation> {
         let missing = self.list_missing(state);
         let signers = &self.signers[self.signers.len() - missing.len()..];
         for (hashed, signer) in missing.iter().zip(signers) {
@@ -214,6 +225,7 @@ impl VerifiedSync {
                 return Err(Violation::Replayed { head: get_head(), original_index });
             }
             state.append_proposal(hashed).map_err(describe_rejection)?;
+            observe_state(state);
         }
         self.forgery.clone().map_or(Ok(()), Err)
     }

@@ -17,3 +17,4 @@ pub(crate) use encode::build_kept_hold_term;
 pub use encode::build_source_query;
 pub(crate) use layout::{ContentLocation, HoldId, Record};
 pub(crate) use unindexed_text::{assume_further_content, exclude_unindexed_text};
+pub(crate) use version::VersionId;

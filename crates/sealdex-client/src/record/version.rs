@@ -5,6 +5,9 @@ use sealdex_protocol::codec;
 use super::layout::{ContentLocation, Record};
 use crate::document::BodyKind;
 
+/// Identifies the labels, the source and the content of a document.
+pub(crate) type VersionId = [u8; 16];
+
 impl Record {
     pub fn get_id(&self) -> String {
         String::from_utf8_lossy(self.get_header().id).into_owned()
@@ -12,11 +15,16 @@ impl Record {
 
     /// Returns a hash of the labels, the source and [`Self::hash_content`].
     pub fn compute_version(&self) -> String {
+        hex::encode(self.compute_version_id())
+    }
+
+    /// Returns the bytes of [`Self::compute_version`].
+    pub fn compute_version_id(&self) -> VersionId {
         let mut labels = self.list_labels();
         labels.sort_unstable();
         let source = self.get_details().and_then(|details| details.source);
         let hash = blake3::hash(&codec::encode(&(labels, source, self.hash_content())));
-        hash.to_hex()[..32].to_owned()
+        *hash.as_bytes().first_chunk().expect("32 bytes")
     }
 
     /// Returns a hash of the content and its file name.

@@ -8,6 +8,7 @@ use sealdex_scheme::keys::DocumentHash;
 
 use super::catalog::CatalogView;
 use super::run::{MAX_CONCURRENT_LOADS, RunView};
+use super::run_table::HashedRecord;
 use crate::Result;
 use crate::cluster::{Cluster, run_blocking, run_concurrently};
 
@@ -47,6 +48,28 @@ impl CatalogView {
         }
         Ok(live)
     }
+}
+
+/// Returns the run and ordinal of each live version in `runs` that has one of the ascending `hashes`,
+/// after the index of its replacement in the ascending `records`.
+pub(crate) async fn find_replaced_versions<'a>(
+    cluster: &Arc<Cluster>,
+    runs: &[&'a RunView],
+    records: &[HashedRecord],
+    hashes: Vec<DocumentHash>,
+) -> Result<Vec<(usize, &'a RunView, u32)>> {
+    let mut replaced = Vec::new();
+    for (&run, versions) in runs.iter().zip(find_ordinals(cluster, runs, &Arc::new(hashes)).await?)
+    {
+        for (hash, ordinal) in versions {
+            tokio::task::coop::consume_budget().await;
+            if !run.deleted.contains(ordinal as usize) {
+                let index = records.binary_search_by_key(&hash, |record| record.hash);
+                replaced.push((index.expect("`records` has each of `hashes`"), run, ordinal));
+            }
+        }
+    }
+    Ok(replaced)
 }
 
 /// Returns for each of `runs` those of the ascending `hashes` that it has, with their ordinals.

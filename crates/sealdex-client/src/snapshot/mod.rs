@@ -25,7 +25,7 @@ pub(crate) use advance::Snapshot;
 use advance::can_keep_catalog;
 pub(crate) use catalog::CatalogView;
 pub(crate) use deletions::{DeletionDelta, SPARSE_ENTRY_BITS};
-pub(crate) use lookup::{Resolution, find_ordinals};
+pub(crate) use lookup::{Resolution, find_ordinals, find_replaced_versions};
 pub(crate) use own_updates::{OwnUpdates, load_updates};
 pub(crate) use refusals::{clear_refused_updates, record_refusals};
 pub(crate) use run::{

@@ -5,7 +5,7 @@ use sealdex_protocol::RunId;
 use sealdex_scheme::keys::DocumentHash;
 use serde::{Deserialize, Serialize};
 
-use crate::record::Record;
+use crate::record::{Record, VersionId};
 
 /// The operations of one batch.
 #[derive(Serialize, Deserialize)]
@@ -42,6 +42,7 @@ impl LoggedRule {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "EncodedOperation", into = "EncodedOperation")]
 pub(crate) struct LoggedOperation {
     /// The document's hash. Like `superseded`, it has a fixed size when encoded.
     hash: [u8; 16],
@@ -50,11 +51,51 @@ pub(crate) struct LoggedOperation {
     superseded: (RunId, [u8; 4]),
     /// `None` for a delete.
     pub record: Option<Record>,
+    /// Set for a delete that depends on the stored version. All zeros if it read none.
+    pub deleted_version: Option<VersionId>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedOperation([u8; 16], (RunId, [u8; 4]), EncodedChange);
+
+/// The first two variants encode like the `Option<Record>` of earlier releases.
+#[derive(Serialize, Deserialize)]
+enum EncodedChange {
+    Delete,
+    Put(Record),
+    DeleteVersion(VersionId),
+}
+
+impl From<EncodedOperation> for LoggedOperation {
+    fn from(EncodedOperation(hash, superseded, change): EncodedOperation) -> Self {
+        let (record, deleted_version) = match change {
+            EncodedChange::Delete => (None, None),
+            EncodedChange::Put(record) => (Some(record), None),
+            EncodedChange::DeleteVersion(version) => (None, Some(version)),
+        };
+        Self { hash, superseded, record, deleted_version }
+    }
+}
+
+impl From<LoggedOperation> for EncodedOperation {
+    fn from(operation: LoggedOperation) -> Self {
+        let change = match (operation.record, operation.deleted_version) {
+            (Some(record), _) => EncodedChange::Put(record),
+            (None, Some(version)) => EncodedChange::DeleteVersion(version),
+            (None, None) => EncodedChange::Delete,
+        };
+        Self(operation.hash, operation.superseded, change)
+    }
 }
 
 impl LoggedOperation {
     pub fn new(hash: DocumentHash, record: Option<Record>) -> Self {
-        Self { hash: hash.0.to_le_bytes(), superseded: (RunId([0; 16]), [0; 4]), record }
+        Self {
+            hash: hash.0.to_le_bytes(),
+            superseded: (RunId([0; 16]), [0; 4]),
+            record,
+            deleted_version: None,
+        }
     }
 
     pub fn get_hash(&self) -> DocumentHash {

@@ -264,7 +264,7 @@ async fn previous_key_authenticates_neither_a_command_nor_a_state_after_the_swit
     old_state.append_proposal(&HashedProposal::new(checkpoint.clone())).unwrap();
     let log = CheckpointedLog { base, proposals: vec![checkpoint, rotation.clone()] };
     let sync = &mut verify_changes(Changes::State(Box::new(log)), &rotation, &old_state);
-    let result = sync.apply_to_replica(&state.clone().into(), Default::default, |_| {});
+    let result = sync.apply_to_replica(&state.clone().into(), Default::default, |_| {}, |_| {});
     assert!(matches!(result, Err(Refusal::Diverged)), "{result:?}");
 }
 

@@ -4,8 +4,32 @@ use std::sync::Arc;
 
 use sealdex_protocol::command::Command;
 use sealdex_protocol::message::Request;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use super::*;
+
+/// Blocks the command that closes the oldest session in the replica of `client`. The receiver reports
+/// its arrival, and dropping the sender resumes it.
+pub(super) fn block_final_command(
+    servers: &InProcessCluster,
+    client: &Client,
+) -> (UnboundedReceiver<()>, std::sync::mpsc::Sender<()>) {
+    let session = client.0.cluster.read_state(|state| *state.sessions.keys().next().unwrap());
+    let (reached_sender, reached) = unbounded_channel();
+    let (resume, resumed) = std::sync::mpsc::channel();
+    let resumed = parking_lot::Mutex::new(resumed);
+    let intercept_request = move |request: &mut Request| -> sealdex_testkit::ResultEditor {
+        if let Request::Propose(proposal) = request
+            && matches!(*proposal.command, Command::CloseSession(id) if id == session)
+        {
+            _ = reached_sender.send(());
+            _ = tokio::task::block_in_place(|| resumed.lock().recv());
+        }
+        Box::new(|_| ())
+    };
+    servers.set_interceptor(0, Some(Arc::new(intercept_request)));
+    (reached, resume)
+}
 
 fn create_batch(id: &str) -> Vec<Document> {
     vec![create_document(id, "all")]
@@ -47,20 +71,7 @@ async fn delayed_retry_does_not_yield_to_an_attempt_before_its_final_command() {
         let retry = client.begin_attempt(key, None);
         let mut first = begin_batches(&other, other.begin_attempt(key, None)).await;
         first.apply_batch(create_batch("a")).await.unwrap();
-        let session = other.0.cluster.read_state(|state| *state.sessions.keys().next().unwrap());
-        let (reached_sender, mut reached) = tokio::sync::mpsc::unbounded_channel();
-        let (resume, resumed) = std::sync::mpsc::channel::<()>();
-        let resumed = parking_lot::Mutex::new(resumed);
-        let block_final_command = move |request: &mut Request| -> sealdex_testkit::ResultEditor {
-            if let Request::Propose(proposal) = request
-                && matches!(*proposal.command, Command::CloseSession(id) if id == session)
-            {
-                _ = reached_sender.send(());
-                _ = tokio::task::block_in_place(|| resumed.lock().recv());
-            }
-            Box::new(|_| ())
-        };
-        servers.set_interceptor(0, Some(Arc::new(block_final_command)));
+        let (mut reached, resume) = block_final_command(&servers, &other);
         let first = tokio::spawn(async move { first.finish(create_batch("b")).await });
         reached.recv().await.unwrap();
 

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use sealdex_protocol::command::{Command, Task};
 use sealdex_protocol::limits::{DEDUPLICATION_WINDOW, MAX_MATCH_BATCH_DOCUMENTS, SESSION_TIMEOUT};
-use sealdex_protocol::message::Request;
 
+use super::overlapping_imports::block_final_command;
 use super::*;
 
 async fn add_corpus(client: &Client, attempt: Attempt, count: usize) -> Result<Importer> {
@@ -248,20 +248,7 @@ async fn final_command_of_an_import_does_not_make_its_retry_skip_a_later_line() 
     let (servers, client) = start_cluster(1).await;
     let mut first = begin_chunked_import(&servers, Some("key")).await;
     client.synchronize().await.unwrap();
-    let session = client.0.cluster.read_state(|state| *state.sessions.keys().next().unwrap());
-    let (reached_sender, mut reached) = tokio::sync::mpsc::unbounded_channel();
-    let (resume, resumed) = std::sync::mpsc::channel::<()>();
-    let resumed = parking_lot::Mutex::new(resumed);
-    let hold_final_command = move |request: &mut Request| -> sealdex_testkit::ResultEditor {
-        if let Request::Propose(proposal) = request
-            && matches!(*proposal.command, Command::CloseSession(id) if id == session)
-        {
-            _ = reached_sender.send(());
-            _ = tokio::task::block_in_place(|| resumed.lock().recv());
-        }
-        Box::new(|_| ())
-    };
-    servers.set_interceptor(0, Some(std::sync::Arc::new(hold_final_command)));
+    let (mut reached, resume) = block_final_command(&servers, &client);
     for keyword in ["old", "new"] {
         add_document(&mut first, "d", keyword).await.unwrap();
     }

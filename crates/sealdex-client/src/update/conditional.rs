@@ -20,6 +20,7 @@ use super::request::{Dependency, Records, UpdateRequest};
 use super::versions::Versions;
 use crate::cluster::{POLL_INTERVAL, retry_operation, run_blocking};
 use crate::holds::HoldTable;
+use crate::record::Record;
 use crate::snapshot::{LoggedOperation, Snapshot};
 use crate::{Attempt, Client, Error, Restriction, Result};
 
@@ -181,8 +182,13 @@ impl Client {
         let (operations, output) = run_blocking(8 * byte_count + 256 * update.hashes.len(), {
             let restriction = update.restriction.clone();
             let holds = (!matches!(dependency, Dependency::Analysis)).then(|| holds.clone());
+            let depends_on_versions =
+                !matches!(dependency, Dependency::Request(_)) || !restriction.is_empty();
             move || {
-                let (operations, output) = decide(&records)?;
+                let (mut operations, output) = decide(&records)?;
+                if depends_on_versions {
+                    set_deleted_versions(&mut operations, &records);
+                }
                 check_operations(&operations, &records, &restriction, holds.as_deref())?;
                 Ok::<_, Error>((operations, output))
             }
@@ -279,6 +285,14 @@ impl Client {
             inspect(&*self.0.snapshots.lock_snapshot().await?)
         });
         result.await.map_err(|error| Error::OutcomeUnknown { reason: error.to_string() })
+    }
+}
+
+/// Tells a concurrent import which version each delete in `operations` was decided on.
+fn set_deleted_versions(operations: &mut [LoggedOperation], records: &Records) {
+    for delete in operations.iter_mut().filter(|operation| operation.record.is_none()) {
+        let old = records.get(&delete.get_hash());
+        delete.deleted_version = Some(old.map(Record::compute_version_id).unwrap_or_default());
     }
 }
 

@@ -17,13 +17,13 @@ pub use by_query::{MatchChange, QueryUpdate};
 pub use condition::{Condition, VersionSet};
 pub(crate) use contention::ContendedDocuments;
 pub use labels::LabelChange;
-use prepare::PreparedBatch;
-pub(crate) use prepare::hash_document;
+pub(crate) use prepare::{PreparedBatch, hash_document};
 pub(crate) use request::{Dependency, Records, UpdateRequest};
 use sealdex_protocol::codec;
 pub(crate) use uploader::{Uploaded, Uploader};
 
 use crate::document::validate_id;
+use crate::holds::HoldTable;
 use crate::record::Record;
 use crate::snapshot::LoggedOperation;
 use crate::{Attempt, Client, Document, Error, Operation, Restriction, Result};
@@ -142,7 +142,7 @@ impl Client {
         self.modify_records(update, relabel).await
     }
 
-    async fn commit_batch(
+    pub(crate) async fn commit_batch(
         &self,
         batch: PreparedBatch,
         restriction: &Restriction,
@@ -164,12 +164,27 @@ impl Client {
             dependency,
             cache: &Default::default(),
         };
-        let operations = batch.operations.clone();
+        let (operations, import_holds) = (batch.operations.clone(), batch.import_holds.clone());
         let decide = move |records: &Records| {
             check.iter().try_for_each(|check| check(records))?;
-            Ok((operations.clone(), ()))
+            let mut operations = operations.clone();
+            if let Some(holds) = &import_holds {
+                keep_held_analyses(&mut operations, records, holds);
+            }
+            Ok((operations, ()))
         };
         self.modify_records(update, decide).await.map(drop)
+    }
+}
+
+/// Lets the export of an earlier release replace its own held documents.
+fn keep_held_analyses(operations: &mut [LoggedOperation], records: &Records, holds: &HoldTable) {
+    for operation in operations {
+        if let Some((old, new)) = records.get(&operation.get_hash()).zip(operation.record.as_ref())
+            && let Some(merged) = holds.merge_held_analysis(old, new)
+        {
+            operation.record = Some(merged);
+        }
     }
 }
 

@@ -10,15 +10,19 @@ use crate::attempt::{Attempt, RequestDigest};
 use crate::cluster::{Cluster, run_blocking};
 use crate::document::{Body, Document, Operation, validate_id};
 use crate::error::{Result, check_limit};
+use crate::holds::HoldTable;
 use crate::record::Record;
 use crate::snapshot::LoggedOperation;
 
-pub(super) struct PreparedBatch {
+#[derive(Clone)]
+pub(crate) struct PreparedBatch {
     pub operations: Vec<LoggedOperation>,
     /// The contents that were uploaded before the batch.
     pub streamed: Vec<Uploaded>,
     pub attempt: Attempt,
     pub digest: RequestDigest,
+    /// In an import, the holds for [`HoldTable::merge_held_analysis`].
+    pub import_holds: Option<Arc<HoldTable>>,
 }
 
 impl PreparedBatch {
@@ -34,7 +38,13 @@ impl PreparedBatch {
             let digest = attempt.compute_digest(|hasher| {
                 operations.iter().for_each(|operation| hash_operation(hasher, operation));
             });
-            let mut batch = Self { operations: Vec::new(), streamed: Vec::new(), attempt, digest };
+            let mut batch = Self {
+                operations: Vec::new(),
+                streamed: Vec::new(),
+                attempt,
+                digest,
+                import_holds: None,
+            };
             for operation in operations {
                 validate_id(operation.get_id())?;
                 let hash = cluster.keys.hash_document_id(operation.get_id().as_bytes());

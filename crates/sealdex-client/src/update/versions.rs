@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use sealdex_protocol::command::Task;
 use sealdex_scheme::keys::DocumentHash;
 use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
@@ -75,12 +76,17 @@ impl Client {
         holds: &HoldTable,
     ) {
         let mut undecided = HashSet::default();
+        // An import compares its documents with the versions that a restricted caller deletes.
+        let needs_deleted_versions = !restriction.is_empty()
+            && self.0.cluster.read_state(|state| state.has_task(&Task::Import));
         for operation in operations {
             let Some(&(run, ordinal)) = versions.get(&operation.get_hash()) else { continue };
             let keys = &self.0.cluster.keys;
             let mut ordinals = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
             let new = operation.record.as_ref();
-            if restriction.certainly_allows(keys, run.get_resident_index(), &ordinals, new) {
+            if (new.is_some() || !needs_deleted_versions)
+                && restriction.certainly_allows(keys, run.get_resident_index(), &ordinals, new)
+            {
                 let coverage = &self.0.indexer.hold_coverage;
                 coverage
                     .retain_covered(&self.0.snapshots, holds, (catalog, run), &mut ordinals)

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use sealdex_scheme::keys::DocumentHash;
+
 use super::fence::{ImportFence, InputHasher, hash_input_document};
 use crate::cluster::run_blocking;
+use crate::update::PreparedBatch;
 use crate::{Attempt, Client, Document, Error, Operation, Restriction, Result};
 
 /// An import that reads the versions that it replaces, which a [`Restriction`] needs.
@@ -27,12 +30,8 @@ impl Client {
         attempt: Attempt,
         restriction: Restriction,
     ) -> Result<BatchImporter> {
-        let fence = Arc::new(ImportFence::open(&self.0.cluster, attempt.clone()).await?);
-        let checked_fence = fence.clone();
-        let part = attempt.without_repeat_detection().with_precondition(move || {
-            let fence = checked_fence.clone();
-            async move { if fence.is_superseded().await? { Err(Error::Superseded) } else { Ok(()) } }
-        });
+        let fence = Arc::new(ImportFence::open(self, attempt.clone()).await?);
+        let part = attempt.without_repeat_detection();
         Ok(BatchImporter {
             client: self.clone(),
             fence,
@@ -105,7 +104,7 @@ impl BatchImporter {
         if self.fence.is_superseded().await? {
             return Ok(());
         }
-        match self.client.apply_attempt(operations, &self.part, &self.restriction).await {
+        match self.commit_operations(operations).await {
             Ok(()) => {
                 self.applied_count += operation_count;
                 if let Some(request) = self.part.find_applied_request().await? {
@@ -117,4 +116,37 @@ impl BatchImporter {
         }
         Ok(())
     }
+
+    /// Commits those `operations` whose documents were not deleted since the import began. The
+    /// digest covers all, so that it is equal in every attempt.
+    async fn commit_operations(&self, operations: Vec<Operation>) -> Result<()> {
+        let all = PreparedBatch::encode(&self.client.0.cluster, operations, &self.part).await?;
+        let all = Arc::new(all);
+        loop {
+            let omitted = list_deleted(&self.fence, &all).await?;
+            let mut batch = PreparedBatch::clone(&all);
+            batch.operations.retain(|put| omitted.binary_search(&put.get_hash()).is_err());
+            batch.import_holds = Some(self.fence.load_holds()?);
+            let checked = (self.fence.clone(), all.clone(), omitted.clone());
+            batch.attempt = self.part.with_precondition(move || {
+                let (fence, all, omitted) = checked.clone();
+                async move {
+                    let is_current = !fence.is_superseded().await?
+                        && list_deleted(&fence, &all).await? == omitted;
+                    if is_current { Ok(()) } else { Err(Error::Superseded) }
+                }
+            });
+            match self.client.commit_batch(batch, &self.restriction, None).await {
+                Err(Error::Superseded) if list_deleted(&self.fence, &all).await? != omitted => {}
+                result => return result,
+            }
+        }
+    }
+}
+
+async fn list_deleted(fence: &ImportFence, batch: &PreparedBatch) -> Result<Vec<DocumentHash>> {
+    let puts = batch.operations.iter();
+    let records =
+        Vec::from_iter(puts.filter_map(|put| Some((put.get_hash(), put.record.as_ref()?))));
+    fence.list_deleted(records.into_iter(), &*fence.load_holds()?).await
 }

@@ -12,7 +12,6 @@ use super::label_keeper::LabelKeeper;
 use super::plan::{MAX_SHARED_BYTES, Part, plan_parts};
 use super::spool::Spool;
 use crate::cluster::{ObjectWriter, run_blocking};
-use crate::holds::HoldCache;
 use crate::indexer::Indexer;
 use crate::record::ContentLocation;
 use crate::snapshot::HashedRecord;
@@ -90,12 +89,12 @@ impl Chunk {
         if excludes_conditional_updates {
             self.indexer.order_after_conditional_updates(session.id, &records).await?;
         }
+        let catalog = self.indexer.load_latest_catalog().await?;
         if let Some(keeper) = &mut label_keeper {
-            let catalog = self.indexer.load_latest_catalog().await?;
             keeper.add_labels(&catalog, &mut records).await?;
-            let holds = HoldCache::default().load_table(cluster)?;
-            holds.keep_held_analyses(cluster, &catalog, &mut records).await?;
         }
+        self.fence.load_holds()?.keep_held_analyses(cluster, &catalog, &mut records).await?;
+        drop(catalog);
         let mut pending =
             self.indexer.prepare_new_versions(session, hashes, records, Some(part.depth)).await?;
         pending.other_uploads = content_uploads;

@@ -19,9 +19,11 @@ use std::sync::{Arc, OnceLock};
 use sealdex_protocol::codec;
 use sealdex_protocol::command::{Command, Publication, Rejection, Task};
 use sealdex_protocol::proposal::SettingVersion;
+use sealdex_scheme::keys::DocumentHash;
 use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::concurrent_deletes::ConcurrentDeletes;
 use super::label_keeper::LabelSource;
 use super::recent::{
     Fingerprint, IMPORTS_SETTING, LaterImports, Phase, RecentImport, insert_import,
@@ -29,9 +31,11 @@ use super::recent::{
 };
 use crate::attempt::{Attempt, Guard, RequestDigest, spawn_periodically};
 use crate::cluster::{Cluster, POLL_INTERVAL, SessionGuard};
+use crate::holds::HoldTable;
+use crate::record::Record;
 use crate::snapshot::HashedRecord;
 use crate::update::hash_document;
-use crate::{BodyKind, ContentCheck, Document, Error, HoldExemption, Result};
+use crate::{BodyKind, Client, ContentCheck, Document, Error, HoldExemption, Result};
 
 /// Computes the fingerprint of an input, however it is divided and published.
 #[derive(Default)]
@@ -70,6 +74,7 @@ enum NextStep {
 }
 
 pub(in crate::indexer) struct ImportFence {
+    client: Client,
     cluster: Arc<Cluster>,
     attempt: Attempt,
     /// Lasts for the whole import. It also tells the indexers to postpone large merges.
@@ -79,6 +84,8 @@ pub(in crate::indexer) struct ImportFence {
     later_imports: Arc<Mutex<LaterImports>>,
     /// Keeps `later_imports` complete while a slow import outlasts the entries of the setting.
     _reader: Arc<AbortOnDropHandle<()>>,
+    deletes: Arc<ConcurrentDeletes>,
+    _delete_reader: Arc<AbortOnDropHandle<()>>,
     first_document: Arc<OnceLock<Fingerprint>>,
     /// Set once the input has ended.
     pub(super) fingerprint: OnceLock<Fingerprint>,
@@ -98,9 +105,18 @@ pub(in crate::indexer) struct ImportFence {
 }
 
 impl ImportFence {
-    pub(super) async fn open(cluster: &Arc<Cluster>, attempt: Attempt) -> Result<Self> {
+    pub(super) async fn open(client: &Client, attempt: Attempt) -> Result<Self> {
         attempt.check_no_long_pause()?;
+        let cluster = &client.0.cluster;
+        let backlog = cluster.read_state(|state| cluster.log.update_feed.subscribe(state));
         let session = cluster.open_session(Task::Import).await?;
+        let deletes =
+            Arc::new(ConcurrentDeletes::new(client.0.snapshots.clone(), backlog, session.id.0));
+        let polled_deletes = deletes.clone();
+        let delete_reader = spawn_periodically(POLL_INTERVAL, move || {
+            let deletes = polled_deletes.clone();
+            async move { _ = deletes.read_backlog().await }
+        });
         let min_index = attempt.get_index_before_delay().unwrap_or(session.id.0);
         let later_imports = Arc::new(Mutex::new(LaterImports::new(session.id.0, min_index)));
         let first_document = Arc::new(OnceLock::new());
@@ -113,11 +129,14 @@ impl ImportFence {
             }
         });
         Ok(Self {
+            client: client.clone(),
             cluster: cluster.clone(),
             attempt,
             session,
             later_imports,
             _reader: reader,
+            deletes,
+            _delete_reader: delete_reader,
             first_document,
             fingerprint: OnceLock::new(),
             request_step: OnceLock::new(),
@@ -130,9 +149,27 @@ impl ImportFence {
         })
     }
 
-    /// Returns `None` unless this import is a restore, which is one that keeps labels.
-    pub fn list_hold_exemptions(&self) -> Option<&[HoldExemption]> {
-        self.kept_labels.get().map(|_| self.hold_exemptions.get().map_or(&[][..], Vec::as_slice))
+    /// Returns the holds in the replica.
+    pub fn load_holds(&self) -> Result<Arc<HoldTable>> {
+        self.client.0.holds.load_table(&self.cluster)
+    }
+
+    /// Returns the ascending hashes of those `records` that the import must omit, because they
+    /// were deleted after it began. An atomic import omits none, like any other batch.
+    pub async fn list_deleted<'a>(
+        &self,
+        records: impl Iterator<Item = (DocumentHash, &'a Record)>,
+        holds: &HoldTable,
+    ) -> Result<Vec<DocumentHash>> {
+        match self.is_atomic.load(Relaxed) {
+            true => Ok(Vec::new()),
+            false => self.deletes.list_deleted(records, holds).await,
+        }
+    }
+
+    /// Returns the held versions that a restore may replace.
+    pub fn list_hold_exemptions(&self) -> &[HoldExemption] {
+        self.hold_exemptions.get().map_or(&[], Vec::as_slice)
     }
 
     /// Whether another attempt has done this import's work. Call it after a barrier.
@@ -259,7 +296,9 @@ impl ImportFence {
 
     /// Fails if this client was paused or cut off for so long that the caller may have given up.
     pub(super) fn check_session(&self) -> Result<()> {
-        if self.cluster.read_state(|state| state.is_session_closed(self.session.id)) {
+        if self.session.has_lapsed()
+            || self.cluster.read_state(|state| state.is_session_closed(self.session.id))
+        {
             return Err(Error::Unavailable {
                 reason: "the import's session expired while the gateway was paused or cut off"
                     .into(),

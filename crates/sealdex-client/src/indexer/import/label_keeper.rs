@@ -8,7 +8,7 @@ use sealdex_scheme::ordinals::OrdinalSet;
 use sealdex_transport::Lane;
 
 use crate::cluster::{Cluster, run_concurrently};
-use crate::snapshot::{CatalogView, HashedRecord, find_ordinals};
+use crate::snapshot::{CatalogView, HashedRecord, find_replaced_versions};
 use crate::{Error, Result, WallLabels};
 
 const MAX_CONCURRENT_READS: usize = 64;
@@ -81,43 +81,38 @@ impl LabelKeeper {
             return Ok(Vec::new());
         }
         let protected = &WallLabels::from_labels(&self.labels);
-        let hashes = Arc::new(Vec::from_iter(records.iter().map(|record| record.hash)));
-        let mut differing = Vec::new();
-        for (run, versions) in runs.iter().zip(find_ordinals(cluster, &runs, &hashes).await?) {
-            let mut reads = Vec::new();
-            for (hash, ordinal) in versions {
-                tokio::task::coop::consume_budget().await;
-                let index = hashes.binary_search(&hash).expect("it is one of the hashes");
-                let new = &records[index].record;
-                let copied = self.copied_labels.get(&index).map_or(&[][..], Vec::as_slice);
-                let are_kept = |resident| {
-                    let old = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
-                    protected.are_certainly_kept(&cluster.keys, resident, &old, new)
-                };
-                if run.deleted.contains(ordinal as usize)
-                    || copied.is_empty() && run.get_resident_index().is_some_and(are_kept)
-                {
-                    continue;
-                }
-                reads.push(async move {
-                    let old = run.read_record(cluster, ordinal, Lane::Bulk).await?;
-                    let removed = protected.list_removed_labels(&old, new).into_iter();
-                    let mut removed = Vec::from_iter(removed.map(|(label, _)| label));
-                    let old_labels = old.list_labels();
-                    if protected.is_match_removed(&old, new) {
-                        let new_labels = new.list_labels();
-                        let dates = old_labels.iter().filter(|label| {
-                            label.starts_with("date:") && !new_labels.contains(label)
-                        });
-                        removed.extend(dates.map(|&label| label.to_owned()));
-                    }
-                    let stale = copied.iter().filter(|label| !old_labels.contains(&label.as_str()));
-                    Ok((index, Vec::from_iter(removed.into_iter().chain(stale.cloned()))))
-                });
+        let hashes = Vec::from_iter(records.iter().map(|record| record.hash));
+        let mut reads = Vec::new();
+        for (index, run, ordinal) in find_replaced_versions(cluster, &runs, records, hashes).await?
+        {
+            tokio::task::coop::consume_budget().await;
+            let new = &records[index].record;
+            let copied = self.copied_labels.get(&index).map_or(&[][..], Vec::as_slice);
+            let are_kept = |resident| {
+                let old = OrdinalSet::from_ordinals(&[ordinal], run.descriptor.document_count);
+                protected.are_certainly_kept(&cluster.keys, resident, &old, new)
+            };
+            if copied.is_empty() && run.get_resident_index().is_some_and(are_kept) {
+                continue;
             }
-            let results = run_concurrently(MAX_CONCURRENT_READS, reads).await?;
-            differing.extend(results.into_iter().filter(|(_, labels)| !labels.is_empty()));
+            reads.push(async move {
+                let old = run.read_record(cluster, ordinal, Lane::Bulk).await?;
+                let removed = protected.list_removed_labels(&old, new).into_iter();
+                let mut removed = Vec::from_iter(removed.map(|(label, _)| label));
+                let old_labels = old.list_labels();
+                if protected.is_match_removed(&old, new) {
+                    let new_labels = new.list_labels();
+                    let dates = old_labels
+                        .iter()
+                        .filter(|label| label.starts_with("date:") && !new_labels.contains(label));
+                    removed.extend(dates.map(|&label| label.to_owned()));
+                }
+                let stale = copied.iter().filter(|label| !old_labels.contains(&label.as_str()));
+                Ok((index, Vec::from_iter(removed.into_iter().chain(stale.cloned()))))
+            });
         }
+        let mut differing = run_concurrently(MAX_CONCURRENT_READS, reads).await?;
+        differing.retain(|(_, labels)| !labels.is_empty());
         Ok(differing)
     }
 }

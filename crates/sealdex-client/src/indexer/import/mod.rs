@@ -2,6 +2,7 @@
 
 mod batches;
 mod chunk;
+mod concurrent_deletes;
 pub(super) mod fence;
 pub(super) mod label_keeper;
 mod plan;
@@ -57,7 +58,8 @@ impl EncodedDocuments {
 }
 
 /// An import in progress. Each document replaces the versions that were acknowledged before
-/// [`Client::begin_import`], and earlier documents of the import with the same ID.
+/// [`Client::begin_import`], and earlier documents of the import with the same ID. A document that
+/// is deleted meanwhile stays deleted.
 ///
 /// An import is atomic for each document, not as a whole. After a failure, run it again.
 pub struct Importer {
@@ -87,7 +89,7 @@ impl Client {
         spool_directory: PathBuf,
     ) -> Result<Importer> {
         let cluster = &self.0.cluster;
-        let fence = Arc::new(ImportFence::open(cluster, attempt).await?);
+        let fence = Arc::new(ImportFence::open(self, attempt).await?);
         // The tail overrides every run, so updates that precede the import must leave it first.
         self.seal().await.map_err(|error| match error {
             Error::OutcomeUnknown { reason } => Error::Unavailable { reason },
@@ -124,7 +126,6 @@ impl Importer {
 
     /// Makes each document keep those labels of the version that it replaces which `list_labels`
     /// returns, in ascending order. It is called after a read barrier, before each publication.
-    /// An outdated document also keeps the analysis of a held version with the same content.
     pub fn keep_labels(
         &self,
         list_labels: impl Fn() -> Result<Vec<String>> + Send + Sync + 'static,

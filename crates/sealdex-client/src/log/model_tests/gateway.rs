@@ -140,7 +140,7 @@ impl Gateway {
             self.head.record_state(state, entry);
             self.peer_heads.remove_included(state);
         };
-        sync.apply_to_replica(replica, || own_head, record_state).is_ok()
+        sync.apply_to_replica(replica, || own_head, |_| {}, record_state).is_ok()
     }
 
     fn load_replica(&self, chains: &Chains) -> LogState {
