@@ -1,11 +1,12 @@
 # An import line with an empty text erases a stored file
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
 **How it shows.** A line with `"text": ""`, as a converted empty cell gives, replaces a stored file without `--replace`.
 
 **Cause.** `routes/import_guard.rs` tests only for `Body::Empty`.
 
-**Fix to try.** Treat an empty text as a line without content.
+**Fix.** An empty text counts as no content (`Record::has_content`), in the check of the lines and in both commits. That holds for the stored
+version too, or the rerun of such a line would fail.
 
-**Test.** `test_line_with_empty_text_erases_no_content` in `tests/known_bugs/test_imports.py`, marked as expected to fail.
+**Tests.** `test_line_with_empty_text_erases_no_content` and `test_only_the_last_line_of_an_id_needs_content` in `tests/known_bugs/test_imports.py`.

@@ -20,27 +20,31 @@ from harness import (
 from proxies import start_http_proxy
 
 
-@known_bug("old-export-refused-by-hold-on-words")
 def test_export_of_earlier_release_imports_over_its_held_documents(cluster, directory):
     fixture = unpack_fixture("fab3d6f-reindexing", directory / "fixture")
     cluster.run_cli("import", fixture / "export.jsonl")
     assert wait_until(lambda: cluster.get_status()["outdated_document_count"] == 0)
     assert cluster.search_ids("$500") == {"invoice.eml"}
     cluster.run_cli("hold", "create", "invoice", "$500")
-    result = cluster.try_cli("import", fixture / "export.jsonl")
-    check_behavior(result.returncode == 0, result.stderr)
+    content = (fixture / "export.jsonl").read_bytes()
+    for is_atomic in ["true", "false"]:
+        cluster.request_json("POST", f"/v1/import?atomic={is_atomic}", content)
+        assert wait_until(lambda: cluster.get_status()["outdated_document_count"] == 0)
+        assert cluster.search_ids("$500") == {"invoice.eml"}
 
 
-@known_bug("export-of-large-file-is-not-importable")
 def test_export_of_large_file_is_imported(start_cluster, directory):
     cluster = start_cluster(settings={"memory_budget_bytes": 1024 * MIB})
-    cluster.upload_file("video.bin", b"\0" + os.urandom(48 * MIB))
+    content = b"\0" + os.urandom(48 * MIB)
+    cluster.upload_file("video.bin", content)
     cluster.run_cli("export", directory / "all.jsonl")
-    result = cluster.try_cli("import", directory / "all.jsonl")
-    check_behavior(result.returncode == 0, result.stderr)
+    restricted_key = cluster.create_api_key("loader", "--scope=write", "--deny=client:orion")
+    for api_key in [cluster.api_key, restricted_key]:
+        cluster.run_cli("delete", "video.bin")
+        cluster.run_cli("import", directory / "all.jsonl", "--api-key", api_key)
+        assert cluster.send_request("GET", "/v1/documents/video.bin/content").content == content
 
 
-@known_bug("damaged-frame-length-gets-429")
 def test_backup_with_damaged_frame_length_gets_400(start_cluster):
     cluster = start_cluster(settings={"memory_budget_bytes": 256 * MIB})
     for index in range(30):

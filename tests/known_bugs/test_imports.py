@@ -1,9 +1,10 @@
-"""Imports that fail, lose lines or name the wrong one."""
+"""Imports of unusual input, and imports that overlap with other requests or with faults."""
 
 import re
 import time
 
-from harness import check_behavior, encode_lines, known_bug, wait_until, write_file
+import pytest
+from harness import check_behavior, encode_lines, wait_until, write_file
 from proxies import ServerRelays, start_http_proxy
 
 
@@ -21,15 +22,24 @@ def create_restricted_key(cluster):
     return cluster.create_api_key("loader", "--scope=write", "--deny=client:orion")
 
 
-@known_bug("import-rerun-fails")
-def test_import_can_be_run_again(cluster, directory):
-    content = encode_lines([{"id": "memo"}, {"id": "memo", "text": "lease"}])
-    assert try_import(cluster, directory, content).returncode == 0
-    result = try_import(cluster, directory, content)
-    check_behavior(result.returncode == 0, result.stderr)
+@pytest.mark.parametrize("path", ["atomic", "bulk", "batches"])
+def test_only_the_last_line_of_an_id_needs_content(cluster, directory, path):
+    options = ["--api-key", create_restricted_key(cluster)] if path == "batches" else []
+    filler = build_documents(0 if path == "atomic" else 4000)
+
+    def import_lines(first, last):
+        return try_import(cluster, directory, encode_lines([first, *filler, last]), *options)
+
+    for _ in range(2):
+        result = import_lines({"id": "memo"}, {"id": "memo", "text": "harbor"})
+        assert result.returncode == 0, result.stderr
+    assert "line 1:" in import_lines({"id": "memo", "text": ""}, {"id": "other"}).stderr
+    assert cluster.run_cli("get", "memo") == "harbor"
+    assert "would erase" in import_lines({"id": "new", "text": "harbor"}, {"id": "new"}).stderr
+    for _ in range(2):
+        assert import_lines({"id": "blank", "text": ""}, {"id": "other"}).returncode == 0
 
 
-@known_bug("import-names-wrong-line", is_race=True)
 def test_import_names_the_first_invalid_line(cluster, directory):
     cluster.import_documents(build_documents(1000))
     content = encode_lines({"id": f"case-{index}"} for index in range(1000))
@@ -37,7 +47,6 @@ def test_import_names_the_first_invalid_line(cluster, directory):
     check_behavior("line 1:" in message, message)
 
 
-@known_bug("import-names-wrong-line")
 def test_import_in_batches_names_the_line_of_the_file(cluster, directory):
     content = encode_lines(build_documents(29_000, "x " * 500)) + b"{invalid\n"
     options = ["--api-key", create_restricted_key(cluster), "--start-line=5001"]
@@ -46,7 +55,6 @@ def test_import_in_batches_names_the_line_of_the_file(cluster, directory):
     check_behavior(re.findall(r"line (\d+):", result.stderr) == ["29001"], result.stderr)
 
 
-@known_bug("import-ignores-truncated-input")
 def test_import_fails_if_its_file_is_truncated_between_batches(cluster, directory):
     def truncate_input(path, _):
         if path.startswith("/v1/import?"):
@@ -59,14 +67,12 @@ def test_import_fails_if_its_file_is_truncated_between_batches(cluster, director
     check_behavior(result.returncode != 0 or stored_count == 30_000, stored_count)
 
 
-@known_bug("empty-text-erases-content")
 def test_line_with_empty_text_erases_no_content(cluster, directory):
     cluster.upload_file("lease.txt", b"harbor lease")
     try_import(cluster, directory, encode_lines([{"id": "lease.txt", "text": ""}]))
     check_behavior(cluster.run_cli("get", "lease.txt") == "harbor lease", "the file is erased")
 
 
-@known_bug("invalid-utf16-merges-ids")
 def test_invalid_utf16_is_refused(cluster, directory):
     lines = '{"id": "M\udcfcller", "text": "name"}\n{"id": "M\udcf6ller", "text": "name"}\n'
     result = try_import(cluster, directory, lines.encode("utf-16", "surrogatepass"))
@@ -74,7 +80,6 @@ def test_invalid_utf16_is_refused(cluster, directory):
     check_behavior(result.returncode != 0 or len(ids) == 2, ids)
 
 
-@known_bug("imports-with-same-first-document-conflict")
 def test_different_imports_with_the_same_first_document_both_apply(cluster):
     api_key, documents = create_restricted_key(cluster), build_documents(20_000, "x " * 500)
 
@@ -88,7 +93,6 @@ def test_different_imports_with_the_same_first_document_both_apply(cluster):
     check_behavior(response.status_code == 200, response.text)
 
 
-@known_bug("import-revives-deleted-document")
 def test_document_that_is_deleted_during_its_import_stays_deleted(cluster):
     cluster.put_document("case-0", "draft")
 
@@ -96,16 +100,13 @@ def test_document_that_is_deleted_during_its_import_stays_deleted(cluster):
         yield encode_lines(build_documents(1))
         assert wait_until(lambda: "import" in cluster.get_status()["active_tasks"], 25)
         cluster.run_cli("delete", "case-0")
-        # The delete is sealed after 10 s.
-        for _ in range(20):
-            time.sleep(1)
-            yield b'{"id": "other"}\n'
+        # Another import seals the delete.
+        cluster.request_json("POST", "/v1/import", b'{"id": "other"}')
 
     cluster.request_json("POST", "/v1/import", generate_content())
     check_behavior(cluster.get_labels("case-0") is None, "the deleted document exists")
 
 
-@known_bug("import-outlives-partition", is_race=True)
 def test_import_stores_nothing_after_its_gateway_was_cut_off_for_14_seconds(cluster):
     def generate_content():
         yield encode_lines(build_documents(1))

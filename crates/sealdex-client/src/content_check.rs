@@ -1,9 +1,11 @@
 //! Finds which of many documents have content, without reading the records of the others.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use sealdex_protocol::RunId;
+use sealdex_scheme::keys::DocumentHash;
 use sealdex_text::query::Query;
 use sealdex_text::term::{HAS_TEXT, IS_OUTDATED};
 use sealdex_transport::Lane;
@@ -11,9 +13,10 @@ use tokio::sync::Mutex;
 
 use crate::cluster::run_concurrently;
 use crate::read::TailLookup;
+use crate::record::Record;
 use crate::search::SearchContext;
 use crate::snapshot::{CatalogView, OrdinalSet, RunView};
-use crate::{BodyKind, Client, Restriction, Result};
+use crate::{Client, Error, Restriction, Result};
 
 const MAX_CONCURRENT_READS: usize = 64;
 
@@ -23,20 +26,59 @@ pub struct ContentCheck {
     restriction: Restriction,
     /// A superset of the ordinals with content, for each run that was searched.
     candidates: Mutex<HashMap<RunId, OrdinalSet>>,
+    skipped: parking_lot::Mutex<HashSet<DocumentHash>>,
 }
 
 impl ContentCheck {
     /// Creates a check that ignores the documents outside `restriction`.
     pub fn new(client: Client, restriction: Restriction) -> Self {
-        Self { client, restriction, candidates: Mutex::default() }
+        Self { client, restriction, candidates: Mutex::default(), skipped: Default::default() }
     }
 
-    /// Returns one of `ids` whose current version has text or a file, if there is one.
-    pub async fn find_id_with_content(&self, ids: &[String]) -> Result<Option<String>> {
+    /// Returns those `ids` whose current version has content, and makes the import skip their
+    /// documents without content. The caller must fail unless one with content follows each.
+    pub async fn skip_ids_with_content(&self, ids: &[String]) -> Result<HashSet<String>> {
+        let found = self.find_ids_with_content(ids).await?;
+        let keys = &self.client.0.cluster.keys;
+        self.skipped.lock().extend(found.iter().map(|id| keys.hash_document_id(id.as_bytes())));
+        Ok(found)
+    }
+
+    /// Removes the skipped ones from `documents`, in which those of one ID are in input order.
+    /// Fails if the last of an ID would erase the content of an earlier one.
+    pub(crate) fn retain_valid<T>(
+        &self,
+        documents: &mut Vec<T>,
+        get_record: impl Fn(&T) -> Option<(DocumentHash, &Record)>,
+    ) -> Result<()> {
+        let skipped = self.skipped.lock();
+        documents.retain(|document| {
+            get_record(document)
+                .is_none_or(|(hash, record)| !skipped.contains(&hash) || record.has_content())
+        });
+        drop(skipped);
+        let records = Vec::from_iter(documents.iter().filter_map(get_record));
+        let has_content = Vec::from_iter(records.iter().map(|(_, record)| record.has_content()));
+        if has_content.contains(&true) && has_content.contains(&false) {
+            let mut is_last_empty = HashMap::default();
+            for (&(hash, record), &has_content) in records.iter().zip(&has_content).rev() {
+                if *is_last_empty.entry(hash).or_insert(!has_content) && has_content {
+                    return Err(Error::from_erased_content(&record.get_id()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns those `ids` whose current version has content.
+    pub(crate) async fn find_ids_with_content(&self, ids: &[String]) -> Result<HashSet<String>> {
+        if ids.is_empty() {
+            return Ok(HashSet::new());
+        }
         let cluster = &self.client.0.cluster;
         let hashes =
             Vec::from_iter(ids.iter().map(|id| cluster.keys.hash_document_id(id.as_bytes())));
-        let find_id = || async {
+        let find_ids = || async {
             let TailLookup { catalog, records, sealed, .. } =
                 self.client.search_tail(&hashes).await?;
             let mut live =
@@ -44,20 +86,20 @@ impl ContentCheck {
             self.retain_candidates(&catalog, &mut live).await;
             let mut records = Vec::from_iter(records.into_iter().map(|(_, record)| record));
             let mut chunks = live.chunks(MAX_CONCURRENT_READS);
+            let mut found = HashSet::new();
             loop {
-                let found = records.iter().find(|record| {
-                    record.get_kind() != BodyKind::Empty && self.restriction.allows_record(record)
+                records.retain(|record| {
+                    record.has_content() && self.restriction.allows_record(record)
                 });
-                let (None, Some(chunk)) = (found, chunks.next()) else {
-                    return Ok(found.map(|record| record.get_id()));
-                };
+                found.extend(records.iter().map(Record::get_id));
+                let Some(chunk) = chunks.next() else { return Ok(found) };
                 let reads = chunk
                     .iter()
                     .map(|(run, ordinal)| run.read_record(cluster, *ordinal, Lane::Bulk));
                 records = run_concurrently(MAX_CONCURRENT_READS, reads.collect()).await?;
             }
         };
-        self.client.0.snapshots.retry_read(find_id).await
+        self.client.0.snapshots.retry_read(find_ids).await
     }
 
     /// Searches all new runs, whichever have `versions`. If that fails, their versions all stay,

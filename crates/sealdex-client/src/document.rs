@@ -120,6 +120,11 @@ impl Content {
         if let ContentSource::Memory(bytes) = &self.source { Some(bytes.clone()) } else { None }
     }
 
+    /// Takes the bytes of `other`, and keeps what a [`Body`] has recorded in this content.
+    pub fn replace_bytes(&mut self, other: Self) {
+        self.source = other.source;
+    }
+
     /// Returns the SHA-256 of the bytes.
     pub fn get_hash(&self) -> [u8; 32] {
         match &self.source {

@@ -17,7 +17,7 @@ use axum::body::Body;
 use bytes::{Bytes, BytesMut};
 use sealdex_api::encode_backup_trailer;
 use sealdex_client::{BodyKind, MemoryAccount, MemoryReservation, StoredAnalysis};
-use sealdex_scheme::envelope::{decrypt_message, encrypt_message};
+use sealdex_scheme::envelope::{decrypt_message, encrypt_message, is_message_length};
 use sealdex_scheme::keys::{Keys, MasterKey, Purpose};
 use sealdex_text::{ANALYZER_VERSION, ExtractedText, FileFields};
 use serde::{Deserialize, Serialize};
@@ -335,6 +335,10 @@ impl BackupReader {
         let damage = |reason| build_damage_error(offset, reason);
         // The length has no limit of its own, which could disagree with what the writer accepts.
         let length = u32::from_le_bytes(self.input.read_array().await?) as usize;
+        // A damaged length would otherwise wait for memory. A smaller one fails like other damage.
+        if length > self.max_entry_bytes && !is_message_length(length) {
+            return Err(damage("the frame has an invalid length"));
+        }
         let frame = self.input.read_exact(length).await?;
         let associated = self.frames.build_associated_data();
         let plaintext = loop {

@@ -13,6 +13,7 @@ mod backup_format;
 mod config;
 mod connection;
 mod content_encoding;
+mod content_spooler;
 mod context;
 mod drives;
 mod endpoint;

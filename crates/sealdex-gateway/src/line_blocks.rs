@@ -1,20 +1,23 @@
 //! Cuts a request body into blocks of whole lines, which can be parsed independently.
 
 use axum::body::{Body, HttpBody};
+use bytes::{Buf, Bytes};
 use sealdex_client::{MemoryAccount, MemoryReservation};
 
+use crate::content_spooler::{ContentSpooler, SpooledContents};
 use crate::error::ApiError;
 use crate::request::{UTF8_BOM, read_chunk};
 use crate::reservation::resize_reservation;
 
 pub(crate) struct LineBlockReader {
     body: Body,
+    spooler: ContentSpooler,
     block_bytes: usize,
     max_line_bytes: usize,
     max_body_bytes: u64,
     read_bytes: u64,
-    /// The start of the line that follows the last returned block.
-    partial_line: Vec<u8>,
+    /// The rest of the last chunk.
+    unread: Bytes,
     next_line_number: u64,
     has_ended: bool,
 }
@@ -22,19 +25,25 @@ pub(crate) struct LineBlockReader {
 pub(crate) struct LineBlock {
     bytes: Vec<u8>,
     first_line_number: u64,
+    pub contents: SpooledContents,
     pub reservation: MemoryReservation,
 }
 
 impl LineBlockReader {
-    pub fn new(body: Body, block_bytes: usize, max_line_bytes: usize) -> Self {
-        let partial_line = Vec::new();
+    pub fn new(
+        body: Body,
+        spooler: ContentSpooler,
+        block_bytes: usize,
+        max_line_bytes: usize,
+    ) -> Self {
         Self {
             body,
+            spooler,
             block_bytes,
             max_line_bytes,
             max_body_bytes: u64::MAX,
             read_bytes: 0,
-            partial_line,
+            unread: Bytes::new(),
             next_line_number: 1,
             has_ended: false,
         }
@@ -45,7 +54,8 @@ impl LineBlockReader {
         Self { max_body_bytes: max_body_bytes as u64, ..self }
     }
 
-    /// Returns about `block_bytes` of lines, or more if one line is longer.
+    /// Returns about `block_bytes` of lines, or more if one line is longer. A line with a spooled
+    /// content ends its block.
     pub async fn read_block(
         &mut self,
         account: &MemoryAccount,
@@ -53,35 +63,52 @@ impl LineBlockReader {
         let first_line_number = self.next_line_number;
         let mut reservation = account.try_reserve(0)?;
         let mut bytes = Vec::with_capacity(2 * self.block_bytes);
-        bytes.append(&mut self.partial_line);
         let mut line_start = 0;
-        while !self.has_ended && (line_start == 0 || bytes.len() < self.block_bytes) {
+        while line_start < self.block_bytes
+            && (line_start < bytes.len() || self.spooler.contents.is_empty())
+            && self.fill_unread().await?
+        {
+            let buffered_bytes = bytes.len() + self.spooler.count_buffered_bytes();
+            let memory_bytes = reservation.get_bytes().max(buffered_bytes + self.unread.len());
+            resize_reservation(&mut reservation, memory_bytes).await?;
+            let line_end = memchr::memchr(b'\n', &self.unread);
+            let part = &self.unread[..line_end.map_or(self.unread.len(), |offset| offset + 1)];
+            let result = self.spooler.filter_input(part, &mut bytes);
+            self.unread.advance(part.len());
+            result.map_err(|error| self.locate_error(error))?;
+            if bytes.len() - line_start > self.max_line_bytes + usize::from(line_end.is_some()) {
+                return Err(self.locate_error(ApiError::too_large("the line", self.max_line_bytes)));
+            }
+            if line_end.is_some() {
+                line_start = bytes.len();
+                self.next_line_number += 1;
+            }
+        }
+        let contents = std::mem::take(&mut self.spooler.contents);
+        Ok((!bytes.is_empty()).then_some(LineBlock {
+            bytes,
+            first_line_number,
+            contents,
+            reservation,
+        }))
+    }
+
+    /// Returns `false` after the end of the body, to which this adds a line end.
+    async fn fill_unread(&mut self) -> Result<bool, ApiError> {
+        while self.unread.is_empty() && !self.has_ended {
             if self.read_bytes.saturating_add(self.body.size_hint().lower()) > self.max_body_bytes {
                 return Err(ApiError::too_large("the request body", self.max_body_bytes));
             }
             let chunk = read_chunk(&mut self.body).await?;
             self.read_bytes += chunk.as_ref().map_or(0, |chunk| chunk.len() as u64);
             self.has_ended = chunk.is_none();
-            let chunk = chunk.as_deref().unwrap_or(b"\n");
-            for offset in memchr::memchr_iter(b'\n', chunk) {
-                self.check_line_length(bytes.len() + offset - line_start)?;
-                line_start = bytes.len() + offset + 1;
-                self.next_line_number += 1;
-            }
-            self.check_line_length(bytes.len() + chunk.len() - line_start)?;
-            resize_reservation(&mut reservation, bytes.len() + chunk.len()).await?;
-            bytes.extend_from_slice(chunk);
+            self.unread = chunk.unwrap_or(Bytes::from_static(b"\n"));
         }
-        self.partial_line.extend(bytes.drain(line_start..));
-        Ok((!bytes.is_empty()).then_some(LineBlock { bytes, first_line_number, reservation }))
+        Ok(!self.unread.is_empty())
     }
 
-    fn check_line_length(&self, length: usize) -> Result<(), ApiError> {
-        if length > self.max_line_bytes {
-            let error = ApiError::too_large("the line", self.max_line_bytes);
-            return Err(error.with_location(format_args!("line {}", self.next_line_number)));
-        }
-        Ok(())
+    fn locate_error(&self, error: ApiError) -> ApiError {
+        error.with_location(format_args!("line {}", self.next_line_number))
     }
 }
 
@@ -105,6 +132,10 @@ impl LineBlock {
 mod tests {
     use super::*;
 
+    fn create_reader(body: Body, block_bytes: usize) -> LineBlockReader {
+        LineBlockReader::new(body, ContentSpooler::new(std::env::temp_dir(), 8), block_bytes, 8)
+    }
+
     async fn read_lines(
         input: &str,
         chunk_bytes: usize,
@@ -114,7 +145,7 @@ mod tests {
         let chunks: Vec<std::io::Result<_>> = chunks.collect();
         let body = Body::from_stream(futures::stream::iter(chunks));
         let (mut reader, account) = (
-            LineBlockReader::new(body, block_bytes, 8),
+            create_reader(body, block_bytes),
             sealdex_client::MemoryBudget::new(1 << 20).get_account("user"),
         );
         let mut lines = Vec::new();
@@ -130,8 +161,7 @@ mod tests {
     async fn body_limit_is_exact_for_a_body_of_unknown_length() {
         for (max_body_bytes, is_accepted) in [(3, false), (4, true)] {
             let chunks = futures::stream::iter(["a\n", "b\n"].map(std::io::Result::Ok));
-            let mut reader =
-                LineBlockReader::new(Body::from_stream(chunks), 8, 8).limit_body(max_body_bytes);
+            let mut reader = create_reader(Body::from_stream(chunks), 8).limit_body(max_body_bytes);
             assert_eq!(
                 reader
                     .read_block(&sealdex_client::MemoryBudget::new(1 << 20).get_account("user"))

@@ -35,6 +35,11 @@ pub(crate) fn get_message_length(plaintext_length: usize) -> usize {
     HEADER_BYTES + pad_length(LENGTH_BYTES + plaintext_length) + TAG_BYTES
 }
 
+/// Whether [`encrypt_message`] of any release can return `length` bytes.
+pub fn is_message_length(length: usize) -> bool {
+    length.checked_sub(HEADER_BYTES + TAG_BYTES).is_some_and(|padded| pad_length(padded) == padded)
+}
+
 /// Returns the first byte of the messages of `epoch`, which differs from those of adjacent epochs.
 pub fn get_message_version(epoch: u32) -> u8 {
     if epoch == 0 { MESSAGE_VERSION } else { 0x80 | epoch as u8 }

@@ -194,6 +194,17 @@ impl Record {
         self.find_content().0
     }
 
+    /// Whether this is a file, or a text that is not empty.
+    pub fn has_content(&self) -> bool {
+        match self.get_kind() {
+            BodyKind::Empty => false,
+            BodyKind::Text => {
+                !matches!(self.get_content(), ContentLocation::Inline(bytes) if bytes.is_empty())
+            }
+            BodyKind::File { .. } => true,
+        }
+    }
+
     pub fn get_content(&self) -> ContentLocation {
         codec::decode(&self.0[self.find_content().1..]).expect(WELL_FORMED)
     }

@@ -184,7 +184,7 @@ impl Restriction {
 
     fn may_erase_protected_content(&self, new: Option<&Record>) -> bool {
         self.0.as_ref().is_some_and(|rule| rule.protects_content)
-            && new.is_some_and(|new| new.get_kind() == crate::BodyKind::Empty)
+            && new.is_some_and(|new| !new.has_content())
     }
 
     /// Returns the set whose queries an allowed document all matches.
@@ -252,7 +252,7 @@ impl Restriction {
             return Err(Error::Forbidden { id: Some(new.get_id()) });
         }
         if self.may_erase_protected_content(new)
-            && let Some(old) = old.filter(|old| old.get_kind() != crate::BodyKind::Empty)
+            && let Some(old) = old.filter(|old| old.has_content())
         {
             return Err(Error::from_erased_content(&old.get_id()));
         }

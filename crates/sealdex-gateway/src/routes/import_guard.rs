@@ -1,53 +1,125 @@
-//! Refuses an import line without content for a document that has content.
+//! Refuses an import whose last line for a document with content has none.
 //!
-//! This check names the line and precedes any publication. Each commit repeats it atomically.
+//! This check names the line, and the import skips it. Each commit repeats the check atomically.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use sealdex_client::{Attempt, Body, ContentCheck, Document, Error};
+use sealdex_client::{Attempt, Body, ContentCheck, Document, Error, MemoryReservation};
 
 use crate::context::RequestContext;
 use crate::error::ApiError;
 
-/// The lines of one block that have neither `text` nor `file`.
-#[derive(Default)]
-pub(super) struct LinesWithoutContent {
-    ids: Vec<String>,
-    line_numbers: Vec<u64>,
+/// The memory for a skipped line, besides its ID.
+const SKIPPED_LINE_BYTES: usize = 128;
+
+struct Line {
+    number: u64,
+    id: String,
+    effect: Effect,
 }
 
-impl LinesWithoutContent {
-    pub fn add_if_empty(&mut self, line_number: u64, document: &Document) {
-        if matches!(document.body, Body::Empty) {
-            self.ids.push(document.id.clone());
-            self.line_numbers.push(line_number);
+/// What a line does to the content of its document.
+#[derive(Clone, Copy, PartialEq)]
+enum Effect {
+    Store,
+    /// Neither the line nor the stored version has content.
+    Clear,
+    Erase,
+}
+
+/// The lines of one block.
+#[derive(Default)]
+pub(super) struct GuardedLines(Vec<Line>);
+
+impl GuardedLines {
+    pub fn add_line(&mut self, number: u64, document: &Document) {
+        let effect = match &document.body {
+            Body::Empty => Effect::Clear,
+            Body::Text(text) if text.is_empty() => Effect::Clear,
+            _ => Effect::Store,
+        };
+        self.0.push(Line { number, id: document.id.clone(), effect });
+    }
+
+    /// Makes the import skip each line that would erase stored content.
+    pub async fn skip_erasing_lines(&mut self, check: &ContentCheck) -> Result<(), ApiError> {
+        let is_empty = |line: &&mut Line| line.effect == Effect::Clear;
+        let lines = Vec::from_iter(self.0.iter_mut().filter(is_empty));
+        let ids = Vec::from_iter(lines.iter().map(|line| line.id.clone()));
+        let skipped_ids = check.skip_ids_with_content(&ids).await?;
+        for line in lines.into_iter().filter(|line| skipped_ids.contains(&line.id)) {
+            line.effect = Effect::Erase;
         }
+        Ok(())
     }
 }
 
 pub(super) struct ImportGuard {
     pub check: Arc<ContentCheck>,
     attempt: Attempt,
+    /// The number of the skipped line of each ID for which no line with content has followed.
+    erasing_lines: HashMap<String, u64>,
+    reservation: MemoryReservation,
 }
 
 impl ImportGuard {
-    pub fn new(context: &RequestContext) -> Self {
+    pub fn new(context: &RequestContext) -> Result<Self, ApiError> {
         let check =
             ContentCheck::new(context.state.client.clone(), context.caller.restriction.clone());
-        Self { check: check.into(), attempt: context.get_attempt().clone() }
+        Ok(Self {
+            check: check.into(),
+            attempt: context.get_attempt().clone(),
+            erasing_lines: HashMap::new(),
+            reservation: context.get_user_share().get_memory_account().try_reserve(0)?,
+        })
     }
 
-    pub async fn check_lines(&self, lines: LinesWithoutContent) -> Result<(), ApiError> {
-        if lines.ids.is_empty() {
-            return Ok(());
+    /// Call this for each block, in input order.
+    pub async fn add_lines(&mut self, lines: GuardedLines) -> Result<(), ApiError> {
+        let mut memory_bytes = self.reservation.get_bytes();
+        for Line { number, id, effect } in lines.0 {
+            match effect {
+                Effect::Store if !self.erasing_lines.is_empty() => {
+                    self.erasing_lines.remove(&id);
+                }
+                Effect::Erase => {
+                    memory_bytes += SKIPPED_LINE_BYTES + id.len();
+                    self.erasing_lines.entry(id).or_insert(number);
+                }
+                _ => {}
+            }
         }
-        let Some(id) = self.check.find_id_with_content(&lines.ids).await? else { return Ok(()) };
+        // Without the memory to wait for later lines, the skipped ones are final.
+        if self.reservation.try_resize(memory_bytes).is_err() {
+            self.check_skipped_lines().await?;
+            self.erasing_lines.clear();
+        }
+        Ok(())
+    }
+
+    fn find_first_erasing_line(&self) -> Option<(u64, &String)> {
+        self.erasing_lines.iter().map(|(id, &number)| (number, id)).min()
+    }
+
+    /// Fails if a skipped line is the last of its ID so far.
+    pub async fn check_skipped_lines(&self) -> Result<(), ApiError> {
+        let Some((number, id)) = self.find_first_erasing_line() else { return Ok(()) };
         // The retry of an applied import replaces nothing.
         if self.attempt.is_applied().await? {
             return Ok(());
         }
-        let index = lines.ids.iter().position(|other| *other == id).expect("it is one of the IDs");
-        let error = ApiError::from(Error::from_erased_content(&id));
-        Err(error.with_location(format_args!("line {}", lines.line_numbers[index])))
+        let error = ApiError::from(Error::from_erased_content(id));
+        Err(error.with_location(format_args!("line {number}")))
+    }
+
+    /// Adds the first skipped line to the `error` of a later one, so that nobody resumes behind it.
+    pub fn mention_skipped_line(&self, mut error: ApiError) -> ApiError {
+        if let Some((_, id)) = self.find_first_erasing_line() {
+            error.message += &format!(
+                "; an earlier line for {id:?} was skipped too, because it would erase its content"
+            );
+        }
+        error
     }
 }

@@ -14,6 +14,7 @@ pub(crate) mod extraction;
 pub(crate) mod holds;
 pub(crate) mod import;
 mod import_guard;
+mod import_parser;
 mod manifest;
 mod matches;
 pub(crate) mod membership;

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use reqwest::{Body, Method, RequestBuilder, Response, header};
 use sealdex_api::ImportResponse;
@@ -20,6 +19,7 @@ use super::error::RequestError;
 use super::import_batch::{BLOCK_BYTES, BatchReader, BlockReader};
 use super::import_partition::{FileBatch, Partitioner};
 use super::import_spool::SpooledBatch;
+use super::import_utf16::{Utf16Reader, find_unit_decoder};
 use super::output::{format_count, start_progress, write_output};
 use super::transfer::inspect_input;
 
@@ -105,22 +105,19 @@ fn open_input(path: &Path) -> Result<(Input, Option<u64>)> {
         }
     }
     let (path, length) = inspect_input(path)?;
-    let input: Box<dyn Read + Send> = match path {
-        Some(path) if length.is_some() && !is_utf16(&path)? => {
-            return Ok((Input::File(path), length));
-        }
+    let mut input: Box<dyn Read + Send> = match &path {
         Some(path) => Box::new(File::open(path)?),
         None => Box::new(io::stdin()),
     };
-    let decoded = DecodeReaderBytesBuilder::new().utf8_passthru(true).build(input);
-    Ok((Input::Stream(Box::new(BufReader::with_capacity(BLOCK_BYTES, decoded))), length))
-}
-
-/// PowerShell redirects output as UTF-16.
-fn is_utf16(path: &Path) -> io::Result<bool> {
     let mut start = Vec::new();
-    File::open(path)?.take(2).read_to_end(&mut start)?;
-    Ok(matches!(start[..], [0xFF, 0xFE] | [0xFE, 0xFF]))
+    input.by_ref().take(2).read_to_end(&mut start)?;
+    // PowerShell redirects output as UTF-16.
+    let input: Box<dyn Read + Send> = match (find_unit_decoder(&start), path) {
+        (Some(decode_unit), _) => Box::new(Utf16Reader::new(BufReader::new(input), decode_unit)),
+        (None, Some(path)) if length.is_some() => return Ok((Input::File(path), length)),
+        (None, _) => Box::new(io::Cursor::new(start).chain(input)),
+    };
+    Ok((Input::Stream(Box::new(BufReader::with_capacity(BLOCK_BYTES, input))), length))
 }
 
 impl Import {
@@ -167,7 +164,15 @@ impl Import {
         let requests =
             partitions.map(|index| self.send_partition(&batch, index).inspect_err(end_input));
         // All requests are awaited even if one fails, so that none outlives the command.
-        let results = futures::future::join_all(requests).await;
+        let mut results = futures::future::join_all(requests).await;
+        results.sort_by_key(|result| {
+            match result.as_ref().err().and_then(|error| error.downcast_ref()) {
+                Some(RequestError::Rejected { message, .. }) => {
+                    split_at_line_number(message).map_or(u64::MAX, |(_, number, _)| number)
+                }
+                _ => u64::MAX,
+            }
+        });
         for (reply, end_line) in results.into_iter().collect::<Result<Vec<_>>>()? {
             self.document_count += reply.imported;
             self.next_line = end_line;
@@ -246,11 +251,17 @@ impl Import {
 /// Converts the line number in `error`, which counts from the start of a batch, to the input's.
 fn offset_line_number(mut error: RequestError, preceding_lines: u64) -> RequestError {
     if let RequestError::Rejected { message, .. } = &mut error
-        && let Some((number, reason)) =
-            message.strip_prefix("line ").and_then(|text| text.split_once(':'))
-        && let Ok(number) = number.parse::<u64>()
+        && let Some((prefix, number, reason)) = split_at_line_number(message)
     {
-        *message = format!("line {}:{reason}", preceding_lines + number);
+        *message = format!("{prefix}line {}:{reason}", preceding_lines + number);
     }
     error
+}
+
+/// Splits a gateway's `message` around the line that it is about. Only the number of updated
+/// documents can precede that.
+fn split_at_line_number(message: &str) -> Option<(&str, u64, &str)> {
+    let start = if message.starts_with("after ") { message.find(": ")? + 2 } else { 0 };
+    let (number, reason) = message[start..].strip_prefix("line ")?.split_once(':')?;
+    Some((&message[..start], number.parse().ok()?, reason))
 }

@@ -1,9 +1,11 @@
 //! Cuts a file of JSON Lines into batches that can be read repeatedly, and any input into blocks.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 /// The gateway's limit: the largest content in base64, and its keywords.
 const MAX_LINE_BYTES: u64 = sealdex_gateway::limits::MAX_DOCUMENT_JSON_BYTES as u64;
@@ -12,14 +14,16 @@ const MAX_BLOCK_LINES: usize = 1 << 15;
 
 /// Consecutive lines of a file.
 pub(super) struct LineBatch {
-    path: PathBuf,
+    file: Arc<File>,
     first_line: u64,
     pub range: Range<u64>,
 }
 
 /// Reads a regular file of UTF-8.
 pub(super) struct BatchReader {
-    path: PathBuf,
+    file: Arc<File>,
+    /// The greatest length that the file has had.
+    length: u64,
     batch_bytes: u64,
     offset: u64,
 }
@@ -40,23 +44,26 @@ pub(super) struct BlockReader {
 
 impl BatchReader {
     pub fn open(path: PathBuf, batch_bytes: u64, start_line: u64) -> io::Result<Self> {
-        let offset = skip_to_line(&mut open_range(&path, 0..u64::MAX)?, start_line)?;
-        Ok(Self { path, batch_bytes, offset })
+        let file = Arc::new(File::open(path)?);
+        let length = file.metadata()?.len();
+        let offset = skip_to_line(&mut open_range(&file, 0..length), start_line)?;
+        Ok(Self { file, length, batch_bytes, offset })
     }
 
     /// Returns `batch_bytes` of the file and the rest of their last line.
     pub fn read_batch(&mut self, first_line: u64) -> io::Result<Option<LineBatch>> {
         let start = self.offset;
-        let end = std::fs::metadata(&self.path)?.len().min(start + self.batch_bytes);
-        self.offset = end + open_range(&self.path, end..u64::MAX)?.skip_until(b'\n')? as u64;
-        let batch = LineBatch { path: self.path.clone(), first_line, range: start..self.offset };
+        self.length = self.length.max(self.file.metadata()?.len());
+        let end = self.length.min(start + self.batch_bytes);
+        self.offset = end + open_range(&self.file, end..self.length).skip_until(b'\n')? as u64;
+        let batch = LineBatch { file: self.file.clone(), first_line, range: start..self.offset };
         Ok((self.offset > start).then_some(batch))
     }
 }
 
 impl LineBatch {
     pub fn open_reader(&self) -> io::Result<BlockReader> {
-        let input = Box::new(open_range(&self.path, self.range.clone())?);
+        let input = Box::new(open_range(&self.file, self.range.clone()));
         Ok(BlockReader { input, block_bytes: BLOCK_BYTES, next_line: self.first_line })
     }
 }
@@ -109,10 +116,26 @@ fn skip_to_line(input: &mut impl BufRead, line_number: u64) -> io::Result<u64> {
     (1..line_number).map(skip_line).sum()
 }
 
-fn open_range(path: &PathBuf, range: Range<u64>) -> io::Result<impl BufRead + use<>> {
-    let mut file = File::open(path)?;
-    file.seek(SeekFrom::Start(range.start))?;
-    Ok(BufReader::with_capacity(BLOCK_BYTES / 16, file.take(range.end - range.start)))
+fn open_range(file: &Arc<File>, range: Range<u64>) -> impl BufRead + use<> {
+    BufReader::with_capacity(BLOCK_BYTES / 16, RangeReader { file: file.clone(), range })
+}
+
+/// Fails if `file` ends within `range`.
+struct RangeReader {
+    file: Arc<File>,
+    range: Range<u64>,
+}
+
+impl Read for RangeReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let max_length = (self.range.end - self.range.start).min(buffer.len() as u64) as usize;
+        let length = self.file.read_at(&mut buffer[..max_length], self.range.start)?;
+        if length == 0 && max_length > 0 {
+            return Err(io::Error::other("the input was truncated during the import"));
+        }
+        self.range.start += length as u64;
+        Ok(length)
+    }
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@ mod import;
 mod import_batch;
 mod import_partition;
 mod import_spool;
+mod import_utf16;
 mod key_rotation;
 mod label_table;
 mod labels;

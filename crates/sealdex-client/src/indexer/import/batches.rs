@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use sealdex_scheme::keys::DocumentHash;
 
-use super::fence::{ImportFence, InputHasher, hash_input_document};
+use super::fence::{ImportFence, hash_input_document};
 use crate::cluster::run_blocking;
 use crate::update::PreparedBatch;
-use crate::{Attempt, Client, Document, Error, Operation, Restriction, Result};
+use crate::{Attempt, Client, ContentCheck, Document, Error, Operation, Restriction, Result};
 
 /// An import that reads the versions that it replaces, which a [`Restriction`] needs.
 pub struct BatchImporter {
@@ -18,7 +18,6 @@ pub struct BatchImporter {
     attempt: Attempt,
     /// The attempt of the last batch.
     part: Attempt,
-    hasher: InputHasher,
     document_count: u64,
     applied_count: u64,
 }
@@ -38,7 +37,6 @@ impl Client {
             restriction,
             attempt,
             part,
-            hasher: InputHasher::default(),
             document_count: 0,
             applied_count: 0,
         })
@@ -46,6 +44,13 @@ impl Client {
 }
 
 impl BatchImporter {
+    /// Makes a batch fail if a document without content would replace one that has some, unless
+    /// `check` has skipped it.
+    pub fn protect_content(&mut self, check: Arc<ContentCheck>) {
+        self.restriction = self.restriction.clone().with_protected_content();
+        _ = self.fence.content_check.set(check);
+    }
+
     /// Returns the number of documents in the batches that have applied.
     pub fn get_applied_count(&self) -> u64 {
         self.applied_count
@@ -60,7 +65,8 @@ impl BatchImporter {
     /// Like [`Self::apply_batch`] for the last `documents`. Returns the number of all documents.
     pub async fn finish(&mut self, documents: Vec<Document>) -> Result<u64> {
         let operations = self.add_input(documents).await?;
-        let fingerprint = *self.fence.fingerprint.get_or_init(|| self.hasher.compute_fingerprint());
+        let fingerprint =
+            *self.fence.fingerprint.get_or_init(|| self.fence.input.lock().end_input());
         self.apply_operations(operations).await?;
         self.fence.record_completion(fingerprint).await?;
         Ok(self.document_count)
@@ -87,7 +93,7 @@ impl BatchImporter {
             (hashes, Vec::from_iter(documents.into_iter().map(Operation::Put)))
         })
         .await?;
-        self.hasher.add_hashes(&self.fence, &hashes);
+        self.fence.input.lock().add_hashes(&hashes);
         Ok(operations)
     }
 
@@ -120,7 +126,12 @@ impl BatchImporter {
     /// Commits those `operations` whose documents were not deleted since the import began. The
     /// digest covers all, so that it is equal in every attempt.
     async fn commit_operations(&self, operations: Vec<Operation>) -> Result<()> {
-        let all = PreparedBatch::encode(&self.client.0.cluster, operations, &self.part).await?;
+        let mut all = PreparedBatch::encode(&self.client.0.cluster, operations, &self.part).await?;
+        if let Some(check) = self.fence.content_check.get() {
+            check.retain_valid(&mut all.operations, |put| {
+                Some((put.get_hash(), put.record.as_ref()?))
+            })?;
+        }
         let all = Arc::new(all);
         loop {
             let omitted = list_deleted(&self.fence, &all).await?;

@@ -74,14 +74,22 @@ impl Chunk {
         let mut writer = ObjectWriter::new(cluster, session.id);
         let spills = self.read_spills(part, &mut writer).await?;
         let content_uploads = writer.finish_uploads().await?;
+        let content_check = self.fence.content_check.get().cloned();
         let (hashes, mut records) = run_blocking(part.size.record_bytes as usize, move || {
+            let mut records = Vec::from_iter(spills.into_iter().flatten());
+            if let Some(check) = content_check {
+                check.retain_valid(&mut records, |new| Some((new.hash, &new.record)))?;
+            }
             // The stable sort keeps the last duplicate of an ID in front of the others.
-            let mut records = Vec::from_iter(spills.into_iter().flatten().rev());
+            records.reverse();
             records.sort_by_key(|record| record.hash);
             records.dedup_by_key(|record| record.hash);
-            (records.iter().map(|record| record.hash).collect(), records)
+            Ok::<_, Error>((records.iter().map(|record| record.hash).collect(), records))
         })
-        .await?;
+        .await??;
+        if records.is_empty() {
+            return Ok(());
+        }
         let source = self.fence.kept_labels.get().cloned();
         let mut label_keeper = source.map(|source| LabelKeeper::new(cluster.clone(), source));
         // Continuous changes of protected labels would otherwise invalidate every build.

@@ -5,8 +5,8 @@
 //! seal makes the publication repeat the check.
 //!
 //! An import that publishes a chunk before its input has ended cannot compare its whole input with
-//! another's. So every import registers its first document before it publishes, and a chunk of
-//! one cannot follow a publication of a later import with the same first document.
+//! another's. So every import registers a summary of its input before it publishes, and a chunk of
+//! one cannot follow a publication of a later import whose input may be equal.
 //!
 //! A user who interrupts an import may run it again with its input divided in another way. So an
 //! import whose caller has disconnected publishes nothing after any later import, and one whose
@@ -24,10 +24,10 @@ use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::concurrent_deletes::ConcurrentDeletes;
+use super::input_summary::{Fingerprint, InputHasher};
 use super::label_keeper::LabelSource;
 use super::recent::{
-    Fingerprint, IMPORTS_SETTING, LaterImports, Phase, RecentImport, insert_import,
-    list_recent_imports,
+    IMPORTS_SETTING, LaterImports, Phase, RecentImport, insert_import, list_recent_imports,
 };
 use crate::attempt::{Attempt, Guard, RequestDigest, spawn_periodically};
 use crate::cluster::{Cluster, POLL_INTERVAL, SessionGuard};
@@ -35,30 +35,7 @@ use crate::holds::HoldTable;
 use crate::record::Record;
 use crate::snapshot::HashedRecord;
 use crate::update::hash_document;
-use crate::{BodyKind, Client, ContentCheck, Document, Error, HoldExemption, Result};
-
-/// Computes the fingerprint of an input, however it is divided and published.
-#[derive(Default)]
-pub(super) struct InputHasher(blake3::Hasher);
-
-impl InputHasher {
-    /// Adds the concatenated results of [`hash_input_document`], and tells `fence` the first.
-    pub fn add_hashes(&mut self, fence: &ImportFence, hashes: &[u8]) {
-        self.0.update(hashes);
-        if let Some(&hash) = hashes.first_chunk() {
-            _ = fence.first_document.set(hash);
-        }
-    }
-
-    /// Adds what identifies a request that changes more than documents.
-    pub fn add_request(&mut self, request: &[u8]) {
-        self.0.update(request);
-    }
-
-    pub fn compute_fingerprint(&self) -> Fingerprint {
-        *self.0.finalize().as_bytes().first_chunk().expect("32 bytes")
-    }
-}
+use crate::{Client, ContentCheck, Document, Error, HoldExemption, Result};
 
 pub(super) fn hash_input_document(document: &Document) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new();
@@ -86,7 +63,7 @@ pub(in crate::indexer) struct ImportFence {
     _reader: Arc<AbortOnDropHandle<()>>,
     deletes: Arc<ConcurrentDeletes>,
     _delete_reader: Arc<AbortOnDropHandle<()>>,
-    first_document: Arc<OnceLock<Fingerprint>>,
+    pub(super) input: Arc<parking_lot::Mutex<InputHasher>>,
     /// Set once the input has ended.
     pub(super) fingerprint: OnceLock<Fingerprint>,
     /// Set if the request has other steps than the import.
@@ -119,12 +96,12 @@ impl ImportFence {
         });
         let min_index = attempt.get_index_before_delay().unwrap_or(session.id.0);
         let later_imports = Arc::new(Mutex::new(LaterImports::new(session.id.0, min_index)));
-        let first_document = Arc::new(OnceLock::new());
-        let reader_state = (attempt.clone(), later_imports.clone(), first_document.clone());
+        let input = Arc::<parking_lot::Mutex<InputHasher>>::default();
+        let reader_state = (attempt.clone(), later_imports.clone(), input.clone());
         let reader = spawn_periodically(POLL_INTERVAL, move || {
-            let (attempt, imports, first_document) = reader_state.clone();
+            let (attempt, imports, input) = reader_state.clone();
             async move {
-                let first_document = first_document.get().copied();
+                let first_document = input.lock().summary.get_first_document();
                 _ = imports.lock().await.read_setting(&attempt, first_document).await;
             }
         });
@@ -137,7 +114,7 @@ impl ImportFence {
             _reader: reader,
             deletes,
             _delete_reader: delete_reader,
-            first_document,
+            input,
             fingerprint: OnceLock::new(),
             request_step: OnceLock::new(),
             may_have_published: AtomicBool::new(false),
@@ -182,10 +159,10 @@ impl ImportFence {
         if self.attempt.is_applied().await? {
             return Ok(true);
         }
-        let first_document = self.first_document.get().copied();
+        let input = self.input.lock().summary;
         let mut later = self.later_imports.lock().await;
-        later.read_setting(&self.attempt, first_document).await?;
-        let retries = later.list_possible_retries(&self.cluster, first_document);
+        later.read_setting(&self.attempt, input.get_first_document()).await?;
+        let retries = later.list_possible_retries(&self.cluster, &input);
         let mut retries = retries.iter();
         let finished = self.fingerprint.get().copied();
         let is_equal =
@@ -238,8 +215,8 @@ impl ImportFence {
             if self.is_superseded_before(next_step).await? {
                 return Ok(());
             }
-            let first_document = self.first_document.get().copied();
-            insert_import(&mut imports, RecentImport { start_index, first_document, phase });
+            let input = self.input.lock().summary;
+            insert_import(&mut imports, RecentImport { start_index, input, phase });
             let step = self.attempt.begin_step(None);
             match step.put_setting(&[], IMPORTS_SETTING, version, &codec::encode(&imports)).await {
                 Ok(true) => return Ok(()),
@@ -264,10 +241,10 @@ impl ImportFence {
     /// version the publication expects.
     pub async fn check_content(&self, records: &[HashedRecord]) -> Result<()> {
         let Some(check) = self.content_check.get() else { return Ok(()) };
-        let empty = records.iter().filter(|new| new.record.get_kind() == BodyKind::Empty);
+        let empty = records.iter().filter(|new| !new.record.has_content());
         let ids = Vec::from_iter(empty.map(|new| new.record.get_id()));
         if !ids.is_empty()
-            && let Some(id) = check.find_id_with_content(&ids).await?
+            && let Some(id) = check.find_ids_with_content(&ids).await?.into_iter().min()
             && !self.is_superseded().await?
         {
             return Err(Error::from_erased_content(&id));

@@ -4,6 +4,7 @@ mod batches;
 mod chunk;
 mod concurrent_deletes;
 pub(super) mod fence;
+mod input_summary;
 pub(super) mod label_keeper;
 mod plan;
 mod recent;
@@ -17,8 +18,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use self::batches::BatchImporter;
 use self::chunk::Chunk;
-use self::fence::{ImportFence, InputHasher, hash_input_document};
-use self::recent::Fingerprint;
+use self::fence::{ImportFence, hash_input_document};
+use self::input_summary::Fingerprint;
 use self::spool::Spool;
 use super::Indexer;
 use crate::cluster::run_blocking;
@@ -71,7 +72,6 @@ pub struct Importer {
     /// `None` after a failed or cancelled call, so that `finish` cannot succeed then.
     spool: Option<Spool>,
     pending: EncodedDocuments,
-    hasher: InputHasher,
     document_count: u64,
     has_earlier_chunk: bool,
 }
@@ -105,7 +105,6 @@ impl Client {
             )),
             spool_directory,
             pending: EncodedDocuments::default(),
-            hasher: InputHasher::default(),
             document_count: 0,
             has_earlier_chunk: false,
         })
@@ -119,7 +118,8 @@ impl Client {
 }
 
 impl Importer {
-    /// Makes a publication fail if a document without content would replace one that `check` finds.
+    /// Makes a publication fail if a document without content would replace one that `check` finds,
+    /// unless that has skipped it.
     pub fn protect_content(&self, check: Arc<crate::ContentCheck>) {
         _ = self.fence.content_check.set(check);
     }
@@ -142,7 +142,7 @@ impl Importer {
     pub async fn add_documents(&mut self, documents: EncodedDocuments) -> Result<()> {
         assert!(self.fence.fingerprint.get().is_none(), "`publish_documents` ends the input");
         self.document_count += documents.records.len() as u64;
-        self.hasher.add_hashes(&self.fence, &documents.hashes);
+        self.fence.input.lock().add_hashes(&documents.hashes);
         self.pending.records.extend(documents.records);
         self.pending.streamed.extend(documents.streamed);
         self.pending.byte_count += documents.byte_count;
@@ -168,7 +168,7 @@ impl Importer {
     /// precede [`Self::finish`]. `request` identifies the whole input. Call it before adding documents.
     pub fn begin_step(&mut self, request: &[u8]) -> Attempt {
         // Another request with the same documents does not do these steps, so it is no retry.
-        self.hasher.add_request(request);
+        self.fence.input.lock().add_request(request);
         self.fence.begin_step(request)
     }
 
@@ -198,7 +198,7 @@ impl Importer {
     }
 
     async fn end_input(&mut self) -> Result<Fingerprint> {
-        let fingerprint = self.hasher.compute_fingerprint();
+        let fingerprint = self.fence.input.lock().end_input();
         if self.fence.fingerprint.set(fingerprint).is_ok() || self.spool.is_none() {
             self.flush_records(true).await?;
         }

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use sealdex_protocol::ids::SessionId;
 use serde::{Deserialize, Serialize};
 
+use super::input_summary::{Fingerprint, InputSummary};
 use crate::Result;
 use crate::attempt::Attempt;
 use crate::cluster::Cluster;
@@ -14,13 +15,10 @@ use crate::settings::{decode_setting, get_setting};
 pub(super) const IMPORTS_SETTING: &str = "recent-imports";
 const MAX_RECENT_IMPORTS: usize = 256;
 
-/// A hash of a sequence of documents.
-pub(super) type Fingerprint = [u8; 16];
-
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct RecentImport {
     pub start_index: u64,
-    pub first_document: Option<Fingerprint>,
+    pub input: InputSummary,
     pub phase: Phase,
 }
 
@@ -62,7 +60,7 @@ pub(super) fn insert_import(imports: &mut VecDeque<RecentImport>, import: Recent
     if let Some(start_index) = evicted.map(|other| other.start_index).max() {
         imports.push_back(RecentImport {
             start_index,
-            first_document: None,
+            input: InputSummary::Empty,
             phase: Phase::Evicted,
         });
     }
@@ -104,14 +102,14 @@ impl LaterImports {
         }
     }
 
-    /// Returns the candidates with `first_document` whose caller may have received a success, or may yet.
+    /// Returns the candidates that may have `input`, and whose caller may have received a success, or may yet.
     pub fn list_possible_retries(
         &self,
         cluster: &Cluster,
-        first_document: Option<Fingerprint>,
+        input: &InputSummary,
     ) -> Vec<RecentImport> {
         let candidates = self.candidates.values().copied();
-        let candidates = candidates.filter(|other| other.first_document == first_document);
+        let candidates = candidates.filter(|other| other.input.may_equal(input));
         let check_candidate = |mut other: RecentImport| {
             // The final command of an import, which precedes its reply, closes its session.
             let session = SessionId(other.start_index);
@@ -160,7 +158,7 @@ impl LaterImports {
             }
         }
         if first_document.is_some() {
-            self.candidates.retain(|_, other| other.first_document == first_document);
+            self.candidates.retain(|_, other| other.input.get_first_document() == first_document);
         }
         (self.read_version, self.index_before_stall) = (Some(version), index);
         Ok(())

@@ -1,0 +1,292 @@
+//! Turns the lines of an import into documents.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use sealdex_api::{DocumentLine, FileField};
+use sealdex_client::{Body, Document, EncodedDocuments, MemoryReservation};
+use tokio_util::io::ReaderStream;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::exported_analysis::apply_analysis;
+use super::extraction::{estimate_parser_memory, extract_bytes, extract_spooled_file};
+use super::import_guard::{GuardedLines, ImportGuard};
+use super::updates::build_document;
+use crate::admission::{RequestClass, UserShare};
+use crate::content_spooler::{SpooledContent, SpooledContents};
+use crate::context::{GatewayState, RequestContext};
+use crate::error::ApiError;
+use crate::limits::{MAX_CONTENT_UPLOAD_MEMORY_BYTES, MEMORY_PER_FILE_BYTE, MEMORY_PER_TEXT_BYTE};
+use crate::line_blocks::{LineBlock, LineBlockReader};
+use crate::request::{estimate_json_memory, parse_json_object};
+use crate::reservation::resize_reservation;
+
+pub(super) const BLOCK_BYTES: usize = 1 << 20;
+const MAX_PARALLEL_BLOCKS: usize = 16;
+
+/// The documents of one block.
+pub(super) trait DocumentCollection: Default + Send + 'static {
+    /// Returns the peak memory of parsing `block` and using its documents.
+    fn estimate_memory(block: &LineBlock) -> usize;
+
+    fn add_document(&mut self, document: Document, line_bytes: usize)
+    -> sealdex_client::Result<()>;
+}
+
+impl DocumentCollection for EncodedDocuments {
+    fn estimate_memory(block: &LineBlock) -> usize {
+        // Lines are parsed one at a time, and only their records stay.
+        let lines = block.lines().map(|(_, line)| line);
+        let longest = lines.max_by_key(|line| line.len()).unwrap_or_default();
+        (block.byte_count() - longest.len()) * MEMORY_PER_FILE_BYTE + estimate_line_memory(longest)
+    }
+
+    fn add_document(&mut self, document: Document, _: usize) -> sealdex_client::Result<()> {
+        self.push(document)
+    }
+}
+
+/// Documents, each with the length of its line.
+pub(super) type SizedDocuments = Vec<(Document, usize)>;
+
+impl DocumentCollection for SizedDocuments {
+    fn estimate_memory(block: &LineBlock) -> usize {
+        block.lines().map(|(_, line)| estimate_line_memory(line)).sum()
+    }
+
+    fn add_document(
+        &mut self,
+        document: Document,
+        line_bytes: usize,
+    ) -> sealdex_client::Result<()> {
+        // Checks the limits while the line number is known.
+        EncodedDocuments::default().push(document.clone())?;
+        self.push((document, line_bytes));
+        Ok(())
+    }
+}
+
+/// A file's content and an analysis are not tokenized, so they need less memory than other JSON.
+fn estimate_line_memory(line: &[u8]) -> usize {
+    let measure_value = |name: &[u8]| {
+        let start = memchr::memmem::find(line, name)?;
+        let mut quotes = memchr::memchr_iter(b'"', &line[start..]).skip(2);
+        let opening = quotes.next()?;
+        Some(quotes.next()? - opening)
+    };
+    let names = [&br#""content_base64""#[..], br#""analysis":"#];
+    let base64_bytes: usize = names.into_iter().filter_map(measure_value).sum();
+    estimate_json_memory(line) - base64_bytes * (MEMORY_PER_TEXT_BYTE - MEMORY_PER_FILE_BYTE)
+}
+
+type ParsedBlock<T> = (T, MemoryReservation);
+
+/// Parses blocks on several threads, and returns a collection `T` for each, in input order.
+pub(super) struct ParallelParser<T> {
+    state: Arc<GatewayState>,
+    user: UserShare,
+    reader: LineBlockReader,
+    guard: Option<ImportGuard>,
+    tasks: VecDeque<ParseTask<T>>,
+    /// Follows the results of `tasks`, which may name an earlier line.
+    read_error: Option<ApiError>,
+}
+
+struct ParseTask<T> {
+    input_bytes: usize,
+    output: AbortOnDropHandle<Result<(ParsedBlock<T>, GuardedLines), ApiError>>,
+}
+
+impl<T: DocumentCollection> ParallelParser<T> {
+    pub fn new(
+        context: &mut RequestContext,
+        reader: LineBlockReader,
+        guard: Option<ImportGuard>,
+    ) -> Self {
+        let user = context.get_user_share();
+        Self {
+            state: context.state.clone(),
+            user,
+            reader,
+            guard,
+            tasks: VecDeque::new(),
+            read_error: None,
+        }
+    }
+
+    pub async fn next_block(&mut self) -> Result<Option<ParsedBlock<T>>, ApiError> {
+        if self.read_error.is_none() {
+            self.read_error = self.start_tasks().await.err();
+        }
+        let result = match self.tasks.pop_front() {
+            Some(task) => task.output.await?.map(Some),
+            None => self.read_error.take().map_or(Ok(None), Err),
+        };
+        let Some(guard) = &mut self.guard else { return Ok(result?.map(|(parsed, _)| parsed)) };
+        match result.map_err(|error| guard.mention_skipped_line(error))? {
+            Some((parsed, lines)) => guard.add_lines(lines).await.map(|()| Some(parsed)),
+            None => guard.check_skipped_lines().await.map(|()| None),
+        }
+    }
+
+    async fn start_tasks(&mut self) -> Result<(), ApiError> {
+        // The window counts bytes, not blocks, so very long lines are in memory one at a time.
+        let window_bytes = self.state.admission.core_count.min(MAX_PARALLEL_BLOCKS) * BLOCK_BYTES;
+        let account = self.user.get_memory_account();
+        let window_bytes = window_bytes.min(account.get_max_bytes() / 128);
+        while self.tasks.iter().map(|task| task.input_bytes).sum::<usize>() < window_bytes
+            && let Some(mut block) = self.reader.read_block(account).await?
+        {
+            let memory_bytes = T::estimate_memory(&block);
+            resize_reservation(&mut block.reservation, memory_bytes).await?;
+            let state = self.state.clone();
+            let user = self.user.clone();
+            let check = self.guard.as_ref().map(|guard| guard.check.clone());
+            let spooled_bytes = block.contents.values().map(|content| content.encoded_length);
+            let input_bytes = block.byte_count() + spooled_bytes.sum::<usize>();
+            let output = AbortOnDropHandle::new(tokio::spawn(async move {
+                let (parsed, mut lines, deferred) =
+                    user.run_blocking(move || parse_block(block)).await??;
+                if let Some(check) = check {
+                    lines.skip_erasing_lines(&check).await?;
+                }
+                Ok((
+                    add_deferred_lines(&state, &user, parsed, deferred, memory_bytes).await?,
+                    lines,
+                ))
+            }));
+            self.tasks.push_back(ParseTask { input_bytes, output });
+        }
+        Ok(())
+    }
+}
+
+/// A file that is spooled or has no extracted text, or a line that must stay in order behind one.
+struct DeferredLine {
+    document: Document,
+    line_number: u64,
+    line_bytes: usize,
+    spooled: Option<SpooledContent>,
+}
+
+fn parse_block<T: DocumentCollection>(
+    mut block: LineBlock,
+) -> Result<(ParsedBlock<T>, GuardedLines, Vec<DeferredLine>), ApiError> {
+    let mut lines = GuardedLines::default();
+    let mut documents = T::default();
+    let mut deferred = Vec::new();
+    let mut contents = std::mem::take(&mut block.contents);
+    for (line_number, line) in block.lines() {
+        let (document, spooled) = parse_document(line, &mut contents)
+            .map_err(|error| locate_error(error, line_number))?;
+        lines.add_line(line_number, &document);
+        if deferred.is_empty()
+            && spooled.is_none()
+            && !matches!(document.body, Body::File { extracted: None, .. })
+        {
+            documents
+                .add_document(document, line.len())
+                .map_err(|error| locate_error(error, line_number))?;
+        } else {
+            let line_bytes =
+                line.len() + spooled.as_ref().map_or(0, |content| content.encoded_length);
+            deferred.push(DeferredLine { document, line_number, line_bytes, spooled });
+        }
+    }
+    Ok(((documents, block.reservation), lines, deferred))
+}
+
+/// Extracts the missing texts now, because all searches would wait for a file that is stored
+/// without its text. `memory_bytes` is the size of `reservation`.
+async fn add_deferred_lines<T: DocumentCollection>(
+    state: &GatewayState,
+    user: &UserShare,
+    (mut documents, mut reservation): ParsedBlock<T>,
+    deferred: Vec<DeferredLine>,
+    mut memory_bytes: usize,
+) -> Result<ParsedBlock<T>, ApiError> {
+    for DeferredLine { mut document, line_number, line_bytes, spooled } in deferred {
+        let max_bytes = user.get_memory_account().get_max_bytes();
+        if let Some(spooled) = &spooled
+            && let Body::File { content, .. } | Body::Analyzed { content, .. } = &mut document.body
+        {
+            let upload_bytes = MAX_CONTENT_UPLOAD_MEMORY_BYTES
+                .min(MEMORY_PER_FILE_BYTE * spooled.length)
+                .min(max_bytes / 2);
+            resize_reservation(&mut reservation, memory_bytes + upload_bytes).await?;
+            let file =
+                tokio::fs::File::open(&spooled.file).await.map_err(ApiError::from_spool_error)?;
+            let stream = ReaderStream::with_capacity(file, BLOCK_BYTES);
+            content.replace_bytes(state.client.upload_content(stream).await?);
+            memory_bytes +=
+                content.get_bytes().map_or(0, |bytes| bytes.len() * MEMORY_PER_FILE_BYTE);
+            resize_reservation(&mut reservation, memory_bytes).await?;
+        }
+        if let Body::File { name, content, extracted: None, .. } = &document.body {
+            let bytes = content.get_bytes().unwrap_or_default();
+            let length = spooled.as_ref().map_or(bytes.len(), |spooled| spooled.length);
+            let parser_bytes = estimate_parser_memory(length).min(max_bytes / 16);
+            resize_reservation(&mut reservation, memory_bytes + parser_bytes).await?;
+            let file = match &spooled {
+                Some(spooled) => {
+                    let (path, options) = (spooled.file.path(), state.extract_options.clone());
+                    let class = RequestClass::Extraction;
+                    extract_spooled_file(user, class, path, name.clone(), options).await?.into()
+                }
+                None => extract_bytes(state, user, name.clone(), bytes).await?,
+            };
+            memory_bytes += file.text.len() * MEMORY_PER_TEXT_BYTE;
+            document.body.add_extraction(file, None);
+            resize_reservation(&mut reservation, memory_bytes).await?;
+        }
+        let add_document = move || documents.add_document(document, line_bytes).map(|()| documents);
+        documents = user
+            .run_blocking(add_document)
+            .await?
+            .map_err(|error| locate_error(error, line_number))?;
+    }
+    Ok((documents, reservation))
+}
+
+fn locate_error(error: impl Into<ApiError>, line_number: u64) -> ApiError {
+    error.into().with_location(format_args!("line {line_number}"))
+}
+
+/// Also returns the content from `contents` that must replace the empty one of the document.
+fn parse_document(
+    line: &[u8],
+    contents: &mut SpooledContents,
+) -> Result<(Document, Option<SpooledContent>), ApiError> {
+    let DocumentLine { id, keywords, text, file, analysis } =
+        parse_json_object(line).map_err(|mut error| {
+            if line.contains(&b'\r') {
+                error.message.push_str("; lines must end with LF or CRLF, not with CR alone");
+            }
+            error
+        })?;
+    if text.is_some() && file.is_some() {
+        return Err(ApiError::invalid_input("a document has text or file, not both"));
+    }
+    let mut document = build_document(id, keywords, text);
+    let mut spooled = None;
+    if let Some(FileField { name, media_type, words, source, extracted, content_base64 }) = file {
+        spooled = contents.remove(&content_base64);
+        let content = BASE64_STANDARD
+            .decode(if spooled.is_some() { "" } else { &content_base64 })
+            .map_err(|error| ApiError::invalid_input(error).with_location("file.content_base64"))?;
+        document.body = Body::File {
+            name,
+            media_type,
+            words,
+            content: Bytes::from(content).into(),
+            source,
+            extracted,
+        };
+    }
+    if let Some(analysis) = analysis {
+        document.body = apply_analysis(document.body, &analysis)?;
+    }
+    Ok((document, spooled))
+}
