@@ -35,6 +35,8 @@ pub struct DirectoryLabelsBody {
     pub labels: Vec<String>,
     /// Hexadecimal values of label fingerprints, to test for `protected_hashes`.
     pub label_hashes: Vec<String>,
+    /// Document IDs, to test for `held_ids`.
+    pub ids: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -58,6 +60,8 @@ pub struct DirectoryLabelsResponse {
     pub protected: Vec<String>,
     /// The same for `label_hashes`.
     pub protected_hashes: Vec<String>,
+    /// Those of `ids` whose documents the caller may read and a hold covers.
+    pub held_ids: Vec<String>,
     /// Whether any wall or hold names a label.
     pub has_protected_labels: bool,
 }
@@ -107,6 +111,16 @@ pub fn hash_text(text: &str) -> u64 {
 /// Like [`hash_text`], but the upper 16 bits depend only on the name of `label`.
 pub fn hash_label(label: &str) -> u64 {
     hash_text(label.split(':').next().unwrap_or(label)) << 48 | hash_text(label) >> 16
+}
+
+/// Returns what stands beside the [`hash_label`] of a `date:` label, so that a period can select it.
+pub fn encode_day_hash(day: i32) -> u64 {
+    hash_text("date") << 48 | u64::from(day.cast_unsigned())
+}
+
+/// Reverses [`encode_day_hash`].
+pub fn decode_day_hash(hash: u64) -> Option<i32> {
+    Some((hash as u32).cast_signed()).filter(|&day| encode_day_hash(day) == hash)
 }
 
 /// Iterates over the directories that contain `source`, deepest first, each with its last `/`.

@@ -51,6 +51,12 @@ impl Client {
         Ok(self.0.holds.load_table(&self.0.cluster)?.union.clone())
     }
 
+    /// Whether a hold forbids deleting `document` or replacing its content, as of the last read barrier.
+    pub fn is_held(&self, document: &crate::StoredDocument) -> Result<bool> {
+        let table = self.0.holds.load_table(&self.0.cluster)?;
+        Ok(table.check_replacement(&document.record, None).is_err())
+    }
+
     /// Places `hold` unless its name is taken, and returns the hold that has the name.
     pub async fn add_hold(&self, hold: Hold, attempt: &Attempt) -> Result<Hold> {
         check_limit("name", hold.name.len(), MAX_HOLD_NAME_BYTES)?;

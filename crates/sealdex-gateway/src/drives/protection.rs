@@ -8,7 +8,8 @@ use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use sealdex_api::{
-    DirectoryLabels, get_source_directory, hash_label, is_label_replaced, iter_source_directories,
+    DirectoryLabels, decode_day_hash, get_source_directory, hash_label, is_label_replaced,
+    iter_source_directories,
 };
 use sealdex_client::{Client, KeywordSet, Restriction, SearchRequest, build_source_query};
 use sealdex_text::query::Query;
@@ -23,7 +24,7 @@ use crate::limits::{MEMORY_PER_JSON_DELIMITER, MEMORY_PER_TEXT_BYTE};
 #[derive(Default)]
 pub(crate) struct ProtectedLabels {
     terms: HashSet<String>,
-    /// The days of the periods that walls deny.
+    /// The days of the periods that walls deny or holds select.
     periods: Vec<RangeInclusive<i32>>,
 }
 
@@ -34,12 +35,8 @@ impl ProtectedLabels {
         for entry in entries {
             let DirectoryEntry::Wall(wall) = entry else { continue };
             let set = KeywordSet::parse_denied(wall.deny.clone());
-            let terms = set.get_queries().iter().filter(|query| matches!(query, Query::Term(_)));
-            terms.for_each(|term| labels.add_terms(term));
-            labels.periods.extend(set.get_queries().iter().filter_map(|query| match query {
-                Query::Date(days) => Some(days.clone()),
-                _ => None,
-            }));
+            let is_leaf = |query: &&Query| matches!(query, Query::Term(_) | Query::Date(_));
+            set.get_queries().iter().filter(is_leaf).for_each(|leaf| labels.add_terms(leaf));
         }
         labels
     }
@@ -47,6 +44,7 @@ impl ProtectedLabels {
     fn add_terms(&mut self, query: &Query) {
         match query {
             Query::Term(term) => _ = self.terms.insert(term.to_string()),
+            Query::Date(days) => self.periods.push(days.clone()),
             Query::All(parts) | Query::Any(parts) => {
                 parts.iter().for_each(|part| self.add_terms(part));
             }
@@ -61,7 +59,7 @@ impl ProtectedLabels {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.terms.is_empty()
+        self.terms.is_empty() && self.periods.is_empty()
     }
 
     /// Returns those of the hexadecimal `hashes` that are the [`hash_label`] of a protected label.
@@ -70,7 +68,9 @@ impl ProtectedLabels {
             self.terms.iter().map(|label| hash_label(label)).collect::<HashSet<_>>()
         });
         hashes.retain(|hash| {
-            u64::from_str_radix(hash, 16).is_ok_and(|hash| protected.contains(&hash))
+            u64::from_str_radix(hash, 16).is_ok_and(|hash| {
+                protected.contains(&hash) || self.contains_day(decode_day_hash(hash))
+            })
         });
         hashes
     }
@@ -78,7 +78,11 @@ impl ProtectedLabels {
     pub fn contains_label(&self, label: &str) -> bool {
         let day = DocumentDate::from_label(label.as_bytes()).map(|date| date.get_day());
         list_deniable_labels(label).into_iter().any(|term| self.terms.contains(&term))
-            || day.is_some_and(|day| self.periods.iter().any(|days| days.contains(&day)))
+            || self.contains_day(day)
+    }
+
+    fn contains_day(&self, day: Option<i32>) -> bool {
+        day.is_some_and(|day| self.periods.iter().any(|days| days.contains(&day)))
     }
 }
 

@@ -74,9 +74,11 @@ pub(crate) async fn find_directory_labels(
     request: Request,
 ) -> HandlerResult {
     let body: DirectoryLabelsBody = read_json(context, request.into_body()).await?;
-    if body.directories.len() > MAX_SEARCHES_PER_REQUEST {
-        let message = format!("directories exceeds the limit of {MAX_SEARCHES_PER_REQUEST} items");
-        return Err(ApiError::new(ErrorCode::TooLarge, message));
+    for (name, count) in [("directories", body.directories.len()), ("ids", body.ids.len())] {
+        if count > MAX_SEARCHES_PER_REQUEST {
+            let message = format!("{name} exceeds the limit of {MAX_SEARCHES_PER_REQUEST} items");
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
     }
     context.set_audit_target(&body.directories);
     let given_rules = body.rules.into_iter().map(normalize_rule).collect::<Result<Vec<_>, _>>()?;
@@ -100,11 +102,21 @@ pub(crate) async fn find_directory_labels(
         // Without a search, nothing above waits, and thousands of rules may apply to each directory.
         tokio::task::yield_now().await;
     }
+    let mut held_ids = Vec::new();
+    for id in body.ids {
+        if let Some(document) = client.get_document(&id).await?
+            && finder.restriction.allows_document(&document)?
+            && client.is_held(&document)?
+        {
+            held_ids.push(id);
+        }
+    }
     let normalized = body.labels.iter().map(|label| normalize_keyword(label).into()).collect();
     let labels = body.labels.into_iter().filter(|label| protected.contains_label(label));
     Ok(respond_with_json(&DirectoryLabelsResponse {
         directories,
         normalized,
+        held_ids,
         protected: labels.collect(),
         protected_hashes: protected.select_hashes(body.label_hashes),
         has_protected_labels: !protected.is_empty(),

@@ -22,4 +22,5 @@ mod retries;
 mod sync_deletions;
 mod sync_evidence;
 mod sync_model;
+mod sync_moves;
 mod sync_walls;

@@ -4,8 +4,8 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use crate::drives::{create_writer, move_path, run_commands, start_with_files, write_files};
-use crate::harness::Cluster;
-use crate::request_proxy::run_through_proxy;
+use crate::harness::{Cluster, capture_output};
+use crate::request_proxy::{run_through_proxy, run_with_action};
 
 const SET_WALL: &str = "wall set w --deny client:acme --person ann";
 
@@ -161,4 +161,53 @@ fn file_of_a_command_that_cannot_see_the_lost_mount_does_not_end_the_refusal() {
         }
         assert_eq!(cluster.search_ids("lease").len(), shared.len() + 1);
     }
+}
+
+#[test]
+fn equal_file_with_the_relative_id_of_a_deleted_document_is_stored() {
+    let cluster = Cluster::start(1);
+    for matter in ["1042", "1077"] {
+        cluster.write_file(&format!("{matter}/lease"), "lease");
+        let mut command = cluster.build_command(&format!("add . --sync -k matter:{matter}"));
+        capture_output(command.current_dir(cluster.get_path(matter))).assert_success();
+        assert_eq!(cluster.search_ids(&format!("matter:{matter}")), ["./lease"]);
+        run_commands(&cluster, &["delete ./lease"]);
+    }
+}
+
+#[test]
+fn file_that_an_overlapping_command_saw_vanish_is_stored_when_it_returns() {
+    for returns_early in [false, true] {
+        let cluster = start_with_files(&["d/inbox/fixed", "d/inbox/a"]);
+        run_commands(&cluster, &["add d"]);
+        write_files(&cluster, &["d/new"]);
+        let output = run_with_action(&cluster, "add d --sync", "PUT", || {
+            move_path(&cluster, "d/inbox/a", "outside");
+            run_commands(&cluster, &["add d/inbox --sync --delete"]);
+            if returns_early {
+                move_path(&cluster, "outside", "d/inbox/a");
+            }
+        });
+        output.assert_success();
+        if !returns_early {
+            move_path(&cluster, "outside", "d/inbox/a");
+        }
+        run_commands(&cluster, &["add d --sync"]);
+        assert_eq!(cluster.search_ids("lease"), ["d/inbox/a", "d/inbox/fixed", "d/new"]);
+    }
+}
+
+#[test]
+fn file_needs_its_date_label_within_a_walled_or_held_period() {
+    let cluster = start_with_files(&["d/fixed", "d/walled", "d/held", "d/open"]);
+    let dates = [("walled", "2019-03-04"), ("held", "2020-03-04"), ("open", "2021-03-04")];
+    run_commands(&cluster, &["add d", "wall set w --deny date:2019 --person ann"]);
+    for (name, date) in dates {
+        run_commands(&cluster, &[&format!("label d/{name} --add date:{date}")]);
+        move_path(&cluster, &format!("d/{name}"), &format!("outside/{name}"));
+    }
+    run_commands(&cluster, &["add d --sync --delete", "hold create h date:2020"]);
+    move_path(&cluster, "outside", "d/back");
+    cluster.run_command("add d --sync").assert_failure(&["d/back/walled", "d/back/held"]);
+    assert_eq!(cluster.search_ids("lease"), ["d/back/open", "d/fixed"]);
 }

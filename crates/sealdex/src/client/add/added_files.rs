@@ -5,8 +5,10 @@ use std::collections::{HashMap, HashSet};
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
 use reqwest::Method;
-use sealdex_api::{AddedFiles, FileFingerprint, hash_label, hash_text, iter_source_directories};
-use sealdex_text::list_deniable_labels;
+use sealdex_api::{
+    AddedFiles, FileFingerprint, encode_day_hash, hash_label, hash_text, iter_source_directories,
+};
+use sealdex_text::{DocumentDate, list_deniable_labels};
 use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::client::GatewayClient;
@@ -34,6 +36,12 @@ pub(super) fn build_host_name_identity(source: &str) -> String {
 /// and a source several IDs.
 pub(super) fn build_shared_identity(id: &str) -> String {
     format!("document {id}")
+}
+
+/// Returns what stands for the SHA-256 under a [`build_shared_identity`]. A relative ID can also be
+/// that of an equal file in another directory.
+pub(super) fn build_shared_version(source: &str, sha256: &str) -> String {
+    format!("{sha256} {source}")
 }
 
 /// Returns the [`build_name_identity`] for each directory of `source` that is within `roots`.
@@ -67,10 +75,12 @@ pub(super) fn hash_source(source: &str) -> u32 {
 }
 
 pub(super) fn hash_labels(labels: &[String]) -> HashSet<u64> {
+    let dates = labels.iter().filter_map(|label| DocumentDate::from_label(label.as_bytes()));
     labels
         .iter()
         .flat_map(|label| list_deniable_labels(label))
         .map(|label| hash_label(&label))
+        .chain(dates.map(|date| encode_day_hash(date.get_day())))
         .collect()
 }
 
@@ -241,9 +251,8 @@ impl FileSet {
 
     /// Records each meaning of `labels` that a wall could deny.
     pub fn add_labels(&mut self, identity: &str, labels: &[String]) {
-        for label in labels.iter().flat_map(|label| list_deniable_labels(label)) {
-            self.add_label(identity, &label);
-        }
+        let key = build_label_key(identity);
+        hash_labels(labels).into_iter().for_each(|hash| self.add_value(key, hash));
     }
 
     /// Records, for its name and for its bytes, that adding `directory` found the file `source`.

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use anyhow::Result;
 use sealdex_api::{DocumentResponse, hash_text};
 
-use super::added_files::{FileChanges, FileHistory, FileSet, hash_source};
+use super::added_files::{FileChanges, FileHistory, FileSet, build_shared_identity, hash_source};
 use super::input::{Input, InputFile};
 use super::stored::StoredFiles;
 use crate::client::GatewayClient;
@@ -59,7 +59,11 @@ impl FileStates {
             list.sort_unstable();
             list.dedup();
         }
-        let candidates = FileSet::from_keys(keys.into_iter().chain(time_keys.iter().copied()));
+        let mut candidates = FileSet::from_keys(keys.into_iter().chain(time_keys.iter().copied()));
+        for file in &input.files {
+            candidates.add_file(&build_shared_identity(&file.id), "");
+            file.iter_sources().for_each(|source| candidates.add_file(source, ""));
+        }
         let history = candidates.find_in_cluster(gateway).await?;
         let mut times = HashMap::<_, Vec<_>>::new();
         for key in time_keys {
@@ -79,6 +83,11 @@ impl FileStates {
     pub fn get_document_times(&self, document: &DocumentResponse) -> &[u32] {
         let version = document.sha256.as_ref().zip(document.source.as_ref());
         version.map_or(&[], |(sha256, source)| self.get_times(sha256, hash_source(source)))
+    }
+
+    /// Whether a version of a file of the input was recorded before this command.
+    pub fn has_version(&self, identity: &str, version: &str) -> bool {
+        self.history.has_version(identity, version)
     }
 
     /// Returns the nonce of an upload to `id` that an earlier command may have sent.
@@ -101,15 +110,20 @@ impl FileStates {
     }
 
     /// Records the modification time and the inode of `file`, whose document has or had `source`.
+    /// `is_stored` if this command has changed that document's content or source.
     pub fn add_file(
         &self,
         changes: &mut FileChanges,
         file: &InputFile,
         source: &str,
         labels: &[String],
+        is_stored: bool,
     ) {
         let key = build_time_key(&file.sha256);
-        changes.inserted.add_value(key, build_time_value(file.time_hash, source));
+        // Another command may have removed it since.
+        if is_stored || !self.history.has_value(key, build_time_value(file.time_hash, source)) {
+            changes.inserted.add_value(key, build_time_value(file.time_hash, source));
+        }
         for &time_hash in self.get_times(&file.sha256, hash_source(source)) {
             if time_hash != file.time_hash {
                 changes.removed.add_value(key, build_time_value(time_hash, source));

@@ -15,6 +15,7 @@ use super::stored::StoredFile;
 use crate::client::GatewayClient;
 
 const MAX_REQUEST_LABELS: usize = 2000;
+const MAX_REQUEST_IDS: usize = 100;
 
 /// The labels of a file that do not depend on the document with its ID, which can change.
 pub(super) struct LabelChoice {
@@ -93,6 +94,21 @@ pub(super) async fn find_protected_hashes(
         }
     }
     Ok(protected)
+}
+
+/// Returns those of `ids` whose documents a hold keeps from being replaced.
+pub(super) async fn find_held_ids(
+    gateway: &GatewayClient,
+    ids: &[String],
+) -> Result<HashSet<String>> {
+    let mut held_ids = HashSet::new();
+    for chunk in ids.chunks(MAX_REQUEST_IDS) {
+        let body = DirectoryLabelsBody { ids: chunk.to_vec(), ..Default::default() };
+        let reply: DirectoryLabelsResponse =
+            gateway.send_json(Method::POST, "/v1/directory-labels", &body).await?;
+        held_ids.extend(reply.held_ids);
+    }
+    Ok(held_ids)
 }
 
 pub(super) async fn query_labels(

@@ -2,6 +2,7 @@
 
 mod added_files;
 mod common_labels;
+mod cycles;
 mod directory_rules;
 mod evidence;
 mod file_states;
@@ -36,6 +37,7 @@ use sealdex_api::{DocumentResponse, ErrorCode};
 use sealdex_protocol::limits::MAX_ID_BYTES;
 use tokio::time::timeout;
 
+use self::cycles::{FailedMoves, prepare_cycles};
 use self::directory_rules::store_rules;
 use self::evidence::Evidence;
 use self::file_states::FileStates;
@@ -125,8 +127,9 @@ pub(super) async fn add_files(arguments: AddArguments) -> Result<()> {
         let result = lost_directories.record_listing(gateway, input, stored_files).await;
         result.context("cannot record the listed files")?;
         let replaced = plan.files.iter().filter(|plan| {
+            let is_edit_of_moved_file = plan.stored.is_some_and(|stored| stored.is_move_target);
             plan.is_changed
-                && (plan.has_successors || plan.has_links)
+                && (plan.has_successors || plan.has_links && !is_edit_of_moved_file)
                 && stored_ids.contains(&*plan.file.id)
         });
         remove_links(gateway, &Vec::from_iter(replaced.filter_map(|plan| plan.stored))).await?;
@@ -192,18 +195,17 @@ async fn upload_files<'a>(
 ) -> Result<Uploads<'a>> {
     let options = &arguments.options;
     let mut uploads = Uploads::default();
-    // The IDs of the moved files that have failed, by their SHA-256.
-    let mut failed_moves = HashMap::new();
+    let mut failed_moves = FailedMoves::new();
     for stage in build_stages(&plan.files) {
-        for &(partition, plan) in stage.files.iter().filter(|_| stage.is_cyclic) {
-            let result =
-                FileUpload { gateway, partition, plan, options }.patch_replaced_document().await;
-            if result.is_err() || plan.refusal.is_some() || plan.choice.is_err() {
-                failed_moves.insert(&*plan.file.sha256, &plan.file.id);
-            }
-        }
+        let errors = match stage.is_cyclic {
+            true => prepare_cycles(gateway, options, &stage, &mut failed_moves).await?,
+            false => HashMap::new(),
+        };
         let earlier_failures = failed_moves.clone();
         let add_file = async |partition, plan: &FilePlan<'a>| {
+            if let Some(error) = errors.get(&*plan.file.id) {
+                bail!("{error}");
+            }
             if let Some(id) = get_awaited_content(plan).and_then(|hash| earlier_failures.get(hash))
             {
                 bail!("its former content has moved to {id:?}, which could not be added");
@@ -224,7 +226,7 @@ async fn upload_files<'a>(
                         _ => {}
                     }
                     let has_document = !matches!(outcome, Outcome::PreviouslyDeleted);
-                    recorder.add_file(file_plan, source.as_deref(), has_document);
+                    recorder.add_file(file_plan, source, has_document);
                     report.record_outcome(&file.path, outcome);
                     if !options.dry_run && recorder.is_checkpoint_due() {
                         let result = recorder.record_checkpoint(gateway).await;

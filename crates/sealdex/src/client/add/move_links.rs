@@ -10,12 +10,17 @@ use anyhow::{Context, Result};
 use sealdex_api::hash_text;
 
 use super::added_files::{FileHistory, FileSet, hash_source};
+use super::input::InputFile;
 use super::label_patch::send_label_patch;
 use super::labeler::find_protected_labels;
 use super::options::AddOptions;
 use super::report::Report;
 use super::stored::{StoredFile, StoredFiles};
 use crate::client::GatewayClient;
+
+/// Among the links of a version, this states that a moved file was stored as it, and has not moved
+/// on. The links to that version then outlast an edit of the file.
+const MOVE_TARGET_VALUE: u64 = u64::MAX;
 
 pub(super) struct MoveLink<'a> {
     pub from_id: &'a str,
@@ -40,6 +45,70 @@ fn get_target_hash(value: u64) -> u32 {
 
 fn build_document_key(stored: &StoredFile) -> Option<u64> {
     Some(build_link_key(hash_source(&stored.document.id), stored.document.sha256.as_ref()?))
+}
+
+fn build_file_key(file: &InputFile) -> u64 {
+    build_link_key(hash_source(&file.id), &file.sha256)
+}
+
+/// Call this once the moved `file` has its new document.
+pub(super) fn add_move_target(fingerprints: &mut FileSet, file: &InputFile) {
+    fingerprints.add_value(build_file_key(file), MOVE_TARGET_VALUE);
+}
+
+/// Removes the links of `files`, which are about to be stored, other than the `planned`. An
+/// interrupted command has left them, for labels that these files will not get.
+pub(super) async fn reset_links(
+    gateway: &GatewayClient,
+    files: &[&InputFile],
+    planned: &[MoveLink<'_>],
+    stored_files: &StoredFiles<'_>,
+) -> Result<()> {
+    let build_key = |link: &MoveLink| build_link_key(hash_source(link.from_id), link.sha256);
+    let mut removed = FileSet::default();
+    planned.iter().for_each(|link| removed.add_value(build_key(link), MOVE_TARGET_VALUE));
+    let planned: HashSet<_> =
+        planned.iter().map(|link| (build_key(link), hash_source(link.to_id))).collect();
+    let listed: HashSet<_> = stored_files.keys().map(|id| hash_source(id)).collect();
+    let keys = files.iter().map(|file| build_file_key(file));
+    let links = FileSet::from_keys(keys).find_in_cluster(gateway).await?;
+    let mut reverse_links = HashMap::new();
+    for file in files {
+        let key = build_file_key(file);
+        for value in links.iter_values(key) {
+            let target_hash = get_target_hash(value);
+            if !planned.contains(&(key, target_hash)) {
+                removed.add_value(key, value);
+                // A document that this command does not see may be the file's former one. An empty
+                // link lets a later command copy all its labels.
+                let kept = (!listed.contains(&target_hash)).then(|| build_link_value(&file.id, ""));
+                let reverse_key = build_link_key(target_hash, &file.sha256);
+                reverse_links.insert((reverse_key, hash_source(&file.id)), kept);
+            }
+        }
+    }
+    remove_with_reverse_links(gateway, removed, reverse_links).await
+}
+
+/// Removes each link that has a key and a target of `reverse_links`, except the value that is given
+/// for it, and then `removed`.
+async fn remove_with_reverse_links(
+    gateway: &GatewayClient,
+    removed: FileSet,
+    reverse_links: HashMap<(u64, u32), Option<u64>>,
+) -> Result<()> {
+    let keys = reverse_links.keys().map(|&(key, _)| key);
+    let mut reverse = FileSet::default();
+    for (key, value) in FileSet::from_keys(keys).find_in_cluster(gateway).await?.iter_pairs() {
+        if reverse_links
+            .get(&(key, get_target_hash(value)))
+            .is_some_and(|&kept| kept != Some(value))
+        {
+            reverse.add_value(key, value);
+        }
+    }
+    reverse.remove_from_cluster(gateway).await?;
+    removed.remove_from_cluster(gateway).await
 }
 
 /// Stores `links` in place of earlier ones between the same documents.
@@ -71,7 +140,7 @@ pub(super) async fn remove_links(
     let keys = documents.iter().filter_map(|stored| build_document_key(stored));
     let links = FileSet::from_keys(keys).find_in_cluster(gateway).await?;
     let mut removed = FileSet::default();
-    let mut reverse_links = HashSet::new();
+    let mut reverse_links = HashMap::new();
     for stored in documents {
         let Some((key, sha256)) = build_document_key(stored).zip(stored.document.sha256.as_ref())
         else {
@@ -80,19 +149,14 @@ pub(super) async fn remove_links(
         for value in links.iter_values(key) {
             removed.add_value(key, value);
             let reverse_key = build_link_key(get_target_hash(value), sha256);
-            reverse_links.insert((reverse_key, hash_source(&stored.document.id)));
+            reverse_links.insert((reverse_key, hash_source(&stored.document.id)), None);
         }
     }
-    let keys = reverse_links.iter().map(|&(key, _)| key);
-    for (key, value) in FileSet::from_keys(keys).find_in_cluster(gateway).await?.iter_pairs() {
-        if reverse_links.contains(&(key, get_target_hash(value))) {
-            removed.add_value(key, value);
-        }
-    }
-    removed.remove_from_cluster(gateway).await
+    remove_with_reverse_links(gateway, removed, reverse_links).await
 }
 
-/// For each outdated document, the IDs of the documents with the same bytes that it has links to.
+/// For each outdated document, the IDs of the documents that it has links to. They have its bytes,
+/// unless the moved file has been edited.
 pub(super) type LinkedIds = BTreeMap<String, Vec<String>>;
 
 /// Copies the label changes of the outdated documents along their links, also in `stored_files`.
@@ -104,10 +168,11 @@ pub(super) async fn copy_label_changes(
 ) -> Result<LinkedIds> {
     let keys = stored_files.values().filter_map(build_document_key);
     let mut links = FileSet::from_keys(keys).find_in_cluster(gateway).await?;
-    let ids_by_key: HashMap<_, _> = stored_files
-        .iter()
-        .filter_map(|(id, stored)| Some((build_document_key(stored)?, id)))
-        .collect();
+    for stored in stored_files.values_mut() {
+        let key = build_document_key(stored);
+        stored.is_move_target = key.is_some_and(|key| links.has_value(key, MOVE_TARGET_VALUE));
+    }
+    let ids_by_key = resolve_link_targets(gateway, stored_files, &links).await?;
     let mut linked_ids = LinkedIds::new();
     let mut obsolete_links = FileSet::default();
     let has_file = |stored: &StoredFile| stored.input_file.is_some() && !stored.is_outdated();
@@ -157,6 +222,35 @@ pub(super) async fn copy_label_changes(
     Ok(linked_ids)
 }
 
+/// Returns the IDs of `stored_files` by their keys, and by the keys that the targets of `links` had
+/// before an edit.
+async fn resolve_link_targets<'a>(
+    gateway: &GatewayClient,
+    stored_files: &'a StoredFiles<'_>,
+    links: &FileHistory,
+) -> Result<HashMap<u64, &'a String>> {
+    let mut ids_by_key: HashMap<_, _> = stored_files
+        .iter()
+        .filter_map(|(id, stored)| Some((build_document_key(stored)?, id)))
+        .collect();
+    let ids_by_hash: HashMap<_, _> = stored_files.keys().map(|id| (hash_source(id), id)).collect();
+    let mut edited = HashMap::new();
+    for stored in stored_files.values() {
+        let version = build_document_key(stored).zip(stored.document.sha256.as_ref());
+        let Some((key, sha256)) = version else { continue };
+        for target_hash in links.iter_values(key).map(get_target_hash) {
+            let target_key = build_link_key(target_hash, sha256);
+            let id =
+                ids_by_hash.get(&target_hash).filter(|_| !ids_by_key.contains_key(&target_key));
+            edited.extend(id.map(|&id| (target_key, id)));
+        }
+    }
+    let targets = FileSet::from_keys(edited.keys().copied()).find_in_cluster(gateway).await?;
+    edited.retain(|&key, _| targets.has_value(key, MOVE_TARGET_VALUE));
+    ids_by_key.extend(edited);
+    Ok(ids_by_key)
+}
+
 /// Whether this command copies the label changes of the outdated `from_id` to `to_id`.
 fn is_copy_due(
     stored_files: &StoredFiles<'_>,
@@ -167,6 +261,9 @@ fn is_copy_due(
     let from = &stored_files[from_id];
     if !stored_files[to_id].is_outdated() {
         return !from.has_vanished || options.delete && from.is_from_given_directory;
+    }
+    if from.document.sha256 != stored_files[to_id].document.sha256 {
+        return true;
     }
     // All documents of one file have links to each other. Any other that `to_id` has a link to is a
     // second copy of the original, which would get the changes of the first.

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 
-use super::added_files::{FileHistory, build_shared_identity};
+use super::added_files::{FileHistory, build_shared_identity, build_shared_version};
 use super::evidence::Evidence;
 use super::file_states::FileStates;
 use super::input::{Input, InputFile};
@@ -133,6 +133,8 @@ impl<'a> Plan<'a> {
 fn was_added_before(file: &InputFile, other_ids: &[&StoredFile], history: &FileHistory) -> bool {
     let shared_identity = build_shared_identity(&file.id);
     let is_unshared = |source: &&str| other_ids.iter().all(|other| other.get_source() != *source);
-    let mut identities = file.iter_sources().filter(is_unshared).chain([&*shared_identity]);
-    identities.any(|identity| history.has_version(identity, &file.sha256))
+    file.iter_sources().any(|source| {
+        is_unshared(&source) && history.has_version(source, &file.sha256)
+            || history.has_version(&shared_identity, &build_shared_version(source, &file.sha256))
+    })
 }

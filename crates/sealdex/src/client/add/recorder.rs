@@ -10,12 +10,14 @@ use sealdex_api::{DocumentResponse, get_source_directory, iter_source_directorie
 
 use super::added_files::{
     FileChanges, FileSet, build_host_name_identity, build_name_identity, build_shared_identity,
+    build_shared_version,
 };
 use super::evidence::Evidence;
 use super::file_states::{FileStates, build_inode_identity};
 use super::input::{Input, InputFile};
-use super::move_links::{LinkedIds, MoveLink, store_links};
+use super::move_links::{LinkedIds, MoveLink, add_move_target, reset_links, store_links};
 use super::planner::{FilePlan, Plan};
+use super::sources::is_file_missing;
 use super::stored::{StoredFile, StoredFiles, get_content_identity};
 use crate::client::GatewayClient;
 
@@ -47,8 +49,8 @@ pub(super) struct Recorder<'a> {
     evidence: &'a Evidence<'a>,
     states: &'a FileStates,
     changes: FileChanges,
-    /// Applied after `changes`, whose versions take the place of these nonces.
-    nonce_changes: FileChanges,
+    /// The files since the last checkpoint, with the sources of their documents.
+    pending_files: Vec<(&'a FilePlan<'a>, Option<String>)>,
     /// The files that have documents, with their labels.
     stored_files: Vec<(&'a InputFile, &'a [String])>,
     checkpoint_time: Instant,
@@ -63,7 +65,7 @@ impl<'a> Recorder<'a> {
             evidence,
             states,
             changes: FileChanges::default(),
-            nonce_changes: FileChanges::default(),
+            pending_files: Vec::new(),
             stored_files: Vec::new(),
             checkpoint_time: Instant::now() + MIN_CHECKPOINT_INTERVAL,
         }
@@ -108,6 +110,9 @@ impl<'a> Recorder<'a> {
             }
         }
         changes.apply_to_cluster(gateway).await?;
+        let stored = plan.files.iter().filter(|file_plan| file_plan.may_store_content());
+        let files = Vec::from_iter(stored.map(|file_plan| file_plan.file));
+        reset_links(gateway, &files, &links, stored_files).await?;
         store_links(gateway, &links).await
     }
 
@@ -132,34 +137,56 @@ impl<'a> Recorder<'a> {
 
     /// Notes a file that has not failed. `source` is that of its document, unless that is deleted
     /// and its version needs no recording.
-    pub fn add_file(&mut self, plan: &'a FilePlan, source: Option<&str>, has_document: bool) {
+    pub fn add_file(&mut self, plan: &'a FilePlan, source: Option<String>, has_document: bool) {
+        self.stored_files.extend(has_document.then_some((plan.file, &*plan.labels)));
+        self.pending_files.push((plan, source));
+    }
+
+    /// A concurrent command may have deleted the document of `plan` because its file vanished. Recording
+    /// its version again would make that look like a user's decision.
+    fn add_version(&self, changes: &mut FileChanges, plan: &FilePlan, source: Option<&str>) {
         let file = plan.file;
-        let mut changes = std::mem::take(&mut self.changes);
         self.add_labels(&mut changes.inserted, plan);
-        changes.inserted.add_origins(self.get_root(file), &file.source, Some(&file.sha256));
+        if !plan.former_documents.is_empty() && source.is_some() {
+            add_move_target(&mut changes.inserted, file);
+        }
+        let is_missing = is_file_missing(&file.path);
+        if !is_missing || plan.is_changed {
+            changes.inserted.add_origins(self.get_root(file), &file.source, Some(&file.sha256));
+        }
+        if is_missing {
+            return;
+        }
+        let is_stored = plan.stored.map_or(source.is_some(), |stored| {
+            plan.is_changed || !file.has_source(stored.get_source())
+        });
         let own_source = source.or(Some(&file.source)).filter(|source| file.has_source(source));
         // The document of a moved file may only be hidden from this caller.
         if let Some(source) = own_source.filter(|_| !plan.has_moved_since_deletion) {
-            self.states.add_file(&mut changes, file, source, &plan.labels);
+            self.states.add_file(changes, file, source, &plan.labels, is_stored);
         }
-        self.changes = changes;
-        let nonce = plan.may_store_content().then_some(plan.nonce);
-        self.states.remove_nonces(&mut self.nonce_changes, &file.id, nonce);
-        self.stored_files.extend(has_document.then_some((file, &*plan.labels)));
         let Some(source) = source else { return };
-        let FileChanges { inserted, removed } = &mut self.changes;
+        let FileChanges { inserted, removed } = changes;
         // A later command can give the source a second ID without seeing this document.
-        inserted.add_file(&build_shared_identity(&file.id), &file.sha256);
+        let shared_identity = build_shared_identity(&file.id);
+        let shared_version = build_shared_version(&file.source, &file.sha256);
+        let own_version = own_source.map(|source| (source, &file.sha256));
+        for (identity, version) in
+            own_version.into_iter().chain([(&*shared_identity, &shared_version)])
+        {
+            if is_stored || !self.states.has_version(identity, version) {
+                inserted.add_file(identity, version);
+            }
+        }
         if !file.has_source(source) {
             // The other source's synchronization can delete the document, which is no decision
             // about this file.
             removed.add_file(&file.source, &file.sha256);
             return;
         }
-        inserted.add_file(source, &file.sha256);
-        for identity in file.iter_sources().chain([&*build_shared_identity(&file.id)]) {
-            removed.add_versions(identity, &self.evidence.history, Some(&file.sha256));
-        }
+        let history = &self.evidence.history;
+        removed.add_versions(&shared_identity, history, Some(&shared_version));
+        file.iter_sources().for_each(|own| removed.add_versions(own, history, Some(&file.sha256)));
     }
 
     pub fn is_checkpoint_due(&self) -> bool {
@@ -169,10 +196,16 @@ impl<'a> Recorder<'a> {
     /// Stores what [`Self::add_file`] has noted since the last call.
     pub async fn record_checkpoint(&mut self, gateway: &GatewayClient) -> Result<()> {
         let start_time = Instant::now();
-        let FileChanges { inserted, removed } = std::mem::take(&mut self.changes);
-        let nonce_changes = std::mem::take(&mut self.nonce_changes);
-        removed.remove_from_cluster(gateway).await?;
-        inserted.insert_into_cluster(gateway).await?;
+        let mut changes = std::mem::take(&mut self.changes);
+        let mut nonce_changes = FileChanges::default();
+        for (plan, source) in std::mem::take(&mut self.pending_files) {
+            self.add_version(&mut changes, plan, source.as_deref());
+            let nonce = plan.may_store_content().then_some(plan.nonce);
+            self.states.remove_nonces(&mut nonce_changes, &plan.file.id, nonce);
+        }
+        changes.removed.remove_from_cluster(gateway).await?;
+        changes.inserted.insert_into_cluster(gateway).await?;
+        // The versions have taken their place.
         nonce_changes.apply_to_cluster(gateway).await?;
         let interval = start_time.elapsed() * CHECKPOINT_INTERVAL_FACTOR;
         self.checkpoint_time = Instant::now() + interval.max(MIN_CHECKPOINT_INTERVAL);

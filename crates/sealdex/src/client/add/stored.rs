@@ -31,6 +31,8 @@ pub(super) struct StoredFile<'a> {
     pub input_source: String,
     /// Whether it must not be replaced or deleted, because a change of its labels is not copied.
     pub has_pending_labels: bool,
+    /// Whether its bytes came from another document and have not moved on.
+    pub is_move_target: bool,
 }
 
 impl StoredFile<'_> {
@@ -138,6 +140,7 @@ pub(super) fn build_stored_files(
             is_from_given_directory,
             input_source,
             has_pending_labels: false,
+            is_move_target: false,
         };
         file.has_vanished = input_file.is_none() && file.is_file_missing();
         files.insert(file.document.id.clone(), file);

@@ -213,7 +213,7 @@ impl FileUpload<'_> {
             }
         };
         let path = build_document_path(&file.id, "")?;
-        let version_hash = hash_text(&format!("{} {}", file.sha256, file.id));
+        let version_hash = hash_text(&format!("{} {:?} {}", file.sha256, file.source, file.id));
         let idempotency_key = format!("{:016x}{version_hash:016x}", self.plan.nonce);
         let request = self.gateway.send_keyed_request(
             &idempotency_key,

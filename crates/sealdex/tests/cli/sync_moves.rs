@@ -1,0 +1,53 @@
+//! Moves that are followed by an edit, are interrupted, or form a cycle.
+
+use std::fs;
+
+use crate::drives::{move_path, run_commands, start_with_files, write_files};
+use crate::request_proxy::run_through_proxy;
+
+const SYNC: &str = "add d --sync --delete";
+
+#[test]
+fn label_changes_of_the_old_document_reach_a_moved_file_that_is_edited() {
+    let cluster = start_with_files(&["d/fixed", "d/a", "d/b", "d/c"]);
+    run_commands(&cluster, &[SYNC, "label d/a d/b d/c --add draft"]);
+    ["a", "b", "c"]
+        .iter()
+        .for_each(|name| move_path(&cluster, &format!("d/{name}"), &format!("d/{name}2")));
+    run_commands(&cluster, &["add d --sync"]);
+    write_files(&cluster, &["d/a2", "d/c2"]);
+    run_commands(&cluster, &["add d --sync", "label d/a d/b d/c --add final --remove draft"]);
+    write_files(&cluster, &["d/b2"]);
+    move_path(&cluster, "d/c2", "d/c3");
+    run_commands(&cluster, &["add d/b2", SYNC]);
+    assert_eq!(cluster.search_ids("final -draft"), ["d/a2", "d/b2", "d/c3"]);
+}
+
+#[test]
+fn interrupted_move_removes_no_label_through_a_later_copy() {
+    let cluster = start_with_files(&["d/fixed", "d/a"]);
+    run_commands(&cluster, &[SYNC, "label d/a --add privileged"]);
+    move_path(&cluster, "d/a", "d/stray");
+    assert!(!run_through_proxy(&cluster, SYNC, |request| !request.starts_with("PUT")).succeeded);
+    write_files(&cluster, &["d/a"]);
+    run_commands(&cluster, &[SYNC]);
+    fs::remove_file(cluster.get_path("d/stray")).unwrap();
+    run_commands(&cluster, &[SYNC]);
+    assert_eq!(cluster.search_ids("privileged"), ["d/a"]);
+}
+
+#[test]
+fn cycle_with_a_held_document_replaces_none() {
+    let cluster = start_with_files(&["d/falcon", "d/harbor", "d/vega", "d/x", "d/y"]);
+    let words = [("falcon", "first"), ("harbor", "second"), ("vega", "third")];
+    words.iter().for_each(|(name, word)| cluster.write_file(&format!("d/{name}"), word));
+    run_commands(&cluster, &[SYNC, "hold create h first"]);
+    for cycle in [&["t", "d/falcon", "d/harbor", "d/vega", "t"][..], &["t", "d/x", "d/y", "t"]] {
+        cycle.windows(2).for_each(|pair| move_path(&cluster, pair[1], pair[0]));
+    }
+    cluster.run_command(SYNC).assert_failure(&["d/falcon: its document is on hold", "3 files"]);
+    for (name, word) in words {
+        assert_eq!(cluster.search_ids(word), [format!("d/{name}")]);
+    }
+    assert_eq!(cluster.run_command("get d/x").assert_success(), "lease d/y");
+}
