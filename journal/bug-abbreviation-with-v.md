@@ -1,11 +1,14 @@
 # An abbreviation with spaces is not joined if it has a V
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** `RAV` misses "R. A. V. v. St. Paul".
+**How it showed.** `RAV` misses "R. A. V. v. St. Paul".
 
 **Cause.** `tokenizer.rs` takes every `V.` for "versus".
 
-**Fix to try.** Index both readings.
+**Fix.** Folding keeps the case of an initial `V.`, which then continues an abbreviation. Since captions are in capitals, the initials on
+either side are words too. A query without capitals has both readings.
 
-**Test.** `test_text_matches_like_its_control` in `tests/known_bugs/test_queries.py`, marked as expected to fail.
+**Rejected.** Both readings of every `v.` would make `VAT` find "v. A. T. & T.", and `USV` every "U. S. v.".
+
+**Test.** `a_capital_v_is_an_initial_or_separates_parties` in `crates/sealdex-client/src/tests/spellings.rs`.

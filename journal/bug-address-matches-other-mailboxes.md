@@ -1,12 +1,15 @@
 # `from:` and `to:` with an address return other people's mail
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** `from:ann@example.com` also returns the mail of `mary.ann@example.com` and `ann@example.com.au`, and its
+**How it showed.** `from:ann@example.com` also returns the mail of `mary.ann@example.com` and `ann@example.com.au`, and its
 exclusion drops that mail.
 
 **Cause.** The value is searched as a phrase.
 
-**Fix to try.** Index each whole address as a term of its field.
+**Fix.** Each address with a dotted domain is a term of its field, which a value with that address requires besides its phrase. A value with a
+wildcard stays a phrase. So does the value in a stored hold, and for an outdated document, which lacks the term.
 
-**Test.** `test_address_matches_only_its_mailbox` in `tests/known_bugs/test_queries.py`, marked as expected to fail.
+**Cost.** One term for each distinct address.
+
+**Test.** `an_address_matches_only_its_mailbox` in `crates/sealdex-client/src/tests/spellings.rs`.

@@ -8,9 +8,8 @@ alternatives, as in `(the w/1 the)|(the w/2 the)|...`.
 **Cause.** The matcher collected the spans of all alternatives before it removed repeats. Searches, holds and highlights share it.
 
 **Fix.** It skips equal alternatives, and removes repeats whenever the spans have doubled. That is not enough for distinct
-proximities, whose spans differ. With over 16 of them in one list, it keeps the shortest and the longest span at each start
-and at each end. An enclosing proximity tests only a start, an end or the widest span, so it finds the same documents. Under
-two more ordered proximities a match in between can be lost, as it can for a single proximity, which keeps only the farthest partners.
+proximities, whose spans differ. Of those it keeps only the outermost spans, as the windows of an
+[exact search](bug-nested-proximity-reuses-word.md).
 
 **What remains.** The time still grows with the alternatives times the text. 999 distinct proximities on a segment of 15,000 documents
 had no answer in 100 s from a debug build on a busy machine. The gateway's peak memory stayed at 443 MiB.

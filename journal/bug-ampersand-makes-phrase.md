@@ -1,12 +1,11 @@
 # `&` without spaces makes a phrase instead of a conjunction
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** `"lease"&"rent"` and `lease&&rent` miss a text that has both words apart, with status 200.
+**How it showed.** `"lease"&"rent"` and `lease&&rent` miss a text that has both words apart, with status 200.
 
 **Cause.** The lexer takes `&` for an operator only between spaces, and the analyzer drops it as punctuation.
 
-**Fix to try.** Refuse both forms, with the two spellings.
+**Fix.** `&&` inside an operand, `&` beside a quotation mark and `+` between two are refused with both spellings. `AT&T` stays a word.
 
-**Test.** `test_ampersand_without_spaces_is_an_operator_or_refused` in `tests/known_bugs/test_queries.py`, marked as expected to
-fail.
+**Test.** `a_conjunction_without_spaces_is_refused` in `crates/sealdex-text/tests/query_readings.rs`.

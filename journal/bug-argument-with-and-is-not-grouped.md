@@ -1,12 +1,13 @@
 # A search argument with AND is not one operand
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** `search lease NOT 'draft AND unsigned'` runs `(lease NOT draft) AND unsigned`, while an argument with OR is
+**How it showed.** `search lease NOT 'draft AND unsigned'` runs `(lease NOT draft) AND unsigned`, while an argument with OR is
 grouped.
 
 **Cause.** `query/arguments.rs` adds parentheses only for OR.
 
-**Fix to try.** Group every argument that has an operator.
+**Fix.** An argument that is a query by itself is grouped if an operator in an adjacent argument takes it. Grouping every argument would refuse
+`a OR b 'NOT c'`.
 
-**Test.** `test_argument_with_and_is_one_operand` in `tests/known_bugs/test_command_line.py`, marked as expected to fail.
+**Test.** `an_operator_takes_a_whole_argument` in `crates/sealdex-text/tests/query_readings.rs`.

@@ -10,8 +10,11 @@ Found by a model tester.
 a value that both start with a digit, a number with unspaced script, or a name with `(` or an inner `@`. In an argument with spaces
 it is part of the phrase.
 
-**Cost.** The label `401k:2019` is written `"401k":2019` in a query. `keywords` has no quotes, so there it matches the label or the
-phrase, as `10:45` does and as in the third release.
+**Cost.** The label `401k:2019` is written `"401k":2019` in a query.
+
+**In `keywords`,** which has no quotes, `401k:2019` still matched the text "401k 2019". A refusal would break programs with such labels, and taking
+every such keyword for a label would miss `2A:14-1`. It is now only a label, unless its name is a title of digits and one letter (`may_be_section`).
+`4Q:2001` and `10k:2019` have one form, so both match the label or the phrase, as `10:45` does.
 
 **Tests.** `a_citation_with_a_colon_is_not_taken_for_a_label` in `crates/sealdex-text/tests/query_readings.rs`.
-The extra match in `keywords` is still open: a case of `test_text_matches_like_its_control` in `tests/known_bugs/test_queries.py` is marked as expected to fail.
+`keywords_match_the_spellings_of_compounds_and_abbreviations` in `crates/sealdex-client/src/tests/spellings.rs`.

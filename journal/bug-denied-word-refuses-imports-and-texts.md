@@ -12,4 +12,6 @@ analyzer version 3, from which version 4 derives the same terms.
 
 **Cost.** Files and older texts still get 503 until they are reindexed, as the upgrade steps say. Parsing a file on demand was not tried.
 
-**Tests.** `key_that_denies_a_word_imports_an_export_of_an_earlier_release` and `denied_word_decides_on_an_outdated_text_whose_terms_are_current`.
+**Tests.** `key_that_denies_a_word_imports_an_export_of_an_earlier_release` and `denied_word_waits_for_an_outdated_text_that_may_gain_it`.
+
+**Later.** The analyzer now [derives other terms from a text](bug-keyword-misses-spellings.md), so the exception for texts of version 3 is gone.

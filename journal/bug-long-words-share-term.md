@@ -1,11 +1,13 @@
 # Words that differ only after 256 bytes match each other
 
-Found by a model review. **This is still open.**
+Found by a model review.
 
-**How it shows.** A search for such a word returns documents with another suffix.
+**How it showed.** A search for such a word returns documents with another suffix.
 
 **Cause.** The analyzer cuts each word at the limit of a keyword.
 
-**Fix to try.** Replace the end of a long word by a hash of the whole word.
+**Fix.** The term of a word of over 256 bytes is its first 224 bytes and 128 bits of its BLAKE3 hash. Stored holds match such a word by that prefix.
 
-**Test.** `test_text_matches_like_its_control` in `tests/known_bugs/test_queries.py`, marked as expected to fail.
+**Cost.** A prefix of over 224 bytes is refused.
+
+**Test.** `long_words_are_compared_whole` in `crates/sealdex-client/src/tests/spellings.rs`.

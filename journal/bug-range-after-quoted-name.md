@@ -17,5 +17,5 @@ and still cover the literal label.
 
 **Tests.** The three tests of ranges in `crates/sealdex-text/tests/quoted_names.rs`.
 
-**Still open.** With a space after the colon, the query is a phrase and a range without a name, and silently matches nothing.
-`test_range_after_a_quoted_name_and_a_space_is_answered_or_refused` is marked as expected to fail.
+**With a space after the colon,** the query was a phrase and a range without a name, and silently matched nothing. A quoted name with a space
+before a number is now refused with both spellings: `a_range_after_a_quoted_name_is_read_or_refused` in `crates/sealdex-text/tests/query_readings.rs`.

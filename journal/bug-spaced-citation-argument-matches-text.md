@@ -1,13 +1,14 @@
 # An argument such as `'party(s):Acme Corp'` also matches text
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** The search returns documents that only have those words. Without the space, the same label is refused as
+**How it showed.** The search returns documents that only have those words. Without the space, the same label is refused as
 ambiguous.
 
 **Cause.** `split_spaced_label` sees no label in such a name, so the argument becomes a phrase before `check_citations` runs.
 
-**Fix to try.** Refuse it with both spellings.
+**Fix.** An argument whose first word may be a label or a citation is refused with both spellings.
 
-**Test.** `test_argument_with_a_space_and_an_unusual_label_name_matches_no_text` in `tests/known_bugs/test_command_line.py`,
-marked as expected to fail.
+**Cost.** `'2A:14-1 et seq'` needs double quotes too.
+
+**Test.** `an_argument_that_may_be_a_label_with_an_unusual_name_has_both_spellings` in `crates/sealdex-text/tests/query_readings.rs`.

@@ -1,11 +1,14 @@
 # `™` and `℠` break phrases
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** `"acme widget"` misses "Acme™ Widget". In sample contracts, 33 of 41 phrases across `™` missed their document.
+**How it showed.** `"acme widget"` misses "Acme™ Widget". In sample contracts, 33 of 41 phrases across `™` missed their document.
 
 **Cause.** NFKD turns the sign into the word `tm`, which takes a position (`fold.rs`).
 
-**Fix to try.** Drop both signs when folding, with a new analyzer version.
+**Fix.** Analyzer version 4 folds `™`, `℠`, `🅪` and `🅫` to punctuation. `Rules::Previous` keeps the former folding, by which a restore decides
+what an earlier release's holds covered, and by which those holds keep their former meaning.
 
-**Test.** `test_text_matches_like_its_control` in `tests/known_bugs/test_queries.py`, marked as expected to fail.
+**Cost.** Texts now gain terms in the reindexing, as files do, so a caller who is denied a word gets 503 for an outdated text too.
+
+**Test.** `trademark_signs_are_punctuation` and `the_analysis_of_the_third_release_is_reproduced` in `crates/sealdex-client/src/tests/spellings.rs`.

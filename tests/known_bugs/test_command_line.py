@@ -194,15 +194,6 @@ def test_exported_directory_is_private(cluster, directory):
         assert (directory / name).stat().st_mode & 0o777 == mode
 
 
-@known_bug("argument-with-and-is-not-grouped")
-def test_argument_with_and_is_one_operand(cluster):
-    for text in ["lease", "lease unsigned", "lease draft unsigned"]:
-        cluster.put_document(text, text)
-    result = cluster.try_cli("search", "lease", "NOT", "draft AND unsigned")
-    is_grouped = sorted(result.stdout.splitlines()) == ["lease", "lease unsigned"]
-    check_behavior(result.returncode != 0 or is_grouped, result.stdout)
-
-
 def test_gateway_that_stalls_within_an_error_reply_is_abandoned(cluster):
     connections = []
 
@@ -219,33 +210,3 @@ def test_gateway_that_stalls_within_an_error_reply_is_abandoned(cluster):
             cluster.try_cli("get", "--json", "unknown", url=url, timeout=30)
         except subprocess.TimeoutExpired:
             check_behavior(False, "the command did not end in 30 s")
-
-
-@known_bug("label-name-with-space-is-split")
-def test_argument_that_spells_a_label_with_a_space_in_its_name_finds_it(cluster):
-    cluster.put_document("memo", "lease", ["matter no:1042"])
-    result = cluster.try_cli("search", "matter no:1042")
-    check_behavior(result.returncode != 0 or result.stdout == "memo\n", result.stderr)
-
-
-@known_bug("range-after-quoted-name")
-def test_range_after_a_quoted_name_and_a_space_is_answered_or_refused(cluster):
-    cluster.put_document("memo", "lease", ["matter no:1042"])
-    assert cluster.try_cli("search", "--query", '"matter no":1040..1050').stdout == "memo\n"
-    result = cluster.try_cli("search", "--query", '"matter no": 1040..1050')
-    check_behavior(result.returncode != 0 or result.stdout == "memo\n", result.stderr)
-
-
-@known_bug("fullwidth-range-after-quoted-name")
-def test_fullwidth_range_after_a_quoted_name_finds_the_label(cluster):
-    cluster.put_document("memo", "lease", ["matter no:1042"])
-    assert cluster.search_ids('"matter no":1040..1050') == {"memo"}
-    document_ids = cluster.search_ids('"matter no":1040\uff0e\uff0e1050')
-    check_behavior(document_ids == {"memo"}, document_ids)
-
-
-@known_bug("spaced-citation-argument-matches-text")
-def test_argument_with_a_space_and_an_unusual_label_name_matches_no_text(cluster):
-    cluster.put_document("memo", "Caption. party(s):Acme Corp")
-    output = cluster.try_cli("search", "party(s):Acme Corp").stdout
-    check_behavior("memo" not in output, output)

@@ -3,12 +3,14 @@
 use indexmap::IndexSet;
 
 use crate::PART_SEPARATOR;
-use crate::compound::{is_word_or_compound, visit_compounds};
-use crate::fold::{fold_words, is_unspaced};
+use crate::address::list_addresses;
+use crate::compound::{is_word_or_compound, visit_broken_compounds, visit_compounds};
+use crate::fold::{Rules, fold_for_tokenizer, fold_words, is_unspaced};
+use crate::joined_words::list_joined_words;
 use crate::limits::{MAX_FIELD_WORDS, MAX_STREAM_BYTES};
 use crate::stream::{Symbol, iter_symbols};
-use crate::term::{Field, Term, has_label_term};
-use crate::tokenizer::{Token, iter_groups, join_group, visit_token_spans};
+use crate::term::{Field, Term, WORD_BREAK, has_label_term};
+use crate::tokenizer::{Token, join_group, visit_token_spans};
 
 /// Version of the analyzer and its Unicode data. It changes whenever a text would give other terms.
 pub const ANALYZER_VERSION: u8 = 4;
@@ -54,12 +56,11 @@ impl Analyzer {
     pub fn add_text(&mut self, field: Field, text: &str) {
         self.words.reserve((text.len() / 16).min(2048));
         for part in text.strip_suffix(PART_SEPARATOR).unwrap_or(text).split(PART_SEPARATOR) {
-            let folded = fold_words(part);
+            let mut folded = fold_for_tokenizer(part, self.get_rules());
             self.add_tokens(field, &folded);
             self.append_symbol(Symbol::PartEnd);
-            if field == Field::Text {
-                visit_compounds(&folded, |compound| _ = self.insert_word(compound.into()));
-            }
+            folded.make_ascii_lowercase();
+            self.add_compounds(field, &folded);
         }
     }
 
@@ -149,33 +150,58 @@ impl Analyzer {
         })
     }
 
+    fn get_rules(&self) -> Rules {
+        if self.version >= 4 { Rules::Current } else { Rules::Previous }
+    }
+
+    fn add_compounds(&mut self, field: Field, folded: &str) {
+        let rules = self.get_rules();
+        let mut add_compound = |compound: &str| _ = self.insert_word(field.build_term(compound));
+        match field {
+            Field::Text => {
+                visit_compounds(folded, &mut add_compound);
+                if rules == Rules::Current {
+                    visit_broken_compounds(folded, add_compound);
+                }
+            }
+            Field::From | Field::To => {
+                list_addresses(folded).iter().for_each(|address| add_compound(address));
+            }
+            Field::Name => {}
+        }
+    }
+
     fn add_tokens(&mut self, field: Field, folded: &str) {
         let mut previous: Option<Token> = None;
-        visit_token_spans(folded, |span, term| {
+        let rules = self.get_rules();
+        visit_token_spans(folded, rules, |span, term| {
             // Amounts and abbreviations with spaces came with version 3.
-            if let Some(term) = term.filter(|_| self.version >= 3) {
-                self.add_joined_word(field.build_term(term), span);
-            }
-            for group in iter_groups(span) {
-                if group.len() > 1 {
-                    self.add_joined_word(field.build_term(&join_group(group)), group);
+            let term = term.filter(|_| self.version >= 3);
+            let mut words = list_joined_words(span, term, rules).into_iter().peekable();
+            for (index, &token) in span.iter().enumerate() {
+                while let Some((range, word)) = words.next_if(|(range, _)| range.start == index) {
+                    // Only the text has proximities.
+                    if field == Field::Text || word != WORD_BREAK {
+                        self.add_joined_word(field.build_term(&word), range.len() as u32);
+                    }
                 }
-                for &token in group {
-                    self.add_token(field, previous.replace(token), token);
-                }
+                self.add_token(field, previous.replace(token), token);
             }
         });
     }
 
-    fn add_joined_word(&mut self, word: Term, tokens: &[Token]) {
+    fn add_joined_word(&mut self, word: Term, token_count: u32) {
         if let Some(word_index) = self.insert_word(word) {
-            self.append_symbol(Symbol::JoinedWord { word_index, token_count: tokens.len() as u32 });
+            self.append_symbol(Symbol::JoinedWord { word_index, token_count });
         }
     }
 
     fn add_token(&mut self, field: Field, previous: Option<Token>, token: Token) {
         match previous.filter(|previous| previous.is_unspaced && token.is_unspaced) {
-            Some(previous) if token.is_attached() => {
+            Some(previous)
+                if token.is_attached()
+                    || token.is_wrapped() && self.get_rules() == Rules::Current =>
+            {
                 self.insert_word(field.build_term(&join_group(&[previous, token])));
             }
             Some(_) => self.append_symbol(Symbol::Gap),
@@ -204,9 +230,9 @@ impl Analyzer {
     }
 }
 
-/// Returns the distinct index terms of `text`.
+/// Returns the distinct words of `text`, as index terms.
 pub fn extract_words(text: &str) -> Vec<String> {
     let mut analyzer = Analyzer::default();
     analyzer.add_text(Field::Text, text);
-    analyzer.words.into_iter().map(String::from).collect()
+    analyzer.words.into_iter().filter(|word| word != WORD_BREAK).map(String::from).collect()
 }

@@ -2,8 +2,11 @@
 //!
 //! Each is an index term, so that a keyword of a search or of an access rule finds it in one list.
 
-use crate::fold::{is_digit, is_letter, is_letter_or_digit, is_mark, is_unspaced};
+use crate::fold::{
+    Rules, SOFT_HYPHEN, is_digit, is_letter, is_letter_or_digit, is_mark, is_unspaced,
+};
 use crate::limits::MAX_TERM_BYTES;
+use crate::tokenizer::is_hyphenated_line_end;
 
 /// Connectors in the order in which compounds are split.
 const CONNECTOR_LEVELS: [&[char]; 3] =
@@ -28,6 +31,45 @@ pub(crate) fn visit_compounds(folded: &str, mut on_compound: impl FnMut(&str)) {
             chunk = rest;
         }
     }
+}
+
+/// Like [`visit_compounds`], for those with a soft hyphen or a hyphenated line end. Either may be a
+/// hyphen, as in `attorney-client`, or inside a word, as in the second one of `non-com-pete`.
+pub(crate) fn visit_broken_compounds(folded: &str, mut on_compound: impl FnMut(&str)) {
+    let is_space = |next: char| next.is_whitespace();
+    let mut visited_end = 0;
+    for (index, _) in folded.match_indices(['-', SOFT_HYPHEN]) {
+        if index < visited_end || measure_break(&folded[index..]).is_none() {
+            continue;
+        }
+        let start = folded[..index].trim_end_matches(|last| !is_space(last)).len();
+        let mut rest = &folded[start..];
+        let [mut hyphenated, mut joined] = [String::new(), String::new()];
+        while let Some(next) = rest.chars().next().filter(|&next| !is_space(next)) {
+            let length = measure_break(rest);
+            let is_inside_word = length.is_some_and(|length| {
+                rest[..length].chars().all(|next| next == SOFT_HYPHEN)
+                    || joined.ends_with(is_letter) && rest[length..].starts_with(is_letter)
+            });
+            let visible = if length.is_some() { '-' } else { next };
+            hyphenated.push(visible);
+            joined.extend((!is_inside_word).then_some(visible));
+            rest = &rest[length.unwrap_or(next.len_utf8())..];
+        }
+        visited_end = folded.len() - rest.len();
+        visit_compounds(&hyphenated, &mut on_compound);
+        visit_compounds(&joined, &mut on_compound);
+    }
+}
+
+/// Returns the length of the soft hyphen or the hyphenated line end that starts `text`.
+fn measure_break(text: &str) -> Option<usize> {
+    let rest = text.strip_prefix(['-', SOFT_HYPHEN])?;
+    let length = text.len() - rest.trim_start().len();
+    if is_hyphenated_line_end(&text[..length], Rules::Current) {
+        return Some(length);
+    }
+    text.starts_with(SOFT_HYPHEN).then_some(SOFT_HYPHEN.len_utf8())
 }
 
 /// Whether all of `folded` is one word or one compound.
@@ -66,7 +108,7 @@ fn split_compound(text: &str) -> (&str, &str) {
 }
 
 /// Whether `compound` is like `u.s` or `ph.d`, which people type with a final period.
-fn is_abbreviation(compound: &str) -> bool {
+pub(crate) fn is_abbreviation(compound: &str) -> bool {
     compound.contains('.')
         && compound.split('.').all(|part| part.len() <= 2 && part.chars().all(is_letter))
 }

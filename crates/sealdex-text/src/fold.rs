@@ -9,8 +9,60 @@ use icu_properties::props::{
     GeneralCategoryGroup, LineBreak, Script,
 };
 
-/// Folds `text`, calling the Unicode algorithms only on the chunks that need them.
+pub(crate) const SOFT_HYPHEN: char = '\u{ad}';
+/// They are punctuation like `®`, although they decompose into letters.
+pub(crate) const TRADEMARK_SIGNS: [char; 4] = ['™', '℠', '🅪', '🅫'];
+
+/// The rules by which a text is folded and split.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Rules {
+    /// Those of analyzer versions up to 3, on whose terms stored holds depend.
+    Previous,
+    Current,
+}
+
 pub(crate) fn fold_words(text: &str) -> String {
+    fold_by_rules(text, Rules::Current, false)
+}
+
+/// Like [`fold_words`], but keeps the soft hyphens of a `text` in which they may be visible, and each
+/// initial `V.`, which only its case tells from the `v.` of a case name.
+pub(crate) fn fold_for_tokenizer(text: &str, rules: Rules) -> String {
+    if rules == Rules::Previous {
+        return fold_by_rules(text, rules, false);
+    }
+    let keeps_soft_hyphens = has_visible_soft_hyphen(text);
+    let mut folded = String::new();
+    let mut start = 0;
+    for (index, _) in text.match_indices("V.") {
+        if index == 0 || text[..index].ends_with(|last: char| last.is_whitespace() || last == '(') {
+            folded += &fold_by_rules(&text[start..index], rules, keeps_soft_hyphens);
+            folded.push('V');
+            start = index + 1;
+        }
+    }
+    let rest = fold_by_rules(&text[start..], rules, keeps_soft_hyphens);
+    if start == 0 { rest } else { folded + &rest }
+}
+
+/// Whether a soft hyphen stands where no syllable ends, as in `30-day`, `Sarbanes-Oxley` and
+/// `out-of-pocket`. Some converters write it for every hyphen.
+fn has_visible_soft_hyphen(text: &str) -> bool {
+    let is_lowercase = |character: char| character.is_ascii_lowercase();
+    text.match_indices(SOFT_HYPHEN).any(|(index, hyphen)| {
+        let [before, after] = [&text[..index], &text[index + hyphen.len()..]];
+        let has_ending = |count, predicate: &dyn Fn(char) -> bool| {
+            before.chars().rev().take(count).filter(|&last| predicate(last)).count() == count
+        };
+        let has_word = after.chars().take(3).filter(|&next| is_letter(next)).count() == 3;
+        let is_capitalized = after.starts_with(|first: char| first.is_ascii_uppercase());
+        has_word && (has_ending(2, &is_digit) || is_capitalized && has_ending(3, &is_lowercase))
+            || has_ending(3, &is_letter) && after.starts_with("of\u{ad}")
+    })
+}
+
+/// Folds `text`, calling the Unicode algorithms only on the chunks that need them.
+fn fold_by_rules(text: &str, rules: Rules, keeps_soft_hyphens: bool) -> String {
     if text.is_ascii() {
         return text.to_ascii_lowercase();
     }
@@ -19,26 +71,27 @@ pub(crate) fn fold_words(text: &str) -> String {
         if chunk.is_ascii() {
             folded.push_str(chunk);
         } else if chunk.ends_with('\n')
-            && let Some(word_start) = chunk.trim_ascii_end().strip_suffix('\u{ad}')
+            && let Some(word_start) = chunk.trim_ascii_end().strip_suffix(SOFT_HYPHEN)
         {
             // A soft hyphen is visible at a line end.
-            append_folded_chunk(word_start, &mut folded);
+            append_folded_chunk(word_start, rules, keeps_soft_hyphens, &mut folded);
             folded.push_str("-\n");
         } else {
-            append_folded_chunk(chunk, &mut folded);
+            append_folded_chunk(chunk, rules, keeps_soft_hyphens, &mut folded);
         }
     }
     folded.make_ascii_lowercase();
     folded
 }
 
-fn append_folded_chunk(chunk: &str, output: &mut String) {
-    let isolated = isolate_symbols(chunk);
+fn append_folded_chunk(chunk: &str, rules: Rules, keeps_soft_hyphens: bool, output: &mut String) {
+    let isolated = isolate_symbols(chunk, rules);
     // Decomposition exposes capitals (℡ is TEL) and accents.
     let decomposed = DecomposingNormalizer::new_nfkd().normalize(&isolated);
     let mut plain = String::with_capacity(decomposed.len());
     for character in CaseMapper::new().fold_string(&decomposed).chars() {
-        match get_replacement(character) {
+        match get_replacement(character, rules) {
+            _ if keeps_soft_hyphens && character == SOFT_HYPHEN => plain.push(character),
             Some(replacement) => plain.push_str(replacement),
             None => plain.push(character),
         }
@@ -46,13 +99,16 @@ fn append_folded_chunk(chunk: &str, output: &mut String) {
     output.push_str(&ComposingNormalizer::new_nfc().normalize(&plain));
 }
 
-/// Separates the symbols that decomposition would merge into the preceding word: `Acme™` must not
-/// become `acmetm`, nor `damages²` become `damages2`.
-fn isolate_symbols(text: &str) -> String {
+/// Separates the symbols that decomposition would merge into the preceding word: `Acme℡` must not
+/// become `acmetel`, nor `damages²` become `damages2`.
+fn isolate_symbols(text: &str, rules: Rules) -> String {
     let mut output = String::with_capacity(text.len());
     for character in text.chars() {
         match (character, GeneralCategory::for_char(character)) {
             ('´', _) => output.push('\''),
+            _ if rules == Rules::Current && TRADEMARK_SIGNS.contains(&character) => {
+                output.push('®');
+            }
             (_, GeneralCategory::OtherSymbol | GeneralCategory::OtherNumber) => {
                 output.extend([' ', character, ' ']);
             }
@@ -63,11 +119,13 @@ fn isolate_symbols(text: &str) -> String {
 }
 
 /// Returns what people type for a decomposed, case-folded `character`, if that differs from it.
-fn get_replacement(character: char) -> Option<&'static str> {
+fn get_replacement(character: char, rules: Rules) -> Option<&'static str> {
     Some(match character {
         _ if character.is_ascii() => return None,
+        // The modifier letters of `Hawaiʻi` and `Qurʾan`.
+        'ʹ' | 'ʻ' | 'ʽ' | 'ʾ' | 'ʿ' if rules == Rules::Current => "'",
         // The soft hyphen, the Arabic tatweel, and joiners of zero width.
-        '\u{ad}' | '\u{640}' | '\u{200d}' | '\u{2060}' | '\u{feff}' => "",
+        SOFT_HYPHEN | '\u{640}' | '\u{200d}' | '\u{2060}' | '\u{feff}' => "",
         'ʼ' | '‘' | '’' => "'",
         '‐' | '–' => "-",
         'æ' => "ae",
@@ -121,6 +179,16 @@ pub(crate) fn is_letter_or_digit(character: char) -> bool {
 
 pub(crate) fn is_invisible(character: char) -> bool {
     !character.is_ascii() && DefaultIgnorableCodePoint::for_char(character)
+}
+
+pub(crate) fn is_line_end(character: char) -> bool {
+    matches!(character, '\n'..='\r' | '\u{85}' | '\u{2028}' | '\u{2029}')
+}
+
+/// Splits `text` at its only line end. Returns `None` if it has none or several.
+pub(crate) fn split_at_line_end(text: &str) -> Option<(&str, &str)> {
+    let (first, second) = text.split_once("\r\n").or_else(|| text.split_once(is_line_end))?;
+    (!first.contains(is_line_end) && !second.contains(is_line_end)).then_some((first, second))
 }
 
 pub(crate) fn is_hangul(character: char) -> bool {

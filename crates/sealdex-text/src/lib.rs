@@ -9,6 +9,7 @@
 
 #![forbid(unsafe_code)]
 
+mod address;
 mod amount;
 mod analyzer;
 mod compound;
@@ -17,6 +18,7 @@ mod date;
 mod extract;
 mod extracted;
 mod fold;
+mod joined_words;
 mod label;
 mod label_variants;
 pub mod limits;

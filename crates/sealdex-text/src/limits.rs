@@ -1,6 +1,6 @@
 //! Limits of the analyzer and of the query language.
 
-/// Bytes in an index term. A longer word is indexed and searched by its first bytes.
+/// Bytes in an index term. That of a longer word is its first bytes and a hash of all.
 pub const MAX_TERM_BYTES: usize = 256;
 /// Bytes of a file's text that are kept in order: the default of `ExtractOptions::max_text_bytes`.
 pub const MAX_TEXT_BYTES: usize = 64 << 20;

@@ -13,8 +13,6 @@ use crate::tokenizer::is_single_letter;
 
 /// The version that did not join abbreviations with spaces, such as `U. S. C.`.
 pub const PREVIOUS_ANALYZER_VERSION: u8 = 2;
-/// The earliest version that derives the current terms from a text. Later ones changed the parsers.
-pub const MIN_CURRENT_TEXT_VERSION: u8 = 3;
 const MAX_ABBREVIATION_LETTERS: usize = 6;
 /// Single letters spell these by chance, as in `A's` or `W I T N E S S`, and queries mean the word.
 const FUNCTION_WORDS: [&str; 24] = [

@@ -4,12 +4,16 @@ use crate::PART_SEPARATOR;
 use crate::amount::{iter_amount_tokens, restore_amount};
 use crate::fold::is_unspaced;
 use crate::stream::{Symbol, iter_symbols};
+use crate::term::WORD_BREAK;
 
 /// Returns a text whose token stream is `stream`, which is the result of one
 /// [`Analyzer::add_text`](crate::Analyzer::add_text). Case, accents and punctuation are lost.
 pub fn restore_text(words: &[&str], stream: &[u8]) -> String {
     let mut text = String::with_capacity(stream.len() * 4);
-    let mut symbols = iter_symbols(stream);
+    // The separators inside a joined word give these again.
+    let mut symbols = iter_symbols(stream).filter(|symbol| {
+        !matches!(*symbol, Symbol::JoinedWord { word_index, .. } if words[word_index as usize] == WORD_BREAK)
+    });
     while let Some(symbol) = symbols.next() {
         match symbol {
             Symbol::Word(word_index) => {

@@ -25,6 +25,12 @@ pub const HAS_VARIANT_DATE: &str = "M:variant-date";
 pub const HAS_PREVIOUS_ANALYSIS: &str = "M:previous-analyzer";
 /// Only the words of the document's content are known, without positions or fields.
 pub const IS_OUTDATED: &str = "M:outdated";
+/// A word of the token stream, at each token that continues a word after a hyphenated line end or
+/// an invisible character. A proximity does not count that token.
+pub const WORD_BREAK: &str = "B-";
+const FIELD_TAGS: [char; 3] = ['F', 'T', 'N'];
+/// The hexadecimal digits of the hash that ends the term of a longer word than [`MAX_TERM_BYTES`].
+const HASH_DIGITS: usize = 32;
 
 /// The part of a document that a word comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,8 +53,18 @@ impl Field {
             Self::To => "T",
             Self::Name => "N",
         };
-        build_tagged_term(tag, word)
+        if tag.len() + word.len() <= MAX_TERM_BYTES {
+            return build_tagged_term(tag, word);
+        }
+        let mut term = Term::from(truncate_to_stem(&build_tagged_term(tag, word)));
+        term.push_str(&blake3::hash(word.as_bytes()).to_hex()[..HASH_DIGITS]);
+        term
     }
+}
+
+/// Returns the start of `term` that the terms of all words with that prefix have, however long.
+pub(crate) fn truncate_to_stem(term: &str) -> &str {
+    &term[..term.floor_char_boundary(MAX_TERM_BYTES - HASH_DIGITS)]
 }
 
 /// Returns the term of the documents with text that have the label `word`, but not that word.
@@ -91,19 +107,20 @@ pub fn is_internal(term: &[u8]) -> bool {
 /// Whether `term` can be a word of a text or of a field, so that no other term of a record equals it.
 pub fn is_valid_word(term: &str) -> bool {
     (1..=MAX_TERM_BYTES).contains(&term.len())
-        && (!is_internal(term.as_bytes()) || term.starts_with(['F', 'T', 'N']))
+        && (!is_internal(term.as_bytes()) || term.starts_with(FIELD_TAGS) || term == WORD_BREAK)
         && !term.contains(":U")
 }
 
 /// Whether a prefix by itself can stand for `word`. A compound is found through its first word.
 pub fn can_match_prefix(word: &[u8]) -> bool {
     word.iter().all(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
-        || str::from_utf8(word).is_ok_and(|word| word.starts_with(is_currency_symbol))
+        || str::from_utf8(word)
+            .is_ok_and(|word| word.trim_start_matches(FIELD_TAGS).starts_with(is_currency_symbol))
 }
 
 /// Whether `term` is of a field, a date or a warning, which an outdated document lacks.
 pub(crate) fn is_extracted(term: &str) -> bool {
-    term.starts_with(['F', 'T', 'N'])
+    term.starts_with(FIELD_TAGS)
         || [HAS_WARNING, HAS_SEVERAL_DATES, HAS_FOREIGN_DATES].contains(&term)
 }
 

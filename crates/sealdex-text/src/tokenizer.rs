@@ -1,9 +1,9 @@
 //! Splits folded text into tokens. Documents and queries both go through it.
 
-use crate::amount::{find_symbol, format_amount};
+use crate::amount::{find_symbol, find_wrapped_symbol, format_amount};
 use crate::fold::{
-    is_digit, is_hangul, is_invisible, is_letter, is_letter_or_digit, is_mark, is_mark_of,
-    is_unspaced,
+    Rules, SOFT_HYPHEN, is_digit, is_hangul, is_invisible, is_letter, is_letter_or_digit,
+    is_line_end, is_mark, is_mark_of, is_unspaced, split_at_line_end,
 };
 use crate::label::QUOTES;
 
@@ -11,6 +11,8 @@ use crate::label::QUOTES;
 const MAX_GROUP_TOKENS: usize = 64;
 /// The most white space after a period inside an abbreviation.
 const MAX_ABBREVIATION_SPACE_BYTES: usize = 3;
+/// The most initials `V.` in an abbreviation. Each multiplies its readings.
+const MAX_CAPITAL_V_COUNT: usize = 3;
 
 /// A run of letters and digits, or one character of an unspaced script with its marks.
 #[derive(Clone, Copy)]
@@ -19,10 +21,12 @@ pub(crate) struct Token<'text> {
     pub separator: &'text str,
     pub word: &'text str,
     /// All text after the token.
-    following: &'text str,
+    pub following: &'text str,
     pub is_unspaced: bool,
+    /// Whether `word` is `v`, and was written in upper case.
+    is_capital_v: bool,
     /// Whether a reader can take the previous token and this one for one word.
-    continues_group: bool,
+    pub continues_group: bool,
 }
 
 impl Token<'_> {
@@ -35,6 +39,16 @@ impl Token<'_> {
         })
     }
 
+    /// Whether only a line end precedes the token, which in Korean may be a space or inside a word.
+    pub fn is_wrapped(&self) -> bool {
+        self.separator.chars().all(is_blank) && split_at_line_end(self.separator).is_some()
+    }
+
+    /// Whether the token continues a word after a hyphenated line end or an invisible character.
+    pub fn follows_word_break(&self) -> bool {
+        self.continues_group && self.separator != "."
+    }
+
     /// Whether the token is a prefix in a query: it ends with `*` or `!`.
     pub fn has_wildcard(&self) -> bool {
         let rest = self.following.trim_start_matches(QUOTES).strip_prefix(['*', '!']);
@@ -42,7 +56,7 @@ impl Token<'_> {
     }
 
     /// Whether a reader can take `previous` and this token for one word.
-    fn continues_word(&self, previous: &Token) -> bool {
+    fn continues_word(&self, previous: &Token, rules: Rules) -> bool {
         let has_letters = |word: &str, max_count| {
             word.chars().all(is_letter) && word.chars().nth(max_count).is_none()
         };
@@ -50,7 +64,7 @@ impl Token<'_> {
             " " => false,
             _ if self.is_unspaced || previous.is_unspaced => false,
             "." => has_letters(self.word, 1) && has_letters(previous.word, 2),
-            separator if is_hyphenated_line_end(separator) => {
+            separator if is_hyphenated_line_end(separator, rules) => {
                 previous.word.ends_with(is_letter) && self.word.starts_with(is_letter)
             }
             separator => separator.chars().all(is_invisible),
@@ -58,10 +72,16 @@ impl Token<'_> {
     }
 }
 
+fn is_blank(character: char) -> bool {
+    character.is_whitespace() || is_invisible(character)
+}
+
 /// Whether `separator` is a hyphen, a line end and any indentation.
-fn is_hyphenated_line_end(separator: &str) -> bool {
-    let spaces = separator.strip_prefix(['-', '\u{ad}', '\u{2010}']);
-    spaces.is_some_and(|spaces| spaces.contains('\n') && spaces.trim_ascii().is_empty())
+pub(crate) fn is_hyphenated_line_end(separator: &str, rules: Rules) -> bool {
+    separator.strip_prefix(['-', SOFT_HYPHEN, '\u{2010}']).is_some_and(|spaces| match rules {
+        Rules::Previous => spaces.contains('\n') && spaces.trim_ascii().is_empty(),
+        Rules::Current => spaces.contains(is_line_end) && spaces.chars().all(is_blank),
+    })
 }
 
 /// The tokens of a text, with one of lookahead.
@@ -69,6 +89,7 @@ fn is_hyphenated_line_end(separator: &str) -> bool {
 struct Tokens<'text> {
     previous: Option<Token<'text>>,
     next: Option<Token<'text>>,
+    rules: Rules,
 }
 
 impl<'text> Tokens<'text> {
@@ -81,34 +102,41 @@ impl<'text> Tokens<'text> {
             span.push(token);
             self.previous = Some(token);
             self.next = read_token(token.following).map(|next| Token {
-                continues_group: span.len() < MAX_GROUP_TOKENS && next.continues_word(&token),
+                continues_group: span.len() < MAX_GROUP_TOKENS
+                    && next.continues_word(&token, self.rules),
                 ..next
             });
         }
     }
 
     /// Appends the rest of the number that `span` starts, and returns its term if it is an amount.
-    fn read_amount(&mut self, span: &mut Vec<Token<'text>>, is_first: bool) -> Option<String> {
+    fn read_amount(
+        &mut self,
+        span: &mut Vec<Token<'text>>,
+        previous_word: Option<&str>,
+    ) -> Option<String> {
         let mut lookahead = *self;
         let group_length = span.len();
         while span.len() < MAX_GROUP_TOKENS && lookahead.is_between_digits(&[".", ","]) {
             lookahead.read_group(span);
         }
-        let preceding = span[0].separator;
-        let Some(symbol) = find_symbol(preceding, span[span.len() - 1].following) else {
+        let [preceding, following] = [span[0].separator, span[span.len() - 1].following];
+        let symbol = find_symbol(preceding, following, self.rules).or_else(|| {
+            let follows_number = previous_word.is_some_and(|word| word.ends_with(is_digit));
+            find_wrapped_symbol(preceding, following, follows_number)
+                .filter(|_| self.rules == Rules::Current)
+        });
+        let Some(symbol) = symbol else {
             span.truncate(group_length);
             return None;
         };
         *self = lookahead;
         // The period of `.5%` is a decimal point, unless it ends a word or a row of periods.
-        let has_point = preceding
-            .strip_suffix('.')
-            .is_some_and(|rest| !rest.ends_with('.') && (is_first || !rest.is_empty()));
-        let mut number = String::from_iter([if has_point { "." } else { "" }, span[0].word]);
-        for token in &span[1..] {
-            number.extend([if token.continues_group { "" } else { token.separator }, token.word]);
-        }
-        Some(format_amount(&number, symbol))
+        let has_point = preceding.strip_suffix('.').is_some_and(|rest| {
+            !rest.ends_with('.') && (previous_word.is_none() || !rest.is_empty())
+        });
+        let number = [if has_point { "." } else { "" }, &join_number(span)].concat();
+        Some(format_amount(&number, symbol, self.rules))
     }
 
     /// Appends the initials that follow those of `span`, and returns all letters if there are any.
@@ -122,7 +150,8 @@ impl<'text> Tokens<'text> {
             let mut lookahead = *self;
             let start = span.len();
             lookahead.read_group(span);
-            if !are_initials(&span[start..]) {
+            let capital_v_count = span.iter().filter(|token| token.is_capital_v).count();
+            if !are_initials(&span[start..]) || capital_v_count > MAX_CAPITAL_V_COUNT {
                 span.truncate(start);
                 break;
             }
@@ -149,7 +178,7 @@ fn are_initials(group: &[Token]) -> bool {
     let [first, last] = [&group[0], &group[group.len() - 1]];
     let is_one_of = |words: &str| group.len() == 1 && words.contains(first.word);
     group.iter().all(|token| is_single_letter(token.word))
-        && !is_one_of("vV")
+        && (!is_one_of("v") || first.is_capital_v && last.following.starts_with('.'))
         && !matches!(first.separator, "'" | "’")
         && (last.following.starts_with('.')
             || !is_one_of("aiAI") && !last.following.starts_with(['\'', '’', '-']))
@@ -160,17 +189,18 @@ fn are_initials(group: &[Token]) -> bool {
 /// `l.l.c`, or a word with a zero-width space or a hyphenated line end inside.
 pub(crate) fn visit_token_spans<'text>(
     folded: &'text str,
+    rules: Rules,
     mut on_span: impl FnMut(&[Token<'text>], Option<&str>),
 ) {
-    let mut tokens = Tokens { previous: None, next: read_token(folded) };
+    let mut tokens = Tokens { previous: None, next: read_token(folded), rules };
     let mut span = Vec::new();
     while tokens.next.is_some() {
-        let is_first = tokens.previous.is_none();
+        let previous_word = tokens.previous.map(|previous| previous.word);
         let is_inside_number = tokens.is_between_digits(&[".", ",", "/", "⁄"]);
         span.clear();
         tokens.read_group(&mut span);
         let term = if span[0].word.starts_with(is_digit) && !span[0].is_unspaced {
-            (!is_inside_number).then(|| tokens.read_amount(&mut span, is_first)).flatten()
+            (!is_inside_number).then(|| tokens.read_amount(&mut span, previous_word)).flatten()
         } else {
             are_initials(&span).then(|| tokens.read_abbreviation(&mut span)).flatten()
         };
@@ -190,6 +220,15 @@ pub(crate) fn join_group(group: &[Token]) -> String {
     group.iter().map(|token| token.word).collect()
 }
 
+/// Returns the number of `tokens`, with its commas and periods.
+pub(crate) fn join_number(tokens: &[Token]) -> String {
+    let mut number = tokens[0].word.to_owned();
+    for token in &tokens[1..] {
+        number.extend([if token.continues_group { "" } else { token.separator }, token.word]);
+    }
+    number
+}
+
 fn read_token(text: &str) -> Option<Token<'_>> {
     let (start, first) = text.char_indices().find(|&(_, next)| is_letter_or_digit(next))?;
     let (separator, rest) = text.split_at(start);
@@ -203,5 +242,13 @@ fn read_token(text: &str) -> Option<Token<'_>> {
     };
     let end = rest.char_indices().skip(1).find(|&(_, next)| !continues_token(next));
     let (word, following) = rest.split_at(end.map_or(rest.len(), |(index, _)| index));
-    Some(Token { separator, word, following, is_unspaced: starts_unspaced, continues_group: false })
+    let is_capital_v = word == "V";
+    Some(Token {
+        separator,
+        word: if is_capital_v { "v" } else { word },
+        following,
+        is_unspaced: starts_unspaced,
+        is_capital_v,
+        continues_group: false,
+    })
 }

@@ -39,9 +39,11 @@ fn text_cannot_produce_a_label_that_access_rules_use() {
 }
 
 #[test]
-fn oversized_words_are_truncated() {
+fn oversized_words_have_distinct_terms_within_the_limit() {
     let longest = "a".repeat(MAX_TERM_BYTES);
-    assert_eq!(extract_words(&format!("{longest}b {longest}d-c")), [&longest, "c"]);
+    let words = extract_words(&format!("{longest} {longest}b {longest}d-c"));
+    assert_eq!(Vec::from_iter(words.iter().map(String::len)), [256, 256, 256, 1]);
+    assert_eq!([&words[0], &words[3]], [&longest, "c"]);
     assert_eq!(extract_words(&"a's".repeat(100_000)), ["a", "sa", "s"]);
 }
 
@@ -93,7 +95,7 @@ fn terms_of_every_character_are_pinned() {
             .bytes()
             .for_each(|byte| hash = (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
     }
-    assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (4, 8_912_198_519_339_257_378));
+    assert_eq!((sealdex_text::ANALYZER_VERSION, hash), (4, 10_764_375_751_802_505_916));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use sealdex_text::query::{
     Query, Syntax, check_query_argument, join_arguments, parse_query, parse_stored_query,
+    read_spaced_name,
 };
 
 #[track_caller]
@@ -202,7 +203,8 @@ fn a_citation_with_a_colon_is_not_taken_for_a_label() {
         let spellings = [format!("\"{name}\":{value}"), format!("\"{text}\"")];
         assert_ambiguous(&[[&format!("a NOT {text}"), text, &spellings[0], &spellings[1]]]);
         let citation = format!("N.J.S.A. {text}");
-        assert!(Query::from_keyword_or_phrase(text).has_leaf(is_check), "{text}");
+        let is_citation = text != "401k:2019";
+        assert_eq!(Query::from_keyword_or_phrase(text).has_leaf(is_check), is_citation, "{text}");
         assert!(Query::from_keyword_or_phrase(&citation).has_leaf(is_check), "{citation}");
         assert_eq!(join_arguments(std::slice::from_ref(&citation)), Ok(format!("\"{citation}\"")));
     }
@@ -242,6 +244,66 @@ fn a_query_argument_that_may_be_one_label_is_refused() {
     ] {
         let message = check_query_argument(query).expect_err(query).to_string();
         assert!(message.ends_with(expected), "{message}");
+    }
+}
+
+#[test]
+fn a_conjunction_without_spaces_is_refused() {
+    assert_ambiguous(&[
+        [r#""a"&"b""#, r#""a"&"b""#, r#""a" AND "b""#, r#""a&b""#],
+        [r#""a"+"b""#, r#""a"+"b""#, r#""a" AND "b""#, r#""a+b""#],
+        ["x a&&b", "a&&b", "a AND b", r#""a&&b""#],
+        ["tag:a&&tag:b", "tag:a&&tag:b", "tag:a AND tag:b", r#""tag:a&&tag:b""#],
+    ]);
+    assert_equivalent(&[["AT&T", r#""AT&T""#]]);
+}
+
+#[test]
+fn a_currency_between_two_numbers_is_refused() {
+    assert_ambiguous(&[["a 30 € 100", "30 € 100", "30€ 100", "30 €100"]]);
+    assert_equivalent(&[["2019 $ 100", r#"2019 "$ 100""#]]);
+}
+
+#[test]
+fn a_range_after_a_quoted_name_is_read_or_refused() {
+    assert_equivalent(&[[r#""matter no":１０４０．．１０５０"#, r#""matter no":1040..1050"#]]);
+    for value in ["1040..1050", "1042"] {
+        let query = format!(r#""matter no": {value}"#);
+        let spellings = [format!(r#""matter no":{value}"#), format!(r#""matter no: {value}""#)];
+        assert_ambiguous(&[[&query, &query, &spellings[0], &spellings[1]]]);
+    }
+}
+
+#[test]
+fn an_operator_takes_a_whole_argument() {
+    for (arguments, expected) in [
+        (&["a", "NOT", "b AND c"][..], "a NOT (b AND c)"),
+        (&["a", "OR", "b NOT c"], "a OR (b NOT c)"),
+        (&["tag:a tag:b", "|", "c"], "(tag:a tag:b) | c"),
+        (&["a", "w/5", "b w/2 c"], "a w/5 (b w/2 c)"),
+        (&["a", "OR", "b", "NOT c"], "a OR b NOT c"),
+    ] {
+        let arguments = Vec::from_iter(arguments.iter().map(|&argument| argument.to_owned()));
+        assert_eq!(join_arguments(&arguments).unwrap(), expected);
+    }
+}
+
+#[test]
+fn an_argument_that_may_be_a_label_with_an_unusual_name_has_both_spellings() {
+    let message = join_arguments(&["party(s):Acme Corp".into()]).unwrap_err().to_string();
+    assert!(
+        message.ends_with(r#"`"party(s)":"Acme Corp"` or `"party(s):Acme Corp"`"#),
+        "{message}"
+    );
+    assert_eq!(
+        parse_query(r#""party(s)":"Acme Corp""#),
+        Ok(Query::from_term("party(s):acme corp"))
+    );
+    let label = r#""matter no":1042"#.to_owned();
+    let spellings = [label.clone(), "matter AND no:1042".into()];
+    assert_eq!(read_spaced_name("matter no:1042"), Some((label, spellings)));
+    for argument in ["client:acme lease", "a AND no:1042", "\"matter no\":1042", "meet at 10:45"] {
+        assert_eq!(read_spaced_name(argument), None, "{argument}");
     }
 }
 

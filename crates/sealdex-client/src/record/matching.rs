@@ -3,7 +3,6 @@
 use std::cell::LazyCell;
 
 use foldhash::HashSet;
-use sealdex_text::previous_version::MIN_CURRENT_TEXT_VERSION;
 use sealdex_text::query::{DocumentText, Query};
 use sealdex_text::term::can_match_prefix;
 
@@ -19,13 +18,6 @@ impl Record {
             true => self.matches(&query.remove_leaves(Query::depends_on_analysis)),
             false => self.matches(query),
         }
-    }
-
-    /// Whether reindexing may give this version other terms.
-    pub fn may_gain_terms(&self) -> bool {
-        self.is_outdated()
-            && (self.get_kind() != crate::BodyKind::Text
-                || self.get_analyzer_version() < MIN_CURRENT_TEXT_VERSION)
     }
 
     /// Whether this version of the document matches `query`.

@@ -229,7 +229,7 @@ impl Restriction {
     pub(crate) fn decide_access(&self, record: &Record) -> Result<bool> {
         let is_allowed = self.allows_record(record);
         if is_allowed
-            && record.may_gain_terms()
+            && record.is_outdated()
             && self.depends_on_analysis()
             && self.iter_denied().any(|query| record.may_match(query))
         {

@@ -27,7 +27,12 @@ impl Client {
         });
         let steps = stream::iter(searches.collect::<Result<Vec<_>>>()?).chunks(MAX_BATCH_SEARCHES);
         let client = self.clone();
-        Ok(steps.then(move |searches| run_step(client.clone(), searches)).flatten().boxed())
+        let results = steps.then(move |searches| run_step(client.clone(), searches)).flatten();
+        // Only a running search knows that a prefix is too short for the collection.
+        let results = results.enumerate().map(|(index, result)| {
+            result.map_err(|error| error.with_field_prefix(format_args!("searches[{index}]")))
+        });
+        Ok(results.boxed())
     }
 }
 

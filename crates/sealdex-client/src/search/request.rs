@@ -131,6 +131,9 @@ impl PreparedSearch {
 fn convert_keywords(field: &str, keywords: &[String]) -> Result<Vec<Query>> {
     keywords
         .iter()
-        .map(|keyword| Ok(Query::from_keyword_or_phrase(&validate_keyword(field, keyword)?)))
+        .map(|keyword| {
+            // Normalization would turn `Acme™` into `acmetm`.
+            validate_keyword(field, keyword).map(|_| Query::from_keyword_or_phrase(keyword))
+        })
         .collect()
 }

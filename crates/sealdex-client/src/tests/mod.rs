@@ -36,6 +36,7 @@ mod rollback_evidence;
 mod safe_losses;
 mod searches;
 mod snapshot_lock;
+mod spellings;
 mod stored_holds;
 mod transitions;
 mod walls;

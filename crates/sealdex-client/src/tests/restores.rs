@@ -85,16 +85,20 @@ async fn denied_word_refuses_access_to_a_document_that_is_not_indexed_again() {
 }
 
 #[test]
-fn denied_word_decides_on_an_outdated_text_whose_terms_are_current() {
+fn denied_word_waits_for_an_outdated_text_that_may_gain_it() {
     let text = "Pay $5.00 under 15 U. S. C. 78, mis-\nstatement";
     let document = Document { body: Body::Text(text.into()), ..create_document("a", "client:a") };
     let current = crate::record::Record::encode(&document).unwrap();
     let [second, third] = [2, 3].map(|version| current.analyze_by_version(text, version));
     assert!(third.is_outdated());
-    assert_eq!(third.list_words(), current.list_words());
-    let [by_absent_word, by_present_word] =
-        ["privileged", "usc"].map(|word| Restriction::new(&[], &[word.into()]).unwrap());
-    assert!(by_absent_word.decide_access(&third).unwrap());
+    let [by_new_word, by_present_word] =
+        ["mis-statement", "usc"].map(|word| Restriction::new(&[], &[word.into()]).unwrap());
+    assert!(!by_new_word.decide_access(&current).unwrap());
     assert!(!by_present_word.decide_access(&third).unwrap());
-    assert!(by_absent_word.decide_access(&second).is_err());
+    for earlier in [second, third] {
+        assert!(!by_new_word.decide_access(&earlier).is_ok_and(|is_allowed| is_allowed));
+        assert!(
+            Restriction::new(&[], &["absent".into()]).unwrap().decide_access(&earlier).is_err()
+        );
+    }
 }

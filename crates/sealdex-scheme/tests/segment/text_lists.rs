@@ -19,11 +19,13 @@ use sealdex_text::term::{Field, can_match_prefix};
 use crate::corpus::{Searcher, create_keys, draw_keyword};
 
 /// From the commonest. Many are several tokens that also read as one word.
-const WORDS: [&str; 22] = [
+const WORDS: [&str; 25] = [
     "the",
     "of",
     "court",
+    "the-\nof",
     "court's",
+    "in\u{200b}dem-\nnity",
     "courts",
     "U.S.C.",
     "U. S. C.",
@@ -41,6 +43,7 @@ const WORDS: [&str; 22] = [
     "s",
     "5%",
     "café",
+    "R. A. V.",
     "o'neil's",
 ];
 

@@ -7,7 +7,7 @@ use super::event::{Event, ImageRole};
 use super::format::Format;
 use super::limits::MAX_FILE_BYTES;
 use super::output::{Output, read_limited};
-use super::{archive, compound, escapes, html, mail, metafile, office, pdf, plain_text};
+use super::{archive, compound, delimited, escapes, html, mail, metafile, office, pdf, plain_text};
 
 /// Parses a whole file. Failures become warnings.
 pub(super) fn parse_stream(
@@ -54,6 +54,7 @@ fn parse_bytes(bytes: &[u8], format: Format, output: &mut Output) -> Result {
 fn extract_plain_text(input: impl Read, output: &mut Output) -> Result {
     Ok(plain_text::decode_stream(input, |text, bytes| {
         let alternative = plain_text::decode_alternative(bytes, text).unwrap_or_default();
-        output.add_text_with_alternatives(text, &[&alternative]);
+        let [text, alternative] = [text, &alternative].map(delimited::separate_fields);
+        output.add_text_with_alternatives(&text, &[&alternative]);
     })?)
 }

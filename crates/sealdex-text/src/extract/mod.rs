@@ -9,6 +9,7 @@ mod binary;
 mod charset;
 mod collector;
 mod compound;
+mod delimited;
 mod dispatch;
 mod error;
 mod escapes;

@@ -5,7 +5,7 @@ use super::lexer::{Lexeme, LexemeKind, Syntax, split_lexemes};
 use super::operand::{is_punctuation, strip_wildcard};
 use super::parser::{parse_query, read_lexemes};
 use super::range::expand_range;
-use super::typed_label::split_typed_label;
+use super::typed_label::{split_ambiguous_label, split_typed_label};
 use super::word_operators::{check_ambiguities, spell_operators};
 use crate::label::QUOTES;
 
@@ -14,7 +14,39 @@ use crate::label::QUOTES;
 pub fn join_arguments(arguments: &[String]) -> Result<String, QueryError> {
     let is_alone = arguments.len() == 1;
     let parts = arguments.iter().map(|argument| convert_argument(argument.trim(), is_alone));
-    Ok(parts.collect::<Result<Vec<_>, _>>()?.join(" "))
+    let parts = parts.collect::<Result<Vec<_>, _>>()?;
+    let list_kinds = |index: usize| {
+        let lexemes = parts.get(index).and_then(|part| split_lexemes(part, Syntax::Current).ok());
+        Vec::from_iter(lexemes.into_iter().flatten().map(|lexeme| lexeme.kind))
+    };
+    let operands = parts.iter().enumerate().map(|(index, part)| {
+        let [previous, own, next] = [index.wrapping_sub(1), index, index + 1].map(list_kinds);
+        let is_or = |kind: &LexemeKind| *kind == LexemeKind::Or;
+        // An operator in another argument takes all of this one.
+        let is_bound = previous.last().is_some_and(|last| is_or(last) || last.binds_next_operand())
+            || next.first().is_some_and(|first| is_or(first) || first.binds_previous_operand());
+        let needs_group = !is_alone && own.iter().any(is_or) || is_bound && own.len() > 1;
+        if needs_group && parse_query(part).is_ok() { format!("({part})") } else { part.clone() }
+    });
+    Ok(Vec::from_iter(operands).join(" "))
+}
+
+/// Returns the label that `argument` spells if that has a space in its name, and the two spellings
+/// of the argument. A query reads `matter no:1042` as a word and a label.
+pub fn read_spaced_name(argument: &str) -> Option<(String, [String; 2])> {
+    let argument = argument.trim();
+    let (sign, term) = argument.strip_prefix('-').map_or(("", argument), |term| ("-", term));
+    let (name, value) = term.split_once(':')?;
+    let is_plain =
+        name.contains(char::is_whitespace) && is_single_term(name) && !is_single_term(term);
+    let value = match value.contains(char::is_whitespace) && !value.contains(QUOTES) {
+        true => format!("\"{value}\""),
+        false => value.to_owned(),
+    };
+    let label = format!("\"{name}\":{value}");
+    let is_label = is_plain && split_lexemes(&label, Syntax::Current).ok()?.len() == 1;
+    let spellings = [[sign, &label].concat(), spell_separate_terms(argument).ok()?];
+    (is_label && parse_query(&label).is_ok()).then_some((label, spellings))
 }
 
 /// Refuses a whole query that [`join_arguments`] would read as one phrase or label, and a search
@@ -72,11 +104,11 @@ fn convert_argument(argument: &str, is_alone: bool) -> Result<String, QueryError
             let spellings = spellings.map(|spelling| [sign, &spelling].concat());
             return Err(Readings::LabelOrTerms.locate_in(argument, 0..argument.len(), spellings));
         }
+        if let Some((name, value)) = split_ambiguous_label(term) {
+            let spellings = [format!("{sign}\"{name}\":\"{value}\""), format!("{sign}\"{term}\"")];
+            return Err(Readings::LabelOrText.locate_in(argument, 0..argument.len(), spellings));
+        }
         return Ok([sign, &quote_term(term)].concat());
-    }
-    let has_or = lexemes.iter().any(|lexeme| lexeme.kind == LexemeKind::Or);
-    if has_or && !is_alone && parse_query(argument).is_ok() {
-        return Ok(format!("({argument})"));
     }
     Ok(argument.to_owned())
 }

@@ -5,10 +5,13 @@ use std::ops::{Range, RangeInclusive};
 
 use foldhash::{HashMap, HashSet};
 
+use super::nested_proximity::NestedProximity;
 use super::pattern::Pattern;
+use super::proximity::{PART_DISTANCE, Proximity, Span, retain_outermost_spans};
 use crate::date::DocumentDate;
 use crate::extracted::FileDate;
 use crate::stream::{Symbol, iter_selected_symbols};
+use crate::term::WORD_BREAK;
 
 /// A condition that no keyword decides.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -62,27 +65,9 @@ pub(super) fn find_token_ranges(pattern: &Pattern, document: DocumentText) -> Ve
     spans.iter().map(|span| span.start as usize..span.end as usize).collect()
 }
 
-/// The positions of two parts differ by more than any distance.
-pub const PART_DISTANCE: u64 = 1 << 32;
-
-/// Each proximity among alternatives can add other spans at every token, so with more of them, only
-/// the extreme spans are kept.
+/// Each proximity among the alternatives of a highlight can add other spans at every token, so with
+/// more of them, only the outermost spans are kept.
 const MAX_UNPRUNED_PROXIMITIES: usize = 16;
-
-/// Consecutive tokens.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Span {
-    /// The position of the first.
-    pub start: u64,
-    /// The position after the last.
-    pub end: u64,
-}
-
-impl Span {
-    fn get_part_index(self) -> usize {
-        (self.start / PART_DISTANCE) as usize
-    }
-}
 
 impl Pattern {
     /// Returns the ascending indexes of the parts with a match among some occurrences of `words`,
@@ -156,8 +141,10 @@ impl<'a> Occurrences<'a> {
                 self.register_word(word.as_bytes());
             }
             Pattern::Prefix(prefix) => self.prefixes.push(prefix.as_bytes()),
-            _ => pattern.get_parts().iter().for_each(|part| self.register_pattern(part)),
+            Pattern::Near { .. } => _ = self.register_word(WORD_BREAK.as_bytes()),
+            Pattern::Sequence(_) | Pattern::Any(_) => {}
         }
+        pattern.get_parts().iter().for_each(|part| self.register_pattern(part));
     }
 
     fn register_word(&mut self, word: &'a [u8]) -> usize {
@@ -175,12 +162,15 @@ impl<'a> Occurrences<'a> {
     fn find_parts(&self, pattern: &Pattern) -> Vec<usize> {
         let is_same_part =
             |left: &Span, right: &Span| left.get_part_index() == right.get_part_index();
-        let (Some(proximity), [left, right]) = (Proximity::new(pattern), pattern.get_parts())
-        else {
-            let spans = self.find_spans(pattern);
+        let (Pattern::Near { operands, .. }, 1) = (pattern, pattern.get_proximity_depth()) else {
+            let spans = match pattern {
+                Pattern::Near { .. } => self.find_nested_spans(pattern, true).into(),
+                _ => self.find_spans(pattern),
+            };
             return spans.chunk_by(is_same_part).map(|spans| spans[0].get_part_index()).collect();
         };
-        let [left, right] = [left, right].map(|operand| self.find_spans(operand));
+        let proximity = Proximity::new(pattern, self.get_word_spans(WORD_BREAK));
+        let [left, right] = operands.each_ref().map(|operand| self.find_spans(operand));
         let mut right_parts = right.chunk_by(is_same_part).peekable();
         let parts = left.chunk_by(is_same_part).filter_map(|left| {
             let part_index = left[0].get_part_index();
@@ -206,9 +196,12 @@ impl<'a> Occurrences<'a> {
             }
             Pattern::Any(parts) => return self.find_alternatives(parts).into(),
             Pattern::Sequence(parts) => self.find_sequence(parts),
+            Pattern::Near { .. } if pattern.get_proximity_depth() > 1 => {
+                self.find_nested_spans(pattern, false)
+            }
             Pattern::Near { operands, .. } => {
                 let [left, right] = operands.each_ref().map(|operand| self.find_spans(operand));
-                let proximity = Proximity::new(pattern).expect("the pattern is a proximity");
+                let proximity = Proximity::new(pattern, self.get_word_spans(WORD_BREAK));
                 proximity.join_spans(&left, &right).collect()
             }
         };
@@ -216,6 +209,12 @@ impl<'a> Occurrences<'a> {
         spans.sort();
         spans.dedup();
         spans.into()
+    }
+
+    fn find_nested_spans(&self, pattern: &Pattern, is_first_only: bool) -> Vec<Span> {
+        let breaks = self.get_word_spans(WORD_BREAK);
+        NestedProximity::new(pattern, breaks, |leaf| self.find_spans(leaf))
+            .find_spans(is_first_only)
     }
 
     /// Returns the distinct matches of any of `parts`, ascending. Its memory is linear in the text,
@@ -230,7 +229,7 @@ impl<'a> Occurrences<'a> {
             spans.sort();
             spans.dedup();
             if proximity_count > MAX_UNPRUNED_PROXIMITIES {
-                retain_extreme_spans(spans);
+                retain_outermost_spans(spans);
             }
         };
         let (mut spans, mut compacted_count) = (Vec::new(), 0);
@@ -276,19 +275,6 @@ fn count_proximities(pattern: &Pattern) -> usize {
     nested_count + usize::from(matches!(pattern, Pattern::Near { .. }))
 }
 
-/// Keeps the shortest and the longest of the ascending `spans` at each start and at each end. As in
-/// [`Proximity::join_spans`], the others lie inside those.
-fn retain_extreme_spans(spans: &mut Vec<Span>) {
-    let get_extremes = |group: &[Span]| [group[0], group[group.len() - 1]];
-    let by_start = spans.chunk_by(|left, right| left.start == right.start);
-    let mut extremes = Vec::from_iter(by_start.flat_map(get_extremes));
-    spans.sort_by_key(|span| span.end);
-    extremes.extend(spans.chunk_by(|left, right| left.end == right.end).flat_map(get_extremes));
-    extremes.sort();
-    extremes.dedup();
-    *spans = extremes;
-}
-
 /// Extends each of `first` by those of `second` that start at its end. All ascend by start.
 fn concatenate_spans(first: &[Span], mut second: &[Span]) -> Vec<Span> {
     let min_length = first.iter().map(|span| span.end - span.start).min().unwrap_or(0);
@@ -302,71 +288,4 @@ fn concatenate_spans(first: &[Span], mut second: &[Span]) -> Vec<Span> {
         spans.extend(adjacent.map(|next| Span { start: span.start, end: next.end }));
     }
     spans
-}
-
-/// Like `partition_point`, but takes constant time if the result is at or just after `hint`.
-fn find_partition_point(spans: &[Span], hint: usize, predicate: impl Fn(&Span) -> bool) -> usize {
-    const MAX_LINEAR_STEPS: usize = 32;
-    let offset = spans[hint..].iter().take(MAX_LINEAR_STEPS).position(|span| !predicate(span));
-    match offset {
-        Some(offset) if spans[..hint].last().is_none_or(&predicate) => hint + offset,
-        _ => spans.partition_point(predicate),
-    }
-}
-
-struct Proximity {
-    distance: u64,
-    is_ordered: bool,
-    /// In `a w/5 b w/5 c`, the third word may stand between the other two.
-    allows_overlap: bool,
-}
-
-impl Proximity {
-    fn new(pattern: &Pattern) -> Option<Self> {
-        let &Pattern::Near { distance, is_ordered, .. } = pattern else { return None };
-        let allows_overlap = pattern.get_proximity_depth() > 1;
-        Some(Self { distance: distance.into(), is_ordered, allows_overlap })
-    }
-
-    /// Joins each span with its farthest partner on either side. Nearer partners give spans inside
-    /// those, which no enclosing operator needs, so the result is linear in the operands.
-    fn join_spans<'a>(&'a self, left: &'a [Span], right: &'a [Span]) -> impl Iterator<Item = Span> {
-        [false, true].into_iter().flat_map(move |is_swapped| {
-            let (spans, partners) = if is_swapped { (right, left) } else { (left, right) };
-            let mut by_end = Cow::from(partners);
-            if !by_end.is_sorted_by_key(|partner| partner.end) {
-                by_end.to_mut().sort_unstable_by_key(|partner| partner.end);
-            }
-            let [mut start_index, mut end_index] = [0; 2];
-            spans.iter().flat_map(move |&span| {
-                end_index = find_partition_point(partners, end_index, |next| {
-                    self.reaches_span(span, *next)
-                });
-                start_index = find_partition_point(&by_end, start_index, |next| {
-                    !self.reaches_span(*next, span)
-                });
-                let farthest = [partners[..end_index].last(), by_end.get(start_index)];
-                farthest.map(Option::<&Span>::copied).into_iter().flatten().filter_map(
-                    move |partner| {
-                        if is_swapped {
-                            self.join_pair(partner, span)
-                        } else {
-                            self.join_pair(span, partner)
-                        }
-                    },
-                )
-            })
-        })
-    }
-
-    fn reaches_span(&self, earlier: Span, later: Span) -> bool {
-        later.start < earlier.end + self.distance
-    }
-
-    fn join_pair(&self, left: Span, right: Span) -> Option<Span> {
-        let is_arranged = left.end <= right.start
-            || !self.is_ordered && (right.end <= left.start || self.allows_overlap);
-        (is_arranged && self.reaches_span(left, right) && self.reaches_span(right, left))
-            .then(|| Span { start: left.start.min(right.start), end: left.end.max(right.end) })
-    }
 }

@@ -66,6 +66,8 @@ pub enum Readings {
     LabelOrText,
     #[error("one label or several terms")]
     LabelOrTerms,
+    #[error("a symbol of the first number or of the second")]
+    CurrencySide,
     #[error("a group or text")]
     GroupOrText,
     #[error("query syntax or text")]
@@ -116,6 +118,8 @@ pub enum SyntaxProblem {
          `licence|license`, or put the text in quotes"
     )]
     UnsupportedWildcard,
+    #[error("the prefix is too long; shorten it to 200 bytes, or write the whole word")]
+    LongPrefix,
     #[error("`~` is not supported; write `leas*` or `a w/5 b`, or put the text in quotes")]
     UnsupportedFuzziness,
     #[error("results are not ranked; remove the `^` and its weight, or put the text in quotes")]

@@ -130,7 +130,13 @@ fn spell_syntax(source: &str) -> Option<String> {
         spelled += &source[copied_bytes..index];
         let follows_quote = index > copied_bytes;
         copied_bytes = index + character.len_utf8();
+        let precedes_quote = source[copied_bytes..].starts_with(QUOTES);
         match character {
+            '&' if source[..index].ends_with('&') => {}
+            '&' if follows_quote || precedes_quote || source[copied_bytes..].starts_with('&') => {
+                spelled += " AND ";
+            }
+            '+' if follows_quote && precedes_quote => spelled += " AND ",
             '｜' => spelled.push('|'),
             '，' | '；' => spelled.push(' '),
             '-' if follows_quote => spelled += " -",

@@ -11,10 +11,11 @@ use super::tree::Query;
 use crate::PART_SEPARATOR;
 use crate::amount::is_amount_symbol;
 use crate::compound::is_word_or_compound;
-use crate::fold::fold_words;
+use crate::fold::{Rules, fold_words};
+use crate::joined_words::list_joined_words;
 use crate::stream::Symbol;
-use crate::term::{Field, Term, is_internal};
-use crate::tokenizer::{iter_groups, join_group, visit_token_spans};
+use crate::term::{Field, Term, WORD_BREAK, is_internal};
+use crate::tokenizer::visit_token_spans;
 
 /// Returns the ascending, disjoint byte ranges of `text` that match a word, prefix, phrase or
 /// proximity of `query`. Labels and exclusions are not marked.
@@ -97,25 +98,24 @@ impl LocatedTokens {
     fn from_text(text: &str) -> Self {
         let mut tokens = Self::default();
         let mut insert_word = |word: &str| {
-            tokens.words.insert_full(Field::Text.build_term(fold_words(word).trim())).0 as u32
+            let term = match word {
+                WORD_BREAK => WORD_BREAK.into(),
+                _ => Field::Text.build_term(fold_words(word).trim()),
+            };
+            tokens.words.insert_full(term).0 as u32
         };
-        visit_token_spans(text, |span, term| {
-            if let Some(word_index) = term.map(&mut insert_word) {
-                Symbol::JoinedWord { word_index, token_count: span.len() as u32 }
-                    .append_to(&mut tokens.stream);
-            }
-            for group in iter_groups(span) {
-                if group.len() > 1 {
-                    let word_index = insert_word(&join_group(group));
-                    Symbol::JoinedWord { word_index, token_count: group.len() as u32 }
+        visit_token_spans(text, Rules::Current, |span, term| {
+            let mut words = list_joined_words(span, term, Rules::Current).into_iter().peekable();
+            for (index, token) in span.iter().enumerate() {
+                while let Some((range, word)) = words.next_if(|(range, _)| range.start == index) {
+                    let word_index = insert_word(&word);
+                    Symbol::JoinedWord { word_index, token_count: range.len() as u32 }
                         .append_to(&mut tokens.stream);
                 }
-                for token in group {
-                    let start = tokens.ranges.last().map_or(0, |previous| previous.end)
-                        + token.separator.len();
-                    tokens.ranges.push(start..start + token.word.len());
-                    Symbol::Word(insert_word(token.word)).append_to(&mut tokens.stream);
-                }
+                let start =
+                    tokens.ranges.last().map_or(0, |previous| previous.end) + token.separator.len();
+                tokens.ranges.push(start..start + token.word.len());
+                Symbol::Word(insert_word(token.word)).append_to(&mut tokens.stream);
             }
         });
         tokens

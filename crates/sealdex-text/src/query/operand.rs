@@ -6,15 +6,18 @@ use super::error::SyntaxProblem;
 use super::lexer::{Syntax, is_format_control, measure_passage};
 use super::pattern::Pattern;
 use super::range::{KeywordRange, expand_range, has_inexact_start, has_mixed_ends, lower_dates};
-use super::text::lower_label_or_pattern;
+use super::text::{lower_label_or_pattern, lower_pattern};
 use super::tree::Query;
 use super::typed_label::{QuotedNameLabel, split_typed_label};
+use crate::address::list_addresses;
 use crate::amount::is_amount_symbol;
-use crate::fold::{is_in_category, is_invisible, is_letter_or_digit, is_mark};
+use crate::fold::{
+    TRADEMARK_SIGNS, fold_words, is_in_category, is_invisible, is_letter_or_digit, is_mark,
+};
 use crate::label::{QUOTES, iter_apostrophe_spellings, list_implied_labels};
 use crate::limits::MAX_TERM_BYTES;
 use crate::normalize::normalize_keyword;
-use crate::term::{Field, HAS_WARNING};
+use crate::term::{Field, HAS_PREVIOUS_ANALYSIS, HAS_WARNING, truncate_to_stem};
 
 /// What may end a label or only follow it, as in `client:inc.` and `tag:a, tag:b`.
 const TRAILING_PUNCTUATION: [char; 3] = [',', ';', '.'];
@@ -107,7 +110,13 @@ fn lower_whole_operand(source: &str, syntax: Syntax) -> Result<Operand, SyntaxPr
             Err(SyntaxProblem::InexactLabel)
         }
         "date" => lower_date_operand(value, &keyword, range.unwrap_or_default(), syntax),
-        _ if matches!(range, Ok(Some(_))) => Ok(lower_keywords(range?.into_iter().flatten())),
+        _ if matches!(range, Ok(Some(_))) => {
+            let padded = range.iter().flatten().filter(|_| syntax == Syntax::Current);
+            let padded = padded.flat_map(KeywordRange::list_padded_ranges).flatten();
+            let padded = lower_keywords(padded).query;
+            let labels = lower_keywords(range?.into_iter().flatten());
+            Ok(Operand { query: Query::any([labels.query, padded]), ..labels })
+        }
         "from" => lower_field(Field::From, value),
         "to" => lower_field(Field::To, value),
         "name" => lower_field(Field::Name, value),
@@ -139,7 +148,8 @@ pub(super) fn is_punctuation(source: &str) -> bool {
         .union(GeneralCategoryGroup::PrivateUse);
     source.chars().all(|character| {
         // The ranges hold box drawings, bullets and check boxes.
-        let is_ornament = matches!(character, '©' | '®' | '°' | '─'..='◿' | '☐'..='☒');
+        let is_ornament = matches!(character, '©' | '®' | '°' | '─'..='◿' | '☐'..='☒')
+            || TRADEMARK_SIGNS.contains(&character);
         !QUOTES.contains(&character)
             && (is_ornament || is_invisible(character) || is_in_category(character, GROUPS))
     })
@@ -194,6 +204,7 @@ fn lower_text(
 ) -> Result<Operand, SyntaxProblem> {
     // A field matches any of its words, so `name:*.pdf` and `from:*@acme.com` need no wildcard.
     let is_redundant = |rest: &&str| field != Field::Text && rest.starts_with(['.', '@']);
+    let is_open = source.starts_with('*');
     let source = source.strip_prefix('*').filter(is_redundant).unwrap_or(source);
     let stem = strip_wildcard(source);
     let text = stem.unwrap_or(source);
@@ -204,10 +215,32 @@ fn lower_text(
         phrase = text.replace(|next| is_amount_symbol(next) || "*!".contains(next), ";");
         phrase.extend(stem.map(|_| '*'));
     }
-    let Some((pattern, word_count)) = Pattern::from_text(field, &phrase) else {
+    let Some((mut pattern, word_count)) = Pattern::from_text_in_syntax(field, &phrase, syntax)
+    else {
         return Ok(label.into());
     };
-    let query = lower_label_or_pattern(label, &pattern);
+    let is_too_long = |leaf: &Pattern| matches!(leaf, Pattern::Prefix(prefix) if truncate_to_stem(prefix) != prefix.as_str());
+    if syntax != Syntax::Current {
+        pattern.widen_long_words();
+    } else if pattern.has_leaf(&is_too_long) {
+        return Err(SyntaxProblem::LongPrefix);
+    }
+    let is_exact = !is_open && !pattern.has_leaf(&|leaf| matches!(leaf, Pattern::Prefix(_)));
+    let addresses = match field {
+        Field::From | Field::To if is_exact && syntax == Syntax::Current => {
+            list_addresses(&fold_words(source))
+        }
+        _ => Vec::new(),
+    };
+    let query = if addresses.is_empty() {
+        lower_label_or_pattern(label, &pattern)
+    } else {
+        // An earlier analysis has only the words of an address.
+        let terms = addresses.iter().map(|address| Query::Term(field.build_term(address)));
+        let has_addresses =
+            Query::any([Query::all(terms), Query::from_term(HAS_PREVIOUS_ANALYSIS)]);
+        Query::any([label, Query::all([lower_pattern(&pattern), has_addresses])])
+    };
     Ok(Operand { query, pattern: (field == Field::Text).then_some(pattern), word_count })
 }
 

@@ -18,7 +18,7 @@ use super::lexer::{Lexeme, LexemeKind, Syntax, split_lexemes};
 use super::operand::{Operand, is_punctuation, lower_operand};
 use super::pattern::Pattern;
 use super::range::expand_range;
-use super::spaced_terms::join_spaced_terms;
+use super::spaced_terms::{check_currency_sides, join_spaced_terms};
 use super::symbols::resolve_symbols;
 use super::text::lower_pattern;
 use super::tree::Query;
@@ -87,6 +87,7 @@ impl<'a> Parser<'a> {
             check_hidden_operators(query, &lexemes)?;
             check_spaced_labels(query, &lexemes)?;
             check_citations(query, &lexemes)?;
+            check_currency_sides(query, &lexemes)?;
             lexemes = resolve_symbols(query, &lexemes)?;
         }
         if lexemes.is_empty() {
@@ -200,8 +201,10 @@ impl<'a> Parser<'a> {
                 let problem = SyntaxProblem::InvalidProximityOperand;
                 return Err(self.build_error(operator_index, problem));
             };
-            let operands = Box::new(operands.into());
-            let pattern = Pattern::Near { operands, distance, is_ordered };
+            let operands: Box<[Pattern; 2]> = Box::new(operands.into());
+            let can_reuse_words = self.syntax != Syntax::Current
+                && operands.iter().any(|operand| operand.get_proximity_depth() > 0);
+            let pattern = Pattern::Near { operands, distance, is_ordered, can_reuse_words };
             if pattern.get_proximity_depth() > MAX_PROXIMITY_DEPTH {
                 return Err(self.build_error(operator_index, SyntaxProblem::ProximityTooDeep));
             }

@@ -1,8 +1,10 @@
 //! Conditions on the positions of words.
 
+use super::lexer::Syntax;
 use crate::amount::is_amount_symbol;
-use crate::fold::fold_words;
-use crate::term::{Field, Term};
+use crate::fold::{Rules, fold_for_tokenizer};
+use crate::joined_words::list_versus_indexes;
+use crate::term::{Field, Term, truncate_to_stem};
 use crate::tokenizer::{Token, iter_groups, join_group, visit_token_spans};
 
 /// An abbreviation of fewer letters does not match the undotted word: `U.S.` is not `us`.
@@ -21,31 +23,45 @@ pub enum Pattern {
     },
     Sequence(Vec<Pattern>),
     Any(Vec<Pattern>),
-    /// Fewer than `distance` tokens stand between the two operands.
+    /// Fewer than `distance` words stand between the two operands.
     Near {
         operands: Box<[Pattern; 2]>,
         distance: u32,
         is_ordered: bool,
+        /// As in earlier releases, one word may serve a nested proximity and the other operand.
+        can_reuse_words: bool,
     },
 }
 
 impl Pattern {
     /// Returns the phrase of the tokens of `text` and their number, or `None` if it has none.
     pub(super) fn from_text(field: Field, text: &str) -> Option<(Self, usize)> {
-        let folded = fold_words(text);
+        Self::from_text_in_syntax(field, text, Syntax::Current)
+    }
+
+    /// Like [`Self::from_text`], with only the spellings that the release of `syntax` matched.
+    /// Otherwise an exclusion in a stored hold would exclude more than it did.
+    pub(super) fn from_text_in_syntax(
+        field: Field,
+        text: &str,
+        syntax: Syntax,
+    ) -> Option<(Self, usize)> {
+        let rules = if syntax == Syntax::Current { Rules::Current } else { Rules::Previous };
+        // Without any capital, the case does not tell the initial `V.` from the `v.` of a case name.
+        let capitalized = (!text.contains(char::is_uppercase)).then(|| text.replace("v.", "V."));
+        let folded = fold_for_tokenizer(capitalized.as_deref().unwrap_or(text), rules);
         let mut elements = Vec::new();
         let mut token_count = 0;
         let mut previous = None;
-        visit_token_spans(&folded, |span, term| {
+        visit_token_spans(&folded, rules, |span, term| {
             let last = span[span.len() - 1];
             let groups = iter_groups(span).map(|group| Self::from_group(field, previous, group));
             match term {
                 Some(term) if term.contains(is_amount_symbol) => {
                     elements.push(Self::from_word(field, term, last));
                 }
-                Some(term) if span.len() >= MIN_JOINED_CHARACTERS => {
-                    let joined = Self::from_word(field, term, last);
-                    elements.push(Self::Any(vec![Self::Sequence(groups.collect()), joined]));
+                Some(_) if span.len() >= MIN_JOINED_CHARACTERS && syntax != Syntax::Legacy => {
+                    elements.push(Self::from_abbreviation(field, span));
                 }
                 _ => elements.extend(groups),
             }
@@ -78,9 +94,49 @@ impl Pattern {
     }
 
     /// Returns the most proximity operators on one path from the root.
-    pub(super) fn get_proximity_depth(&self) -> usize {
+    pub fn get_proximity_depth(&self) -> usize {
         let nested_depth = self.get_parts().iter().map(Self::get_proximity_depth).max();
         usize::from(matches!(self, Self::Near { .. })) + nested_depth.unwrap_or(0)
+    }
+
+    /// Whether `predicate` holds for any pattern without parts.
+    pub(super) fn has_leaf(&self, predicate: &impl Fn(&Self) -> bool) -> bool {
+        self.get_term().is_some() && predicate(self)
+            || self.get_parts().iter().any(|part| part.has_leaf(predicate))
+    }
+
+    /// Extends each long word to all that start alike, which earlier releases took for one.
+    pub(super) fn widen_long_words(&mut self) {
+        match self {
+            Self::Word(term) | Self::Prefix(term) if truncate_to_stem(term) != term.as_str() => {
+                *self = Self::Prefix(truncate_to_stem(term).into());
+            }
+            Self::Sequence(parts) | Self::Any(parts) => {
+                parts.iter_mut().for_each(Self::widen_long_words);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the spellings of the initials `span`, of which each `v` may also separate two parties.
+    fn from_abbreviation(field: Field, span: &[Token]) -> Self {
+        let list_spellings = |span: &[Token]| {
+            let groups = iter_groups(span).map(|group| Self::from_group(field, None, group));
+            let joined = span.last().filter(|_| span.len() >= MIN_JOINED_CHARACTERS);
+            let joined = joined.map(|&last| Self::from_word(field, &join_group(span), last));
+            Vec::from_iter([Self::Sequence(groups.collect())].into_iter().chain(joined))
+        };
+        let mut spellings = list_spellings(span);
+        for index in list_versus_indexes(span) {
+            let parts = [&span[..index], &span[index..=index], &span[index + 1..]];
+            if parts.iter().any(|part| part.len() >= MIN_JOINED_CHARACTERS) {
+                let parts = parts.into_iter().filter(|part| !part.is_empty());
+                spellings.push(Self::Sequence(
+                    parts.map(|part| Self::Any(list_spellings(part))).collect(),
+                ));
+            }
+        }
+        Self::Any(spellings)
     }
 
     /// Returns `word`, as a prefix if a wildcard follows its `last` token.

@@ -36,6 +36,20 @@ impl Iterator for KeywordRange {
 }
 
 impl KeywordRange {
+    /// Returns the same numbers with leading zeros, up to the width of the last and at least to 2.
+    /// A range whose first number has a leading zero means only that width.
+    pub fn list_padded_ranges(&self) -> Vec<Self> {
+        let Self::Numbers { prefix, width, values } = self else { return Vec::new() };
+        let [first_width, last_width] = [values.start(), values.end()].map(|n| n.to_string().len());
+        let widths = (width + 1..=last_width.max(2)).filter(|_| *width == first_width);
+        let ranges = widths.map(|width| Self::Numbers {
+            prefix: prefix.clone(),
+            width,
+            values: *values.start()..=(10_u64.pow(width as u32 - 1) - 1).min(*values.end()),
+        });
+        ranges.collect()
+    }
+
     /// Whether every keyword is a label that spells one of its document's dates.
     pub fn has_only_dates(&self) -> bool {
         // A range of numbers leaves its month after 31 keywords, and one of days has one spelling.

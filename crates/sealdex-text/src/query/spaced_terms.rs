@@ -1,8 +1,9 @@
 //! Joins the unquoted operands that are one term of a text: `$ 500`, `5 %` or `U. S. C.`.
 
+use super::error::{QueryError, Readings};
 use super::lexer::{Lexeme, LexemeKind, Syntax};
 use super::pattern::MIN_JOINED_CHARACTERS;
-use crate::amount::{is_amount_symbol, is_currency_symbol};
+use crate::amount::{is_amount_symbol, is_currency_symbol, is_usually_leading};
 use crate::fold::{is_digit, is_letter};
 use crate::tokenizer::is_single_letter;
 
@@ -21,6 +22,26 @@ pub(super) fn join_spaced_terms(
         lexemes = &lexemes[count..];
     }
     joined
+}
+
+/// Refuses `30 € 100`, whose symbol `lexemes` have joined with the second number.
+pub(super) fn check_currency_sides(query: &str, lexemes: &[Lexeme]) -> Result<(), QueryError> {
+    for [first, second] in lexemes.array_windows() {
+        let [number, amount] = [first, second].map(|lexeme| &query[lexeme.span.clone()]);
+        if let Some((symbol, rest)) = amount.split_once(char::is_whitespace)
+            && symbol.strip_prefix(|next| is_currency_symbol(next) && !is_usually_leading(next))
+                == Some("")
+            && number.starts_with(is_digit)
+            && number.chars().all(|next| is_digit(next) || ".,".contains(next))
+        {
+            let rest = rest.trim_start();
+            let spellings =
+                [format!("{number}{symbol} {rest}"), format!("{number} {symbol}{rest}")];
+            let span = first.span.start..second.span.end;
+            return Err(Readings::CurrencySide.locate_in(query, span, spellings));
+        }
+    }
+    Ok(())
 }
 
 /// Returns how many of the first `operands` form one term, which is at least 1.
@@ -47,7 +68,9 @@ fn count_joined_operands<'a>(
         if is_separate && syntax == Syntax::Current {
             return false;
         }
-        let letters = source.strip_suffix('.').filter(|letters| !letters.eq_ignore_ascii_case("v"));
+        let is_versus =
+            |letters: &str| letters == "v" || letters == "V" && syntax != Syntax::Current;
+        let letters = source.strip_suffix('.').filter(|letters| !is_versus(letters));
         letters.is_some_and(|letters| letters.split('.').all(is_single_letter))
     });
     let letter_count = initials.clone().flat_map(|source| source.matches(is_letter)).count();

@@ -1,12 +1,12 @@
 //! Lowers keywords and patterns to index terms.
 
 use super::check::{Check, Condition};
-use super::pattern::Pattern;
+use super::pattern::{MIN_JOINED_CHARACTERS, Pattern};
 use super::tree::Query;
 use super::typed_label::has_label_form;
 use crate::amount::is_amount_symbol;
-use crate::compound::is_word_or_compound;
-use crate::fold::{fold_words, is_unspaced};
+use crate::compound::{is_abbreviation, is_word_or_compound};
+use crate::fold::{fold_words, is_letter, is_unspaced};
 use crate::label::split_label;
 use crate::normalize::normalize_keyword;
 use crate::term::{
@@ -64,20 +64,28 @@ impl Query {
     /// as `force majeure` or `§1983`, also matches as a phrase. Access rules cannot use this.
     pub fn from_keyword_or_phrase(keyword: &str) -> Self {
         let label = Self::from_keyword(keyword);
+        let normalized = normalize_keyword(keyword);
         if keyword.bytes().all(|byte| byte.is_ascii_alphanumeric())
-            || split_label(keyword).is_some()
-            || has_label_form(keyword)
+            || split_label(&normalized).is_some()
+            || has_label_form(&normalized)
         {
             return label;
         }
         let folded = fold_words(keyword.trim());
-        if is_word_or_compound(&folded) {
+        // `Inc.` and `Acme®` are words.
+        let word = folded.trim_end_matches([' ', '®']);
+        let word = word.strip_suffix('.').filter(|word| word.ends_with(is_letter)).unwrap_or(word);
+        if is_abbreviation(word) && is_word_or_compound(word) {
+            return Self::any([label, lower_abbreviation(word)]);
+        } else if is_word_or_compound(&folded) {
             return label;
+        } else if is_word_or_compound(word) && !word.contains(is_unspaced) {
+            return Self::any([label, lower_pattern(&Pattern::Word(Field::Text.build_term(word)))]);
         }
         // A single word with punctuation, such as `c++` or `-5`, is only a label.
         let is_marked_number =
             folded.contains(|next| is_amount_symbol(next) || "§¶".contains(next));
-        match Pattern::from_text(Field::Text, &folded.replace(['*', '!'], " ")) {
+        match Pattern::from_text(Field::Text, &keyword.replace(['*', '!', '＊', '！'], " ")) {
             Some((pattern, token_count)) if token_count > 1 || is_marked_number => {
                 lower_label_or_pattern(label, &pattern)
             }
@@ -91,6 +99,17 @@ impl Pattern {
     pub fn build_candidate_query(&self) -> Query {
         Query::all([select_candidates(self), Query::from_term(HAS_TEXT)])
     }
+}
+
+/// Returns the query for the texts with the dotted `abbreviation`, also with spaces or without periods.
+fn lower_abbreviation(abbreviation: &str) -> Query {
+    let joined = abbreviation.replace('.', "");
+    // `U.S.` is not `us`.
+    let phrase = Pattern::from_text(Field::Text, abbreviation)
+        .filter(|_| joined.chars().count() < MIN_JOINED_CHARACTERS);
+    let patterns =
+        [Pattern::Word(joined.into())].into_iter().chain(phrase.map(|(phrase, _)| phrase));
+    Query::all(patterns.map(|pattern| lower_pattern(&pattern)))
 }
 
 /// Returns the query for the documents that match `label` or whose text matches `pattern`.

@@ -6,6 +6,7 @@ use super::lexer::{
     split_outside_quotes,
 };
 use super::range::expand_range;
+use crate::date::parse_period;
 use crate::fold::{is_digit, is_letter, is_letter_or_digit, is_unspaced};
 use crate::label::{QUOTES, split_label};
 use crate::normalize::normalize_keyword;
@@ -36,7 +37,8 @@ impl<'a> QuotedNameLabel<'a> {
 
     /// Whether the value is a range, valid or not.
     pub fn is_range(&self) -> bool {
-        !self.substitute.contains(QUOTES) && expand_range(&self.substitute) != Ok(None)
+        !self.substitute.contains(QUOTES)
+            && expand_range(&normalize_keyword(&self.substitute)) != Ok(None)
     }
 
     /// Returns the normalized `label`, which is a reading of `substitute`, with the original name.
@@ -48,6 +50,23 @@ impl<'a> QuotedNameLabel<'a> {
 /// Whether a word of `keyword` has a name and a value, as in `m&a:pending` or `matter no:1042`.
 pub(super) fn has_label_form(keyword: &str) -> bool {
     keyword.split_whitespace().filter_map(split_any_name).any(|(_, value)| !value.is_empty())
+        || split_possible_label(keyword).is_some_and(|(name, value)| {
+            name.bytes().all(|byte| byte.is_ascii_alphanumeric()) && !may_be_section(name, value)
+        })
+}
+
+/// Whether `name` can be a title and `value` a section, as in `2A:14-1` and `151B:4`, but not in
+/// `401k:2019` or `3fa:17`. A keyword has no quotes, so only its form tells them apart.
+fn may_be_section(name: &str, value: &str) -> bool {
+    let letter_count = name.trim_start_matches(is_digit).len();
+    letter_count == 1 && (name.len() <= 3 || parse_period(value).is_none())
+}
+
+/// Splits `party(s):Acme Corp`, whose first word may be a label or a citation.
+pub(super) fn split_ambiguous_label(source: &str) -> Option<(&str, &str)> {
+    split_possible_label(source).filter(|&(name, value)| {
+        value.starts_with(|first: char| !first.is_whitespace()) && may_be_text(name, value)
+    })
 }
 
 /// Also splits `401k:closed`, `m&a:pending` and `"matter no":1042`, but not `2019-01-01T10:45`.
@@ -86,9 +105,7 @@ pub(super) fn check_citations(query: &str, lexemes: &[Lexeme]) -> Result<(), Que
     for Lexeme { span, .. } in lexemes.iter().filter(|lexeme| lexeme.kind == LexemeKind::Operand) {
         let source = query[span.clone()].trim_start_matches('+');
         // No text has a range, so `401k:2018..2021` has one reading.
-        if let Some((name, value)) = split_possible_label(source)
-            && !value.is_empty()
-            && may_be_text(name, value)
+        if let Some((name, value)) = split_ambiguous_label(source)
             && !matches!(expand_range(source), Ok(Some(_)))
         {
             let spellings = [format!("\"{name}\":{value}"), quote_text(source)];
@@ -110,15 +127,23 @@ pub(super) fn check_spaced_labels(query: &str, lexemes: &[Lexeme]) -> Result<(),
             .filter(|next| next.starts_with(':') && !source.contains(':'));
         let mut label = [source.trim_start_matches('+'), rest.unwrap_or_default()].concat();
         let mut last_index = first_index + usize::from(rest.is_some());
-        let Some((_, value)) = split_typed_label(&label, Syntax::Current) else { continue };
+        // `"matter no":` is a name only before a number. Pasted definitions have this form too.
+        let is_quoted_name = label.strip_suffix(':').is_some_and(|name| {
+            name.starts_with(QUOTES)
+                && name.ends_with(QUOTES)
+                && get_operand(last_index + 1).is_some_and(|next| next.starts_with(is_digit))
+        });
+        let value = split_typed_label(&label, Syntax::Current).map(|(_, value)| value);
+        let Some(value) = value.or(is_quoted_name.then_some("")) else { continue };
         if value.is_empty() {
             let next_kind = lexemes.get(last_index + 1).map(|next| next.kind);
             if matches!(next_kind, Some(LexemeKind::Open | LexemeKind::Minus)) {
                 return Err(SyntaxProblem::InexactLabel.locate_in(query, first.span.clone()));
             }
             // No text has a range, so `year: 1950..2000` has one reading.
-            let is_range =
-                |value: &&str| rest.is_none() && matches!(expand_range(value), Ok(Some(_)));
+            let is_range = |value: &&str| {
+                rest.is_none() && !is_quoted_name && matches!(expand_range(value), Ok(Some(_)))
+            };
             let Some(value) = get_operand(last_index + 1).filter(|value| !is_range(value)) else {
                 continue;
             };

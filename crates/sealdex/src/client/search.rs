@@ -4,13 +4,13 @@ use std::ffi::OsString;
 use std::io::IsTerminal;
 use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use reqwest::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use reqwest::{Method, RequestBuilder, Response};
 use sealdex_api::{Decompressor, ReplyParser, ReplySummary, SearchBody, SortKey, ZSTD_CODING};
-use sealdex_text::query::{join_arguments, parse_query};
+use sealdex_text::query::{join_arguments, parse_query, read_spaced_name};
 
 use super::ConnectionArguments;
 use super::by_query::check_query_option;
@@ -100,6 +100,20 @@ pub(super) async fn search_documents(arguments: SearchArguments) -> Result<()> {
         ..SearchBody::default()
     };
     let gateway = arguments.connection.connect()?;
+    for argument in &arguments.terms {
+        // `lease client:acme` is a usual query, so only such a label makes it ambiguous.
+        let Some((label, [as_label, as_terms])) = read_spaced_name(argument) else { continue };
+        let body = SearchBody { query: Some(label), limit: Some(0), ..SearchBody::default() };
+        let attach_body = |request: RequestBuilder| request.json(&body);
+        let read_reply = |response| read_reply(response, false);
+        let reply = gateway.send_request(0, Method::POST, "/v1/search", attach_body, read_reply);
+        let (_, reply) = reply.await?.context("invalid search reply")?;
+        ensure!(
+            reply.count == Some(0),
+            "`{}` may be one label or several terms; write `{as_label}` or `{as_terms}`",
+            argument.trim()
+        );
+    }
     let start_time = Instant::now();
     let accept_encoding = if arguments.compress { ZSTD_CODING } else { "identity" };
     let attach_body =

@@ -1,6 +1,6 @@
 //! The lists that decide the proximity of two of a segment's commonest words without positions.
 //!
-//! For each order of the two words, a document has a posting with the fewest tokens between them:
+//! For each order of the two words, a document has a posting with the fewest words between them:
 //!
 //! ```text
 //! value = (2 * ordinal + is_reversed) * MAX_DISTANCE + token_count
@@ -23,8 +23,9 @@ pub(super) struct WordProximity {
 
 impl WordProximity {
     pub fn from_pattern(pattern: &Pattern) -> Option<Self> {
-        let &Pattern::Near { ref operands, distance: distance @ ..=MAX_DISTANCE, is_ordered } =
-            pattern
+        let &Pattern::Near {
+            ref operands, distance: distance @ ..=MAX_DISTANCE, is_ordered, ..
+        } = pattern
         else {
             return None;
         };

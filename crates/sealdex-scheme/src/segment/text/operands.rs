@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::task::{Poll, ready};
 
 use sealdex_text::query::Pattern;
-use sealdex_text::term::Term;
+use sealdex_text::term::{Term, WORD_BREAK};
 
 use super::blocks::BlockCache;
 use super::dictionary::{ListKind, MAX_PHRASE_WORDS, MAX_PREFIX_CHARACTERS};
@@ -66,6 +66,7 @@ impl OperandFinder<'_> {
                 Some(pair) if pair.words.iter().all(|word| self.index.has_distances(word)) => {
                     self.find_lists(ListKind::Distances, &pair.words, None, Role::Deciding)
                 }
+                _ if pattern.get_proximity_depth() > 0 => self.find_proximity(selection),
                 _ => self.find_selection(selection, true),
             },
         });
@@ -76,6 +77,18 @@ impl OperandFinder<'_> {
             kept.has_both_roles |= is_duplicate && next.role != kept.role;
             is_duplicate
         });
+        Poll::Ready(operands)
+    }
+
+    /// Adds the positions of word breaks, which distances do not count, to the lists of `selection`.
+    fn find_proximity(&mut self, selection: &Selection) -> Poll<Vec<Operand>> {
+        let operands = self.find_selection(selection, true);
+        let words = [WORD_BREAK.into()];
+        let breaks = self.find_lists(ListKind::Positions, &words, None, Role::Confirming);
+        let (mut operands, breaks) = (ready!(operands), ready!(breaks));
+        if !operands.is_empty() {
+            operands.extend(breaks);
+        }
         Poll::Ready(operands)
     }
 

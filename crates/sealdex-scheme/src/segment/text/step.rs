@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use sealdex_text::query::{PART_DISTANCE, Pattern, Span};
+use sealdex_text::term::WORD_BREAK;
 
 use super::blocks::BlockCache;
 use super::dictionary::ListKind;
@@ -194,7 +195,9 @@ impl<'a> Step<'a> {
             operands.map(|operand| (operand, operand.list.decode_postings(self.cache, parts))),
         );
         let word_tokens = lists.iter().map(|(_, postings)| postings.count_max_tokens()).max();
-        let match_tokens = count_max_tokens(pattern, word_tokens.unwrap_or(1));
+        let breaks = lists.iter().find(|(operand, _)| is_word_break(operand));
+        let broken_tokens = breaks.map_or(1, |(_, breaks)| count_longest_run(&breaks.plain) + 1);
+        let match_tokens = count_max_tokens(pattern, word_tokens.unwrap_or(1), broken_tokens);
         retain_near_postings(&mut lists, match_tokens, |operand| operand.role == Role::Selecting);
         if let Pattern::Near { .. } = pattern {
             retain_near_postings(&mut lists, match_tokens, |operand| {
@@ -225,13 +228,27 @@ impl<'a> Step<'a> {
     }
 }
 
-/// Returns the most tokens of a match of `pattern`, if a word has at most `word_tokens`.
-fn count_max_tokens(pattern: &Pattern, word_tokens: u32) -> u32 {
-    let counts = pattern.get_parts().iter().map(|part| count_max_tokens(part, word_tokens));
+fn is_word_break(operand: &Operand) -> bool {
+    operand.words == [WORD_BREAK]
+}
+
+/// Returns the most consecutive numbers among the ascending `positions`.
+fn count_longest_run(positions: &[u32]) -> u32 {
+    let runs = positions.chunk_by(|left, right| left + 1 == *right);
+    runs.map(|run| run.len() as u32).max().unwrap_or(0)
+}
+
+/// Returns the most tokens of a match of `pattern`, if each of its words has at most `word_tokens`,
+/// and each word between the operands of a proximity at most `broken_tokens`.
+fn count_max_tokens(pattern: &Pattern, word_tokens: u32, broken_tokens: u32) -> u32 {
+    let parts = pattern.get_parts().iter();
+    let counts = parts.map(|part| count_max_tokens(part, word_tokens, broken_tokens));
     match *pattern {
         Pattern::Any(_) => counts.max().unwrap_or(0),
         Pattern::Sequence(_) => counts.fold(0, u32::saturating_add),
-        Pattern::Near { distance, .. } => counts.fold(distance, u32::saturating_add),
+        Pattern::Near { distance, .. } => {
+            counts.fold(distance.saturating_mul(broken_tokens), u32::saturating_add)
+        }
         _ => word_tokens,
     }
 }

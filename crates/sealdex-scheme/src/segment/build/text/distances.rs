@@ -2,6 +2,8 @@
 
 use std::cmp::Reverse;
 
+use sealdex_text::term::WORD_BREAK;
+
 use super::encoder::{ListEncoder, PostingBuffer};
 use super::tokens::{Side, Tokens};
 use crate::segment::text::dictionary::{ListKind, TextCiphers, digest_name};
@@ -52,10 +54,13 @@ pub(super) fn encode_distances(
         (0..selected.len()).flat_map(|second| (0..=second).map(move |first| [first, second]));
     let mut lists = Vec::from_iter(pairs.map(|pair| (pair, PostingBuffer::default())));
     let mut part_indexes = 0..;
+    let word_break =
+        tokens.words.iter().position(|&word| word == WORD_BREAK).map(|word| word as u32);
     for ordinals in directory.part_ordinals.chunk_by(|left, right| left == right) {
         let mut minima = [FAR; MAX_WORD_COUNT];
         for part_index in part_indexes.by_ref().take(ordinals.len()) {
-            lower_minima(tokens, &indexes, directory.locate_part(part_index), &mut minima);
+            let part = directory.locate_part(part_index);
+            lower_minima(tokens, &indexes, word_break, part, &mut minima);
         }
         for &mut ([first, second], ref mut postings) in &mut lists {
             let counts = [minima[second][first], minima[first][second]].map(u32::from);
@@ -79,23 +84,29 @@ pub(super) fn encode_distances(
     encoder
 }
 
-/// Lowers `minima[later][earlier]` to the fewest tokens between those words in the `part`.
+/// Lowers `minima[later][earlier]` to the fewest words between those words in the `part`.
 fn lower_minima(
     tokens: &Tokens,
     indexes: &[Option<u8>],
+    word_break: Option<u32>,
     part: std::ops::Range<u32>,
     minima: &mut [TokenCounts; MAX_WORD_COUNT],
 ) {
     let mut counts = FAR;
     for position in part {
         let token = tokens.get_token(position);
+        let mut continues_word = false;
         tokens.visit_words(position, token, Side::Right, |word, _| {
+            continues_word |= Some(word) == word_break;
             if let Some(index) = indexes[word as usize] {
                 let row = &mut minima[usize::from(index)];
                 *row = std::array::from_fn(|other| row[other].min(counts[other]));
             }
         });
-        counts = counts.map(|count| count.saturating_add(1));
+        counts = match continues_word {
+            true => counts.map(|count| count.max(1)),
+            false => counts.map(|count| count.saturating_add(1)),
+        };
         tokens.visit_words(position, token, Side::Left, |word, _| {
             if let Some(index) = indexes[word as usize] {
                 counts[usize::from(index)] = 0;

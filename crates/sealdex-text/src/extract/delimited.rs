@@ -1,0 +1,62 @@
+//! Comma-separated values. The analyzer reads a comma between digits as part of one number, so a
+//! space follows each that separates two fields, as in `Acme,$40,250`.
+
+use std::borrow::Cow;
+
+/// A line of prose may lack the space after one comma.
+const MIN_SEPARATOR_COUNT: usize = 2;
+
+/// Returns `text` with a space between the adjacent numbers of each record. A record has as many
+/// fields as an earlier line of its table, such as the header, in which no comma can be in a number.
+pub(super) fn separate_fields(text: &str) -> Cow<'_, str> {
+    let mut output = String::new();
+    let [mut copied_bytes, mut line_start] = [0; 2];
+    let mut expected_count = None;
+    for line in text.split_inclusive(['\n', '\r']) {
+        let mut is_quoted = false;
+        let commas = Vec::from_iter(line.bytes().enumerate().filter_map(|(index, byte)| {
+            is_quoted ^= byte == b'"';
+            (byte == b',' && !is_quoted).then_some(index)
+        }));
+        let is_digit = |next: char| next.is_ascii_digit();
+        let is_in_number = |&&index: &&usize| {
+            line[..index].ends_with(is_digit) && line[index + 1..].starts_with(is_digit)
+        };
+        let has_prose = commas.iter().any(|&index| line[index + 1..].starts_with(' '));
+        if has_prose || commas.is_empty() && !line.trim().is_empty() {
+            expected_count = None;
+        } else if expected_count == Some(commas.len()) {
+            for index in commas.iter().filter(is_in_number) {
+                output.extend([&text[copied_bytes..=line_start + index], " "]);
+                copied_bytes = line_start + index + 1;
+            }
+        } else if commas.len() >= MIN_SEPARATOR_COUNT
+            && !commas.iter().any(|index| is_in_number(&index))
+        {
+            expected_count = Some(commas.len());
+        }
+        line_start += line.len();
+    }
+    if copied_bytes == 0 { text.into() } else { (output + &text[copied_bytes..]).into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_fields_of_a_record_are_separated() {
+        let table =
+            "Loans\r\n\r\nloan,months,rate,fee\r\n\r\nAcme,36,5%,\"$1,500\"\r\nBo,$40,250,x";
+        let expected = table.replace("36,5", "36, 5").replace("40,250", "40, 250");
+        assert_eq!(separate_fields(table), expected);
+        for text in [
+            "payee,amount,date\nAcme,$1,500,2031-03-04\n",
+            "payee;rate;fee\nAcme;36,5%;1,50\n",
+            "a,b,c\nWe paid\n$1,500,000\n",
+            "a,b,c\nIn all, we paid $1,500\n",
+        ] {
+            assert_eq!(separate_fields(text), text);
+        }
+    }
+}
