@@ -1,9 +1,18 @@
-# Later messages of a text export have no sender, recipient or date
+# Later messages of a text export had no sender, recipient or date
 
-**Status.** Open. A model tester found it; b6d62bf has it too.
+Found by a model tester.
 
-**Symptom.** A text file has a banner line and then several stored messages. Only the first has `from:`, `to:` and `date:`, and none has them if the banner ends with a colon. A hold on such a field misses the file.
+**How it showed.** A text file had a banner line and then several stored messages. Only the first had `from:`, `to:` and
+`date:`, and none had them if the banner ended with a colon. A hold on such a field missed the file.
 
-**Cause, by reading.** `extract_text_with_headers` marks every later message as a quotation, and `is_quoting_text` accepts any final colon. 6fcbd73, which stopped quoted messages from supplying fields, reopened it.
+**Cause.** The fix that stopped quoted messages from supplying fields marked every later message as a quotation, and took
+any final colon for the start of one.
 
-**Test.** Those in `tests/known_bugs` with the marker `exported-messages-lose-sender`, which are expected to fail.
+**Fix.** Each message of a series supplies its fields, also without a banner, unless the line before it introduces a
+quotation: it ends with a colon and has a word such as "this", "wrote" or a pronoun. Before a series, not even that counts,
+since it is more often an export.
+
+**Cost.** The words are English. After an introduction in another language, a quoted message supplies fields: an extra
+match, where the other error would be a missed hold.
+
+**Test.** `crates/sealdex-text/tests/extract/exported_mail.rs`.

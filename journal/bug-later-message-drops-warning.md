@@ -1,9 +1,13 @@
-# An unreadable part of a later message gives no warning
+# An unreadable part of a later message gave no warning
 
-**Status.** Open. A model tester found it; b6d62bf has it too.
+Found by a model tester.
 
-**Symptom.** The second message of a text export or of an .eml file has an encrypted ZIP part without a name. The file lacks `has:warning`.
+**How it showed.** The second message of a text export or of an .eml file had an encrypted ZIP part without a name. The file
+lacked `has:warning`.
 
-**Cause, by reading.** `add_warning` drops every warning under `is_quotation && is_alternative`, also for encoded content that the plain reading lacks. 6fcbd73 reopened it.
+**Cause.** `add_warning` dropped every warning of a quotation, on the assumption that its source text is legible.
 
-**Test.** Those in `tests/known_bugs` with the marker `later-message-drops-warning`, which are expected to fail.
+**Fix.** The default is reversed. Only `add_syntax_warning`, for faults such as a missing boundary, is silent in a
+quotation.
+
+**Test.** `crates/sealdex-text/tests/extract/exported_mail.rs`.

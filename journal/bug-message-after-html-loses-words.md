@@ -1,9 +1,15 @@
-# A plain message after an HTML message loses words
+# A plain message after an HTML message lost words
 
-**Status.** Open. A model tester found it; b6d62bf has it too.
+Found by a model tester.
 
-**Symptom.** An .eml file has an HTML message, an envelope line and a plain message. The words after a `<` in the plain message are not found.
+**How it showed.** An .eml file had an HTML message, an envelope line and a plain message. The words after a `<` in the
+plain message were not found.
 
-**Cause, by reading.** `read_quoted` takes the raw remainder as indexed, but it was read as HTML. 6fcbd73 reopened it.
+**Cause.** `read_quoted` took the raw remainder as indexed, but it had been read as HTML, or as quoted-printable.
 
-**Test.** Those in `tests/known_bugs` with the marker `message-after-html-loses-words`, which are expected to fail.
+**Fix.** The later messages are compared with the text that the first reading really added (`record_text`).
+
+**What failed.** That alone indexed `=BDuvre` from a message that was pasted into a quoted-printable body. A message without
+transport headers therefore keeps the escapes of the first.
+
+**Test.** `crates/sealdex-text/tests/extract/exported_mail.rs`.

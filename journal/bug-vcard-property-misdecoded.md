@@ -1,12 +1,13 @@
-# vCard or iCalendar property is decoded wrongly
+# A vCard or iCalendar property was decoded wrongly
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** A quoted-printable soft break before a space, `QUOTED-PRINTABLE` without `ENCODING=` (valid in vCard 2.1), and
-a quoted name with a semicolon.
+**How it showed.** Words were lost at a quoted-printable soft break before a space, with `QUOTED-PRINTABLE` without
+`ENCODING=`, and in a quoted name with a semicolon. `LABEL` was not indexed.
 
-**Cause.** `mail/body.rs` unfolds lines before it decodes them, requires `ENCODING=`, and ignores quotes in parameters.
+**Cause.** Lines were unfolded before their encoding was known, and parameters were split without regard to quotes.
 
-**Fix to try.** Tokenize the parameters, and unfold by encoding.
+**Fix.** `mail/calendar.rs` unfolds by encoding and tokenizes parameters. It applies `CHARSET` to 8-bit values too, and
+reads a folded line of vCard 2.1 with and without its space.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**Test.** `crates/sealdex-text/tests/extract/exported_mail.rs`.

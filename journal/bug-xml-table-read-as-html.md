@@ -1,9 +1,12 @@
-# XML whose root is an HTML element loses its attributes
+# XML whose root is an HTML element lost its attributes
 
-**Status.** Open. A model tester found it; b6d62bf has it too.
+Found by a model tester.
 
-**Symptom.** An .xml file has no declaration, a root such as `table`, and embedded HTML. Its attribute values are not found.
+**How it showed.** An .xml file had no declaration, a root such as `table`, and embedded HTML. Its attribute values were not
+found.
 
-**Cause, by reading.** `is_html` selects the HTML reader alone, whatever the extension. 6fcbd73 reopened it for these roots.
+**Cause.** `is_html` selected the HTML reader alone, whatever the extension.
 
-**Test.** Those in `tests/known_bugs` with the marker `xml-table-read-as-html`, which are expected to fail.
+**Fix.** Such a file is XML if it is named so, or if the page is in a CDATA section. The XML reader adds the HTML reading.
+
+**Test.** `crates/sealdex-text/tests/extract/exported_mail.rs`.

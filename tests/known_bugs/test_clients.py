@@ -82,7 +82,6 @@ def test_file_name_is_kept_or_refused(cluster):
             assert cluster.request_json("GET", "/v1/documents/x")["file_name"] == expected
 
 
-@known_bug("text-is-shown-as-file")
 def test_stored_text_is_displayed_whole(cluster):
     text = "BEGIN:VCARD\nVERSION:3.0\nFN:Ann Lee\nEND:VCARD"
     cluster.put_document("memo", text)

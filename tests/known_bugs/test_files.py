@@ -1,9 +1,7 @@
 """Files whose text is indexed wrongly."""
 
-import base64
 import gzip
 import io
-import json
 import shutil
 import zipfile
 from pathlib import Path
@@ -50,70 +48,7 @@ def build_corrupt_pdf():
     return (INPUT_DIRECTORY / "footnote-asterisk.pdf").read_bytes().replace(b"^CF7=", b"^CFA=")
 
 
-def build_message(headers, body=b"Signed."):
-    return lambda: b"From: ann@example.com\nTo: bob@example.com\n" + headers + b"\n\n" + body
-
-
-def build_stored_message(sender, body, content_type="text/plain"):
-    return (
-        f"Received: by mx.example.com\nMessage-ID: <{sender}@example.com>\n"
-        f"From: {sender}@example.com\nTo: zed@example.com\n"
-        "Date: Mon, 5 Aug 2002 10:00:00 +0000\nSubject: note\nMIME-Version: 1.0\n"
-        f"Content-Type: {content_type}\n\n{body}\n\n"
-    ).encode()
-
-
-def build_export(body, content_type="text/plain"):
-    first_message = build_stored_message("ann", "Hello.")
-    return b"Exported mail\n" + first_message + build_stored_message("bob", body, content_type)
-
-
-def build_export_with_encrypted_part():
-    archive = bytearray(build_archive({"terms.txt": "falcon terms"}))
-    archive[6] |= 1  # The encryption flags of the local and the central header.
-    archive[archive.find(b"PK\1\2") + 8] |= 1
-    headers = "Content-Type: application/zip\nContent-Transfer-Encoding: base64"
-    body = f"--B\n{headers}\n\n{base64.encodebytes(archive).decode()}\n--B--"
-    return build_export(body, "multipart/mixed; boundary=B")
-
-
-def build_plain_message_after_html():
-    return (
-        build_stored_message("ann", "<p>Hello.</p>", "text/html")
-        + b"From bob@example.com Mon Aug  5 10:00:00 2002\n"
-        + build_stored_message("bob", "If price<cap then the falcon merger closes.")
-    )
-
-
 CASES = [
-    build_case(
-        "exported-messages-lose-sender",
-        "exported-mail.txt",
-        "from:bob@example.com",
-        FOUND,
-        lambda: build_export("Goodbye."),
-    ),
-    build_case(
-        "later-message-drops-warning",
-        "exported-archive.txt",
-        "falcon",
-        FOUND_OR_WARNING,
-        build_export_with_encrypted_part,
-    ),
-    build_case(
-        "message-after-html-loses-words",
-        "two-messages.eml",
-        "falcon",
-        FOUND,
-        build_plain_message_after_html,
-    ),
-    build_case(
-        "xml-table-read-as-html",
-        "tickets.xml",
-        "globex",
-        FOUND,
-        lambda: b'<table>\n<row customer="Globex"><![CDATA[<html><p>hi</p></html>]]></row></table>',
-    ),
     build_case(
         "doc-clause-numbers-missing",
         "long-clauses.doc",
@@ -176,9 +111,6 @@ CASES = [
         '"defendant was not liable"',
         NOT_FOUND,
     ),
-    build_case("vcard-property-misdecoded", "soft-break.vcf", "brackwater", FOUND),
-    build_case("vcard-property-misdecoded", "bare-encoding.vcf", "müller", FOUND),
-    build_case("vcard-property-misdecoded", "attendee-semicolon.ics", "ida", FOUND),
     build_case("docx-displayed-text-unread", "macro-button.docx", "brackwater", FOUND),
     build_case("docx-displayed-text-unread", "symbol-font.docx", '"50 μg"', FOUND),
     build_case("docx-displayed-text-unread", "bound-control.docx", "brackwater", FOUND),
@@ -225,51 +157,6 @@ CASES = [
         "brackwater",
         FOUND,
         lambda: b"Status: \x1b[32mbrackwater\x1b[0m is ready\n",
-    ),
-    build_case(
-        "unusual-mail-misread",
-        "midnight.eml",
-        "date:2031",
-        FOUND_OR_WARNING,
-        build_message(b"Date: Tue, 4 Mar 2031 24:00:00 +0000"),
-    ),
-    build_case(
-        "unusual-mail-misread",
-        "flowed.eml",
-        "brackwater",
-        FOUND,
-        build_message(b"Content-Type: text/plain; format=flowed; delsp=yes", b"> brack \n> water"),
-    ),
-    build_case(
-        "unusual-mail-misread",
-        "raw-subject.eml",
-        "契約書",
-        FOUND_OR_WARNING,
-        build_message("Subject: 契約書".encode("iso2022_jp")),
-    ),
-    build_case(
-        "unusual-mail-misread",
-        "meta-charset.eml",
-        "договор",
-        FOUND_OR_WARNING,
-        build_message(
-            b"Content-Type: text/html; charset=us-ascii",
-            '<html><meta charset="koi8-r"> договор'.encode("koi8-r"),
-        ),
-    ),
-    build_case(
-        "unusual-text-misread",
-        "title.html",
-        "quenby",
-        FOUND,
-        lambda: b"<html><title>Ann <ann@quenby.example></title>",
-    ),
-    build_case(
-        "unusual-text-misread",
-        "nested.json",
-        "müller",
-        FOUND,
-        lambda: json.dumps({"a": json.dumps(["Müller"])}).encode(),
     ),
     build_case(
         "unusual-text-misread",

@@ -3,6 +3,8 @@
 //! The index keeps only folded words, so the text is extracted again from the stored content.
 
 use std::cmp::Reverse;
+use std::fs::File;
+use std::io::Read;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -171,8 +173,8 @@ async fn extract_readable_text(
 ) -> Result<(String, Option<String>), ApiError> {
     let name = match &document.kind {
         BodyKind::Empty => return Ok(Default::default()),
-        BodyKind::Text => "text.txt".to_owned(),
-        BodyKind::File { name, .. } => name.clone(),
+        BodyKind::Text => None,
+        BodyKind::File { name, .. } => Some(name.clone()),
     };
     let state = &context.state;
     let options = ExtractOptions {
@@ -183,6 +185,17 @@ async fn extract_readable_text(
     };
     let spool =
         spool_content(state, document, |_| {}).await.map_err(ApiError::from_spool_error)??;
+    let Some(name) = name else {
+        let read_text = move || {
+            let mut bytes = Vec::new();
+            File::open(spool.path())?
+                .take(options.max_text_bytes as u64)
+                .read_to_end(&mut bytes)?;
+            Ok(String::from_utf8_lossy(&bytes).into_owned())
+        };
+        let text = context.get_user_share().run_blocking(read_text).await?;
+        return Ok((text.map_err(ApiError::from_spool_error)?, None));
+    };
     let mut extraction = extract_spooled_file(
         &context.get_user_share(),
         RequestClass::Display,

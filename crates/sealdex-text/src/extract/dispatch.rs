@@ -43,7 +43,7 @@ fn parse_bytes(bytes: &[u8], format: Format, output: &mut Output) -> Result {
         Format::EmailOrMbox => mail::extract_mail_file(bytes, output)?,
         Format::TextWithHeaders => mail::extract_text_with_headers(bytes, output)?,
         Format::Mbox => mail::extract_mbox(bytes, output)?,
-        Format::Calendar => mail::body::extract_calendar(bytes, None, output)?,
+        Format::Calendar => mail::calendar::extract_calendar(bytes, None, output)?,
         Format::Image => output.add_image(bytes, ImageRole::Scan)?,
         Format::Metafile => metafile::extract_text(bytes, output)?,
         Format::Unsupported => return Err(ExtractError::Unsupported),

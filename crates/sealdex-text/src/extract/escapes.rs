@@ -12,8 +12,15 @@ use super::html::{self, decode_page};
 use super::output::Output;
 use super::plain_text::{decode_alternative, decode_file, decode_stream};
 
+/// Levels of JSON inside the strings of JSON.
+const MAX_JSON_DEPTH: usize = 8;
+
 static JSON_ESCAPES: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(r#"(?:\\u[0-9a-fA-F]{4})+|\\["\\/bfnrt]"#));
+/// A string that may hold JSON, or an escape outside one.
+static JSON_TOKEN: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(&format!(r#""[\[{{](?:[^"\\]|\\.)*"|{}"#, JSON_ESCAPES.as_str()))
+});
 static ENTITY: LazyLock<Regex> = LazyLock::new(|| compile_pattern("&#?[0-9a-zA-Z]{1,32};"));
 static TAG: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"<!\[CDATA\[|\]\]>|<[^<>]*>"));
 static CELL_ESCAPE: LazyLock<Regex> = LazyLock::new(|| compile_pattern("_x([0-9a-fA-F]{4})_"));
@@ -24,15 +31,11 @@ fn compile_pattern(pattern: &str) -> Regex {
 
 /// Adds all of a JSON file, which need not be valid. Chat exports also use entities in its strings.
 pub(super) fn extract_json(bytes: &[u8], output: &mut Output) -> Result {
-    let decode_escape = |escape: &Captures| {
-        serde_json::from_str(&format!("\"{}\"", &escape[0])).unwrap_or_else(|_| " ".to_owned())
-    };
     let is_json = is_json_prefix(&decode_file(bytes)?);
     Ok(decode_stream(bytes, |text, bytes| {
         let alternative = decode_alternative(bytes, text).unwrap_or_default();
-        let [decoded, decoded_alternative] = [text, &alternative].map(|text| {
-            decode_entities(&JSON_ESCAPES.replace_all(text, decode_escape)).into_owned()
-        });
+        let [decoded, decoded_alternative] = [text, &alternative]
+            .map(|text| decode_entities(&decode_json_text(text, MAX_JSON_DEPTH)).into_owned());
         match is_json {
             true => output.add_text_with_alternatives(&decoded, &[&decoded_alternative]),
             // In other text, `\t` can be the start of a directory's name.
@@ -40,6 +43,24 @@ pub(super) fn extract_json(bytes: &[u8], output: &mut Output) -> Result {
                 .add_text_with_alternatives(text, &[&decoded, &alternative, &decoded_alternative]),
         }
     })?)
+}
+
+fn decode_json_escapes(text: &str) -> Cow<'_, str> {
+    JSON_ESCAPES.replace_all(text, |escape: &Captures| {
+        serde_json::from_str(&format!("\"{}\"", &escape[0])).unwrap_or_else(|_| " ".to_owned())
+    })
+}
+
+/// Decodes the escapes of `text`, and those of the JSON in its strings, `remaining_depth` levels deep.
+fn decode_json_text(text: &str, remaining_depth: usize) -> Cow<'_, str> {
+    JSON_TOKEN.replace_all(text, |token: &Captures| {
+        let decoded = decode_json_escapes(&token[0]);
+        let content = decoded.strip_prefix('"').and_then(|content| content.strip_suffix('"'));
+        match content.filter(|content| remaining_depth > 0 && is_json_prefix(content)) {
+            Some(content) => format!("\"{}\"", decode_json_text(content, remaining_depth - 1)),
+            None => decoded.into_owned(),
+        }
+    })
 }
 
 /// Whether `text` is a sequence of JSON values, of which the last may be truncated.

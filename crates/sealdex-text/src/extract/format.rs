@@ -151,7 +151,7 @@ impl Format {
                 Self::TextWithHeaders
             }
             _ if is_plain_text => Self::Text,
-            _ if is_html(prolog, root) => Self::Html,
+            _ if is_html(prolog, root, &extension) => Self::Html,
             _ if is_markup => Self::Xml,
             "json" | "jsonl" | "ndjson" => Self::Json,
             _ if text.starts_with(['{', '[']) && text.contains("\":") => Self::Json,
@@ -223,12 +223,13 @@ impl Format {
 }
 
 /// Judges by the start of the document, because XML can contain HTML and SVG.
-fn is_html(prolog: &str, root: &str) -> bool {
+fn is_html(prolog: &str, root: &str, extension: &str) -> bool {
     let name = root.split(['>', '/', ' ', '\t', '\n']).next().unwrap_or_default();
     let is_edgar_filing = root.starts_with("<document>\n<type>") && !root.contains("</type>");
     let is_page_fragment = (LEADING_HTML_ELEMENTS.contains(&name) || is_edgar_filing)
         && !prolog.contains("<?xml")
-        && root.contains("<html");
+        && extension != "xml"
+        && root.split_once("<html").is_some_and(|(leading, _)| !leading.contains("<![cdata["));
     prolog.contains("<!doctype html") || ["<html", "<svg"].contains(&name) || is_page_fragment
 }
 

@@ -7,9 +7,10 @@ use html5gum::{DefaultEmitter, StartTag, Token, Tokenizer, naive_next_state};
 use mail_parser::decoders::base64::base64_decode;
 use regex::bytes::Regex;
 
+use super::charset::{Charset, parse_charset};
 use super::error::Result;
 use super::output::Output;
-use super::plain_text::decode_alternative;
+use super::plain_text::{decode_alternative, decode_labeled};
 use super::readings::{Readings, RunStyle, TextBuilder};
 
 /// Elements that can begin or end inside a word. Every other tag separates words.
@@ -26,14 +27,17 @@ static CHARSET_DECLARATION: LazyLock<Regex> = LazyLock::new(|| {
 
 /// Decodes a page in the character set that it declares.
 pub(super) fn decode_page(bytes: &[u8], output: &mut Output) -> Result<String> {
+    output.decode_text(bytes, find_declared_charset(bytes))
+}
+
+fn find_declared_charset(bytes: &[u8]) -> Option<&str> {
     let label = CHARSET_DECLARATION.captures_iter(bytes).find_map(|captures| captures.get(1));
     let label = label.and_then(|label| str::from_utf8(label.as_bytes()).ok());
     // A declaration that is legible as ASCII is not in UTF-16, whatever it says.
-    let label = label.filter(|label| {
+    label.filter(|label| {
         let label = label.to_ascii_lowercase();
         !["utf-16", "unicode", "x-user-defined"].iter().any(|prefix| label.starts_with(prefix))
-    });
-    output.decode_text(bytes, label)
+    })
 }
 
 /// Reads a page. `charset` overrides the one that it declares.
@@ -43,6 +47,19 @@ pub(super) fn extract_page(bytes: &[u8], charset: Option<&str>, output: &mut Out
         None => decode_page(bytes, output)?,
     };
     extract_text(&page, output);
+    // Mail programs label a page as ASCII, UTF-8 or Latin-1 without reading it.
+    if charset.is_some()
+        && match parse_charset(charset) {
+            Charset::Web(encoding) => encoding == encoding_rs::WINDOWS_1252,
+            other => matches!(other, Charset::Detected),
+        }
+        && let Some(label) = find_declared_charset(bytes)
+        && let declared = decode_labeled(bytes, Some(label))?
+        && declared != page
+    {
+        let [known, alternative] = [&page, &declared].map(|html| render_page(html, false).readings);
+        output.add_new_passages(&known.primary, &[&alternative.primary.replace('\n', " ")]);
+    }
     if let Some(alternative) = decode_alternative(bytes, &page) {
         output.is_alternative = true;
         extract_text(&alternative, output);
@@ -70,8 +87,9 @@ pub(super) fn extract_text(html: &str, output: &mut Output) {
         }
     }
     if page.is_end_hidden {
-        output
-            .add_warning("a script or style element is not closed, and hides the rest of the page");
+        output.add_syntax_warning(
+            "a script or style element is not closed, and hides the rest of the page",
+        );
     }
     page.embedding_tags.iter().for_each(|tag| extract_embedded_content(tag, output));
 }
@@ -87,6 +105,9 @@ struct RenderedPage {
 /// versions after and before them instead.
 fn render_page(html: &str, resolves_changes: bool) -> RenderedPage {
     let mut tokenizer = Tokenizer::new_with_emitter(html, DefaultEmitter::default());
+    // A title that is not closed would turn the markup of the page into words.
+    let count_tags = |tags: [&str; 2]| tags.iter().flat_map(|tag| html.matches(tag)).count();
+    let has_closed_titles = count_tags(["<title", "<TITLE"]) == count_tags(["</title", "</TITLE"]);
     let mut has_changes = false;
     let mut text = TextBuilder::default();
     let mut style = RunStyle::default();
@@ -99,7 +120,8 @@ fn render_page(html: &str, resolves_changes: bool) -> RenderedPage {
             Token::StartTag(tag) => {
                 // In XHTML, `<script/>` has no content and no end tag.
                 let has_raw_text =
-                    matches!(&tag.name[..], b"script" | b"style" | b"textarea" | b"xmp");
+                    matches!(&tag.name[..], b"script" | b"style" | b"textarea" | b"xmp")
+                        || tag.name.as_slice() == b"title" && has_closed_titles;
                 if let Some(state) =
                     naive_next_state(&tag.name).filter(|_| has_raw_text && !tag.self_closing)
                 {
@@ -109,7 +131,7 @@ fn render_page(html: &str, resolves_changes: bool) -> RenderedPage {
                     text.current.push_text(&format!(" {value}"));
                 }
                 let result = (tag.name.clone(), !tag.self_closing);
-                if matches!(&tag.name[..], b"img" | b"iframe") {
+                if matches!(&tag.name[..], b"img" | b"image" | b"iframe") {
                     embedding_tags.push(tag);
                 }
                 result
@@ -184,6 +206,9 @@ fn get_attribute<'a>(tag: &'a StartTag<()>, name: &str) -> Option<&'a str> {
 
 /// Returns the text in a form control.
 fn get_visible_value(tag: &StartTag<()>) -> Option<&str> {
+    if matches!(&tag.name[..], b"option" | b"optgroup") {
+        return get_attribute(tag, "label");
+    }
     let value = get_attribute(tag, "value").filter(|_| tag.name.as_slice() == b"input")?;
     let kind = get_attribute(tag, "type").unwrap_or_default().to_ascii_lowercase();
     (!["hidden", "password", "checkbox", "radio"].contains(&kind.as_str())).then_some(value)
@@ -195,7 +220,9 @@ fn extract_embedded_content(tag: &StartTag<()>, output: &mut Output) {
             extract_text(page, output);
             Ok(())
         });
-    } else if let Some(url) = get_attribute(tag, "src").filter(|url| url.starts_with("data:"))
+    } else if let Some(url) =
+        ["src", "href", "xlink:href"].iter().find_map(|name| get_attribute(tag, name))
+        && url.starts_with("data:")
         && let Some((_, encoded)) = url.split_once(";base64,")
         && let Some(bytes) = base64_decode(encoded.as_bytes())
     {

@@ -76,12 +76,20 @@ pub(super) fn find_headers(bytes: &[u8], min_count: usize) -> Option<usize> {
     None
 }
 
+/// Whether `line` is a sentence that ends with a colon, unlike a heading such as `Message 1 of 20:`.
+pub(super) fn introduces_quotation(line: &[u8]) -> bool {
+    static INTRODUCTION: LazyLock<Regex> = LazyLock::new(|| {
+        let words = "this|these|following|follows|here|wrote|writes|said|says|reads|quoted?|had|got|i|we|he|she|they";
+        Regex::new(&format!(r"(?i-u)\b(?:{words})\b.*:\s*$")).expect("the pattern is valid")
+    });
+    INTRODUCTION.is_match(line)
+}
+
 /// Whether the `leading` lines before some headers quote them, unlike the banner of an export: they
-/// end with a colon, are several sentences, or leave a quotation mark open, as in a CSV field.
+/// are several sentences, or leave a quotation mark open, as in a CSV field.
 pub(super) fn is_quoting_text(leading: &[u8]) -> bool {
-    let last_bytes = || split_lines(leading).filter_map(|line| line.trim_ascii_end().last());
-    last_bytes().any(|&byte| byte == b':')
-        || last_bytes().filter(|byte| b".?!".contains(byte)).count() > 1
+    let last_bytes = split_lines(leading).filter_map(|line| line.trim_ascii_end().last());
+    last_bytes.filter(|byte| b".?!".contains(byte)).count() > 1
         || memchr::memchr_iter(b'"', leading).count() % 2 == 1
 }
 

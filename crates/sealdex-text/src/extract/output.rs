@@ -18,6 +18,7 @@ use super::plain_text::{decode_alternative, decode_labeled, is_misdecoded};
 use super::readings::{Readings, find_new_passages};
 use super::scan;
 use super::timestamp::parse_timestamp;
+use crate::limits::MAX_TEXT_BYTES;
 use crate::{FileDate, PART_SEPARATOR};
 
 /// Dispatches to the parser of a format. It is passed in, so that parsers do not import each other.
@@ -37,12 +38,14 @@ pub(super) struct Output<'a> {
     pub is_alternative: bool,
     /// While set, the content is attached to or embedded in a document, and does not date it.
     pub is_attachment: bool,
-    /// While set, the content adds no fields, and its alternative text adds no warnings.
+    /// While set, the content adds no fields, and its alternative text adds no syntax warnings.
     pub is_quotation: bool,
     /// While set, the content is a message that was found after other lines of a text.
     pub is_guessed_message: bool,
     /// The alternative text of the innermost [`Self::read_guessed`].
     guessed_text: Option<String>,
+    /// The text that the innermost [`Self::record_text`] has seen.
+    recorded_text: Option<String>,
     /// Whether the receiver of the events can recognize images.
     pub has_ocr: bool,
 }
@@ -61,6 +64,7 @@ impl<'a> Output<'a> {
             is_quotation: false,
             is_guessed_message: false,
             guessed_text: None,
+            recorded_text: None,
             has_ocr,
         }
     }
@@ -71,6 +75,7 @@ impl<'a> Output<'a> {
             return self.add_alternative(text);
         }
         let separator = std::mem::take(&mut self.is_part_ended).then_some(PART_SEPARATOR);
+        self.append_recorded_text(separator, text);
         let mut chunks = split_text(text);
         (self.sink)(Event::Text(String::from_iter(separator) + chunks.next().unwrap_or_default()));
         chunks.for_each(|chunk| (self.sink)(Event::Text(chunk.to_owned())));
@@ -78,11 +83,30 @@ impl<'a> Output<'a> {
 
     /// Adds a part that is indexed but not displayed.
     pub(super) fn add_alternative(&mut self, text: &str) {
+        self.append_recorded_text(Some(PART_SEPARATOR), text);
         if let Some(guessed_text) = &mut self.guessed_text {
             guessed_text.push(PART_SEPARATOR);
             return guessed_text.push_str(&text.replace('\n', " "));
         }
         split_text(text).for_each(|chunk| (self.sink)(Event::Alternative(chunk.to_owned())));
+    }
+
+    /// Like [`Self::read_nested`]. Returns the text that `read` added, up to [`MAX_TEXT_BYTES`].
+    pub(super) fn record_text(&mut self, read: impl FnOnce(&mut Self) -> Result) -> String {
+        let outer_text = self.recorded_text.replace(String::new());
+        self.read_nested("", read);
+        let text = std::mem::replace(&mut self.recorded_text, outer_text).unwrap_or_default();
+        self.append_recorded_text(Some(PART_SEPARATOR), &text);
+        text
+    }
+
+    fn append_recorded_text(&mut self, separator: Option<char>, text: &str) {
+        if let Some(recorded) = &mut self.recorded_text
+            && recorded.len() + text.len() < MAX_TEXT_BYTES
+        {
+            recorded.extend(separator);
+            recorded.push_str(text);
+        }
     }
 
     pub(super) fn add_part(&mut self, text: &str) {
@@ -174,15 +198,19 @@ impl<'a> Output<'a> {
     pub(super) fn add_written_date(&mut self, text: &str) {
         let date = parse_timestamp(text);
         if date.is_none() && text.contains(|character| matches!(character, '1'..='9')) {
-            self.add_warning(format!("the date {:?} is invalid or ambiguous", text.trim()));
+            self.add_syntax_warning(format!("the date {:?} is invalid or ambiguous", text.trim()));
         }
         self.add_date(date);
     }
 
-    pub(super) fn add_warning(&mut self, warning: impl ToString) {
-        if self.is_quotation && self.is_alternative {
-            return;
+    /// Reports malformed mail or markup, unless it is a quotation, whose source text is indexed.
+    pub(super) fn add_syntax_warning(&mut self, warning: impl ToString) {
+        if !(self.is_quotation && self.is_alternative) {
+            self.add_warning(warning);
         }
+    }
+
+    pub(super) fn add_warning(&mut self, warning: impl ToString) {
         let warning = self.describe_location() + &warning.to_string();
         (self.sink)(Event::Warning(warning));
     }
@@ -295,11 +323,13 @@ impl<'a> Output<'a> {
     /// passages that differ from it.
     pub(super) fn read_guessed(&mut self, known: &str, read: impl FnOnce(&mut Self) -> Result) {
         let outer_text = self.guessed_text.replace(String::new());
+        let recorded_text = self.recorded_text.take();
         self.read_nested("", |output| {
             output.is_alternative = true;
             read(output)
         });
         let text = std::mem::replace(&mut self.guessed_text, outer_text).unwrap_or_default();
+        self.recorded_text = recorded_text;
         self.add_new_passages(known, &[&text]);
     }
 

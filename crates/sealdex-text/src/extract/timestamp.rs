@@ -47,6 +47,13 @@ pub(super) fn parse_timestamp(text: &str) -> Option<DateTime> {
     };
     date.minute = get_number("minute");
     date.second = get_number("second").min(59);
+    // `24:00:00` is the end of the day. With any invalid time or zone, the day is as written.
+    if date.hour > 23 || date.minute > 59 {
+        (date.hour, date.minute, date.second) = (23, 59, 59);
+    }
+    if get_number("zone_hour") > 23 || get_number("zone_minute") > 59 {
+        return Some(date);
+    }
     let zone = ZONES.iter().find(|zone| zone.0 == get_text("zone") && get_text("sign").is_empty());
     date.tz_before_gmt = zone.map_or(get_text("sign") == "-", |zone| zone.1 < 0);
     date.tz_hour = zone.map_or(get_number("zone_hour"), |zone| zone.1.unsigned_abs() as u8);

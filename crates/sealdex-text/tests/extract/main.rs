@@ -3,6 +3,7 @@
 
 mod archives;
 mod charsets;
+mod exported_mail;
 mod files;
 mod guessed_formats;
 mod helpers;

@@ -14,7 +14,7 @@ use crate::extract::error::Result;
 use crate::extract::event::Field;
 use crate::extract::mail_syntax::{get_header_name, has_mail_headers, is_envelope};
 use crate::extract::output::Output;
-use crate::extract::plain_text::{decode_file, decode_labeled};
+use crate::extract::plain_text::decode_labeled;
 use crate::extract::timestamp::parse_timestamp;
 
 const INDEXED_HEADERS: [&str; 7] = ["subject", "comments", "from", "sender", "to", "cc", "bcc"];
@@ -70,7 +70,12 @@ pub(super) fn decode_headers(
     bytes: &[u8],
     mut check_run: impl FnMut(&[u8], Option<&str>, &str),
 ) -> Result<String> {
-    let text = decode_file(bytes)?;
+    let is_iso_2022 = bytes.is_ascii() && memchr::memmem::find(bytes, b"\x1b$").is_some();
+    let charset = is_iso_2022.then_some("iso-2022-jp");
+    let text = decode_labeled(bytes, charset)?;
+    if is_iso_2022 {
+        check_run(bytes, charset, &text);
+    }
     // Each run has its preceding literal text, its character set and its bytes.
     let mut runs: Vec<(&str, &str, Vec<u8>)> = Vec::new();
     let mut end = 0;
@@ -172,6 +177,7 @@ pub(super) fn select_typed_lines(headers: &str) -> String {
             let is_among = |names: &[&str]| names.iter().any(|other| other.as_bytes() == name);
             let is_technical = name.contains(&b'-') || is_among(&TECHNICAL_HEADERS);
             is_selected = !(is_among(&INDEXED_HEADERS)
+                || is_among(&["content-disposition", "content-id"])
                 || is_stored && is_technical
                 || is_envelope(line.as_bytes()));
         }

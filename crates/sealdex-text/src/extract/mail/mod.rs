@@ -5,6 +5,7 @@
 
 mod addresses;
 pub(super) mod body;
+pub(super) mod calendar;
 mod headers;
 pub(super) mod outlook;
 mod series;
@@ -19,7 +20,8 @@ use super::error::{ExtractError, Result};
 use super::format::Format;
 use super::html;
 use super::mail_syntax::{
-    find_headers, find_separators, has_mail_headers, is_envelope, is_quoting_text, split_lines,
+    find_headers, find_separators, has_mail_headers, introduces_quotation, is_envelope,
+    is_quoting_text, split_lines,
 };
 use super::output::{Output, format_label};
 use super::plain_text::{decode_file, normalize_lines, select_legacy_lines};
@@ -47,9 +49,15 @@ pub(super) fn extract_mbox(bytes: &[u8], output: &mut Output) -> Result {
 pub(super) fn extract_message_file(bytes: &[u8], output: &mut Output) -> Result {
     let bytes = &*normalize_lines(bytes)?;
     if let Some((offset, _)) = find_second_message(bytes)? {
-        output.read_nested("", |output| extract_message(bytes, output));
-        let quoted = &bytes[offset..];
-        output.read_quoted(&decode_file(quoted)?, |output| extract_mbox(quoted, output));
+        let mut known = output.record_text(|output| extract_message(bytes, output));
+        let (first, quoted) = bytes.split_at(offset);
+        // A message without transport headers was pasted, so the first one's escapes apply to it.
+        if memchr::memmem::find(&first.to_ascii_lowercase(), b"quoted-printable").is_some()
+            && find_headers(quoted, usize::MAX).is_none()
+        {
+            known += &decode_file(quoted)?;
+        }
+        output.read_quoted(&known, |output| extract_mbox(quoted, output));
         return Ok(());
     }
     extract_message(bytes, output)
@@ -84,7 +92,7 @@ fn extract_message(bytes: &[u8], output: &mut Output) -> Result {
         });
     }
     if !message.is_empty() && headers::split_headers(message).0.is_empty() {
-        output.add_warning(
+        output.add_syntax_warning(
             "the message has no headers, so its sender, date and encoding are unknown",
         );
     }
@@ -95,29 +103,63 @@ fn extract_message(bytes: &[u8], output: &mut Output) -> Result {
 pub(super) fn extract_text_with_headers(bytes: &[u8], output: &mut Output) -> Result {
     let decoded = decode_file(&normalize_lines(bytes)?)?;
     let text = decoded.trim_start().as_bytes();
-    if !has_mail_headers(text, 1) {
-        // Other lines precede the headers, so these may be a quotation.
+    let lines = normalize_lines(bytes)?;
+    // The body of each message of a series would be a text with headers again.
+    let messages = if output.is_guessed_message { Vec::new() } else { split_messages(&lines)? };
+    let has_leading_lines = !has_mail_headers(text, 1);
+    if has_leading_lines {
         let leading = &text[..find_headers(text, 1).unwrap_or(0)];
-        let is_quotation = output.is_alternative || is_quoting_text(leading);
-        output.read_nested("", |output| extract_undeclared_text(bytes, output));
-        // The body of each message of a series would be a text with headers again.
-        if !output.is_guessed_message {
-            output.read_guessed(&decoded, |output| {
-                output.is_guessed_message = true;
-                output.is_quotation |= is_quotation;
-                for message in split_messages(&normalize_lines(bytes)?)? {
-                    output.read_nested("", |output| extract_message(message, output));
-                    output.is_quotation = true;
-                }
-                Ok(())
-            });
-        }
+        let is_quotation = output.is_alternative
+            || is_quoting_text(leading)
+            || messages.len() == 1 && split_lines(leading).any(introduces_quotation);
+        output.read_nested("", |output| {
+            if messages.len() > 1 && !is_quotation {
+                output.begin_member();
+            }
+            extract_undeclared_text(bytes, output)
+        });
+        output.read_guessed(&decoded, |output| {
+            output.is_quotation |= is_quotation;
+            extract_series(&messages, 0, output);
+            Ok(())
+        });
         return Ok(());
     }
-    extract_mail_file(bytes, output)?;
+    if messages.len() > 1 && !output.is_alternative && find_second_message(&lines)?.is_none() {
+        let indexed = output.record_text(|output| {
+            output.is_guessed_message = true;
+            output.begin_member();
+            extract_message(&lines, output)
+        });
+        output.read_guessed(&indexed, |output| {
+            extract_series(&messages, 1, output);
+            Ok(())
+        });
+    } else {
+        extract_mail_file(bytes, output)?;
+    }
     output.is_alternative = true;
     output.add_part(&String::from_utf8_lossy(headers::split_headers(text).0));
     Ok(())
+}
+
+/// Reads the `messages` of an export from `first_index`. One may quote the next.
+fn extract_series(messages: &[&[u8]], first_index: usize, output: &mut Output) {
+    output.is_guessed_message = true;
+    for (index, message) in messages.iter().enumerate().skip(first_index) {
+        let last_line = index.checked_sub(1).and_then(|previous| {
+            messages[previous].trim_ascii_end().rsplit(|&byte| byte == b'\n').next()
+        });
+        let is_quotation = output.is_quotation || last_line.is_some_and(introduces_quotation);
+        // The first member has the displayed text of all.
+        if index > 0 && !is_quotation {
+            output.begin_member();
+        }
+        output.read_nested("", |output| {
+            output.is_quotation = is_quotation;
+            extract_message(message, output)
+        });
+    }
 }
 
 /// Apple Mail stores the length of the message, the message and a property list.
@@ -215,7 +257,9 @@ fn extract_multipart(
     }
     if sections.is_empty() {
         extract_undeclared_text(body, output)?;
-        return Err(ExtractError::damaged("EML", "the MIME boundary does not occur in the body"));
+        let error = ExtractError::damaged("EML", "the MIME boundary does not occur in the body");
+        output.add_syntax_warning(error);
+        return Ok(());
     }
     // After the closing delimiter, this is the epilogue, to which relays append disclaimers.
     sections.push(&body[start..]);
@@ -228,7 +272,7 @@ fn extract_multipart(
         });
     }
     if !is_closed && !body.ends_with(b"\n") {
-        output.add_warning("the message may be truncated: it ends inside a MIME part");
+        output.add_syntax_warning("the message may be truncated: it ends inside a MIME part");
     }
     Ok(())
 }
@@ -256,7 +300,7 @@ fn decode_transfer_encoding<'a>(
     let is_padded = body[..padded_length].ends_with(b"=");
     let (encoded, remainder) = body.split_at(if is_padded { padded_length } else { length });
     if !remainder.is_empty() {
-        output.add_warning("a MIME part is truncated or wrongly encoded");
+        output.add_syntax_warning("a MIME part is truncated or wrongly encoded");
         output.add_part(&decode_file(remainder).unwrap_or_default());
     }
     // The padding flushes an incomplete last group.
@@ -296,7 +340,7 @@ fn extract_content(
             if get_parameter(message, "delsp")
                 .is_some_and(|value| value.eq_ignore_ascii_case("yes"))
             {
-                text = text.replace(" \r\n", "").replace(" \n", "");
+                text = body::join_flowed_lines(&text);
             }
             let result = body::extract_plain_text(&text, output);
             if format != Format::Text {
@@ -319,7 +363,7 @@ fn extract_detected_format(
 ) -> Result {
     match format {
         Format::Html => return html::extract_page(content, charset, output),
-        Format::Calendar => return body::extract_calendar(content, charset, output),
+        Format::Calendar => return calendar::extract_calendar(content, charset, output),
         Format::Xml | Format::Json | Format::TextWithHeaders if charset.is_some() => {
             let text = output.decode_text(content, charset)?;
             if text != decode_file(content)? {
