@@ -1,12 +1,13 @@
-# Clause number in words or in a non-Latin format is indexed as digits
+# A clause number in words or in another script was indexed as digits
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** Chinese article numbers (DOCX and ODT), Russian letters, and ordinal words above twenty are indexed as digits.
-LibreOffice displays the expected forms.
+**How it showed.** Chinese article numbers, Russian letters and ordinal words above twenty were not found.
 
-**Cause.** `office/numbering.rs` and `office/lists.rs` fall back to digits for a format that they do not know.
+**Cause.** Every format but the Latin ones fell back to digits, silently.
 
-**Fix to try.** Implement the formats, and warn for an unknown one.
+**Fix.** `office/numerals.rs` writes English words up to 3,999, and the Chinese, Japanese, Korean, Russian, Hebrew, Arabic
+and Thai formats. Any other format gets a warning, and so do words and ordinals in a DOC or DOCX whose default language is
+not English.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**Test.** `crates/sealdex-text/tests/extract/clause_numbers.rs`.

@@ -1,12 +1,19 @@
-# Clause numbers of a DOC are missing without a warning
+# The clause numbers of a DOC were missing without a warning
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** A DOC with automatic numbers and clauses of over 100 words, or with numbered headings. docs/files.md says that
-the list numbers of a DOC get a warning. They are neither indexed nor reported.
+**How it showed.** `"Section 7.3 Termination"` was not found in a DOC with long clauses or numbered headings, and the file
+had no warning.
 
-**Cause.** `office/document.rs` warns only if there is more than one list item for 100 words, and counts only `Element::List`.
+**Cause.** `office_oxide` keeps its list tables private. A warning needed more than one list item for 100 words, and ignored
+headings.
 
-**Fix to try.** Compute the numbers from the list tables, or always warn.
+**Fix.** `office/doc/` reads the piece table, the paragraph properties, the styles and the list tables, and counts with the
+code of DOCX. Its text is a further reading. Apache Tika's test file for list overrides, whose items state their own
+numbers, agrees on each. A list that cannot be resolved, as in Word 95, always gets a warning. The same reading finds drop
+caps by their property, so a paragraph `A` no longer joins `typical`.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**Cost.** A DOC with lists indexes up to twice its text. The displayed text is still the library's, without the numbers.
+Warning for every list would have put most contracts under every hold.
+
+**Test.** `crates/sealdex-text/tests/extract/clause_numbers.rs`.

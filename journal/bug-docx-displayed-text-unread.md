@@ -1,13 +1,16 @@
-# DOCX displays text that is not in a text run
+# Text that a DOCX displays outside its runs was not indexed
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** The text of a MACROBUTTON field, a Symbol-font letter (`50 μg` is indexed as `50 g`), and a content control
-whose bound value differs from its stored text. LibreOffice displays all three.
+**How it showed.** The caption of a MACROBUTTON field, the μ of `50 μg` in the Symbol font, and the bound value of a content
+control were not found.
 
-**Cause.** `office/xml.rs` skips field instructions and does not map the Symbol font, and `office/package.rs` skips the bound
-data. RTF drops MACROBUTTON too.
+**Cause.** Only text runs were read.
 
-**Fix to try.** Read the field argument, map the Symbol font, and resolve bindings.
+**Fix.** Button fields are read in DOCX, DOC and RTF, and the Symbol font in DOCX, RTF and ODT. A part with bound controls
+is read again with their values, so both texts are found. ActiveX controls get a warning.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**What failed.** LibreOffice also stores a caption as the result, and writing both broke the phrase around it. The caption
+is now used only without a result.
+
+**Test.** `crates/sealdex-text/tests/extract/displayed_text.rs`.

@@ -1,13 +1,18 @@
-# DOCX clause is indexed with another number than Word displays
+# A DOCX clause was indexed with another number than Word displays
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** After the tracked deletion of a numbered clause, the later clauses are indexed only with their old numbers. A
-level with `lvlRestart` 0 is restarted. The expected numbers follow ECMA-376 and a public report on Word; Word was not run, and
-LibreOffice ignores `lvlRestart`.
+**How it showed.** After the tracked deletion of a clause, later clauses had only their old numbers. A level with
+`lvlRestart` 0 was restarted.
 
-**Cause.** `office/xml.rs` counts a paragraph whose mark is deleted; `office/numbering.rs` always restarts.
+**Cause.** One counter counted every paragraph, and every outer item reset it.
 
-**Fix to try.** Keep a counter for each reading, and read `lvlRestart`.
+**Fix.** The versions after and before the changes each have their counters (`office/paragraphs.rs`), also in a DOC. The
+earlier one uses the properties in `pPrChange`. `lvlRestart` is read. In OpenDocument, a deleted heading no longer advances
+the current numbers; the earlier numbers are not computed there.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**A wrong guess.** Skipping paragraphs by their marks is not enough: for a clause that is typed at the end of another, the
+inserted mark belongs to the old text. A number is therefore written before the first run that its version has. The expected
+numbers follow ECMA-376; Word was not run.
+
+**Test.** `crates/sealdex-text/tests/extract/clause_numbers.rs`.

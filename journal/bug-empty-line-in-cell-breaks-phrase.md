@@ -1,11 +1,12 @@
-# Empty line in a spreadsheet cell ends a phrase
+# An empty line in a spreadsheet cell ended a phrase
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** An empty line inside one XLSX or XLS cell ends phrases and proximity. ODS is correct.
+**How it showed.** A phrase or proximity across an empty line of one XLSX or XLS cell was not found.
 
-**Cause.** `office/spreadsheet.rs` takes each empty line for the end of a sheet.
+**Cause.** Each empty line of the library's text was taken for the end of a sheet.
 
-**Fix to try.** Render each sheet separately.
+**Fix.** The text is built from the cells, with a separator after each sheet, comment, header and shape. As in an ODS, an
+empty row ends no phrase.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**Test.** `crates/sealdex-text/tests/extract/workbooks.rs`.

@@ -1,12 +1,11 @@
-# Text of an ODT shape joins the word before its anchor
+# The text of an ODT shape joined the word before its anchor
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** A rectangle or ellipse with text, anchored after a word. `Brackwater` and `Approved` become one word, so
-neither is found.
+**How it showed.** With a rectangle anchored after a word, neither that word nor the first of the rectangle was found.
 
-**Cause.** `office/xml.rs` lists only `frame` and `custom-shape` as asides.
+**Cause.** Only frames and custom shapes were parts of their own.
 
-**Fix to try.** Treat each drawing element as an aside.
+**Fix.** Every drawing shape is. List boxes, date fields and the labels of controls are now indexed too.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**Test.** `crates/sealdex-text/tests/extract/displayed_text.rs`.

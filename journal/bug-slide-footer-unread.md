@@ -1,12 +1,11 @@
-# Slide footer of an ODP or PPT is not indexed
+# The slide footer of an ODP or PPT was not indexed
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** A slide with a footer, saved as ODP or PPT by LibreOffice, which displays it again.
+**How it showed.** A footer that LibreOffice saved and displays was not found.
 
-**Cause.** For ODP, `open_odf_element` has no case for the declarations of footers, headers and dates. For PPT, office_oxide
-requires instance 3 of the slide's container, and the file has 0.
+**Cause.** ODP declares it outside the slide. For PPT, the library requires instance 3 of the container, and the file has 0.
 
-**Fix to try.** Read the three declarations, and the strings of any header and footer container.
+**Fix.** The three declarations and the strings of every header and footer container are read.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**Test.** `crates/sealdex-text/tests/extract/displayed_text.rs`.

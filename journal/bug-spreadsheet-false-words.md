@@ -1,11 +1,12 @@
-# Spreadsheet is found by words that it does not display
+# A spreadsheet was found by words that it does not display
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** A duration such as 36:00 is found by `1900`, and a chart with a title by `title`.
+**How it showed.** A duration such as 36:00 was found by `1900`, a chart by `title`, and a comment by `A1`.
 
-**Cause.** `office/spreadsheet.rs` indexes the library's rendering, with its labels and ISO dates.
+**Cause.** The library's rendering has labels, and writes every time as a date.
 
-**Fix to try.** Build the text from the cells and chart strings.
+**Fix.** The text is built from the cells and strings, and times have their own format. Dates keep their ISO form beside the
+displayed one. The formats of text cells, the captions of buttons and the headers of chart sheets are now indexed too.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**Test.** `crates/sealdex-text/tests/extract/workbooks.rs`.

@@ -1,11 +1,15 @@
-# Formula without a stored result is not indexed and gives no warning
+# A formula without a stored result gave no warning
 
-Found by a model tester. **This is still open.**
+Found by a model tester.
 
-**How it shows.** A workbook from openpyxl stores no result for a formula. A spreadsheet program shows the value.
+**How it showed.** A workbook from openpyxl stores no results. Their values were not found, and the file had no warning.
 
-**Cause.** `office/spreadsheet.rs` gets an empty cell from its library.
+**Cause.** The library wrote the formula in place of the value.
 
-**Fix to try.** Warn if a cell has a formula and no value.
+**Fix.** Such a cell of an XLSX or ODS gives a warning. So does a workbook that requests a calculation and has 0 for every
+result, as XlsxWriter writes it. Formulas are not evaluated: a partial evaluator could index wrong amounts.
 
-**Test.** `test_file_matches_as_displayed` in `tests/known_bugs/test_files.py`, marked as expected to fail.
+**What failed.** The library's cell is the same for a missing result and an empty string, which is common. A workbook with
+such a cell is therefore read a second time, which checks the type in the XML.
+
+**Test.** `crates/sealdex-text/tests/extract/workbooks.rs`.

@@ -50,28 +50,6 @@ def build_corrupt_pdf():
 
 CASES = [
     build_case(
-        "doc-clause-numbers-missing",
-        "long-clauses.doc",
-        '"Section 7.3 Termination"',
-        FOUND_OR_WARNING,
-    ),
-    build_case(
-        "doc-clause-numbers-missing",
-        "numbered-headings.doc",
-        '"Article III Termination"',
-        FOUND_OR_WARNING,
-    ),
-    build_case("docx-wrong-clause-number", "deleted-clause.docx", '"Section 2 Termination"', FOUND),
-    build_case("docx-wrong-clause-number", "no-restart.docx", '"Section 3 Renewal"', FOUND),
-    build_case("clause-number-indexed-as-digits", "chinese-articles.docx", "第二条", FOUND),
-    build_case("clause-number-indexed-as-digits", "russian-letters.docx", '"пункт \u0431"', FOUND),
-    build_case(
-        "clause-number-indexed-as-digits",
-        "ordinal-defenses.docx",
-        '"Twenty-First Affirmative Defense"',
-        FOUND,
-    ),
-    build_case(
         "pdf-pattern-picture-unread", "background-chromium.pdf", "brackwater", FOUND_OR_WARNING
     ),
     build_case(
@@ -83,20 +61,6 @@ CASES = [
     build_case("pdf-date-lost", "date-without-prefix.pdf", "date:2031-03-04", FOUND_OR_WARNING),
     build_case("pdf-date-lost", "date-with-hyphens.pdf", "date:2031-03-04", FOUND_OR_WARNING),
     build_case("pdf-date-lost", "date-only-in-xmp.pdf", "date:2031-03-04", FOUND),
-    build_case(
-        "empty-line-in-cell-breaks-phrase", "empty-line-in-cell.xlsx", '"written consent"', FOUND
-    ),
-    build_case(
-        "empty-line-in-cell-breaks-phrase",
-        "empty-line-in-cell.xls",
-        "termination w/5 convenience",
-        FOUND,
-    ),
-    build_case("uncached-formula-unread", "formula-total.xlsx", "4200", FOUND_OR_WARNING),
-    build_case("uncached-formula-unread", "formula-text.xlsx", "INV4471", FOUND_OR_WARNING),
-    build_case("spreadsheet-false-words", "duration.xlsx", "1900", NOT_FOUND),
-    build_case("spreadsheet-false-words", "chart-labels.xlsx", "title", NOT_FOUND),
-    build_case("odt-shape-joins-words", "rectangle-in-sentence.odt", "brackwater", FOUND),
     build_case("scan-footer-breaks-phrase", "scan-with-footer.pdf", '"quiet enjoyment"', FOUND),
     build_case("scan-footer-breaks-phrase", "transcript.txt", '"purchase agreement"', FOUND),
     build_case(
@@ -111,17 +75,12 @@ CASES = [
         '"defendant was not liable"',
         NOT_FOUND,
     ),
-    build_case("docx-displayed-text-unread", "macro-button.docx", "brackwater", FOUND),
-    build_case("docx-displayed-text-unread", "symbol-font.docx", '"50 μg"', FOUND),
-    build_case("docx-displayed-text-unread", "bound-control.docx", "brackwater", FOUND),
     build_case(
         "picture-content-skips-ocr", "white-on-transparent.pptx", "brackwater", FOUND_OR_WARNING
     ),
     build_case("picture-content-skips-ocr", "second-frame.gif", "brackwater", FOUND_OR_WARNING),
     build_case("picture-content-skips-ocr", "embedded-picture.svg", "brackwater", FOUND_OR_WARNING),
     build_case("markdown-entities-undecoded", "entity-space.md", '"force majeure"', FOUND),
-    build_case("slide-footer-unread", "slide-footer.odp", "brackwater", FOUND),
-    build_case("slide-footer-unread", "slide-footer.ppt", "brackwater", FOUND),
     build_case(
         "pdf-page-break-in-quotation", "quotation-in-11-points.pdf", '"quiet enjoyment"', FOUND
     ),

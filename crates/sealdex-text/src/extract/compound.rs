@@ -7,7 +7,7 @@ use flate2::read::ZlibDecoder;
 use super::error::{ExtractError, Result};
 use super::format::OfficeFormat;
 use super::mail::outlook;
-use super::office::{document, object, records};
+use super::office::{doc, document, object, records};
 use super::output::Output;
 use super::storage::Storages;
 use crate::PART_SEPARATOR;
@@ -75,14 +75,15 @@ fn find_omitted_text(
         OfficeFormat::Ppt => {
             parts.extend(records::find_slide_text(stream, output));
             parts.extend(records::find_slide_comments(stream));
+            parts.extend(records::find_slide_footers(stream));
         }
         _ => {
             parts.push(records::find_ruby_text(stream));
             parts.extend(records::decode_with_font_charsets(stream).unwrap_or_default());
             parts.extend(records::find_selected_entries(&read_stream("Data")));
-            for name in ["0Table", "1Table", "Data"] {
-                parts.extend(records::find_word_art(&read_stream(name)));
-            }
+            let streams = ["0Table", "1Table", "Data"].map(read_stream);
+            parts.extend(streams.iter().flat_map(|stream| records::find_word_art(stream)));
+            parts.extend(doc::render_text(stream, [&streams[0], &streams[1]], output));
         }
     }
     parts.join(&PART_SEPARATOR.to_string())

@@ -1,8 +1,10 @@
-//! Text extraction. LibreOffice wrote the `lease`, `redline`, `rent` and `hearing` fixtures, and
+//! Text extraction. LibreOffice wrote the `clauses`, `drop-cap`, `lease`, `redline`, `rent` and `hearing` fixtures, and
 //! ReportLab and qpdf the other PDF files. The tests build all other inputs.
 
 mod archives;
 mod charsets;
+mod clause_numbers;
+mod displayed_text;
 mod exported_mail;
 mod files;
 mod guessed_formats;
@@ -18,3 +20,4 @@ mod quoted_mail;
 mod records;
 mod size_limits;
 mod tracked_changes;
+mod workbooks;

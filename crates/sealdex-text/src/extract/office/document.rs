@@ -46,14 +46,8 @@ pub(in crate::extract) fn extract_text(
     }
     let model = document.to_ir();
     output.add_written_date(model.metadata.created.as_deref().unwrap_or_default());
-    let joined_text = join_drop_caps(&Parts::render_document(model.clone(), false).text);
+    let joined_text = Parts::render_document(model.clone(), false).text;
     let mut parts = Parts::render_document(model, true);
-    if format == OfficeFormat::Doc
-        && parts.numbered_item_count * 100 > parts.text.split_whitespace().count()
-    {
-        output.add_warning("the automatic numbers of list items in a DOC are not indexed");
-    }
-
     let earlier_versions = match format {
         OfficeFormat::Doc => render_earlier_versions(bytes).unwrap_or_else(|error| {
             output.add_warning(format!("tracked deletions are not indexed: {error}"));
@@ -98,13 +92,6 @@ fn find_stored_pictures(bytes: &[u8]) -> Vec<Vec<u8>> {
     streams.flat_map(|stream| find_pictures(&stream)).collect()
 }
 
-/// Word stores a drop cap as a paragraph of one letter.
-fn join_drop_caps(text: &str) -> String {
-    let lines = text.split_inclusive('\n').filter(|line| !line.trim().is_empty());
-    let is_letter = |line: &str| line.trim_end().parse().is_ok_and(char::is_uppercase);
-    lines.map(|line| if is_letter(line) { line.trim_end() } else { line }).collect()
-}
-
 fn open_document(bytes: &[u8], format: OfficeFormat, include_deletions: bool) -> Result<Document> {
     let library_format =
         DocumentFormat::from_extension(format.get_name()).ok_or(ExtractError::Unsupported)?;
@@ -128,7 +115,6 @@ struct Parts {
     text: String,
     asides: Vec<Vec<Element>>,
     pictures: IndexSet<Vec<u8>>,
-    numbered_item_count: usize,
     /// Whether superscripts and subscripts become words of their own.
     separates_scripts: bool,
 }
@@ -216,7 +202,6 @@ impl Parts {
     }
 
     fn detach_list_asides(&mut self, list: &mut List) {
-        self.numbered_item_count += if list.ordered { list.items.len() } else { 0 };
         for item in &mut list.items {
             self.detach_asides(&mut item.content);
             item.nested.iter_mut().for_each(|nested| self.detach_list_asides(nested));

@@ -1,7 +1,7 @@
-//! Reads XML attributes by their local names.
+//! Reads XML attributes by their local names, and references to characters.
 
-use quick_xml::escape::unescape;
-use quick_xml::events::BytesStart;
+use quick_xml::escape::{resolve_predefined_entity, unescape};
+use quick_xml::events::{BytesRef, BytesStart};
 
 pub(super) fn get_attribute(element: &BytesStart, local_name: &str) -> Option<String> {
     let mut attributes = element.attributes().flatten();
@@ -12,4 +12,10 @@ pub(super) fn get_attribute(element: &BytesStart, local_name: &str) -> Option<St
 
 pub(super) fn get_number(element: &BytesStart, local_name: &str) -> Option<u32> {
     get_attribute(element, local_name)?.parse().ok()
+}
+
+/// An entity that is not predefined becomes a space.
+pub(super) fn resolve_reference(reference: &BytesRef) -> quick_xml::Result<String> {
+    let entity = || resolve_predefined_entity(reference).unwrap_or(" ").to_owned();
+    Ok(reference.resolve_char_ref()?.map_or_else(entity, String::from))
 }

@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use quick_xml::events::BytesStart;
 
 use super::element::{get_attribute, get_number};
-use super::numbering::{Counters, LEVEL_COUNT, Level, MAX_PATTERN_BYTES, count_item};
+use super::numbering::{Counters, LEVEL_COUNT, Label, Level, MAX_PATTERN_BYTES, count_item};
+use super::numerals::convert_open_document_format;
 
 /// The key of the headings' style and counters. No list has an empty style name.
 const OUTLINE_KEY: &str = "";
@@ -41,14 +42,9 @@ impl OpenDocumentLists {
                 let first = index.saturating_sub(get_level_index(element, "display-levels"));
                 let numbers: Vec<_> =
                     (first..=index).map(|index| format!("%{}", index + 1)).collect();
-                let format = match get_text("num-format").as_str() {
-                    "" => "none",
-                    "a" => "lowerLetter",
-                    "A" => "upperLetter",
-                    "i" => "lowerRoman",
-                    "I" => "upperRoman",
-                    _ => "decimal",
-                };
+                let name = get_text("num-format");
+                let format =
+                    convert_open_document_format(&name, get_text("num-letter-sync") == "true");
                 let pattern = get_text("num-prefix") + &numbers.join(".") + &get_text("num-suffix");
                 self.styles.entry(self.defined_style.clone()).or_default()[index] =
                     Level::new(get_number(element, "start-value"), format, pattern);
@@ -58,7 +54,7 @@ impl OpenDocumentLists {
     }
 
     /// Reads an `element` inside `depth` lists. Returns the label if it is a numbered paragraph.
-    pub(super) fn read_element(&mut self, element: &BytesStart, depth: usize) -> Option<String> {
+    pub(super) fn read_element(&mut self, element: &BytesStart, depth: usize) -> Option<Label> {
         let is_set = |name| get_attribute(element, name).is_some_and(|value| value == "true");
         match element.local_name().into_inner() {
             "list" => {
@@ -137,7 +133,7 @@ pub(super) struct SlideList {
 
 impl SlideList {
     /// Returns the label if `element` numbers the current paragraph.
-    pub(super) fn read_element(&mut self, element: &BytesStart) -> Option<String> {
+    pub(super) fn read_element(&mut self, element: &BytesStart) -> Option<Label> {
         match element.local_name().into_inner() {
             "txBody" => *self = Self::default(),
             "p" | "pPr" => {
@@ -154,7 +150,17 @@ impl SlideList {
                     Some("alphaUc") => "upperLetter",
                     Some("romanLc") => "lowerRoman",
                     Some("romanUc") => "upperRoman",
-                    _ => "decimal",
+                    Some("arabic1") => "arabicAlpha",
+                    Some("arabic2") => "arabicAbjad",
+                    Some("hebrew2") => "hebrew2",
+                    Some("thaiAlp") => "thaiLetters",
+                    Some("thaiNum") => "thaiNumbers",
+                    Some("hindiNu") => "hindiNumbers",
+                    _ if scheme.starts_with("ea1") => "chineseCounting",
+                    _ if scheme.starts_with("arabic") || scheme.starts_with("circleNum") => {
+                        "decimal"
+                    }
+                    _ => &scheme,
                 };
                 let level =
                     Level::new(get_number(element, "startAt"), format, format!("%{}.", index + 1));

@@ -1,14 +1,20 @@
 //! Word processing documents, spreadsheets and presentations.
 
+mod bindings;
+mod cell_formats;
 mod cells;
 mod changes;
 pub(super) mod code_page;
+pub(super) mod doc;
 pub(super) mod document;
 mod element;
+mod fields;
 mod lists;
 mod numbering;
+mod numerals;
 pub(super) mod object;
 pub(super) mod package;
+mod paragraphs;
 mod pictures;
 pub(super) mod records;
 mod revisions;

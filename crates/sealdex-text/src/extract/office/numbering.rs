@@ -1,41 +1,23 @@
-//! The numbers of list items and clauses in a DOCX, which Word computes and does not store.
+//! The numbers of list items and clauses in a DOC or DOCX, which Word computes and does not store.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use quick_xml::events::{BytesStart, Event};
 
 use super::element::{get_attribute, get_number};
+use super::numerals::{format_number, is_language_dependent};
 
 pub(super) const LEVEL_COUNT: usize = 9;
 const MAX_STYLE_DEPTH: usize = 16;
 pub(super) const MAX_PATTERN_BYTES: usize = 200;
-const CARDINALS: &str = "One Two Three Four Five Six Seven Eight Nine Ten Eleven Twelve Thirteen \
-    Fourteen Fifteen Sixteen Seventeen Eighteen Nineteen Twenty";
-const ORDINALS: &str = "First Second Third Fourth Fifth Sixth Seventh Eighth Ninth Tenth Eleventh \
-    Twelfth Thirteenth Fourteenth Fifteenth Sixteenth Seventeenth Eighteenth Nineteenth Twentieth";
-const ROMAN_NUMERALS: [(u32, &str); 13] = [
-    (1000, "m"),
-    (900, "cm"),
-    (500, "d"),
-    (400, "cd"),
-    (100, "c"),
-    (90, "xc"),
-    (50, "l"),
-    (40, "xl"),
-    (10, "x"),
-    (9, "ix"),
-    (5, "v"),
-    (4, "iv"),
-    (1, "i"),
-];
 
 /// The numbering properties of a paragraph, or of a paragraph style.
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(super) struct ListReference {
     /// The style of a paragraph, or the parent of a style.
-    style: Option<String>,
-    list_id: Option<u32>,
-    level: Option<u32>,
+    pub style: Option<String>,
+    pub list_id: Option<u32>,
+    pub level: Option<u32>,
 }
 
 impl ListReference {
@@ -54,14 +36,16 @@ pub(super) type Counters = [Option<u32>; LEVEL_COUNT];
 
 #[derive(Default, Clone, PartialEq, Eq)]
 pub(super) struct Level {
-    start: u32,
+    pub start: u32,
     format: String,
     /// Such as `Section %1.%2`.
     pattern: String,
     /// Whether the numbers of all levels are shown as digits.
-    is_legal: bool,
+    pub is_legal: bool,
+    /// The number of outer levels whose items restart this one. By default, all do.
+    pub restarting_level_count: Option<usize>,
     /// Whether the next item takes `start` regardless of earlier lists.
-    is_restart_pending: bool,
+    pub is_restart_pending: bool,
 }
 
 impl Level {
@@ -83,11 +67,43 @@ pub(super) struct Numbering {
     styles: HashMap<String, ListReference>,
     definitions: HashMap<u32, List>,
     lists: HashMap<u32, List>,
-    /// Lists of one definition continue each other.
-    counters: HashMap<u32, Counters>,
+    /// By version and definition. Lists of one definition continue each other.
+    counters: HashMap<(Version, u32), Counters>,
+    /// The version, list and level of each restart that has occurred.
+    restarts: HashSet<(Version, u32, usize)>,
+    /// The default language of the document, if it declares one.
+    pub language: Option<String>,
+}
+
+/// The text after or before its tracked changes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Version {
+    Current,
+    Earlier,
+}
+
+/// Such as `4.2` or `(iii)`.
+#[derive(Default, PartialEq, Eq)]
+pub(super) struct Label {
+    pub text: String,
+    /// Whether a number is not in the format that the document displays.
+    pub is_approximate: bool,
 }
 
 impl Numbering {
+    pub(super) fn define_style(&mut self, name: String, reference: ListReference) {
+        self.styles.insert(name, reference);
+    }
+
+    pub(super) fn define_list(
+        &mut self,
+        id: u32,
+        definition_id: u32,
+        levels: [Level; LEVEL_COUNT],
+    ) {
+        self.lists.insert(id, List { definition_id, linked_style: None, levels });
+    }
+
     /// Reads `styles.xml` or `numbering.xml`, and also passes each element to `visit`.
     pub(super) fn read_definitions(
         &mut self,
@@ -140,6 +156,10 @@ impl Numbering {
                 "numFmt" => level.format = read_value(),
                 "lvlText" => level.pattern = read_value(),
                 "numStyleLink" => list.linked_style = Some(read_value()),
+                "lvlRestart" => level.restarting_level_count = Some(read_number("val") as usize),
+                "lang" if style_id.is_none() && self.language.is_none() => {
+                    self.language = get_attribute(&element, "val")
+                }
                 "isLgl" => level.is_legal = true,
                 _ => style_id.iter().for_each(|id| {
                     self.styles.entry(id.clone()).or_default().read_property(&element)
@@ -148,23 +168,38 @@ impl Numbering {
         }
     }
 
-    /// Counts `paragraph` if it is numbered, and returns its label, such as `4.2` or `(iii)`.
-    pub(super) fn count_paragraph(&mut self, paragraph: &ListReference) -> Option<String> {
+    /// Returns the list and the level of `paragraph`, which can inherit them from its styles.
+    pub(super) fn resolve_reference(&self, paragraph: &ListReference) -> Option<(u32, usize)> {
         let get_parent = |child: &&ListReference| self.styles.get(child.style.as_ref()?);
         let mut ancestry = std::iter::successors(Some(paragraph), get_parent).take(MAX_STYLE_DEPTH);
         let list_id = ancestry.clone().find_map(|reference| reference.list_id)?;
-        let linked_id = self
-            .lists
-            .get(&list_id)?
-            .linked_style
-            .as_ref()
-            .and_then(|style| self.styles.get(style)?.list_id);
-        let list = self.lists.get_mut(&linked_id.unwrap_or(list_id))?;
-        let index = ancestry.find_map(|reference| reference.level).unwrap_or(0) as usize;
-        let level = list.levels.get_mut(index).filter(|level| level.format != "bullet")?;
-        let counters = self.counters.entry(list.definition_id).or_default();
-        let restart = std::mem::take(&mut level.is_restart_pending).then_some(level.start);
-        Some(count_item(&list.levels, counters, index, restart))
+        Some((list_id, ancestry.find_map(|reference| reference.level).unwrap_or(0) as usize))
+    }
+
+    pub(super) fn has_list(&self, list_id: u32) -> bool {
+        self.lists.contains_key(&list_id)
+    }
+
+    /// Counts `paragraph` in `version` if it is numbered, and returns its label.
+    pub(super) fn count_paragraph(
+        &mut self,
+        paragraph: &ListReference,
+        version: Version,
+    ) -> Option<Label> {
+        let (list_id, index) = self.resolve_reference(paragraph)?;
+        let linked_style = self.lists.get(&list_id)?.linked_style.as_ref();
+        let list_id =
+            linked_style.and_then(|style| self.styles.get(style)?.list_id).unwrap_or(list_id);
+        let list = self.lists.get(&list_id)?;
+        let level = list.levels.get(index).filter(|level| level.format != "bullet")?;
+        let counters = self.counters.entry((version, list.definition_id)).or_default();
+        let is_restart =
+            level.is_restart_pending && self.restarts.insert((version, list_id, index));
+        let mut label =
+            count_item(&list.levels, counters, index, is_restart.then_some(level.start));
+        label.is_approximate |= is_language_dependent(&level.format)
+            && self.language.as_ref().is_some_and(|language| !language.starts_with("en"));
+        Some(label)
     }
 }
 
@@ -174,53 +209,23 @@ pub(super) fn count_item(
     counters: &mut Counters,
     index: usize,
     restart: Option<u32>,
-) -> String {
+) -> Label {
     let next = counters[index].map_or(levels[index].start, |previous| previous.saturating_add(1));
     counters[index] = restart.or(Some(next));
-    counters[index + 1..].fill(None);
-    let mut label = levels[index].pattern.clone();
+    for (counter, level) in counters.iter_mut().zip(levels).skip(index + 1) {
+        counter.take_if(|_| level.restarting_level_count.is_none_or(|count| index < count));
+    }
+    let mut label = Label { text: levels[index].pattern.clone(), is_approximate: false };
     let is_legal = levels[index].is_legal;
     for (index, level) in levels[..=index].iter().enumerate() {
         let format =
             if is_legal && level.format != "decimalZero" { "decimal" } else { &level.format };
-        let number = format_number(*counters[index].get_or_insert(level.start), format);
-        label = label.replace(&format!("%{}", index + 1), &number);
+        let number = *counters[index].get_or_insert(level.start);
+        let placeholder = format!("%{}", index + 1);
+        let numeral = format_number(number, format);
+        label.is_approximate |= numeral.is_none() && label.text.contains(&placeholder);
+        label.text =
+            label.text.replace(&placeholder, &numeral.unwrap_or_else(|| number.to_string()));
     }
     label
-}
-
-fn format_number(number: u32, format: &str) -> String {
-    match format {
-        "none" | "bullet" => String::new(),
-        "decimalZero" => format!("{number:02}"),
-        _ if !(1..4000).contains(&number) => number.to_string(),
-        "ordinal" => match (number / 10 % 10, number % 10) {
-            (1, _) | (_, 0 | 4..) => format!("{number}th"),
-            (_, digit) => format!("{number}{}", ["st", "nd", "rd"][digit as usize - 1]),
-        },
-        "cardinalText" | "ordinalText" => {
-            let mut words = if format == "cardinalText" { CARDINALS } else { ORDINALS }.split(' ');
-            words.nth(number as usize - 1).map_or_else(|| number.to_string(), str::to_owned)
-        }
-        "lowerRoman" => format_roman(number),
-        "upperRoman" => format_roman(number).to_uppercase(),
-        "lowerLetter" => format_letters(number),
-        "upperLetter" => format_letters(number).to_uppercase(),
-        _ => number.to_string(),
-    }
-}
-
-fn format_roman(mut number: u32) -> String {
-    let mut text = String::new();
-    for (value, numeral) in ROMAN_NUMERALS {
-        text += &numeral.repeat((number / value) as usize);
-        number %= value;
-    }
-    text
-}
-
-/// After `z` come `aa` and `bb`.
-fn format_letters(number: u32) -> String {
-    let letter = char::from(b'a' + ((number - 1) % 26) as u8);
-    letter.to_string().repeat(number.div_ceil(26) as usize)
 }

@@ -9,8 +9,11 @@ use super::xml::{Dialect, XmlText};
 use super::{cells, document, object};
 use crate::extract::error::{ExtractError, Result};
 use crate::extract::format::{Format, OfficeFormat};
+use crate::extract::html;
 use crate::extract::limits::MAX_WORKBOOK_BYTES;
 use crate::extract::output::{Output, format_label};
+use crate::extract::plain_text::decode_file;
+use crate::extract::readings::Readings;
 
 pub(in crate::extract) type Archive<'a> = ZipArchive<Cursor<&'a [u8]>>;
 
@@ -76,6 +79,9 @@ enum MemberKind {
     Numbering,
     Body,
     Xml,
+    /// The buttons and other controls of a sheet, in VML.
+    Drawing,
+    Control,
     Picture,
     File,
     Ignored,
@@ -169,6 +175,7 @@ pub(in crate::extract) fn extract_text(
         let _ = read_member(&mut archive, index, output)
             .and_then(|content| xml_text.read_numbering(&content));
     }
+    let mut bound_indexes = Vec::new();
     for &(index, name) in
         members.iter().filter(|(_, name)| classify_member(name) <= MemberKind::Xml)
     {
@@ -180,6 +187,10 @@ pub(in crate::extract) fn extract_text(
         let mut content = Vec::new();
         let decompression = open_member(&mut archive, index)
             .and_then(|member| output.decompress_member(member, &mut content));
+        if format == OfficeFormat::Docx && memchr::memmem::find(&content, b"dataBinding").is_some()
+        {
+            bound_indexes.push(index);
+        }
         // The bytes before a size limit or damage are parsed too.
         match decompression.and(read_xml(&mut xml_text, &content)) {
             Err(error @ ExtractError::TooLarge { .. }) => {
@@ -190,10 +201,19 @@ pub(in crate::extract) fn extract_text(
             Ok(()) => {}
         }
     }
-    output.add_written_date(&xml_text.creation_date);
+    xml_text.report_properties(output);
     let readings = xml_text.into_readings();
     if is_open_document || format == OfficeFormat::Docx {
         output.add_readings(&readings);
+        if !bound_indexes.is_empty() {
+            output.read_nested("content controls", |output| {
+                let bound = render_bound_parts(&mut archive, names, &bound_indexes, output)?;
+                let [primary, alternative] =
+                    [bound.primary, bound.alternative].map(|text| text.replace('\n', " "));
+                output.add_new_passages(&readings.primary, &[&primary, &alternative]);
+                Ok(())
+            });
+        }
     } else {
         let sheet_indexes = list_sheets(names);
         let sizes = sheet_indexes
@@ -225,6 +245,16 @@ pub(in crate::extract) fn extract_text(
                 }
                 Ok(())
             }),
+            MemberKind::Drawing => output.read_nested(&format_label("part", name), |output| {
+                extract_control_captions(
+                    &decode_file(&read_member(&mut archive, index, output)?)?,
+                    output,
+                );
+                Ok(())
+            }),
+            MemberKind::Control => {
+                output.add_warning("the text of ActiveX controls is not indexed")
+            }
             MemberKind::File => output.read_nested(&format_label(object::LABEL, name), |output| {
                 read_member(&mut archive, index, output)
                     .and_then(|content| output.parse_file(name, &content))
@@ -240,6 +270,42 @@ pub(in crate::extract) fn extract_text(
         });
     }
     Ok(())
+}
+
+/// Reads the parts at `indexes` again, with the data to which their content controls are bound.
+fn render_bound_parts(
+    archive: &mut Archive,
+    names: &[String],
+    indexes: &[usize],
+    output: &mut Output,
+) -> Result<Readings> {
+    let mut text = XmlText::new(Dialect::Ooxml);
+    for (index, name) in names.iter().enumerate() {
+        let path = name.to_ascii_lowercase();
+        if classify_member(name) == MemberKind::Numbering {
+            text.read_numbering(&read_member(archive, index, output)?)?;
+        } else if path.ends_with(".xml")
+            && (path.starts_with("customxml/") || path.starts_with("docprops/"))
+        {
+            text.bound_values.read_store(&decode_file(&read_member(archive, index, output)?)?);
+        }
+    }
+    for &index in indexes {
+        text.read_part(&read_member(archive, index, output)?)?;
+    }
+    Ok(text.into_readings())
+}
+
+/// The text boxes of VML hold HTML, which is not always valid XML.
+fn extract_control_captions(drawing: &str, output: &mut Output) {
+    for section in drawing.split("<v:textbox").skip(1) {
+        if let Some((content, _)) = section.split_once("</v:textbox") {
+            output.read_nested("", |output| {
+                html::extract_text(&format!("<div{content}"), output);
+                Ok(())
+            });
+        }
+    }
 }
 
 fn list_sheets(names: &[String]) -> Vec<usize> {
@@ -296,7 +362,9 @@ fn classify_member(name: &str) -> MemberKind {
     let path = name.to_ascii_lowercase();
     let is_workbook_record =
         path.starts_with("xl/") && path.ends_with(".bin") && !path.contains("embeddings/");
-    if path.ends_with('/')
+    if path.contains("/activex/activex") && path.ends_with(".xml") {
+        MemberKind::Control
+    } else if path.ends_with('/')
         || is_workbook_record
         || IGNORED_PATHS.iter().any(|part| path.contains(part))
     {
@@ -309,7 +377,9 @@ fn classify_member(name: &str) -> MemberKind {
         MemberKind::Body
     } else if path.ends_with(".xml") {
         MemberKind::Xml
-    } else if path.ends_with(".rdf") || path.ends_with(".vml") {
+    } else if path.ends_with(".vml") {
+        MemberKind::Drawing
+    } else if path.ends_with(".rdf") {
         MemberKind::Ignored
     } else {
         MemberKind::File

@@ -103,14 +103,18 @@ pub(in crate::extract) fn find_sheet_text(stream: &[u8], output: &mut Output) ->
             _ => {}
         }
     }
+    parts.extend(headers.iter().map(|header| decode_header_codes(header)));
+    parts
+}
+
+pub(super) fn decode_header_codes(header: &str) -> String {
     let replace_code = |code: &Captures| match &code[1] {
         "&" => "&".to_owned(),
         "L" | "C" | "R" => PART_SEPARATOR.to_string(),
         "P" | "N" | "D" | "T" | "A" | "F" | "Z" | "G" => " ".to_owned(),
         _ => String::new(),
     };
-    parts.extend(headers.iter().map(|header| HEADER_CODE.replace_all(header, replace_code).into()));
-    parts
+    HEADER_CODE.replace_all(header, replace_code).into_owned()
 }
 
 /// Returns the outline text of all slides. The library misses it after an empty placeholder.
@@ -142,14 +146,31 @@ pub(in crate::extract) fn find_slide_text(stream: &[u8], output: &mut Output) ->
 
 /// Returns the author and the text of each `Comment10Container`, which is in a slide's tags.
 pub(in crate::extract) fn find_slide_comments(stream: &[u8]) -> impl Iterator<Item = String> {
-    const COMMENT_HEADER: &[u8] = b"\x0f\0\xe0\x2e";
-    const STRING: usize = 4026;
     const INITIALS_INSTANCE: usize = 2;
-    memmem::find_iter(stream, COMMENT_HEADER)
+    let strings = find_strings(stream, b"\x0f\0\xe0\x2e");
+    strings.filter(|(instance, _)| *instance != INITIALS_INSTANCE).map(|(_, text)| text)
+}
+
+/// Returns the date, header and footer of each `HeadersFootersContainer`, of any instance.
+pub(in crate::extract) fn find_slide_footers(stream: &[u8]) -> IndexSet<String> {
+    let headers: [&[u8]; 3] = [b"\x0f\0\xd9\x0f", b"\x3f\0\xd9\x0f", b"\x4f\0\xd9\x0f"];
+    headers
+        .into_iter()
+        .flat_map(|header| find_strings(stream, header))
+        .map(|(_, text)| text)
+        .collect()
+}
+
+/// Returns the instance and the text of each string in the containers that begin with `header`.
+fn find_strings(stream: &[u8], header: &'static [u8]) -> impl Iterator<Item = (usize, String)> {
+    const STRING: usize = 4026;
+    memmem::find_iter(stream, header)
         .filter_map(|start| read_counted(stream, start + 4))
         .flat_map(read_records)
-        .filter(|record| record.kind == STRING && record.instance != INITIALS_INSTANCE)
-        .map(|record| decode_utf16(record.content).replace(['\r', '\n', '\x0b'], " "))
+        .filter(|record| record.kind == STRING)
+        .map(|record| {
+            (record.instance, decode_utf16(record.content).replace(['\r', '\n', '\x0b'], " "))
+        })
 }
 
 /// Reads the entries of a `StyleTextProp9Atom`, in which a mask selects the optional fields.

@@ -6,6 +6,7 @@ use std::mem;
 use mail_parser::DateTime;
 
 use super::code_page::{decode_code_page, get_font_code_page};
+use super::fields::{decode_symbols, get_displayed_text, is_symbol_font};
 use super::object::extract_serialized_object;
 use super::records::resolve_selection;
 use super::rtf_lexer::{Lexer, Token};
@@ -21,6 +22,7 @@ enum Destination {
     FontTable,
     /// Ignored, though a nested group may hold text.
     Container,
+    FieldInstruction,
     CreationTime,
     PropertyName,
     Picture,
@@ -61,6 +63,10 @@ struct Parser {
     default_code_page: Option<u16>,
     default_font: i32,
     font_code_pages: HashMap<i32, u16>,
+    font_names: HashMap<i32, String>,
+    field_instruction: String,
+    /// What the current field displays unless a stored result follows, and the depth of its group.
+    field_text: Option<(String, usize)>,
     unknown_code_page: Option<u16>,
     /// Programs disagree on whether `\fcharset0` is Windows-1252 or the document's code page.
     overrides_ansi_fonts: bool,
@@ -123,7 +129,17 @@ impl Parser {
                 if self.group.is_aside {
                     self.text.end_aside();
                 }
-                self.group = self.outer_groups.pop().unwrap_or_default();
+                let inner =
+                    mem::replace(&mut self.group, self.outer_groups.pop().unwrap_or_default());
+                let depth = self.outer_groups.len();
+                if inner.destination == Destination::FieldInstruction
+                    && self.group.destination == Destination::Text
+                {
+                    let text = get_displayed_text(&mem::take(&mut self.field_instruction));
+                    self.field_text = text.map(|text| (text, depth));
+                } else if let Some((text, _)) = self.field_text.take_if(|field| depth < field.1) {
+                    self.text.push_run(&text, inner.style);
+                }
             }
             _ if self.group.destination == Destination::Skipped => {}
             Token::Control("*", _) => self.is_optional = is_first,
@@ -136,7 +152,10 @@ impl Parser {
 
     fn read_byte(&mut self, byte: u8) {
         match self.group.destination {
-            Destination::Text => self.pending_bytes.push(byte),
+            Destination::Text | Destination::FieldInstruction => self.pending_bytes.push(byte),
+            Destination::FontTable if byte != b';' => {
+                self.font_names.entry(self.group.font.unwrap_or(0)).or_default().push(byte.into())
+            }
             Destination::PropertyName => self.property_name.push(byte),
             Destination::Picture | Destination::Object => {
                 let Some(digit) = char::from(byte).to_digit(16) else { return };
@@ -202,7 +221,8 @@ impl Parser {
     fn select_destination(&mut self, name: &str, is_optional: bool) {
         self.group.destination = match name {
             "fonttbl" => Destination::FontTable,
-            "info" | "shpinst" | "do" | "upr" | "shppict" | "fldinst" => Destination::Container,
+            "info" | "shpinst" | "do" | "upr" | "shppict" => Destination::Container,
+            "fldinst" => Destination::FieldInstruction,
             "formfield" => {
                 self.drop_down = DropDown::default();
                 Destination::Container
@@ -292,8 +312,16 @@ impl Parser {
     }
 
     fn push_text(&mut self, text: &str) {
-        if self.group.destination == Destination::Text {
-            self.text.push_run(text, self.group.style);
+        self.field_text
+            .take_if(|_| self.group.destination == Destination::Text && !text.trim().is_empty());
+        let font = self.group.font.and_then(|font| self.font_names.get(&font));
+        match self.group.destination {
+            Destination::Text if font.is_some_and(|name| is_symbol_font(name)) => {
+                self.text.push_run(&decode_symbols(text), self.group.style)
+            }
+            Destination::Text => self.text.push_run(text, self.group.style),
+            Destination::FieldInstruction => self.field_instruction.push_str(text),
+            _ => {}
         }
     }
 }

@@ -1,31 +1,30 @@
 //! The text of an XLS or XLSX workbook.
-//!
-//! `office_oxide` writes every date as `2031-03-04`. People search for what the cell shows, so
-//! numbers are also indexed in their own format, such as `March 4, 2031`.
 
 use std::collections::HashMap;
 use std::io::Cursor;
+use std::sync::LazyLock;
 
-use indexmap::IndexSet;
 use office_oxide::cfb::CfbReader;
 use office_oxide::{Document, xls, xlsx};
-use pure_rust_locales::locale_match;
-use ssfmt::{DateSystem, FormatOptions, Locale, NumberFormat};
+use regex::Regex;
+use zip::ZipArchive;
 
+use super::cell_formats::{CellFormats, get_built_in_code};
+use super::cells;
 use super::records::{decode_flagged, read_workbook_records};
 use crate::PART_SEPARATOR;
 use crate::extract::binary::read_u16;
 use crate::extract::escapes::decode_cell_escapes;
-use crate::extract::output::Output;
+use crate::extract::limits::{MAX_MEMBER_BYTES, MAX_WORKBOOK_BYTES};
+use crate::extract::output::{Output, read_limited};
 
 const DATE_SYSTEM_RECORD: usize = 0x22;
 const STYLE_RECORD: usize = 0xe0;
 const FORMAT_RECORD: usize = 0x41e;
 const END_RECORD: usize = 0x0a;
-/// The library writes a tab for each empty cell, which counts against the limits on text.
-const MAX_EMPTY_CELLS: usize = 1 << 20;
-/// Part of what the library appends to text that it has truncated.
-const TRUNCATION_NOTICE: &str = "limits::set_max_text_chars";
+
+pub(super) const UNCALCULATED_FORMULA_WARNING: &str =
+    "some formulas have no stored result; save the file in a spreadsheet program to index them";
 
 pub(super) fn extract_workbook(
     bytes: &[u8],
@@ -33,23 +32,31 @@ pub(super) fn extract_workbook(
     other_readings: &[&str],
     output: &mut Output,
 ) {
+    let mut text = String::new();
     let mut formatted_numbers = String::new();
     let mut creation_date = None;
     if let Some(workbook) = document.as_xlsx() {
         creation_date =
             workbook.core_properties.as_ref().and_then(|properties| properties.created.as_deref());
-        formatted_numbers = format_xlsx_numbers(workbook);
+        let mut formats =
+            CellFormats::new(workbook.workbook.date1904, |style| get_xlsx_code(workbook, style));
+        text = render_xlsx(workbook, &mut formats);
+        formatted_numbers = formats.format_numbers();
+        if has_uncalculated_formula(bytes, workbook) {
+            output.add_warning(UNCALCULATED_FORMULA_WARNING);
+        }
     } else if let Some(workbook) = document.as_xls() {
         creation_date =
             workbook.summary_properties().and_then(|summary| summary.created.as_deref());
-        formatted_numbers = format_xls_numbers(bytes, workbook).unwrap_or_default();
+        let styles = read_xls_styles(bytes).unwrap_or_default();
+        let mut formats = CellFormats::new(styles.is_1904, |style| styles.get_code(style));
+        text = render_xls(workbook, &mut formats);
+        if !styles.format_ids.is_empty() {
+            formatted_numbers = formats.format_numbers();
+        }
     }
     output.add_written_date(creation_date.unwrap_or_default());
-    // An empty line follows each sheet.
-    let compacted = document.as_xlsx().and_then(remove_empty_cells);
-    let text = compacted.map_or_else(|| document.plain_text(), |workbook| workbook.plain_text());
-    let text = text.replace("\n\n", &format!("\n{PART_SEPARATOR}"));
-    if text.contains(TRUNCATION_NOTICE) {
+    if is_full(&text) {
         output.add_warning("the end of the workbook exceeds the limit on text and is not indexed");
     }
     let other_text = other_readings.join(&PART_SEPARATOR.to_string());
@@ -62,140 +69,182 @@ pub(super) fn extract_workbook(
     }
 }
 
-/// Returns a copy with the cells of each row adjacent, if `workbook` has too many empty cells.
-fn remove_empty_cells(workbook: &xlsx::XlsxDocument) -> Option<xlsx::XlsxDocument> {
-    let is_empty = |cell: &xlsx::Cell| {
-        matches!(cell.value, xlsx::CellValue::Empty) && cell.formula().is_none()
-    };
-    let empty_counts = workbook.worksheets.iter().flat_map(|sheet| &sheet.rows).map(|row| {
-        let width = row.cells.iter().map(|cell| cell.reference.col as usize + 1).max().unwrap_or(0);
-        width.saturating_sub(row.cells.iter().filter(|cell| !is_empty(cell)).count())
-    });
-    let mut copy = (empty_counts.sum::<usize>() > MAX_EMPTY_CELLS).then(|| workbook.clone())?;
-    for row in copy.worksheets.iter_mut().flat_map(|sheet| &mut sheet.rows) {
-        // A row without cells would be an empty line, which ends a sheet.
-        let mut is_first = true;
-        row.cells.retain(|cell| std::mem::take(&mut is_first) || !is_empty(cell));
-        // The offset keeps a tab in every row.
-        row.cells.iter_mut().zip(1..).for_each(|(cell, column)| cell.reference.col = column);
-    }
-    Some(copy)
+/// A shared string can be in every cell, so the text can be far larger than the file.
+fn is_full(text: &str) -> bool {
+    text.len() as u64 > MAX_MEMBER_BYTES
 }
 
-fn format_xlsx_numbers(workbook: &xlsx::XlsxDocument) -> String {
-    let cells = workbook.worksheets.iter().flat_map(|sheet| &sheet.rows).flat_map(|row| &row.cells);
-    let numbers = cells.filter_map(|cell| match cell.value {
-        xlsx::CellValue::Number(value) => Some((value, cell.style_index.unwrap_or(0))),
-        _ => None,
+fn push_cell(text: &mut String, value: &str) {
+    if !value.is_empty() && !is_full(text) {
+        text.extend([value, "\t"]);
+    }
+}
+
+fn end_row(text: &mut String) {
+    if text.ends_with('\t') {
+        text.pop();
+        text.push('\n');
+    }
+}
+
+fn push_parts(text: &mut String, parts: impl IntoIterator<Item = impl AsRef<str>>) {
+    for part in parts {
+        text.push(PART_SEPARATOR);
+        push_cell(text, part.as_ref());
+        end_row(text);
+    }
+    text.push(PART_SEPARATOR);
+}
+
+fn render_xlsx(workbook: &xlsx::XlsxDocument, formats: &mut CellFormats) -> String {
+    let mut text = String::new();
+    let date_styles = workbook.date_style_indices();
+    let mut value = String::new();
+    for sheet in &workbook.worksheets {
+        text.extend([&sheet.name, "\n"]);
+        for row in &sheet.rows {
+            for cell in &row.cells {
+                let style = cell.style_index.unwrap_or(0);
+                value.clear();
+                // The library writes the formula of an empty cell.
+                if !matches!(cell.value, xlsx::CellValue::Empty) && !is_full(&text) {
+                    workbook.write_cell_value_fast(cell, &mut value, &date_styles);
+                }
+                let displayed = match cell.value {
+                    xlsx::CellValue::Number(number) => formats.read_number(number, style),
+                    _ => formats.format_text(&value, style),
+                };
+                push_cell(&mut text, displayed.as_ref().unwrap_or(&value));
+            }
+            end_row(&mut text);
+        }
+        push_parts(&mut text, sheet.header_footer.active(&sheet.name).into_iter().flatten());
+        let comments = sheet.comments.iter();
+        push_parts(
+            &mut text,
+            comments
+                .flat_map(|comment| [comment.author.as_deref().unwrap_or_default(), &comment.text]),
+        );
+        push_parts(&mut text, sheet.text_shapes.iter().map(|shape| &shape.text));
+        push_parts(&mut text, sheet.chart_text.iter().flat_map(|chart| remove_chart_labels(chart)));
+        for cache in sheet.pivot_tables.iter().filter_map(|table| table.cache_data.as_deref()) {
+            for row in std::iter::once(&cache.fields).chain(&cache.records) {
+                row.iter().for_each(|value| push_cell(&mut text, value));
+                end_row(&mut text);
+            }
+            text.push(PART_SEPARATOR);
+        }
+    }
+    push_parts(&mut text, workbook.chart_text.iter().flat_map(|chart| remove_chart_labels(chart)));
+    text
+}
+
+/// The library describes a chart in lines such as `Title: Rent`.
+fn remove_chart_labels(chart: &str) -> impl Iterator<Item = &str> {
+    static LABEL: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new("^(?:Title: |Categories: |(?:Series: )?Series [0-9]+(?:: |$)|Series: )")
+            .expect("the pattern is valid")
     });
-    format_numbers(numbers, workbook.workbook.date1904, |style| {
-        let styles = workbook.styles.as_ref()?;
-        styles
-            .number_format_override_for(style)
-            .or_else(|| get_built_in_code(styles.number_format_id_for(style)?))
-    })
+    chart.lines().map(|line| &line[LABEL.find(line).map_or(0, |label| label.end())..])
+}
+
+fn render_xls(workbook: &xls::XlsDocument, formats: &mut CellFormats) -> String {
+    let mut text = String::new();
+    for sheet in &workbook.sheets {
+        text.extend([&sheet.name, "\n"]);
+        for (row_index, row) in sheet.rows.iter().enumerate() {
+            for (column_index, cell) in row.iter().enumerate() {
+                let styles = sheet.xf.get(row_index);
+                let style = styles
+                    .and_then(|styles| styles.get(column_index))
+                    .map_or(0, |&style| style.into());
+                let value = sheet.display_text(row_index, column_index).unwrap_or_default();
+                let displayed = match cell {
+                    xls::CellValue::Number(number) => formats.read_number(*number, style),
+                    _ => formats.format_text(&value, style),
+                };
+                push_cell(&mut text, displayed.as_deref().unwrap_or(&value));
+            }
+            end_row(&mut text);
+        }
+        let comments = sheet.comments.iter();
+        push_parts(
+            &mut text,
+            comments
+                .flat_map(|comment| [comment.author.as_deref().unwrap_or_default(), &comment.text]),
+        );
+        push_parts(&mut text, &sheet.chart_text);
+    }
+    push_parts(&mut text, workbook.chart_text());
+    text
+}
+
+/// Some libraries store no result for a formula. Others store 0, and request a calculation.
+fn has_uncalculated_formula(bytes: &[u8], workbook: &xlsx::XlsxDocument) -> bool {
+    let cells = workbook.worksheets.iter().flat_map(|sheet| &sheet.rows).flat_map(|row| &row.cells);
+    let mut results = cells.filter(|cell| cell.formula().is_some()).map(|cell| &cell.value);
+    let has_matching_part = |prefix: &str, is_match: fn(&[u8]) -> bool| {
+        let Ok(mut archive) = ZipArchive::new(Cursor::new(bytes)) else { return false };
+        (0..archive.len()).any(|index| {
+            let Ok(member) = archive.by_index(index) else { return false };
+            let mut xml = Vec::new();
+            if member.name().is_ok_and(|name| name.to_ascii_lowercase().starts_with(prefix)) {
+                // The library has reported any damage.
+                let _ = read_limited(member, MAX_WORKBOOK_BYTES, &mut xml);
+            }
+            is_match(&xml)
+        })
+    };
+    // The library does not tell an empty string from a missing result.
+    let is_empty = |value: &xlsx::CellValue| match value {
+        xlsx::CellValue::String(text) | xlsx::CellValue::Error(text) => text.is_empty(),
+        other => matches!(other, xlsx::CellValue::Empty),
+    };
+    if results.clone().any(is_empty) {
+        return has_matching_part("xl/worksheets/", cells::has_uncalculated_formula);
+    }
+    results.clone().next().is_some()
+        && results.all(|value| matches!(value, xlsx::CellValue::Number(0.0)))
+        && has_matching_part("xl/workbook", |xml| {
+            memchr::memmem::find(xml, b"fullCalcOnLoad=\"1\"").is_some()
+        })
+}
+
+fn get_xlsx_code(workbook: &xlsx::XlsxDocument, style: u32) -> Option<&str> {
+    let styles = workbook.styles.as_ref()?;
+    styles
+        .number_format_override_for(style)
+        .or_else(|| get_built_in_code(styles.number_format_id_for(style)?))
+}
+
+#[derive(Default)]
+struct XlsStyles {
+    codes: HashMap<usize, String>,
+    format_ids: Vec<usize>,
+    is_1904: bool,
+}
+
+impl XlsStyles {
+    fn get_code(&self, style: u32) -> Option<&str> {
+        let id = self.format_ids.get(style as usize)?;
+        self.codes.get(id).map(String::as_str).or_else(|| get_built_in_code(*id as u32))
+    }
 }
 
 /// Reads the formats from the workbook's BIFF records, because the library keeps them private.
-fn format_xls_numbers(bytes: &[u8], workbook: &xls::XlsDocument) -> Option<String> {
+fn read_xls_styles(bytes: &[u8]) -> Option<XlsStyles> {
     let stream = CfbReader::new(Cursor::new(bytes)).ok()?.open_stream("Workbook").ok()?;
-    let mut codes = HashMap::new();
-    let mut format_ids = Vec::new();
-    let mut is_1904 = false;
+    let mut styles = XlsStyles::default();
     for (kind, record) in read_workbook_records(&stream) {
         match (kind, record) {
             (END_RECORD, _) => break,
-            (DATE_SYSTEM_RECORD, [1, ..]) => is_1904 = true,
-            (STYLE_RECORD, _) => format_ids.push(read_u16(record, 2)?),
+            (DATE_SYSTEM_RECORD, [1, ..]) => styles.is_1904 = true,
+            (STYLE_RECORD, _) => styles.format_ids.push(read_u16(record, 2)?),
             (FORMAT_RECORD, [_, _, _, _, code @ ..]) => {
-                codes.insert(read_u16(record, 0)?, decode_flagged(code));
+                styles.codes.insert(read_u16(record, 0)?, decode_flagged(code));
             }
             _ => {}
         }
     }
-    let rows = workbook.sheets.iter().flat_map(|sheet| sheet.rows.iter().zip(&sheet.xf));
-    let numbers =
-        rows.flat_map(|(values, styles)| values.iter().zip(styles)).filter_map(|cell| match cell {
-            (xls::CellValue::Number(value), &style) => Some((*value, style.into())),
-            _ => None,
-        });
-    Some(format_numbers(numbers, is_1904, |style| {
-        let id = format_ids.get(style as usize)?;
-        codes.get(id).map(String::as_str).or_else(|| get_built_in_code(*id as u32))
-    }))
-}
-
-/// Formats that depend on the system are those of the United States.
-fn get_built_in_code(format_id: u32) -> Option<&'static str> {
-    match format_id {
-        5 | 6 | 42 => Some("$#,##0"),
-        7 | 8 | 44 => Some("$#,##0.00"),
-        14 => Some("m/d/yyyy"),
-        22 => Some("m/d/yyyy h:mm"),
-        41 => Some("#,##0"),
-        43 => Some("#,##0.00"),
-        _ => ssfmt::format_code_from_id(format_id),
-    }
-}
-
-/// Formats each distinct pair of a value and a style index as a part of its own.
-fn format_numbers<'a>(
-    numbers: impl Iterator<Item = (f64, u32)>,
-    is_1904: bool,
-    get_code: impl Fn(u32) -> Option<&'a str>,
-) -> String {
-    let date_system = if is_1904 { DateSystem::Date1904 } else { DateSystem::Date1900 };
-    let distinct: IndexSet<_> = numbers.map(|(value, style)| (value.to_bits(), style)).collect();
-    let mut formats = HashMap::new();
-    let mut text = String::new();
-    for (bits, style) in distinct {
-        let value = f64::from_bits(bits);
-        // Excel keeps 15 significant digits, so 4349.999999999999 is 4350.
-        let rounded = format!("{value:.14e}").parse().unwrap_or(value);
-        if rounded != value {
-            text += &format!("{rounded}{PART_SEPARATOR}");
-        }
-        let (format, locales) = formats.entry(style).or_insert_with(|| {
-            let code = get_code(style).unwrap_or("General");
-            let is_system_date = code.starts_with("[$-F800]") || code.starts_with("[$-x-sysdate]");
-            let code = if is_system_date { "dddd, mmmm d, yyyy" } else { code };
-            let format = NumberFormat::parse(code).ok();
-            let is_date = format.as_ref().is_some_and(NumberFormat::is_date_format);
-            (
-                format,
-                find_locales(code).filter(|_| is_date).unwrap_or_else(|| vec![Locale::default()]),
-            )
-        });
-        let Some(format) = format else { continue };
-        for locale in locales.iter().cloned() {
-            text += &format.format(rounded, &FormatOptions { date_system, locale });
-            text.push(PART_SEPARATOR);
-        }
-    }
-    text
-}
-
-/// Returns the names of months and days for a `code` with a language, such as `[$-407]mmmm`.
-/// Some languages have two sets, because they inflect a month after a day.
-fn find_locales(code: &str) -> Option<Vec<Locale>> {
-    let tag = code.split_once("[$-")?.1.split([']', ',']).next()?;
-    let name = match u32::from_str_radix(tag, 16) {
-        Ok(identifier) => <&lcid::LanguageId>::try_from(identifier & 0xffff).ok()?.name,
-        Err(_) => tag.split("-x-").next()?,
-    };
-    let language = pure_rust_locales::Locale::try_from(name.replace('-', "_").as_str()).ok()?;
-    let months = [
-        Some(locale_match!(language => LC_TIME::MON)),
-        locale_match!(language => LC_TIME::ALT_MON),
-    ];
-    let create_locale = |months: &[&'static str]| {
-        Some(Locale {
-            month_names_full: months.try_into().ok()?,
-            month_names_short: locale_match!(language => LC_TIME::ABMON).try_into().ok()?,
-            day_names_full: locale_match!(language => LC_TIME::DAY).try_into().ok()?,
-            day_names_short: locale_match!(language => LC_TIME::ABDAY).try_into().ok()?,
-            ..Locale::default()
-        })
-    };
-    months.into_iter().flatten().map(create_locale).collect()
+    Some(styles)
 }

@@ -1,16 +1,23 @@
 //! The text in the XML of OpenDocument, Office Open XML and PDF forms.
 
+use std::collections::HashSet;
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 use mail_parser::decoders::base64::base64_decode;
-use quick_xml::escape::resolve_predefined_entity;
 use quick_xml::events::{BytesStart, Event};
 
+use super::bindings::BoundValues;
 use super::changes::TrackedChanges;
-use super::element::{get_attribute, get_number};
+use super::element::{get_attribute, get_number, resolve_reference};
+use super::fields::{
+    decode_private_symbols, decode_symbol, decode_symbols, get_displayed_text, is_symbol_font,
+};
 use super::lists::{OpenDocumentLists, SlideList};
-use super::numbering::{ListReference, Numbering};
+use super::numbering::{Label, Numbering};
+use super::paragraphs::{APPROXIMATE_NUMBERS_WARNING, Paragraph};
+use super::records::decode_header_codes;
+use super::spreadsheet::UNCALCULATED_FORMULA_WARNING;
 use crate::extract::error::{ExtractError, Result};
 use crate::extract::output::Output;
 use crate::extract::plain_text::decode_file;
@@ -33,6 +40,9 @@ enum Content {
     Text,
     CreationDate,
     Base64,
+    FieldInstruction,
+    /// The page header or footer of a chart sheet.
+    HeaderCodes,
     /// Ignored, with all descendants.
     Skipped,
 }
@@ -44,7 +54,12 @@ struct Scope {
     style: RunStyle,
     is_in_master_page: bool,
     is_in_spreadsheet: bool,
+    is_in_changes: bool,
+    has_symbol_style: bool,
     is_aside: bool,
+    /// The properties of a paragraph, and those before a tracked change of them.
+    is_in_properties: bool,
+    is_in_earlier_properties: bool,
     /// Whether the aside is the text of a tracked deletion in OpenDocument.
     is_deletion: bool,
     list_depth: usize,
@@ -56,16 +71,34 @@ struct Scope {
 pub(in crate::extract) struct XmlText {
     dialect: Dialect,
     text: TextBuilder,
-    pub(super) creation_date: String,
+    creation_date: String,
     encoded_files: Vec<String>,
     numbering: Numbering,
     open_document_lists: OpenDocumentLists,
     slide_list: SlideList,
     changes: TrackedChanges,
     /// The properties of the current paragraph, run and drop-down field of a DOCX.
-    list_reference: ListReference,
+    paragraph: Paragraph,
     is_script: bool,
+    has_symbol_font: bool,
     entries_before_selection: Option<u32>,
+    /// The paragraphs that contain the current aside.
+    outer_paragraphs: Vec<Paragraph>,
+    /// The instruction of each open field, until its result begins.
+    field_instructions: Vec<String>,
+    /// What the current field displays, unless a stored result follows.
+    field_text: Option<String>,
+    /// The OpenDocument style that is being defined, and those with the Symbol font.
+    style_name: String,
+    symbol_styles: HashSet<String>,
+    header_codes: String,
+    /// If it has values, they replace the stored text of content controls.
+    pub(super) bound_values: BoundValues,
+    bound_value: Option<String>,
+    has_approximate_numbers: bool,
+    /// Whether the current cell of an ODS has a formula, and so far no result.
+    is_result_missing: bool,
+    has_uncalculated_formula: bool,
 }
 
 /// Reads a document that is saved as a single XML file.
@@ -75,7 +108,7 @@ pub(in crate::extract) fn extract_flat_document(bytes: &[u8], output: &mut Outpu
         XmlText::new(if is_open_document { Dialect::OpenDocument } else { Dialect::Ooxml });
     let result = text.read_part(bytes);
     let encoded_files = std::mem::take(&mut text.encoded_files);
-    output.add_written_date(&text.creation_date);
+    text.report_properties(output);
     output.add_readings(&text.into_readings());
     for file in encoded_files.iter().filter_map(|encoded| base64_decode(encoded.as_bytes())) {
         output.add_picture(&file);
@@ -108,6 +141,17 @@ impl XmlText {
             .map_err(|error| ExtractError::damaged("XML", error))
     }
 
+    /// Adds the creation date, and a warning for each kind of text that is not indexed.
+    pub(super) fn report_properties(&self, output: &mut Output) {
+        output.add_written_date(&self.creation_date);
+        if self.has_approximate_numbers {
+            output.add_warning(APPROXIMATE_NUMBERS_WARNING);
+        }
+        if self.has_uncalculated_formula {
+            output.add_warning(UNCALCULATED_FORMULA_WARNING);
+        }
+    }
+
     pub(in crate::extract) fn into_readings(self) -> Readings {
         self.text.into_readings()
     }
@@ -131,12 +175,8 @@ impl XmlText {
                     scopes.push(self.open_element(&element, scope));
                 }
                 Event::End(element) => {
-                    if element.local_name().into_inner() == "pPr"
-                        && scope.content != Content::Skipped
-                    {
-                        let paragraph = std::mem::take(&mut self.list_reference);
-                        let label = self.numbering.count_paragraph(&paragraph);
-                        self.push_label(label);
+                    if scope.content != Content::Skipped {
+                        self.close_element(element.local_name().into_inner(), scope);
                     }
                     self.text.current.push_choice(scope.suffix.0, scope.suffix.1);
                     if scope.is_deletion {
@@ -144,27 +184,63 @@ impl XmlText {
                     } else if scope.is_aside {
                         self.text.end_aside();
                     }
+                    if scope.is_aside {
+                        self.paragraph = self.outer_paragraphs.pop().unwrap_or_default();
+                    }
                     scopes.pop();
                 }
                 Event::Text(content) => self.push_content(&content, scope),
                 Event::CData(content) => self.push_content(&content, scope),
-                Event::GeneralRef(reference) => match reference.resolve_char_ref()? {
-                    Some(character) => self.push_content(character.encode_utf8(&mut [0; 4]), scope),
-                    None => self
-                        .push_content(resolve_predefined_entity(&reference).unwrap_or(" "), scope),
-                },
+                Event::GeneralRef(reference) => {
+                    self.push_content(&resolve_reference(&reference)?, scope)
+                }
                 Event::Eof => return Ok(scopes.len()),
                 _ => {}
             }
         }
     }
 
+    fn close_element(&mut self, name: &str, scope: Scope) {
+        match name {
+            "p" if self.dialect == Dialect::Ooxml => {
+                self.has_approximate_numbers |=
+                    self.paragraph.end_paragraph(&mut self.numbering, &mut self.text)
+            }
+            "fldSimple" => self.end_field(scope.style),
+            "table-cell" => {
+                self.has_uncalculated_formula |= std::mem::take(&mut self.is_result_missing)
+            }
+            _ if scope.content == Content::HeaderCodes => {
+                let codes = std::mem::take(&mut self.header_codes);
+                self.push_aside(&decode_header_codes(&codes))
+            }
+            _ => {}
+        }
+    }
+
+    fn push_run(&mut self, content: &str, style: RunStyle) {
+        self.field_text.take_if(|_| !content.trim().is_empty());
+        self.has_approximate_numbers |=
+            self.paragraph.push_label(style, &mut self.numbering, &mut self.text);
+        let style = RunStyle { is_script: self.is_script, ..style };
+        self.text.push_run(content, self.changes.apply_style(style));
+    }
+
     fn push_content(&mut self, content: &str, scope: Scope) {
         match (scope.content, self.encoded_files.last_mut()) {
-            (Content::Text, _) => {
-                let style = RunStyle { is_script: self.is_script, ..scope.style };
-                self.text.push_run(content, self.changes.apply_style(style))
+            (Content::Text, _) if self.has_symbol_font => {
+                self.push_run(&decode_symbols(content), scope.style)
             }
+            (Content::Text, _) if scope.has_symbol_style => {
+                self.push_run(&decode_private_symbols(content), scope.style)
+            }
+            (Content::Text, _) => self.push_run(content, scope.style),
+            (Content::FieldInstruction, _) => self
+                .field_instructions
+                .last_mut()
+                .into_iter()
+                .for_each(|text| text.push_str(content)),
+            (Content::HeaderCodes, _) => self.header_codes.push_str(content),
             (Content::CreationDate, _) => self.creation_date.push_str(content),
             (Content::Base64, Some(encoded)) => encoded.push_str(content),
             _ => {}
@@ -186,28 +262,112 @@ impl XmlText {
             self.encoded_files.push(String::new());
         }
         if scope.is_aside {
+            self.outer_paragraphs.push(std::mem::take(&mut self.paragraph));
             self.text.begin_aside();
         }
         scope
     }
 
-    fn push_label(&mut self, label: Option<String>) {
-        if let Some(label) = label.filter(|label| label.contains(char::is_alphanumeric)) {
-            self.text.current.push_text(&(label + " "));
+    fn push_label(&mut self, label: Option<Label>) {
+        if let Some(label) = label.filter(|label| label.text.contains(char::is_alphanumeric)) {
+            self.has_approximate_numbers |= label.is_approximate;
+            self.text.current.push_text(&(label.text + " "));
+        }
+    }
+
+    fn end_field(&mut self, style: RunStyle) {
+        if let Some(text) = self.field_text.take() {
+            self.push_run(&text, style);
+        }
+    }
+
+    /// Reads an element of a field or a content control.
+    fn open_field_element(&mut self, element: &BytesStart, scope: &mut Scope) {
+        let get_text = |name| get_attribute(element, name);
+        match element.local_name().into_inner() {
+            "instrText" | "delInstrText" => scope.content = Content::FieldInstruction,
+            "fldSimple" => {
+                self.field_text = get_text("instr").as_deref().and_then(get_displayed_text)
+            }
+            "fldChar" => match get_text("fldCharType").as_deref() {
+                Some("begin") => self.field_instructions.push(String::new()),
+                kind => {
+                    let instruction = self.field_instructions.last_mut().map(std::mem::take);
+                    let text = instruction.as_deref().and_then(get_displayed_text);
+                    self.field_text = text.or(self.field_text.take());
+                    if kind == Some("end") {
+                        self.field_instructions.pop();
+                        self.end_field(scope.style);
+                    }
+                }
+            },
+            "dataBinding" => {
+                let value = get_text("xpath").and_then(|path| self.bound_values.get_value(&path));
+                self.bound_value = value.map(str::to_owned);
+            }
+            "listItem" if self.bound_value.is_some() && get_text("value") == self.bound_value => {
+                self.bound_value = get_text("displayText").or(self.bound_value.take())
+            }
+            // These controls do not display their value as text.
+            "sdt" | "picture" | "checkbox" => self.bound_value = None,
+            "date" => {
+                let day = self.bound_value.as_deref().and_then(|value| value.get(..10));
+                let is_stored = day
+                    .zip(get_text("fullDate"))
+                    .is_some_and(|(day, stored)| stored.starts_with(day));
+                self.bound_value = day.filter(|_| !is_stored).map(str::to_owned);
+            }
+            "sdtContent" => {
+                if let Some(value) = self.bound_value.take() {
+                    self.push_run(&value, scope.style);
+                    // The control may enclose whole paragraphs, or a part of a word.
+                    (scope.content, scope.suffix) = (Content::Skipped, (" ", ""));
+                }
+            }
+            _ => {}
         }
     }
 
     fn open_ooxml_element(&mut self, element: &BytesStart, scope: &mut Scope) {
         let label = self.slide_list.read_element(element);
         self.push_label(label);
+        self.open_field_element(element, scope);
         match element.local_name().into_inner() {
+            "pPr" => scope.is_in_properties = true,
+            "pPrChange" => {
+                scope.is_in_earlier_properties = true;
+                self.paragraph.earlier_reference = Some(Default::default());
+            }
+            "pStyle" | "numId" | "ilvl" if scope.is_in_earlier_properties => {
+                self.paragraph.earlier_reference.get_or_insert_default().read_property(element)
+            }
+            _ if scope.is_in_earlier_properties => {}
+            // This `ins` is a change of the list, and not of the paragraph mark.
+            "numPr" => scope.is_in_properties = false,
+            "ins" | "moveTo" if scope.is_in_properties => {
+                self.paragraph.mark_style.is_inserted = true
+            }
+            "del" | "moveFrom" if scope.is_in_properties => {
+                self.paragraph.mark_style.is_deleted = true
+            }
+            "rFonts" if !scope.is_in_properties => {
+                self.has_symbol_font =
+                    get_attribute(element, "ascii").is_some_and(|name| is_symbol_font(&name))
+            }
+            "sym" if get_attribute(element, "font").is_some_and(|name| is_symbol_font(&name)) => {
+                let code = get_attribute(element, "char")
+                    .and_then(|code| u32::from_str_radix(&code, 16).ok());
+                self.push_run(&code.map_or(' ', decode_symbol).to_string(), scope.style)
+            }
+            "oddHeader" | "oddFooter" | "evenHeader" | "evenFooter" | "firstHeader"
+            | "firstFooter" => scope.content = Content::HeaderCodes,
             "t" | "delText" => scope.content = Content::Text,
             // A value in a chart, and a comment on a slide or a cell.
             "v" | "text" => (scope.content, scope.suffix) = (Content::Text, ("\n", "\n")),
             "p" => scope.suffix = ("\n", "\n"),
             "tbl" | "br" | "cr" => self.text.current.push_text("\n"),
             "tab" | "ptab" | "sym" => self.text.current.push_text(" "),
-            "noBreakHyphen" => self.text.push_run("-", scope.style),
+            "noBreakHyphen" => self.push_run("-", scope.style),
             "footnoteReference" | "endnoteReference" => self.text.current.push_text(" "),
             "ins" | "moveTo" => scope.style.is_inserted = true,
             "del" | "moveFrom" => {
@@ -219,9 +379,9 @@ impl XmlText {
                 scope.is_aside = true
             }
             // A copy for old readers, and the properties before a tracked change.
-            "Fallback" | "pPrChange" | "rPrChange" => scope.content = Content::Skipped,
-            "pStyle" | "numId" | "ilvl" => self.list_reference.read_property(element),
-            "r" => self.is_script = false,
+            "Fallback" | "rPrChange" => scope.content = Content::Skipped,
+            "pStyle" | "numId" | "ilvl" => self.paragraph.reference.read_property(element),
+            "r" => (self.is_script, self.has_symbol_font) = (false, false),
             "vertAlign" => {
                 self.is_script =
                     get_attribute(element, "val").is_some_and(|value| value != "baseline")
@@ -234,8 +394,7 @@ impl XmlText {
             "result" => self.entries_before_selection = get_number(element, "val"),
             "listEntry" => {
                 if self.entries_before_selection == Some(0) {
-                    self.text
-                        .push_run(&get_attribute(element, "val").unwrap_or_default(), scope.style);
+                    self.push_run(&get_attribute(element, "val").unwrap_or_default(), scope.style);
                 }
                 self.entries_before_selection =
                     self.entries_before_selection.and_then(|count| count.checked_sub(1));
@@ -248,15 +407,42 @@ impl XmlText {
     }
 
     fn open_odf_element(&mut self, element: &BytesStart, scope: &mut Scope) {
-        let label = self.open_document_lists.read_element(element, scope.list_depth);
-        self.push_label(label);
+        // Deleted text is stored before the body, whose numbers it does not advance.
+        scope.is_in_changes |= element.local_name().into_inner() == "tracked-changes";
+        if !scope.is_in_changes {
+            let label = self.open_document_lists.read_element(element, scope.list_depth);
+            self.push_label(label);
+        }
         self.changes.read_element(element, &mut self.text);
         match element.local_name().into_inner() {
-            "p" | "h" => (scope.content, scope.suffix) = (Content::Text, ("\n", "\n")),
+            "p" | "h" => {
+                (scope.content, scope.suffix) = (Content::Text, ("\n", "\n"));
+                self.is_result_missing = false;
+            }
+            "table-cell" => self.is_result_missing = get_attribute(element, "formula").is_some(),
+            "header-decl" | "footer-decl" | "date-time-decl" => {
+                (scope.content, scope.is_aside) = (Content::Text, true)
+            }
+            "rect" | "ellipse" | "circle" | "line" | "polyline" | "polygon" | "regular-polygon"
+            | "path" | "connector" | "measure" | "caption"
+                if element.name().into_inner().starts_with("draw:") =>
+            {
+                (scope.content, scope.is_aside) = (Content::Markup, true)
+            }
             // Only its style says whether a span is a superscript or continues the word.
             "span" => {
+                scope.has_symbol_style = get_attribute(element, "style-name")
+                    .is_some_and(|name| self.symbol_styles.contains(&name));
                 self.text.current.push_choice("", " ");
                 scope.suffix = ("", " ");
+            }
+            "style" => self.style_name = get_attribute(element, "name").unwrap_or_default(),
+            "text-properties"
+                if get_attribute(element, "font-name").is_some_and(|name| {
+                    is_symbol_font(name.trim_end_matches(char::is_numeric))
+                }) =>
+            {
+                self.symbol_styles.insert(std::mem::take(&mut self.style_name));
             }
             "list" => scope.list_depth += 1,
             // A stored copy of the label.
@@ -292,17 +478,30 @@ impl XmlText {
                 scope.content = Content::CreationDate
             }
             "binary-data" => scope.content = Content::Base64,
-            "text" | "textarea" | "combobox" => self.push_attribute(element, "current-value"),
+            "text" | "textarea" | "combobox" | "formatted-text" | "date" | "time" | "number"
+            | "file" => self.push_attribute(element, "current-value"),
+            "button" | "fixed-text" | "checkbox" | "radio" => self.push_attribute(element, "label"),
+            "option"
+                if get_attribute(element, "current-selected")
+                    .or_else(|| get_attribute(element, "selected"))
+                    .is_some_and(|value| value == "true") =>
+            {
+                self.push_attribute(element, "label")
+            }
             _ => {}
         }
     }
 
     fn push_attribute(&mut self, element: &BytesStart, name: &str) {
         if let Some(value) = get_attribute(element, name) {
-            self.text.begin_aside();
-            self.text.current.push_text(&value);
-            self.text.end_aside();
+            self.push_aside(&value);
         }
+    }
+
+    fn push_aside(&mut self, text: &str) {
+        self.text.begin_aside();
+        self.text.current.push_text(text);
+        self.text.end_aside();
     }
 }
 
