@@ -2,7 +2,7 @@
 
 use sealdex_text::Extraction;
 
-use crate::helpers::{assert_phrases, assert_warns, build_zip, extract_bytes};
+use crate::helpers::{assert_phrases, assert_warns, build_zip, extract_bytes, read_office_fixture};
 
 const RELATIONSHIPS: &str = "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
 
@@ -84,4 +84,17 @@ fn a_formula_without_a_result_gives_a_warning() {
     };
     assert_warns(&extract_cell(""), "no stored result");
     assert_phrases(&extract_cell("<text:p>2</text:p>"), &["2"], &[]);
+}
+
+#[test]
+fn a_wrong_checksum_of_the_cells_gives_a_warning() {
+    let original = read_office_fixture("rent.xlsx");
+    assert_phrases(&extract_bytes("a.xlsx", &original), &["page"], &["page page"]);
+    for name in ["xl/sharedStrings.xml", "xl/worksheets/sheet1.xml"] {
+        let mut file = original.clone();
+        // In the central directory, the checksum is 30 bytes before the name.
+        let offset = memchr::memmem::rfind(&file, name.as_bytes()).unwrap() - 30;
+        file[offset] ^= 1;
+        assert_warns(&extract_bytes("a.xlsx", file), name);
+    }
 }

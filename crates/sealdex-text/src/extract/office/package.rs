@@ -223,6 +223,7 @@ pub(in crate::extract) fn extract_text(
             true => Err(ExtractError::TooLarge { limit_bytes: MAX_WORKBOOK_BYTES }),
             false => {
                 let other_readings = [readings.primary.as_str(), &readings.alternative];
+                verify_checksums(&mut archive, names, &sheet_indexes, output);
                 document::extract_text(bytes, format, &other_readings, output)
             }
         };
@@ -305,6 +306,21 @@ fn extract_control_captions(drawing: &str, output: &mut Output) {
                 Ok(())
             });
         }
+    }
+}
+
+/// `office_oxide` accepts a member whose checksum is wrong.
+fn verify_checksums(
+    archive: &mut Archive,
+    names: &[String],
+    indexes: &[usize],
+    output: &mut Output,
+) {
+    for &index in indexes {
+        output.read_section(&format_label("part", &names[index]), |_| {
+            let mut member = open_member(archive, index)?.take(MAX_WORKBOOK_BYTES);
+            Ok(std::io::copy(&mut member, &mut std::io::sink()).map(drop)?)
+        });
     }
 }
 

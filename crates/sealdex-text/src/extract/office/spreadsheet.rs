@@ -23,6 +23,10 @@ const STYLE_RECORD: usize = 0xe0;
 const FORMAT_RECORD: usize = 0x41e;
 const END_RECORD: usize = 0x0a;
 
+/// What the library writes for a field of a page header, such as `&[Page]`.
+static HEADER_FIELD: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"&\[[A-Za-z]+\]").expect("the pattern is valid"));
+
 pub(super) const UNCALCULATED_FORMULA_WARNING: &str =
     "some formulas have no stored result; save the file in a spreadsheet program to index them";
 
@@ -118,7 +122,11 @@ fn render_xlsx(workbook: &xlsx::XlsxDocument, formats: &mut CellFormats) -> Stri
             }
             end_row(&mut text);
         }
-        push_parts(&mut text, sheet.header_footer.active(&sheet.name).into_iter().flatten());
+        let headers = sheet.header_footer.active(&sheet.name).into_iter().flatten();
+        push_parts(
+            &mut text,
+            headers.map(|header| HEADER_FIELD.replace_all(&header, " ").into_owned()),
+        );
         let comments = sheet.comments.iter();
         push_parts(
             &mut text,
